@@ -231,8 +231,16 @@ func (v *Verifier) headers(headers ...*Header) error {
 	return nil
 }
 
-// Retired reports whether a verified header no longer counts: its key has left the roster, or there has been a rescue since.
-func (v *Verifier) Retired(h *Header) bool { return v.Rescued(h) || v.Unseated(h) }
+// hasLostAKey reports whether any key of a roster has left its seat. With the liars, one such key can lead operators that have not heard of
+// that to sign anything under the roster, and their signatures can stand in a quorum without its own.
+func (v *Verifier) hasLostAKey(version uint64) bool {
+	for seat := range int(v.Size()) {
+		if v.Unseated(&Header{Roster: version, Seat: seat}) {
+			return true
+		}
+	}
+	return false
+}
 
 // Unseated reports whether the key that signed a verified header has since left the roster. It is also true of a
 // header whose roster or seat is not known, so that such a header is never counted.

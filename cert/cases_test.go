@@ -368,7 +368,7 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("in the other shard", ok, 0, w.certified(w.claim(elsewhere, "bob"), 1))
 	add("of the first epoch", ok, 0, w.certified(r, 1, epoch(0)))
 	add("of the last epoch that can be encoded", ok, 0, w.certified(update, 1, epoch(1<<53-1)))
-	add("under an earlier roster, by keys that are all still seated", ok, 1, edited(func(q *Quorum) {
+	add("under an earlier roster, by keys that are all still seated", retired, 1, edited(func(q *Quorum) {
 		q.Members = append(q.Members[1:], w.say(1, 9, q.Entry).Member)
 	}))
 	add("under a later roster", ok, 1, w.certified(r, 2))

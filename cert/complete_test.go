@@ -97,7 +97,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 		}
 	}
 	for _, h := range []*Header{{Roster: 2}, {Roster: 1, Seat: 13}, {}} {
-		if !v.Retired(h) {
+		if !v.Unseated(h) {
 			t.Errorf("seat %d of roster %d counts as seated", h.Seat, h.Roster)
 		}
 	}

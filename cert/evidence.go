@@ -49,7 +49,7 @@ func (e *Evidence) String() string {
 
 // ErrEvidenceRetired means that all is in order with some evidence, but that retired keys could have made or provoked it. It
 // matches ErrRetired.
-var ErrEvidenceRetired = fmt.Errorf("%w, or under a roster that has since lost a key", ErrRetired)
+var ErrEvidenceRetired = fmt.Errorf("%w", ErrRetired)
 
 // Evidence checks that e proves a lie by an operator that is still seated.
 func (v *Verifier) Evidence(e *Evidence) error {
@@ -76,15 +76,4 @@ func (v *Verifier) Evidence(e *Evidence) error {
 		return ErrEvidenceRetired
 	}
 	return nil
-}
-
-// hasLostAKey reports whether any key of a roster has left its seat. With the liars, one such key can show operators that have been cut off
-// two logs of one epoch. They then endorse what each log decides, and so contradict themselves.
-func (v *Verifier) hasLostAKey(version uint64) bool {
-	for seat := range int(v.Size()) {
-		if v.Unseated(&Header{Roster: version, Seat: seat}) {
-			return true
-		}
-	}
-	return false
 }

@@ -38,7 +38,7 @@ var excuses = map[string][]string{
 		"cert.writeBlocks: never err != nil",
 		"cert.Verifier.Changes: …",
 		"cert.Verifier.News: …",
-		"cert.Verifier.HasRetiredSigner: …",
+		"cert.Verifier.Retired: …",
 	},
 	"it is about what a Verifier keeps and returns as it follows changes, and not about a verdict: see rivals_test.go and keep_test.go": {
 		"cert.Verifier.adopt: …",
@@ -54,10 +54,9 @@ var excuses = map[string][]string{
 		"cert.Verifier.NoteTakenUp: always h.takenUp == nil",
 		"cert.Verifier.NoteTakenUp: drop …",
 		"cert.Verifier.Outlived: drop k.Certificate == nil",
-		"cert.Verifier.Outlived: drop !v.HasRetiredSigner(k.Certificate)",
+		"cert.Verifier.Outlived: drop !v.Retired(k.Certificate)",
 		"cert.Verifier.Credible: …",
-		"cert.Verifier.seatedSigners: never …",
-		"cert.Verifier.Retired: drop v.Rescued(h)",
+		"cert.Verifier.seatedSigners: drop …",
 	},
 	"it judges a roster that has yet to be certified, which no reader sees: see roster/slips_test.go": {
 		"roster.Roster.Admit: …",

@@ -12,10 +12,10 @@ type handovers struct {
 	watch   func(shard int, version uint64)
 }
 
-// Outlived reports whether a credible checkpoint has a retired signer, and is from before a roster that its shard is known to have taken up.
+// Outlived reports whether a credible checkpoint is retired, and is from before a roster that its shard is known to have taken up.
 // That is known of the rosters that were handed over, and of the last but one, since only then can another change be certified.
 func (v *Verifier) Outlived(k *CertifiedCheckpoint) bool {
-	if k.Certificate == nil || !v.HasRetiredSigner(k.Certificate) {
+	if k.Certificate == nil || !v.Retired(k.Certificate) {
 		return false
 	}
 	return k.Certificate.Members[0].Header.Roster < max(v.handed, v.Roster().Version()-1, v.TakenUp()[k.Shard])

@@ -32,14 +32,15 @@ func TestTheEndOfAHandoverIsStoredBeforeAnyoneCanActOnIt(t *testing.T) {
 	}
 }
 
-func TestOnlyARetiredSignerMakesACheckpointOutlived(t *testing.T) {
+func TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey(t *testing.T) {
 	w := newWorld()
-	v, seated := must(NewReader(w.genesis, w.changes[0])), w.checkpoint(5, w.names, 1)
+	replaced, amended := must(NewReader(w.genesis, w.changes[0])), must(NewReader(w.genesis, w.forgedBranch()...))
+	seated := w.checkpoint(5, w.names, 1)
 	for i := range seated.Certificate.Members {
 		seated.Certificate.Members[i] = w.say(1, i+1, seated.Entry()).Member
 	}
-	if v.Outlived(seated) || v.Outlived(w.checkpoint(0, w.start, 1)) || !v.Outlived(w.checkpoint(5, w.names, 1)) {
-		t.Error("a checkpoint is judged by something else than its signers")
+	if !replaced.Outlived(seated) || !replaced.Outlived(w.checkpoint(5, w.names, 1)) || amended.Outlived(seated) || replaced.Outlived(w.checkpoint(0, w.start, 1)) {
+		t.Error("a checkpoint is judged by something else than the keys of its roster")
 	}
 }
 

@@ -58,15 +58,21 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 			return fmt.Errorf("%w: operators %d and %d cannot stand together", ErrInvalid, before.Seat, h.Seat)
 		}
 	}
-	return verdict // ErrRetired is reported last, so that it vouches for all the rest
+	// ErrRetired is reported last, so that it vouches for all the rest.
+	if verdict == nil && v.hasLostAKey(headers[0].Roster) {
+		return ErrRetired
+	}
+	return verdict
 }
 
-// HasRetiredSigner reports whether a quorum that has been verified no longer counts.
-func (v *Verifier) HasRetiredSigner(q *Quorum) bool { return v.seatedSigners(q) < len(q.Members) }
+// Retired reports whether a quorum that has been verified no longer counts: its roster has lost a key, or there has been a rescue since.
+func (v *Verifier) Retired(q *Quorum) bool {
+	return v.seatedSigners(q) < len(q.Members) || v.hasLostAKey(q.Members[0].Header.Roster)
+}
 
 func (v *Verifier) seatedSigners(q *Quorum) (seated int) {
 	for _, m := range q.Members {
-		if !v.Retired(m.Header) {
+		if !v.Rescued(m.Header) && !v.Unseated(m.Header) {
 			seated++
 		}
 	}

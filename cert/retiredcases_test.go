@@ -47,6 +47,7 @@ func (w *world) hearsayVectors() (vectors vectorList) {
 	add("a change with another signature, the true ones, and then a retired key", retired, 0, under(2), resigned, truth)
 	add("a draft that was dropped, and then the true changes", ok, 3, under(3), dropped, truth)
 	add("a change that was certified as the disks were lost, and then the rescue", rescued, 0, under(1), dropped, rescue)
+	add("under the roster before changes that replace no key", ok, 3, under(1), branch)
 	add("a change, and then a lone rival", ok, 2, under(2), truth[:1], dropped)
 	add("a change, and then a rival that no change follows", ok, 2, under(2), truth[:1], []*Certified{branch[0], truth[1]})
 	add("the true changes, and then an unsigned rival with a rival of its own", ok, 3, under(3), truth, []*Certified{w.certified(rescue[0].Record, 1), rescue[0]})
@@ -105,7 +106,7 @@ func (w *world) staleVectors() (vectors vectorList) {
 	add("no statements, and one retired signer of the checkpoint", notFresh, 1, stale(asItIs))
 	add("no statements, one retired signer, and a change that was handed over", retired, 1, stale(asItIs)).Handed = true
 	add("no statements, one retired signer, and a checkpoint of the new roster before", retired, 1, stale(asItIs)).Previous = encode(w.checkpoint(2, w.names, 2))
-	add("no statements, no retired signer, and a checkpoint of the new roster before", notFresh, 1, stale(func(a *Answer) {
+	add("no statements, no retired signer, and a checkpoint of the new roster before", retired, 1, stale(func(a *Answer) {
 		for i := range a.Checkpoint.Certificate.Members {
 			a.Checkpoint.Certificate.Members[i] = w.say(1, i+1, a.Checkpoint.Entry()).Member
 		}
@@ -131,6 +132,7 @@ func (w *world) framingVectors() (vectors vectorList) {
 	against := func(version uint64) *Evidence {
 		return &Evidence{A: w.say(version, 12, EarlyEntry(w.chain[1])), B: w.say(version, 12, EarlyEntry(w.chain[2]))}
 	}
+	vectors.add("signed", "by a key that has left the roster", retired, 0, new(w.say(1, 0, EarlyEntry(w.chain[1])))).Follow = 1
 	vectors.add("evidence", "under a roster that has lost one key", retired, 0, against(1)).Follow = 1
 	vectors.add("evidence", "under a roster that has lost four keys", retired, 0, against(1)).Follow = 4
 	vectors.add("evidence", "under the roster after one that has lost four keys", retired, 0, against(3)).Follow = 5

@@ -28,9 +28,9 @@ var (
 	ErrInvalid = errors.New("does not verify")
 	// ErrUnknownRoster means that something was signed under a roster newer than the Verifier has been shown.
 	ErrUnknownRoster = errors.New("signed under an unknown roster")
-	// ErrRetired means that all is in order but that a signer's key has since left the roster. Nobody guards a retired key,
-	// and enough of them could sign anything, so the record must be shown again under a newer checkpoint.
-	ErrRetired = errors.New("signed by a key that has left the roster")
+	// ErrRetired means that all is in order but that a key of the signers' roster has since left it. Nobody guards a
+	// retired key, and with the liars one could have anything signed, so the record must be shown again under a newer checkpoint.
+	ErrRetired = errors.New("signed by a key that has left the roster, or beside one")
 )
 
 // A Verifier checks what the operators of one registry sign. It starts from the genesis file and follows the roster's

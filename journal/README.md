@@ -102,6 +102,7 @@ The worst come first in each part. Those that are still open are among the READM
 
 | | |
 |---|---|
+| [seated-but-misled](bug-seated-but-misled.md) | Nine keys that were all still seated gave a name two certificates |
 | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) | One retired key and one rotten page gave a name two certificates |
 | [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true |
 | [js-name-unchecked](bug-js-name-unchecked.md) | A lying gateway could prove to the JavaScript client that a misspelt name was free |
@@ -381,6 +382,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [silent-gathering](bug-silent-gathering.md) | An operator that waited for its peers at a handover logged nothing |
 | [python-not-ready](bug-python-not-ready.md) | The Python verifier gave up on servers that were not yet ready |
 | [crash-in-a-handover](bug-crash-in-a-handover.md) | One crash kept an outgoing key from retiring, while the shard waited for its successor |
+| [handover-under-a-rival](bug-handover-under-a-rival.md) | A handover that was signed under a rival roster kept four operators out for good |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

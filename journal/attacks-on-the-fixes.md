@@ -208,6 +208,17 @@ It attacked f5225de, and found no wrong answer, lost write or new stall. It had 
 In the simulator, 460 random handovers with a bare quorum had one stall, which took a fault more than is tolerated. Of 510 random runs in which one or two retired keys misled operators, 508 passed, and two scripts went wrong.
 On real processes, four registries went through 19 changes of key under load, with outages during and after the handover. Its checker passed 6,124 saved writes and 3,247 reads, and 703 probes had no wrong answer. Those found [python-not-ready](bug-python-not-ready.md).
 
+## The eleventh, on what adds up
+
+It attacked b9ff71f, in the simulator, with three scripts. All three won.
+
+| What gave | |
+|---|---|
+| Two certificates for one version, by keys that were all still seated, in two ways | [seated-but-misled](bug-seated-but-misled.md) |
+| Four misled operators never returned | [handover-under-a-rival](bug-handover-under-a-rival.md) |
+
+By reading, it found no way to add statements up, to open a claim early, or to get round the wait at a handover.
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

@@ -1109,13 +1109,13 @@ A tester who wrote none of it read these, though the second fix follows that tes
 
 ### Three mutations that the new rules had hidden
 
-With the cures of the ninth attack, a second rule stopped each of these attacks, or the evidence had lapsed. So the mutations were no longer caught.
+With the cures of the ninth attack, a second rule stopped each of these attacks, or the evidence had lapsed. So the mutations were no longer caught. A tester who wrote none of it ran the new ones by hand.
 
 | Change | Verdict |
 |---|---|
-| "believing a checkpoint of a roster that has been left" also takes out `mayBeASecondEnd`. A new mutation takes out `superseded` alone, and another test catches that | |
-| "holding to the numbers of a forged epoch" also takes out `disprovesLog` | |
-| `TestAttackByLeadingAnOperatorToARivalAndBack` fails at a contradiction even if its evidence has lapsed | |
+| "believing a checkpoint of a roster that has been left" also takes out `mayBeASecondEnd`. A new mutation takes out `superseded` alone, and another test catches that | As strict |
+| "holding to the numbers of a forged epoch" also takes out `disprovesLog` | Weaker, since nothing took out the first rule alone. A new mutation does, as the reader asked |
+| `TestAttackByLeadingAnOperatorToARivalAndBack` fails at a contradiction even if its evidence has lapsed | Stricter |
 
 ### With replies-add-up
 
@@ -1123,3 +1123,12 @@ With the cures of the ninth attack, a second rule stopped each of these attacks,
 |---|---|
 | The resolver's helper `replyFrom` calls `exchangeOver` on a new budget, since it has become a method. No assertion has changed | |
 | `honestMessages` in `pointers` has one more message | |
+
+### With seated-but-misled
+
+| Change | Verdict |
+|---|---|
+| Two vectors whose signers are all seated, under a roster that has lost a key, are now *retired*. A new one is *ok* after changes that replace no key | |
+| `TestOnlyARetiredSignerMakesACheckpointOutlived` is now `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` | |
+| `TestAttackByAForgedLossOfASeat` has its checkpoint signed under the forged roster, since the victim no longer believes the other | |
+| The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | |

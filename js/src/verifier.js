@@ -277,8 +277,7 @@ export class Verifier {
       ? x.kind === y.kind && x.nameHash === y.nameHash && x.number === y.number && x.round === y.round && x.digest !== y.digest
       : a.number === b.number && hex(a.raw) !== hex(b.raw);
     need(oneVoice && clash, 'an honest operator could have signed both');
-    // One retired key can show an operator that has been cut off two logs of one epoch.
-    need(this.roster.operators.every((_, seat) => this.#isSeated({ roster: a.roster, seat })), 'signed under a roster that has since lost a key', 'retired');
+    need(!this.#hasLostAKey(a.roster), 'signed under a roster that has since lost a key', 'retired');
     return {
       seat: a.seat,
       operator: this.#signer(a),
@@ -389,8 +388,9 @@ export class Verifier {
     verifyRecord(this.id, record, prev);
   }
 
-  #isSeated(signed) {
-    return this.#signer(signed).key === this.roster.operators[signed.seat].key;
+  // With the liars, one retired key can lead operators that have not heard of that to sign anything under its roster.
+  #hasLostAKey(roster) {
+    return this.#rosters[roster - 1].operators.some(({ key }, seat) => key !== this.roster.operators[seat].key);
   }
 
   // The oldest roster under which a shard may still be. A change is certified only once every shard has taken up the one before.
@@ -421,7 +421,7 @@ export class Verifier {
     this.#quorum(quorum, shard);
   }
 
-  // Retired signers pass under the rosters from lenientFrom on.
+  // From the roster lenientFrom on, it does not matter if a key has left.
   #quorum(quorum, shard, lenientFrom = Infinity) {
     need(quorum.members.length === this.quorum, `a certificate needs ${this.quorum} operators, and this has ${quorum.members.length}`);
     const headers = quorum.members.map((member) => {
@@ -436,7 +436,7 @@ export class Verifier {
     this.#standing(headers[0].roster);
     // A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
     need(headers[0].epoch >= (this.rescues.at(-1)?.restarts[shard].checkpoint.number ?? 0), 'signed before the registry was rescued', 'rescued');
-    need(headers[0].roster >= lenientFrom || headers.every((h) => this.#isSeated(h)), 'signed by a key that has left the roster', 'retired');
+    need(headers[0].roster >= lenientFrom || !this.#hasLostAKey(headers[0].roster), 'signed by a key that has left the roster, or beside one', 'retired');
   }
 
   #checkpoint(k, lenientFrom) {

@@ -209,20 +209,22 @@ class Registry:
         return keys[signed.seat]
 
     def check_quorum(self, quorum, shard, lenient_from=inf):
-        """Retired signers pass under the rosters from lenient_from on."""
+        """From the roster lenient_from on, it does not matter if a key has left."""
         headers = [member.header for member in quorum.members]
         require(len(headers) == self.newest.quorum and ascends([header.seat for header in headers]), "the members are not a quorum in order")
         require(all((header.shard, header.roster, header.epoch) == (shard, headers[0].roster, headers[0].epoch) for header in headers),
                 "a member is of another shard, roster or epoch")
-        keys = [self.check_signer(header, "ark/batch") for header in headers]
+        for header in headers:
+            self.check_signer(header, "ark/batch")
         for member in quorum.members:
             check_holds(member, quorum.entry)
         require(not self.rescues_after(headers[0].roster), "a certificate is from before a rescue", "rescued")
         # A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
         for rescue in self.rescues_after(0)[-1:]:
             require(headers[0].epoch >= rescue.restarts[shard].checkpoint.number, "a certificate is under a change that a rescue gave up", "rescued")
-        seated = all(key == self.newest.keys[header.seat] for key, header in zip(keys, headers))
-        require(seated or headers[0].roster >= lenient_from, "a member's key has left the roster", "retired")
+        # With the liars, one retired key can lead operators that have not heard of that to sign anything under its roster.
+        seated = self.roster(headers[0].roster).keys == self.newest.keys
+        require(seated or headers[0].roster >= lenient_from, "the roster has since lost a key", "retired")
 
     def check_certificate(self, quorum, record):
         require(endorses(quorum, record), "a certificate is for something else")

@@ -35,18 +35,23 @@ type rosters struct {
 // A handover is the last checkpoint of a roster, which the operator has signed. It may never be shown the certificate.
 type handover struct {
 	roster, number uint64
+	scope          record.Digest // of that roster. A handover under a rival binds nobody under the true one.
 	state          record.Digest
 	digest         record.Digest // zero until it is signed. The state says nothing of the names, so two ends can have the same.
 	holders        roster.Set    // the seats that have shown its certificate
+}
+
+func (h *handover) isUnder(s signer.Standing) bool {
+	return s.Roster == h.roster && (h.scope.IsZero() || s.Scope == h.scope)
 }
 
 // noteHandover takes a frame that is durable.
 func (n *Node) noteHandover(f *signer.Frame) {
 	h := &n.handover
 	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 && fold.Hash(f.Snapshot) != h.state {
-		*h = handover{roster: f.Roster, number: fold.NumberOf(f.Snapshot), state: fold.Hash(f.Snapshot)}
+		*h = handover{roster: f.Roster, scope: f.Scope, number: fold.NumberOf(f.Snapshot), state: fold.Hash(f.Snapshot)}
 	}
-	if f.Batch == nil || f.Roster != h.roster {
+	if f.Batch == nil || !h.isUnder(f.Standing) {
 		return
 	}
 	for _, e := range f.Batch.Entries {
@@ -60,7 +65,7 @@ func (n *Node) noteHandover(f *signer.Frame) {
 // The outgoing key and the liars can make one, with four operators that have been cut off.
 func (n *Node) contradictsHandover(k *cert.CertifiedCheckpoint) bool {
 	h := n.handover
-	return !n.signer.Lost && n.signer.Roster == h.roster && signedUnder(k) == h.roster && k.Number >= h.number &&
+	return !n.signer.Lost && h.isUnder(n.signer.Standing) && signedUnder(k) == h.roster && k.Number >= h.number &&
 		(k.Fold != h.state || !h.digest.IsZero() && k.Digest() != h.digest)
 }
 
@@ -154,7 +159,7 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 		return !n.outdatedCheckpoint(k)
 	}
 	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.void(k) && !n.superseded(k) && !n.contradictsHandover(k) &&
-		!((n.signer.Lost || n.mayBeASecondEnd(k)) && n.world.Verifier.HasRetiredSigner(k.Certificate))
+		!((n.signer.Lost || n.mayBeASecondEnd(k)) && n.world.Verifier.Retired(k.Certificate))
 }
 
 // inReach reports whether the shard can have got as far as a checkpoint, but for a rescue of which the operator has yet to hear. Wherever
@@ -169,7 +174,9 @@ func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
 	strays := func(known *cert.CertifiedCheckpoint) bool {
 		return known != nil && signedUnder(k) < signedUnder(known) && k.Digest() != known.Prev
 	}
-	return outlasts(k, n.signer.Roster, n.signer.Epoch) || n.state != nil && outlasts(k, n.state.Epoch.Roster, n.state.Ended) ||
+	// A state from under a rival may name a next roster that does not exist.
+	passed := n.state != nil && outlasts(k, n.state.Epoch.Roster, n.state.Ended) && (n.snapshot == nil || !n.void(n.snapshot.Checkpoint))
+	return outlasts(k, n.signer.Roster, n.signer.Epoch) || passed ||
 		strays(n.world.Ledger.Checkpoint()) || strays(n.newest)
 }
 
@@ -214,6 +221,12 @@ func (n *Node) reconsider() {
 	n.judgedBy = newest
 	if seat, seated := newest.Seat(n.cfg.Key.Public()); seated && seat != w.Self {
 		w.Fail(ErrOtherSeat)
+	}
+	if s := n.signer; s.UnderARival() { // Whether it goes on to disavow that or to lose its memory, no handover there counts.
+		s.Witness.TakeBack(s.Roster)
+		if note := s.Note(); fold.RosterOf(note.Snapshot) > s.Roster {
+			note.Snapshot = nil
+		}
 	}
 	if s := n.signer; !s.Lost && s.Roster != 0 && w.Verifier.Rescued(&cert.Header{Shard: w.Shard, Roster: s.Roster, Epoch: s.Epoch}) {
 		n.loseMemory("the registry has been rescued without this operator")

@@ -58,6 +58,13 @@ func (w *Witness) HandOver(roster uint64) {
 	w.handover = max(w.handover, roster)
 }
 
+// TakeBack forgets any handover beyond a roster, which has given way to a rival.
+func (w *Witness) TakeBack(roster uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.handover = min(w.handover, roster)
+}
+
 // Note must be told of each record before its endorsement is sent.
 func (w *Witness) Note(records ...*record.Record) {
 	w.inSteps(records, w.note)

@@ -110,6 +110,8 @@ var safety = []mutation{
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost || n.mayBe", "n.mayBe"}},
 	{"taking any end of the last roster once its ledger is damaged", rostersGo, theAttack("ByASecondEndAtTheNumberOfALaterEpoch"), []string{" || n.mayBeASecondEnd(k)", ""}},
 	{"leaving a forgery only if its ledger can be read", resumeGo, "^TestAMisledLaggardReturnsThoughItsLedgerIsDamaged$", []string{"n.disprovesLog(k)", "false"}},
+	{"bound by a handover under a rival", rostersGo, "^TestLaggardsReturnFromAHandoverUnderARival$", []string{" && (h.scope.IsZero() || s.Scope == h.scope)", ""}},
+	{"going by a state from under a rival", rostersGo, "^TestLaggardsReturnFromAHandoverUnderARival$", []string{"n.snapshot == nil || !n.void(n.snapshot.Checkpoint)", "true"}},
 	{"knowing the end that it has signed only by its state", rostersGo, theAttack("ByASecondEndWithTheStateOfTheTrueOne"), []string{"h.digest = e.Digest", ""}},
 	{"giving up its memory to evidence that it remembers", memoryGo, theAttack("ByShowingLaggardsTwoChainsOfOneEpoch"), []string{"if e.Entries && !n.signer", "if false && !n.signer"}},
 	{"believing a second end of the roster that it has ended", rostersGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{" && !n.contradictsHandover(k)", ""}},
@@ -202,5 +204,6 @@ var progress = []mutation{
 	{"staying retired while a later epoch needs it", rostersGo, "^TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain$", []string{"= version, false", "= version, n.retired"}},
 	{"beginning a term after it has retired", resumeGo, "^TestAnOperatorThatRetiresWhileItResumesStaysRetired$", []string{"n.term == nil && !n.retired", "n.term == nil"}},
 	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {", "n.disprovesLog(k)", "false"}},
+	{"needing the frames of an outdated roster", resumeGo, theAttack("ByAForgedLossOfASeat"), []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }

@@ -36,7 +36,13 @@ func TestAttackByAForgedLossOfASeat(t *testing.T) {
 		claim := w.claimed("a.ark")
 		f, victim := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1)
 		f.showRivalChange(victim, victim.seat)
-		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 2}), 3, victim)
+		m := f.snapshot(forgedEpoch+1, epoch.Epoch{Number: forgedEpoch, Roster: 2})
+		scope := victim.verifier.Scope(victim.verifier.RosterAt(2))
+		for i, member := range m.Checkpoint.Certificate.Members { // It believes no checkpoint of the first roster, which has lost its own key.
+			header := cert.Header{Roster: 2, Epoch: forgedEpoch, Seat: member.Header.Seat, Number: 1}
+			m.Checkpoint.Certificate.Members[i] = cert.NewBatch(scope, w.cast.keys[header.Seat], header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0).Member
+		}
+		f.show(m, 3, victim)
 		w.assume(victim.status().State == wire.Retired)
 
 		must(0, victim.verifier.Follow(w.at(0).verifier.Changes(1)...))

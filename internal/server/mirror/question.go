@@ -403,7 +403,7 @@ func (q *question) satisfied(e *lookup) bool {
 
 // retired reports whether readers would reject a certificate because one of its keys has left the roster.
 func (q *question) retired(c *cert.Quorum) bool {
-	return c != nil && c.Members[0].Header.Roster != q.statements[0].Roster && q.Verifier.HasRetiredSigner(c)
+	return c != nil && c.Members[0].Header.Roster != q.statements[0].Roster && q.Verifier.Retired(c)
 }
 
 // settle answers the names that are satisfied. A certificate costs far more than a path, so it is shown only where it must be.

@@ -382,7 +382,7 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 // checkpoint alone, so it would be left with nothing.
 func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
 	newer := s.recent.get(name)
-	if newer != nil && newer.Certificate != nil && s.Verifier.HasRetiredSigner(newer.Certificate) {
+	if newer != nil && newer.Certificate != nil && s.Verifier.Retired(newer.Certificate) {
 		return nil
 	}
 	return newer
