@@ -239,5 +239,8 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 15,000,001 to 15,003,000 | 0 | |
 | 16,000,001 to 16,008,000, at 1d98b10 | 2 | A shortcut in the simulator's own checking of signatures, which made it panic |
 | About 14,000 from 17,000,001 | 0 | |
+| 19,000,001 to 19,006,000, at e1f8317 | 0 | |
+| 21,000,001 to 21,040,000, at f5225de | 0 | |
+| 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
 
 The aim of 200,000 on the final core has not been reached.

@@ -1,6 +1,6 @@
 # A wiped operator with a very slow disk does not catch up with a busy shard
 
-**It is open.** Nothing is lost, and no answer is wrong. It is what remains of [slow-disk-never-returns](bug-slow-disk-never-returns.md).
+**It is open.** Nothing is lost, and no answer is wrong. It is what remains of [slow-disk-never-returns](bug-slow-disk-never-returns.md). A tester of the core found that.
 
 **How it shows.** Testers saw it on real processes, with syncs of 300 to 400 ms, where `ark operator check` asks for 8. The operator stays `recovering` until the load falls, or until so many others stop that the shard waits for it.
 

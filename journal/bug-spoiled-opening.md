@@ -1,6 +1,6 @@
 # Stray bytes in the file `opening` kept an operator from starting
 
-**It came with** the fix for [another-log-in-place](bug-another-log-in-place.md), which brought that file.
+**Found by** [a tester of the fixes](testers.md). It came with the fix for [another-log-in-place](bug-another-log-in-place.md), which brought that file.
 
 **How it showed.** With `opening` full of random bytes, the next start failed with "unknown format", and the operator stayed down until a person removed the file.
 

@@ -60,6 +60,27 @@ The tester of the tools also showed that d98578b's `ark rescue apply` runs on an
 
 Each page says what came of those.
 
+## Five more, at 4d8fb00 and b9ff71f
+
+The first three had about an hour at 4d8fb00, and the last two about half that at b9ff71f. The machine was overloaded, so none judged times closely. Their random runs lost no saved write, and gave no wrong answer.
+
+| Part | What it ran | What it found |
+|---|---|---|
+| The core, and a record against every promise | 38 runs of 4 to 13 seats, with 748 rounds of faults, 594 changes of roster and 18 rescues. 62,327 writes and 104,336 reads, whose checker caught all 25 falsified records. It did not judge P15, P37 or P66, and 17 others only in part | [moved-too-soon](bug-moved-too-soon.md), [told-by-nobody](bug-told-by-nobody.md), [genesis-mirrors-ignored](bug-genesis-mirrors-ignored.md) and [crash-in-a-handover](bug-crash-in-a-handover.md) |
+| The operator's tools | 23 random walks through the runbook, with 68 rescues, 13 upgrades and 25 moves. 68,739 writes were saved, and 38,320 reads fresh. No liars | [newcomers-log](bug-newcomers-log.md), [prepared-called-restored](bug-prepared-called-restored.md) and [audit-ignores-rosters](bug-audit-ignores-rosters.md), and the leads to [survey-from-before-a-rescue](bug-survey-from-before-a-rescue.md) and [handed-in-and-ignored](bug-handed-in-and-ignored.md) |
+| Clients and connectors | 2,167 writes and 1,208 DNS answers under 172 faults and 15 changes of key, and 124 records against BIND's reading | [js-name-unchecked](bug-js-name-unchecked.md), [pointer-bomb](bug-pointer-bomb.md), [costly-replies](bug-costly-replies.md), [early-update-copied](bug-early-update-copied.md), [edited-claim-called-lost](bug-edited-claim-called-lost.md) and [records-served-altered](bug-records-served-altered.md) |
+| The core under the runbook's procedures | 19 runs, most of 4 seats, with 618 changes of roster and 605 rounds of faults. 24,680 writes and 46,617 reads | [new-epoch-is-no-sign](bug-new-epoch-is-no-sign.md) |
+| Clients other than DNS | 4,572 writes by the commands, the libraries and the page, some beside four liars or a lying gateway. 1,500 spoilt records over HTTP | [pending-forgotten-on-a-full-disk](bug-pending-forgotten-on-a-full-disk.md) and [given-up-write-hidden](bug-given-up-write-hidden.md) |
+
+| The fixes | What it tried | What gave |
+|---|---|---|
+| The third cures of the store and the clients | 23 restores, 78 moves and kills, 31 drafts, 50 claims in JavaScript, the page, and 37 imports | [random-plan](bug-random-plan.md) and [another-log-in-place](bug-another-log-in-place.md) |
+| another-log-in-place, moved-too-soon, the leads below, and the plans of a rescue | 16,842 saves under faults and upgrades; 52 power cuts; 18 plans with their arguments shuffled; 144 imports under faults | A plan listed lost races as it would a theft. [spoiled-opening](bug-spoiled-opening.md) |
+| crash-in-a-handover, silent-gathering, told-by-nobody, and more fixes of the tools | Six rescues under load, 400 spoilt certificates, and staged handovers. It only read told-by-nobody | The first fix of crash-in-a-handover could halt a shard, and that of silent-gathering did nothing. It tried the second fixes, which held |
+| The fixes of DNS | 192 questions to BIND, Knot and NSD, 18 large updates, and floods | [replies-add-up](bug-replies-add-up.md) and [honest-replies-altered](bug-honest-replies-altered.md). A URI was still saved altered by a dynamic update |
+
+Three more attacked the core, mostly in the simulator: [the ninth to the eleventh](attacks-on-the-fixes.md#the-ninth-on-laggards).
+
 ## Leads that were followed up later
 
 Seven leads turned out to be bugs: [import-over-pages](bug-import-over-pages.md), [empty-called-up-to-date](bug-empty-called-up-to-date.md), [pages-cut-while-open](bug-pages-cut-while-open.md), [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md),
