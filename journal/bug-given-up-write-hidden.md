@@ -16,5 +16,12 @@ If it does not, a claim is made anew. Any other command says so and exits with 3
 **The tests.** Those of internal/cli/given_up_test.go. `TestARepeatedCommandIsNotAppliedAgainIfARescueHasKeptItsWrite` is the control, and the others fail without the fix.
 
 **The cost.** In a registry that has been rescued, such a repeated command reads the name's history back to its own version. An earlier build takes the longer note for a damaged one, and asks the owner to remove it.
+`ark renew` exits with 3 until the owner removes the certificate that was set aside.
+
+**Tried against it.** A second tester, with 7 operators, found two faults of the fix. Neither lost anything.
+
+- After `ark add --from 1` had made a new version 2, `--from 2` from the same home was refused, since the home still remembered the version 2 that was given up. A write that is saved with `--from` now takes the place of a sighting of its number,
+  so `ark set` counts it as seen too. The refusal no longer advises `--force`, which cannot be given with `--from`. The test is `TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp`.
+- `ark renew` went on advising to make the change again after the owner had done so. It cannot know that, so it now says to make the change if it is missing, and then to remove the file. The test is `TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp`.
 
 **What is left.** `--from` is only a number, so it cannot tell two records apart unless the home last saw that very version. A note that an earlier build has left has no record, and is believed as before.

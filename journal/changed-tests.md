@@ -1132,3 +1132,4 @@ With the cures of the ninth attack, a second rule stopped each of these attacks,
 | `TestOnlyARetiredSignerMakesACheckpointOutlived` is now `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` | |
 | `TestAttackByAForgedLossOfASeat` has its checkpoint signed under the forged roster, since the victim no longer believes the other | |
 | The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | |
+| `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | |

@@ -59,12 +59,23 @@ func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error
 		return nil
 	case base.version == 0 && len(current.Data) == 0:
 		return nil // there is nothing to lose
+	case f.version == current.Version:
+		return fail(exitLost, "nothing was written: version %d of %s is another record than the one that was seen here.\n"+
+			"Read it with \"ark lookup %[2]s\", and make your change to that.", current.Version, ch.Name)
 	case base.version == 0, base.version == current.Version:
 		return fail(exitLost, "nothing was written: %s has data that has not been seen here, at version %d.\n"+
 			"Read it with \"ark lookup %[1]s\" and run this again, or replace it unseen with --force.", ch.Name, current.Version)
 	}
 	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
 		"Read it with \"ark lookup %[2]s\", and make your change to that.", base.version, ch.Name, current.Version)
+}
+
+// outdatesSighting reports whether r, which is saved, was made with --from and has the number of the version that was last seen here.
+// A rescue may have given that one up. Unless r is noted in its place, checkBase would refuse a change from the home's own write.
+func (w *writer) outdatesSighting(r *record.Record) bool {
+	seen, _ := w.lastSeenEver(w.client.Verifier(), r.Name)
+	from := w.flags.base.version
+	return from > 0 && r.Version == from+1 && r.Version == seen.version
 }
 
 func changesNothing(next record.Content, current *record.Record) bool {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -59,7 +60,12 @@ func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bo
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > run.version}, nil)
 	case now.Owner.Equal(ch.Owner): // The name has only been edited, so the claim has done all that it was for.
-		if certified := w.keptClaim(ch, run.version); certified != nil {
+		certified, err := w.keptClaim(ch, run.version)
+		if err != nil {
+			return true, fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies, and cannot be renewed now.\n(%v)\n"+
+				"Run the same command again. That is safe.", err)
+		}
+		if certified != nil {
 			w.noteOvertaken("claim")
 			w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 			w.replacesData = false // The edit may be the version last seen, and must stay so.
@@ -73,14 +79,25 @@ func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bo
 	return true, w.checkNotFinished(ch)
 }
 
-// keptClaim returns the certificate that was stored by the command which finished a claim, if it still verifies. There is none after
-// concludeClaimedBefore.
-func (w *writer) keptClaim(ch change, version uint64) *cert.Certified {
-	file, err := readCertFiles(w.client.Verifier(), w.certificatePath(version))
+// keptClaim returns the certificate that was stored by the command which finished a claim, renewed if its signers have retired.
+// It returns nil if there is no valid one, as after concludeClaimedBefore.
+func (w *writer) keptClaim(ch change, version uint64) (*cert.Certified, error) {
+	file, err := parseCertFile(w.certificatePath(version))
 	if err != nil || len(file.Certificates) != 1 || !ch.isClaimedIn(file.Certificates[0].Record) {
-		return nil
+		return nil, nil
 	}
-	return file.Certificates[0]
+	kept := file.Certificates[0]
+	switch err := w.client.Verifier().Certified(kept); {
+	case err == nil:
+		return kept, nil
+	case !errors.Is(err, cert.ErrRetired):
+		return nil, nil
+	}
+	renewed, err := w.client.Renew(w.ctx, kept.Record)
+	if isAny(err, client.ErrLost, client.ErrNotCertified) {
+		return nil, nil
+	}
+	return renewed, err
 }
 
 // concludeClaimedBefore ends a claim whose record is saved and overtaken, if that may have been long ago. Such a claim has neither

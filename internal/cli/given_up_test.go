@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -116,6 +117,44 @@ func TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber(t *t
 	u.giveUp(func() { u.want(exitOK, "add", "shop", "www A 192.0.2.1") })
 	u.setElsewhere("mail A 192.0.2.2\n")
 	u.want(exitLost, "set", "shop", "@ A 192.0.2.3", "--from", "2")
+	if output := u.want(exitLost, "add", "shop", "@ A 192.0.2.3", "--from", "2"); strings.Contains(output, "--force") {
+		t.Errorf("it advises a flag that cannot be given:\n%s", output)
+	}
 	u.want(exitOK, "lookup", "shop")
 	u.want(exitOK, "set", "shop", "@ A 192.0.2.3", "--from", "2")
+}
+
+func TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.awaitCheckpoint()
+	u.giveUp(func() { u.want(exitOK, "add", "shop", "www A 192.0.2.1") })
+	u.want(exitOK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
+	u.want(exitOK, "add", "shop", "ftp A 192.0.2.3", "--from", "2")
+}
+
+func TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.awaitCheckpoint()
+	u.giveUp(func() { u.want(exitOK, "add", "shop", "www A 192.0.2.1") })
+	u.want(exitOK, "add", "shop", "mail A 192.0.2.2")
+	setAside := must(filepath.Glob(u.file("*/shop.ark/2.*.cert")))[0]
+	if output := u.want(exitLost, "renew"); !strings.Contains(output, filepath.Base(setAside)) || !strings.Contains(output, "remove that file") {
+		t.Errorf("it does not say which file to remove:\n%s", output)
+	}
+	must(0, os.Remove(setAside))
+	u.want(exitOK, "renew")
+}
+
+func TestARepeatedClaimThatAnEditHasFinishedSucceedsThoughItsCertificateIsRetired(t *testing.T) {
+	u := newUser(t)
+	u.leavePending("claim", "shop")
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	u.awaitCheckpoint()
+	u.rescue()
+	if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+	u.want(exitOK, "verify", must(filepath.Glob(u.file("*/shop.ark/1.cert")))[0])
 }

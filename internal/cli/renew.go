@@ -85,7 +85,8 @@ func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (cha
 		switch gone := isAny(err, client.ErrLost, client.ErrNotCertified); {
 		case gone && rescued:
 			return false, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
-				"See \"ark lookup %[1]s\", and make the change again.", old.Record.Name, old.Record.Version, path)
+				"See \"ark lookup %[1]s\", and make the change again if it is missing and you still want it. Then remove that file.",
+				old.Record.Name, old.Record.Version, path)
 		case gone:
 			return false, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
 		case err != nil:

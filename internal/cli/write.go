@@ -560,7 +560,7 @@ const (
 func (w *writer) keep(result outcome, certified *cert.Certified) (path string, err error) {
 	v, r := w.client.Verifier(), certified.Record
 	seen := w.lastSeen(v, w.target)
-	known := result != lost && w.replacesData || result == saved && seen.is(r.Version-1, r.Prev)
+	known := result != lost && w.replacesData || result == saved && (seen.is(r.Version-1, r.Prev) || w.outdatesSighting(r))
 	if outdated := w.resuming && r.Version < seen.version; known && !outdated {
 		w.noteSeen(v, r)
 	}
