@@ -23,7 +23,7 @@ type Status struct {
 
 	State      string                    // "starting", "recovering", "live" or "retired"
 	Roster     uint64                    // version
-	Checkpoint *cert.CertifiedCheckpoint // nil until it has one that no retired key has signed
+	Checkpoint *cert.CertifiedCheckpoint // nil until it has one that is not retired
 	Epoch      uint64                    // the number of the checkpoint at which it began
 	View       uint64
 	Leader     int        // the seat that leads that view

@@ -9,6 +9,6 @@ They then took the true change, but believed none of its checkpoints, even after
 
 **The fix.** A handover notes its roster's scope, and binds only there. A state from under a rival supersedes nothing, and the witness takes such a handover back.
 
-**The test.** `TestLaggardsReturnFromAHandoverUnderARival` in the simulator, with two mutations. No test shows the witness's part.
+**The tests.** `TestLaggardsReturnFromAHandoverUnderARival` in the simulator, with two mutations, and `TestAHandoverUnderARivalStopsNoStatementUnderTheTrueRoster` in internal/core/node.
 
 **The cost.** None.

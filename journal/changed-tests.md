@@ -1119,17 +1119,19 @@ With the cures of the ninth attack, a second rule stopped each of these attacks,
 
 ### With replies-add-up
 
+The twelfth attacker, who wrote none of it, read these and the next.
+
 | Change | Verdict |
 |---|---|
-| The resolver's helper `replyFrom` calls `exchangeOver` on a new budget, since it has become a method. No assertion has changed | |
-| `honestMessages` in `pointers` has one more message | |
+| The resolver's helper `replyFrom` calls `exchangeOver` on a new budget, since it has become a method. No assertion has changed | As strict |
+| `honestMessages` in `pointers` has one more message | Stricter |
 
 ### With seated-but-misled
 
 | Change | Verdict |
 |---|---|
-| Two vectors whose signers are all seated, under a roster that has lost a key, are now *retired*. A new one is *ok* after changes that replace no key | |
-| `TestOnlyARetiredSignerMakesACheckpointOutlived` is now `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` | |
-| `TestAttackByAForgedLossOfASeat` has its checkpoint signed under the forged roster, since the victim no longer believes the other | |
-| The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | |
+| Two vectors whose signers are all seated, under a roster that has lost a key, are now *retired*. A new one is *ok* after changes that replace no key | As strict for the new rule. The old verdict of the first was the bug |
+| `TestOnlyARetiredSignerMakesACheckpointOutlived` is now `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` | As strict, and it fails without the fix |
+| `TestAttackByAForgedLossOfASeat` has its checkpoint signed under the forged roster, since the victim no longer believes the other | As strict. It fails if the victim stays retired |
+| The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | As strict |
 | `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | |

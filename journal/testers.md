@@ -78,8 +78,9 @@ The first three had about an hour at 4d8fb00, and the last two about half that a
 | another-log-in-place, moved-too-soon, the leads below, and the plans of a rescue | 16,842 saves under faults and upgrades; 52 power cuts; 18 plans with their arguments shuffled; 144 imports under faults | A plan listed lost races as it would a theft. [spoiled-opening](bug-spoiled-opening.md) |
 | crash-in-a-handover, silent-gathering, told-by-nobody, and more fixes of the tools | Six rescues under load, 400 spoilt certificates, and staged handovers. It only read told-by-nobody | The first fix of crash-in-a-handover could halt a shard, and that of silent-gathering did nothing. It tried the second fixes, which held |
 | The fixes of DNS | 192 questions to BIND, Knot and NSD, 18 large updates, and floods | [replies-add-up](bug-replies-add-up.md) and [honest-replies-altered](bug-honest-replies-altered.md). A URI was still saved altered by a dynamic update |
+| Those two, spoiled-opening, and the fixes of the owner's commands | 48 full disks, two rescues, homes of d98578b, 240 questions to real name servers, and 14 spoilt files | After a rescue or a change of key, `--from` refused the home's own write, a repeated claim exited with 3, and `ark renew` gave no way to end its complaint |
 
-Three more attacked the core, mostly in the simulator: [the ninth to the eleventh](attacks-on-the-fixes.md#the-ninth-on-laggards).
+Four more attacked the core, mostly in the simulator: [the ninth to the twelfth](attacks-on-the-fixes.md#the-ninth-on-laggards).
 
 ## Leads that were followed up later
 

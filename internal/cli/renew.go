@@ -14,7 +14,7 @@ func (a *app) renewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
-		Long: `When an operator's key leaves the roster, the certificates that it signed stop verifying. This replaces
+		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
 each with one from today's operators, for the same version of the same name. It needs no key, and
 writes nothing to the registry. Without FILE it renews all the certificates in --home.
 

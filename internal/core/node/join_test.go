@@ -99,3 +99,26 @@ func TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint(t *testing.T) {
 		t.Error("it does not retire on the word of five")
 	}
 }
+
+// The handover was to a third roster that does not exist, so the operator would never vouch for a lookup again.
+func TestAHandoverUnderARivalStopsNoStatementUnderTheTrueRoster(t *testing.T) {
+	r, fs := coretest.New(t, 0), faultfs.NewMemory()
+	must(0, signer.Init(fs))
+	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits}, stillEnv{}))
+	follow := func(next record.Content) {
+		change := must(next.Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
+		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+		n.reconsider()
+	}
+	follow(must(r.Roster.Amend(r.Roster.Rules)))
+	n.signer.Enter(2, 5)
+	n.signer.Witness.HandOver(3)
+
+	key, successor := record.GenerateKey(), r.Roster.Operators[12]
+	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
+	follow(must(r.Roster.Replace(12, successor)))
+	n.signer.Witness.Open(2)
+	if n.signer.Statement(&cert.Question{Asks: make([]cert.ShortAsk, 1)}) == nil {
+		t.Error("it gives no statement")
+	}
+}

@@ -378,7 +378,7 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}, Age: wire.AgeSince(current)}
 }
 
-// recentToPeekAt returns a name's recent record, unless a retired key has signed its certificate. A reader allows that of a
+// recentToPeekAt returns a name's recent record, unless its certificate is retired. A reader allows that of a
 // checkpoint alone, so it would be left with nothing.
 func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
 	newer := s.recent.get(name)

@@ -205,7 +205,7 @@ func (t *tally) noteContradictions(l *ledger.Ledger, a *Account) error {
 		case t.ranks[r.Digest()] == marked:
 			a.giveUp(r, "it has most likely lost a race to the record that is kept, since nobody is known to have endorsed it")
 		default:
-			a.giveUp(r, "the checkpoint that is kept has another record, but a retired key has signed that checkpoint")
+			a.giveUp(r, "the checkpoint that is kept has another record, but a retired key may have forged that checkpoint")
 		}
 		listed = r.Slot()
 	}
