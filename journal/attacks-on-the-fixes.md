@@ -247,5 +247,6 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 19,000,001 to 19,006,000, at e1f8317 | 0 | |
 | 21,000,001 to 21,040,000, at f5225de | 0 | |
 | 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
+| 23,000,001 to 23,032,000, at f888cd3 | 0 | |
 
 The aim of 200,000 on the final core has not been reached.

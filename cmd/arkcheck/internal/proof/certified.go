@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -111,7 +112,7 @@ func (g *Registry) members(r *reader, shard, known uint64, entry []byte) error {
 		case g.rescuedSince(h.roster, known) || g.givenUp(h, shard, known):
 			return errors.New("a header is from before a rescue")
 		case g.retired(h, known):
-			return errors.New("a member's key has left the roster")
+			return errors.New("a key of the members' roster has left it")
 		case !reached || root != h.root:
 			return errors.New("a member did not endorse it")
 		case i > 0 && before.seat >= h.seat:
@@ -151,9 +152,9 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	return h, nil
 }
 
-// retired reports whether the key that signed a header has lost its seat by some version of the roster.
+// retired reports whether any key of a header's roster has lost its seat by some later version.
 func (g *Registry) retired(h header, version uint64) bool {
-	return version > h.roster && !g.rosters[version-1].signers[h.seat].Equal(g.rosters[h.roster-1].signers[h.seat])
+	return version > h.roster && !slices.EqualFunc(g.rosters[version-1].signers, g.rosters[h.roster-1].signers, func(a, b ed25519.PublicKey) bool { return a.Equal(b) })
 }
 
 func (r *reader) path() (siblings []Digest) {
