@@ -240,7 +240,8 @@ func TestARetiredKeyCountsOnlyForAClientThatHadNotHeardOfTheChange(t *testing.T)
 	}{
 		{"a signer has left, and the client knew", 8, 2, false},
 		{"a signer has left, and the client did not know", 8, 1, true},
-		{"another operator has left", 9, 2, true},
+		{"another operator has left, and the client knew", 9, 2, false},
+		{"another operator has left, and the client did not know", 9, 1, true},
 		{"the client knew of a change that the history lacks", 9, 3, false},
 	} {
 		s := newStory()
