@@ -1133,6 +1133,6 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | Two vectors whose signers are all seated, under a roster that has lost a key, are now *retired*. A new one is *ok* after changes that replace no key | As strict for the new rule. The old verdict of the first was the bug |
 | `TestOnlyARetiredSignerMakesACheckpointOutlived` is now `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` | As strict, and it fails without the fix |
 | `TestAttackByAForgedLossOfASeat` has its checkpoint signed under the forged roster, since the victim no longer believes the other | As strict. It fails if the victim stays retired |
-| arkcheck's own verifier refuses a certificate whose roster has lost any key, and the judge's test demands that of a client that knew | |
+| arkcheck's own verifier refuses a certificate whose roster has lost any key, and the judge's test demands that of a client that knew | Stricter, by a later reading of the diff: the verifier refuses all that it did and more, the one case that turned from valid to broken was the bug, and a new case keeps the certificate valid for a client that did not know |
 | The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | As strict |
-| `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | |
+| `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | Stricter, by a later reading of the diff: every old step and assertion is kept, and the new step only adds two demands |

@@ -10,6 +10,7 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 
 Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bug-slow-claim.md).
 Another found that [an operator which waited at a handover logged nothing](#a-run-in-which-keys-failed).
+The run at d118cda found [a call that ended late, and a repeated command that was called lost](#a-run-which-broke-p38-and-p67).
 With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
@@ -54,10 +55,13 @@ With at most four liars, no run lost a saved write that a rescue had not listed,
 | | | The episode `rekey-all`, which `keys` had left out, and `thieves` without its faults | Passed |
 | 8f5536f | 9101 | `keys`, with the first fix | **P51** and **P43**, as before |
 | 27d03ee | 9101 | `keys`, with a draft of the second fix | Passed |
+| d118cda | 9201 | All 30 parts of `everything` but `rosters` and `machines` | Passed |
+| | | `rosters` | **P38**: [one of 25,845 calls ended 3.15 s late](#a-run-which-broke-p38-and-p67) |
+| | | `machines` | **P67**: [a saved change, run again after a kill, exited with 3](#a-run-which-broke-p38-and-p67) |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
-Both breaches of P38 came as an outage on two shards ended. Many clients were late together, and they all live in the driver's one process, so it was probably short of processors. `readers` passed with the same seed when it had the cores nearly to itself, though on a later commit. `rosters` was not run again with its seed.
+The first two breaches of P38 came as an outage on two shards ended. Many clients were late together, and they all live in the driver's one process, so it was probably short of processors. `readers` passed with the same seed when it had the cores nearly to itself, though on a later commit. `rosters` was not run again with its seed.
 
 **The workloads passed both checkers, but refused much**: 21% of all operations in `thieves`, 34% in `spread` and 75% in `swamped`. Another cluster shared their cores, so those figures say little of the registry.
 With the cores to itself, `thieves` refused 9.4% of all operations and 5.1% of the plain lookups at 05f2209, and 5.4% and 1.0% at d98578b. That is one run of each.
@@ -198,6 +202,33 @@ In seven of them the load was short of processors, and sent 2 to 10% of its requ
 
 The victims fared no worse than other names. In the second run, each time that a seat refused an update as overloaded, it was for want of room in its lane. That was commonest just after a new epoch, and the liars brought one about every 5 or 6 s.
 The lab's owner gives up on an overloaded registry after 2 s, so 70 of those 71 updates had only one call. Whether another would have got through was not measured.
+
+The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
+
+## A run which broke P38 and P67
+
+The run with seed 9201 was made from a new clone of d118cda, by another reader who wrote none of the registry's code. Four parts ran at a time, each on 8 cores of its own, and the upgrade started from d98578b. No part was run twice. `keys` passed.
+The plans recorded 129,490 writes, 258,120 fresh reads and 54,822 stale ones, of which the judge made 2,379,890 comparisons. Two of those failed. The longest step that P10 demanded took 5.7 s, and the slowest return of an operator that had lost its memory 15.8 s.
+
+**In `rosters`, one claim ended 3.15 s after its deadline** (P38). The grace is 3 s. An outage on two shards had just ended, and about 1,500 calls were waiting in the driver's one process. In that plan 35 calls ended over 1 s late, both writes and lookups.
+For two seconds the load signed 7 records a second, against about 60 before. So the driver was probably short of processors, as in the two earlier breaches. That is not proven: no profile was taken, and a wait inside the client is not ruled out.
+
+**In `machines`, a change that was saved was called lost** (P67). An `ark set --from 51` saved version 52, printed its result, and was killed. Another writer saved version 53. The same command was run again from the same home. It exited with 3, and said "your record was not saved". The change is in the history once.
+By a reading of the code, the kill came after the command had forgotten its record, which is the second case of [repeated-or-new](bug-repeated-or-new.md). The second run was then a new command. It found its own data at version 52, looked again to confirm that, and found version 53.
+So `--from` kept the change from being made twice, but did not make the exit code true. The case was not reproduced. The judge excuses such a run only for a claim, and was not changed.
+
+The workloads had no wrong answer, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `three-thieves` | 0.4% | `spread` | 8.6% |
+| `honest-nine` | 1.1% | `ousting` | 12% |
+| `spread-rollback` | 2.0% | `thieves` | 24% |
+| `spread-wipe` | 3.9% | `swamped-roster` | 42% |
+| `long-partition` | 4.4% | `swamped` | 49% |
+
+In seven of them the load was short of processors, and sent 1 to 14% of its requests late. When they ended, 362 operations in `swamped-roster` had no outcome, 15 in `ousting`, four in `thieves` and two in `long-partition`.
+`swamped-roster` refused more than the 33 to 39% of the earlier runs. `honest-nine` refused 882 operations, against one with seed 6101, which also ran four parts at a time. That is one run of each, and no cause was looked for.
 
 The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
