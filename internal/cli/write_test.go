@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -412,6 +413,20 @@ func TestACommandThatWasKilledAsItSaidSavedIsOver(t *testing.T) {
 	output := u.want(exitOK, "add", "shop", "www A 192.0.2.1")
 	if must(c.Lookup(t.Context(), "shop")).Record.Version == removed.Version {
 		t.Errorf("the next command exits with 0, and has written nothing:\n%s", output)
+	}
+}
+
+// The first run may have been killed after it had forgotten its record, so that its owner never saw the exit code.
+func TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost(t *testing.T) {
+	knownbug.Expect(t, "repeated-or-new", "is saved, and its repetition exits with 3")
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	change := []string{"set", "shop", "@ A 192.0.2.1", "--from", "1"}
+	u.want(exitOK, change...)
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, nil, key))
+	if code := exitCode(u.run(t.Context(), io.Discard, change...)); code != exitOK {
+		t.Errorf("the change is saved, and its repetition exits with %d", code)
 	}
 }
 
