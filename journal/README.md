@@ -364,6 +364,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [unread-after-a-restart](bug-unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds. **Open** |
 | [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add \| head -1`, the same command said "Saved" and wrote nothing |
 | [repeated-or-new](bug-repeated-or-new.md) | A client cannot always tell a repeated write from a new one. **Open** |
+| [repeated-from](bug-repeated-from.md) | A saved change with `--from` was called lost when it was run again |
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
 | [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |

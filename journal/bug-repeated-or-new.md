@@ -5,7 +5,7 @@
 **How it shows.** The first three cases matter only if somebody has changed the name between the two runs.
 
 1. A command is killed after it has printed "Saved", and before it has forgotten its record. The next one like it is taken for its repetition. It exits with 0 and writes nothing, though it says that others have written since.
-2. A command is killed after it has forgotten its record, and before it has exited. Run again, it makes the change anew. So does one that is run again from another `--home`. With `--from` it writes nothing, but exits with 3, which means "lost". [The check of the promises](wide-check.md) met that once, with seed 9201.
+2. A command is killed after it has forgotten its record, and before it has exited. Run again, it makes the change anew. So does one that is run again from another `--home`. With `--from` it writes nothing, and [reports what the first run did](bug-repeated-from.md).
 3. A library's claim has no outcome, though it is saved, and the name is then released. Called again, it takes the name back.
 4. A key in an SSH agent or a token claims a released name just as it once did. The outcome is unknown until the owner says that the first claim is old.
 
@@ -16,5 +16,5 @@
 **What a caller can do.** `--from` says which version a command means to change. A program keeps the record that `BeforeSend` shows it, and gives that to `Save`, or in JavaScript to `earlier`.
 
 **The tests.** `TestACommandThatWasKilledAsItSaidSavedIsOver` in internal/cli and `TestAClaimThatIsCalledAgainAfterAnUnknownOutcomeDoesNotUndoARelease` in client show the first and third cases, and are expected to fail.
-The second leaves a home just as a finished command does, so no test can demand anything else of it, except with `--from`. The command could then read the next version, and exit with 0 if that is just what it would have made.
-That has not been tried, and `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost` is expected to fail. `TestASlowClaimWithAKeyThatAlwaysSignsAlikeSaysThatItCannotTell` shows the fourth.
+The second leaves a home just as a finished command does, so no test can demand anything else of it, except with `--from`, which is [fixed](bug-repeated-from.md).
+`TestASlowClaimWithAKeyThatAlwaysSignsAlikeSaysThatItCannotTell` shows the fourth.

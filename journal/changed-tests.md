@@ -1136,3 +1136,10 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | arkcheck's own verifier refuses a certificate whose roster has lost any key, and the judge's test demands that of a client that knew | Stricter, by a later reading of the diff: the verifier refuses all that it did and more, the one case that turned from valid to broken was the bug, and a new case keeps the certificate valid for a client that did not know |
 | The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | As strict |
 | `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | Stricter, by a later reading of the diff: every old step and assertion is kept, and the new step only adds two demands |
+
+### With repeated-from
+
+| Change | Verdict |
+|---|---|
+| `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost` is no longer expected to fail. Its steps are the same, but it now takes the exit code as the other tests do. It had read a success as code 1, and so could never have passed | |
+| The connections of the tests in internal/cli can withhold history, which only a new test asks for | |

@@ -215,7 +215,7 @@ For two seconds the load signed 7 records a second, against about 60 before. So 
 
 **In `machines`, a change that was saved was called lost** (P67). An `ark set --from 51` saved version 52, printed its result, and was killed. Another writer saved version 53. The same command was run again from the same home. It exited with 3, and said "your record was not saved". The change is in the history once.
 By a reading of the code, the kill came after the command had forgotten its record, which is the second case of [repeated-or-new](bug-repeated-or-new.md). The second run was then a new command. It found its own data at version 52, looked again to confirm that, and found version 53.
-So `--from` kept the change from being made twice, but did not make the exit code true. The case was not reproduced. The judge excuses such a run only for a claim, and was not changed.
+So `--from` kept the change from being made twice, but did not make the exit code true. The case was not reproduced. The judge excuses such a run only for a claim, and was not changed. It has since been reproduced, and [fixed](bug-repeated-from.md).
 
 The workloads had no wrong answer, and refused these shares of all operations:
 

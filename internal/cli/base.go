@@ -32,7 +32,7 @@ func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
 	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
 	// Give it in scripts, whose own lookups renew that memory. No gain was measured; journal/cli.md has the reasoning.
-	cmd.Flags().Uint64Var(&f.version, "from", 0, "fail unless the name is still at this `version`")
+	cmd.Flags().Uint64Var(&f.version, "from", 0, "write only if the name is still at this `version`")
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {
@@ -44,15 +44,13 @@ func (f *baseFlags) registerForce(cmd *cobra.Command) {
 }
 
 // checkBase fails unless current is the version that a change was made from.
-func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error {
-	base := sighting{version: f.version}
+func (w *writer) checkBase(ch change, current *record.Record) error {
+	f, base := w.flags.base, w.namedBase()
 	if base.version == 0 {
 		if ch.Verb != set || ch.revise != nil || f.force {
 			return nil
 		}
 		base = w.lastSeen(w.client.Verifier(), ch.Name)
-	} else if seen, _ := w.lastSeenEver(w.client.Verifier(), ch.Name); seen.version == base.version {
-		base = seen // After a rescue, that number may belong to another record than the one that was read.
 	}
 	switch {
 	case base.is(current.Version, current.Digest()):
@@ -68,6 +66,15 @@ func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error
 	}
 	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
 		"Read it with \"ark lookup %[2]s\", and make your change to that.", base.version, ch.Name, current.Version)
+}
+
+// namedBase returns the version that --from names. After a rescue that number may belong to another record than the one that was read,
+// so it has a digest too if it is the version that was last seen here.
+func (w *writer) namedBase() sighting {
+	if seen, _ := w.lastSeenEver(w.client.Verifier(), w.target); seen.version == w.flags.base.version {
+		return seen
+	}
+	return sighting{version: w.flags.base.version}
 }
 
 // outdatesSighting reports whether r, which is saved, was made with --from and has the number of the version that was last seen here.

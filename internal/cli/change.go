@@ -52,6 +52,15 @@ func (ch change) apply(ctx context.Context, c *client.Client, from *record.Recor
 	return c.Release(ctx, from, keys...)
 }
 
+// isNeedlessAt reports whether a version, which may be nil, is already as an edit, a transfer or a release asks.
+func (ch change) isNeedlessAt(from *record.Record) bool {
+	if from == nil || ch.Verb == claim {
+		return false
+	}
+	next, err := ch.draft(from)
+	return err == nil && changesNothing(next, from) || ch.Verb == release && from.Owner.IsNobody()
+}
+
 // draft returns what apply would sign.
 func (ch change) draft(from *record.Record) (record.Content, error) {
 	switch ch.Verb {

@@ -20,11 +20,12 @@ import (
 // A user has a home directory with a key, and a registry of four to run commands against.
 type user struct {
 	*testing.T
-	cluster  *inproc.Cluster
-	home     string
-	opened   map[string]record.Signer    // keys that stand in for their files
-	dropping atomic.Pointer[func() bool] // a connection that is made while this is set asks it, of each write, whether that is lost
-	asked    sync.Map                    // the hashes of the names that any server has been asked for
+	cluster     *inproc.Cluster
+	home        string
+	opened      map[string]record.Signer    // keys that stand in for their files
+	dropping    atomic.Pointer[func() bool] // a connection that is made while this is set asks it, of each write, whether that is lost
+	withholding atomic.Pointer[func()]      // while this is set, it is called in place of answering a request for history
+	asked       sync.Map                    // the hashes of the names that any server has been asked for
 }
 
 func newUser(t *testing.T) *user {
@@ -99,6 +100,11 @@ func (c usersConn) Recv() (wire.Message, error) {
 		case *wire.Ask:
 			for _, name := range m.Names {
 				c.user.asked.Store(name, true)
+			}
+		case *wire.GetHistory:
+			if withhold := c.user.withholding.Load(); withhold != nil {
+				(*withhold)()
+				continue
 			}
 		case *wire.Submit:
 			if c.drops != nil && (*c.drops)() {

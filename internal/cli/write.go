@@ -105,9 +105,13 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		_, w.unique = record.Uniquely(keys...)
 		w.alreadyKept = !w.unique && len(w.filesOf(w.client.Verifier(), w.target, "*.cert")) > 0
 	}
-	from, err := w.base(ch)
+	current, err := w.base(ch)
 	if err != nil {
 		return err
+	}
+	from := current.Record
+	if named := w.flags.base.version; named > 0 && from != nil && named < from.Version && w.flags.propose == "" {
+		return w.concludeFromOlderVersion(ch, from, keys)
 	}
 	if from != nil && !from.Owner.IsNobody() && ch.Verb != claim {
 		ch, err = w.prepare(ch, from, keys)
@@ -125,6 +129,8 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	switch {
 	case mayRedo && errors.Is(err, client.ErrLost):
 		return errOvertaken
+	case errors.Is(err, client.ErrLost) && ch.isNeedlessAt(from):
+		return w.concludeNeedless(current.Certified())
 	case errors.Is(err, client.ErrClaimedBefore):
 		return w.concludeClaimedBefore()
 	}
@@ -143,16 +149,26 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	return w.conclude(ended, err)
 }
 
-// base returns the version that a change is made from, which is nil for a name that was never claimed.
-func (w *writer) base(ch change) (*record.Record, error) {
+// concludeNeedless ends a command that found nothing to do, and then saw another write to the name. It has signed nothing that could
+// have lost, and the name was as it asked while it ran, perhaps by an earlier run's doing.
+func (w *writer) concludeNeedless(certified *cert.Certified) error {
+	if err := w.client.Verifier().Certified(certified); err != nil { // There has been news of a rescue, or of retired keys.
+		return fail(exitUnavailable, "nothing was written, and the version that was read no longer verifies: %v\nRun the same command again.", err)
+	}
+	w.notef("other commands have written to %s since version %d was read; see \"ark history %[1]s\"", w.target, certified.Record.Version)
+	return w.finish(unchanged, certified)
+}
+
+// base looks up the version that a change is made from. The result has no record for a name that was never claimed.
+func (w *writer) base(ch change) (*client.Result, error) {
 	if ch.Verb == claim && !w.flags.released {
-		return nil, nil // a lookup would tell the operators which name is wanted
+		return new(client.Result), nil // a lookup would tell the operators which name is wanted
 	}
 	current, err := w.client.Lookup(w.ctx, w.target)
 	if err != nil {
 		return nil, fail(exitUnavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", w.target, err)
 	}
-	return current.Record, nil
+	return current, nil
 }
 
 // prepare does the owner's part of a change to a name that has an owner: it works out the new data, shows what will
@@ -182,7 +198,7 @@ func (w *writer) prepare(ch change, from *record.Record, keys []record.Signer) (
 	if err := w.checkNotFinished(ch); err != nil {
 		return ch, err
 	}
-	if err := w.checkBase(w.flags.base, ch, from); err != nil {
+	if err := w.checkBase(ch, from); err != nil {
 		return ch, err
 	}
 	switch {
@@ -251,7 +267,7 @@ type writer struct {
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
 	redoable     bool // the change is made again if another write comes first
-	resuming     bool // the record being sent is an earlier command's, so it may have left already
+	resuming     bool // the record is an earlier command's, so it may have left already, and be out of date
 
 	unique, alreadyKept bool          // as in pending
 	resumedClaim        *resumedClaim // nil unless this run has sent an earlier run's claim, and found it saved

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -418,14 +417,13 @@ func TestACommandThatWasKilledAsItSaidSavedIsOver(t *testing.T) {
 
 // The first run may have been killed after it had forgotten its record, so that its owner never saw the exit code.
 func TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost(t *testing.T) {
-	knownbug.Expect(t, "repeated-or-new", "is saved, and its repetition exits with 3")
 	u := newUser(t)
 	u.want(exitOK, "claim", "shop")
 	change := []string{"set", "shop", "@ A 192.0.2.1", "--from", "1"}
 	u.want(exitOK, change...)
 	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
 	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, nil, key))
-	if code := exitCode(u.run(t.Context(), io.Discard, change...)); code != exitOK {
+	if code, _ := u.ark(change...); code != exitOK {
 		t.Errorf("the change is saved, and its repetition exits with %d", code)
 	}
 }
