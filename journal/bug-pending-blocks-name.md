@@ -15,4 +15,4 @@
 **An independent attack.** An invented release is sent without a lookup, and was dropped only if nine seats refused it before the command's time ran out. The lookup now comes first, so it costs one whenever a command finishes another's write.
 The test is `TestAReleaseThatFollowsNothingIsDroppedWithoutBeingSentAgain`.
 
-**What is left.** The same `ark submit`, run again, goes on exiting with 7, since the missing version may yet be saved.
+**What is left.** The same `ark submit`, run again, goes on exiting with 7, since the missing version may yet be saved. After a rescue [it ends](bug-orphan-repeated.md).

@@ -158,3 +158,22 @@ func TestARepeatedClaimThatAnEditHasFinishedSucceedsThoughItsCertificateIsRetire
 	}
 	u.want(exitOK, "verify", must(filepath.Glob(u.file("*/shop.ark/1.cert")))[0])
 }
+
+func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
+	for _, command := range []string{"add shop mail A 192.0.2.2", "release shop --yes"} {
+		t.Run(command, func(t *testing.T) {
+			u, args := newUser(t), strings.Fields(command)
+			u.want(exitOK, "claim", "shop")
+			u.awaitCheckpoint()
+			u.giveUp(func() {
+				u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+				u.leavePending(args...)
+			})
+			if output := u.want(exitLost, args...); !strings.Contains(output, "follows a version which the registry does not have") {
+				t.Errorf("it does not say what became of the first run:\n%s", output)
+			}
+			u.wantVersion(u.cluster.Client(), 1)
+			u.want(exitOK, args...) // The owner has been told, and means it.
+		})
+	}
+}

@@ -344,6 +344,12 @@ func (w *writer) resume() (done bool, err error) {
 		w.notef("that write follows a version which the registry does not have, so it is dropped")
 		return false, w.forget()
 	}
+	// Without a rescue the missing version is a draft's, and may yet be saved. It is the lookup that brings news of one.
+	if repeated && signed.Name != record.RosterName && w.followsNothing(signed) && w.client.Verifier().LastRescue() > 0 {
+		w.notef("that write follows a version which the registry does not have, as when a rescue has given that up, so it is dropped")
+		return true, cmp.Or(w.forget(),
+			fail(exitLost, "the change is not saved. See \"ark lookup %s\", and make it again if you still want it.", w.target))
+	}
 	w.resuming, w.replacesData = true, earlier.ReplacesData
 	result, certified, err := w.interpret(w.save(nil, signed))
 	switch {
