@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -47,7 +48,7 @@ changes of roster in the directory.`,
 			if err != nil {
 				return auditError(err)
 			}
-			a.reportAudit(reports...)
+			a.reportAudit("", reports...)
 			return nil
 		},
 	}
@@ -63,8 +64,9 @@ func (a *app) auditDirectory(ctx context.Context, v *cert.Verifier, path string)
 	}
 	defer dir.Close()
 	report, err := audit.Directory(ctx, dir, v, a.progress())
+	var warning string
 	if errors.Is(err, cert.ErrUnknownRoster) {
-		if v, err = a.learnRosters(ctx, dir); err != nil {
+		if v, warning, err = a.learnRosters(ctx, dir); err != nil {
 			return err
 		}
 		report, err = audit.Directory(ctx, dir, v, a.progress())
@@ -72,32 +74,32 @@ func (a *app) auditDirectory(ctx context.Context, v *cert.Verifier, path string)
 	if err != nil {
 		return auditError(err)
 	}
-	a.reportAudit(report)
+	a.reportAudit(warning, report)
 	return nil
 }
 
 // learnRosters returns a Verifier for a directory that is of a later roster than is known here. It asks the operators first, since retired
-// keys could have forged the rosters in the directory. If none answers it follows those, but does not remember them.
-func (a *app) learnRosters(ctx context.Context, dir disk.FS) (*cert.Verifier, error) {
+// keys could have forged the rosters in the directory. If none answers it follows those with a warning, but does not remember them.
+func (a *app) learnRosters(ctx context.Context, dir disk.FS) (v *cert.Verifier, warning string, _ error) {
 	a.notef("the roster has changed; asking the operators for it")
-	var v *cert.Verifier
 	unanswered := a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
 		v = c.Verifier()
 		_, err := newestRoster(ctx, c)
 		return err
 	})
 	if v == nil || exitCode(unanswered) != exitUnavailable {
-		return v, unanswered
+		return v, "", unanswered
 	}
 	stored, err := members.StoredChanges(dir, v.Genesis())
 	if err := cmp.Or(err, v.Follow(stored...)); err != nil {
-		return nil, auditError(err)
+		return nil, "", auditError(err)
 	}
 	if len(stored) == 0 {
-		return nil, unanswered
+		return nil, "", unanswered
 	}
-	a.notef("warning: too few operators answer, so roster %d is taken from the directory itself. Retired keys could have forged it", len(stored)+1)
-	return v, nil
+	warning = fmt.Sprintf("too few operators answer, so roster %d is taken from the directory itself. Retired keys could have forged it", len(stored)+1)
+	a.notef("warning: %s", warning)
+	return v, warning, nil
 }
 
 func auditError(err error) error {
@@ -124,7 +126,8 @@ func (a *app) progress() audit.Progress {
 	}
 }
 
-func (a *app) reportAudit(reports ...audit.Report) {
+// reportAudit puts any warning in the JSON, since a program does not read what a person has been told on standard error.
+func (a *app) reportAudit(warning string, reports ...audit.Report) {
 	type view struct {
 		Shard      int           `json:"shard"`
 		Checkpoint uint64        `json:"checkpoint"`
@@ -138,7 +141,11 @@ func (a *app) reportAudit(reports ...audit.Report) {
 	for _, r := range reports {
 		shards = append(shards, view{r.Checkpoint.Shard, r.Checkpoint.Number, r.Checkpoint.Root, r.Checkpoint.Names, r.Records, r.Signatures, r.Withheld})
 	}
-	a.report(map[string]any{"valid": true, "shards": shards}, func() {
+	result := map[string]any{"valid": true, "shards": shards}
+	if warning != "" {
+		result["warning"] = warning
+	}
+	a.report(result, func() {
 		for _, s := range shards {
 			a.printf("Shard %d is sound at checkpoint %d: %d names, %d records, %d signatures, root %.12s.",
 				s.Shard, s.Checkpoint, s.Names, s.Records, s.Signatures, s.Root)

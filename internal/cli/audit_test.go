@@ -24,6 +24,9 @@ func TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown(t *testing.T) 
 	if output, err := audit(); err != nil || !strings.Contains(output, "is sound") || !strings.Contains(output, "roster 2 is taken from") {
 		t.Errorf("%v\n%s", err, output)
 	}
+	if output, err := d.ark("audit", "data", "--timeout", "1ns", "--json"); err != nil || !strings.Contains(output, `"warning": "too few operators answer`) {
+		t.Errorf("a program is not warned: %v\n%s", err, output)
+	}
 	// Retired keys may have forged them, so an audit must not leave the auditor believing in them.
 	if known := must((&app{home: "home", genesisPath: "genesis.json"}).verifier()).Roster().Version(); known != 1 {
 		t.Errorf("the home directory now knows roster %d", known)
