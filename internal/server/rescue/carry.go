@@ -186,47 +186,64 @@ func (t *tally) count(seat int, r *record.Record, towards rank) {
 	}
 }
 
+// A contradiction is what a record suggests about a ledger that has another in its slot. The gravest comes last.
+type contradiction int
+
+const (
+	noContradiction contradiction = iota
+	lostRace
+	uncheckable // It follows a version that the ledger does not have, so nothing shows who may sign it.
+	possibleTheft
+)
+
+var contradictionWords = [...]string{
+	lostRace: "it has most likely lost a race to the record that is kept, since nobody is known to have endorsed it",
+	uncheckable: "it follows a version that is not kept, so its signature cannot be checked, and a liar may have made it up; " +
+		"if an owner has its certificate, hand that in",
+	possibleTheft: "the checkpoint that is kept has another record, but a retired key may have forged that checkpoint",
+}
+
 // noteContradictions lists each slot in which a source shows another record than the ledger does. Misled operators may have certified
-// that ledger, and the other record may be the one that was saved.
+// that ledger, and the other record may be the one that was saved. A slot is listed once, for the gravest of its records.
 func (t *tally) noteContradictions(l *ledger.Ledger, a *Account) error {
-	var listed record.Slot
-	bestFirst := func(a, b *record.Record) int {
-		return cmp.Or(a.Slot().Compare(b.Slot()), t.likelierFirst(a, b), bySlot(a, b))
-	}
-	for _, r := range slices.SortedFunc(maps.Values(t.records), bestFirst) {
-		if r.Slot() == listed {
-			continue
-		}
-		switch rivals, err := t.rivalsAKeptRecord(l, r); {
-		case err != nil:
+	records, gravest := slices.SortedFunc(maps.Values(t.records), bySlot), noContradiction
+	for i, r := range records {
+		found, err := t.contradictionBy(l, r)
+		if err != nil {
 			return err
-		case !rivals:
-			continue
-		case t.ranks[r.Digest()] == marked:
-			a.giveUp(r, "it has most likely lost a race to the record that is kept, since nobody is known to have endorsed it")
-		default:
-			a.giveUp(r, "the checkpoint that is kept has another record, but a retired key may have forged that checkpoint")
 		}
-		listed = r.Slot()
+		gravest = max(gravest, found)
+		if endsSlot := i+1 == len(records) || records[i+1].Slot() != r.Slot(); endsSlot && gravest != noContradiction {
+			a.giveUp(r, contradictionWords[gravest])
+			gravest = noContradiction
+		}
 	}
 	return nil
 }
 
-// rivalsAKeptRecord reports whether a ledger has another record in r's slot, unless it also shows that r is forged.
-func (t *tally) rivalsAKeptRecord(l *ledger.Ledger, r *record.Record) (bool, error) {
+// contradictionBy finds none unless a ledger has another record in r's slot, nor if it also shows that r is forged.
+func (t *tally) contradictionBy(l *ledger.Ledger, r *record.Record) (contradiction, error) {
 	kept, err := l.History(r.Slot(), 1)
 	if err != nil || len(kept) == 0 || kept[0].Digest() == r.Digest() {
-		return false, err
+		return noContradiction, err
 	}
 	var prev *record.Record
 	if r.Version > 1 {
 		before, err := l.History(record.Slot{Name: r.Slot().Name, Version: r.Version - 1}, 1)
 		if err != nil {
-			return false, err
+			return noContradiction, err
 		}
 		prev = before[0]
 	}
-	return r.Follows(prev) != nil || r.Verify(t.verifier.ID(), prev) == nil, nil
+	switch follows, rank := r.Follows(prev) == nil, t.ranks[r.Digest()]; {
+	case follows && r.Verify(t.verifier.ID(), prev) != nil:
+		return noContradiction, nil
+	case !follows && rank <= endorsed:
+		return uncheckable, nil
+	case rank == marked:
+		return lostRace, nil
+	}
+	return possibleTheft, nil
 }
 
 func bySlot(a, b *record.Record) int {

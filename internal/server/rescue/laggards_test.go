@@ -210,3 +210,46 @@ func TestTheLoserOfARaceIsToldFromARecordThatMayHaveBeenSaved(t *testing.T) {
 	s.say(won, signed, 1)
 	wantListed("one that a fold has taken", 1, false)
 }
+
+// sceneWithTwoVersions has a ledger with two versions of one name, and returns those too.
+func sceneWithTwoVersions() (*scene, []*record.Record) {
+	s := newScene()
+	own := s.claim(2)
+	dir, _ := s.ledgerOf(own[0], quorum)
+	l := must(ledger.Open(dir, s.v, 0))
+	update := must(l.Prepare(own[1:]))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+	s.Ledgers = append(s.Ledgers, dir)
+	return s, own
+}
+
+// Nothing shows who may sign a record that follows an unknown version, so any one liar can make one up for any slot.
+func TestARecordThatFollowsNoKeptVersionIsNotListedAsATheftAndHidesNone(t *testing.T) {
+	s, own := sceneWithTwoVersions()
+	s.rekey(4)
+	wantListed := func(what, words string) {
+		t.Helper()
+		if listed := must(s.plan()).Accounts[0].GivenUp; len(listed) != 1 || !strings.Contains(listed[0].Why, words) {
+			t.Errorf("with %s the plan lists %v", what, listed)
+		}
+	}
+	rival := own[0].Next()
+	rival.Data = []byte("another")
+	orphan := rival
+	orphan.Prev = record.Digest{31: 1} // which sorts it before the other
+	s.say(won, must(orphan.With(own[1].Shares)), 0)
+	wantListed("a liar's record", "a liar may have made it up")
+	s.say(won, must(rival.Sign(s.v.ID(), own[0], s.owners[own[0].Digest()])), 1)
+	wantListed("an owner's record beside it", "the checkpoint that is kept has another record")
+}
+
+func TestACertifiedRecordThatFollowsNoKeptVersionIsListedAsAPossibleTheft(t *testing.T) {
+	s, own := sceneWithTwoVersions()
+	orphan := own[0].Next()
+	orphan.Prev = record.Digest{1}
+	s.handIn(must(orphan.With(own[1].Shares)), quorum)
+	s.rekey(4)
+	if listed := must(s.plan()).Accounts[0].GivenUp; len(listed) != 1 || !strings.Contains(listed[0].Why, "the checkpoint that is kept has another record") {
+		t.Errorf("the plan lists %v", listed)
+	}
+}
