@@ -50,24 +50,33 @@ func Unpack(m *dns.Msg, packet []byte) error {
 	return m.Unpack(packet)
 }
 
-// Guard is the DecorateReader of a dns.Server. Of a message that Unpack would refuse it passes on the header alone, so the handler
+// Guard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack it passes on the header alone, so the handler
 // gets a request with no question, and the sender an error.
-func Guard(r dns.Reader) dns.Reader { return guard{r} }
+func Guard(r dns.Reader) dns.Reader { return guard{r, check} }
 
-type guard struct{ inner dns.Reader }
+// StrictGuard is Guard, and does the same to a message that the library cannot read. The library would answer that by itself, and as if
+// it had been a query. The price is that each message is unpacked twice.
+func StrictGuard(r dns.Reader) dns.Reader {
+	return guard{r, func(packet []byte) error { return Unpack(new(dns.Msg), packet) }}
+}
+
+type guard struct {
+	inner dns.Reader
+	check func(packet []byte) error
+}
 
 func (g guard) ReadTCP(conn net.Conn, timeout time.Duration) ([]byte, error) {
 	packet, err := g.inner.ReadTCP(conn, timeout)
-	return safePartOf(packet), err
+	return g.safePartOf(packet), err
 }
 
 func (g guard) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.SessionUDP, error) {
 	packet, session, err := g.inner.ReadUDP(conn, timeout)
-	return safePartOf(packet), session, err
+	return g.safePartOf(packet), session, err
 }
 
-func safePartOf(packet []byte) []byte {
-	if check(packet) != nil {
+func (g guard) safePartOf(packet []byte) []byte {
+	if g.check(packet) != nil {
 		return headerOf(packet)
 	}
 	return packet

@@ -132,7 +132,7 @@ func (s *Server) Serve(ctx context.Context, addr string, listening func(addr str
 	servers, ctx := errgroup.WithContext(ctx)
 	gated := admit.NewGate(admit.Limits{Connections: 1024, ConnectionsPerSource: 2 * maxWaiting, Requests: 10_000}).Listen(ctx, tcp)
 	for _, server := range []*dns.Server{{PacketConn: udp, UDPSize: maxDatagram}, {Listener: gated, MaxTCPQueries: -1}} {
-		server.DecorateReader, server.MsgAcceptFunc, server.TsigProvider = pointers.Guard, acceptRequests, s.cfg.Secrets
+		server.DecorateReader, server.MsgAcceptFunc, server.TsigProvider = pointers.StrictGuard, acceptRequests, s.cfg.Secrets
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, m *dns.Msg) { s.handle(ctx, w, m) })
 		server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { server.Shutdown() }) }
 		servers.Go(server.ActivateAndServe)
@@ -212,7 +212,9 @@ func (s *Server) authenticate(m *dns.Msg, verified error) (*secret, error) {
 	t := m.IsTsig()
 	isStray := func(rr dns.RR) bool { other, ok := rr.(*dns.TSIG); return ok && other != t }
 	switch now := uint64(time.Now().Unix()); {
-	case len(m.Question) != 1 || slices.ContainsFunc(m.Extra, isStray):
+	case len(m.Question) == 0: // The guard has passed on only the header.
+		return nil, refuse(dns.RcodeFormatError, "the message is malformed, or has a record that cannot be read, such as an AMTRELAY with a relay and the D bit")
+	case len(m.Question) > 1 || slices.ContainsFunc(m.Extra, isStray):
 		return nil, refuse(dns.RcodeFormatError, "the message is malformed")
 	case t == nil:
 		return nil, nil

@@ -1,6 +1,7 @@
 package updates
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -86,7 +87,7 @@ func (w *world) serve(cfg Config) (addr string, stop func()) {
 		cfg.Timeout = patience
 	}
 	cfg.Names, cfg.Keys, cfg.Secrets = []string{"a.ark", "b.ark"}, []record.Signer{w.owner}, must(ParseSecrets(testSecrets))
-	cfg.Log, cfg.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+	cfg.Log, cfg.Metrics = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), prometheus.NewRegistry()
 	ctx, cancel := context.WithCancel(w.Context())
 	listening, ended := make(chan string), make(chan error, 1)
 	go func() { ended <- must(New(cfg)).Serve(ctx, "127.0.0.1:0", func(addr string) { listening <- addr }) }()
@@ -576,4 +577,29 @@ func TestARecordThatWouldBeSavedAlteredIsRefused(t *testing.T) {
 	m.Ns[0] = &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: dns.TypeURI, Class: dns.ClassINET, Ttl: 5}, Rdata: "00010001615c62"}
 	w.expect(dial(t, "udp", addr), signed(m, "all"), "REFUSED")
 	w.expectData("")
+}
+
+// The library cannot read such a record. Its own reply has the opcode of a query, so that nsupdate does not even show the code.
+func TestAnUpdateThatCannotBeReadIsAnsweredAsAnUpdateAndLogged(t *testing.T) {
+	w, logged := newWorld(t), make(logLines, 1)
+	addr, _ := w.serve(Config{Log: slog.New(slog.NewTextHandler(logged, nil))})
+	for _, network := range []string{"udp", "tcp"} {
+		m, conn := adding(), dial(t, network, addr)
+		m.Insert([]dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: dns.TypeAMTRELAY, Ttl: 5}, Rdata: "0a81cb00710f"}})
+		must(conn.Write(signed(m, "all")))
+		if reply := must(conn.ReadMsg()); reply.Opcode != dns.OpcodeUpdate || reply.Rcode != dns.RcodeFormatError {
+			t.Fatalf("over %s the reply is %v", network, &reply.MsgHdr)
+		}
+		if line := <-logged; !strings.Contains(line, "AMTRELAY") {
+			t.Errorf("the log says: %s", line)
+		}
+	}
+	w.expectData("")
+}
+
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
 }
