@@ -365,6 +365,10 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add \| head -1`, the same command said "Saved" and wrote nothing |
 | [repeated-or-new](bug-repeated-or-new.md) | A client cannot always tell a repeated write from a new one. **Open** |
 | [repeated-from](bug-repeated-from.md) | A saved change with `--from` was called lost when it was run again |
+| [orphan-repeated](bug-orphan-repeated.md) | A write that followed one which a rescue gave up had an unknown outcome for ever |
+| [audit-warning-not-in-json](bug-audit-warning-not-in-json.md) | `ark audit --json` left out that its rosters might be forged |
+| [made-up-theft](bug-made-up-theft.md) | One liar could have a rescue's plan list any slot as it would a theft |
+| [unreadable-update](bug-unreadable-update.md) | A dynamic update that could not be read was answered as a query, and not logged |
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
 | [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |

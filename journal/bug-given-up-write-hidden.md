@@ -24,4 +24,4 @@ If it does not, a claim is made anew. Any other command says so and exits with 3
   so `ark set` counts it as seen too. The refusal no longer advises `--force`, which cannot be given with `--from`. The test is `TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp`.
 - `ark renew` went on advising to make the change again after the owner had done so. It cannot know that, so it now says to make the change if it is missing, and then to remove the file. The test is `TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp`.
 
-**What is left.** `--from` is only a number, so it cannot tell two records apart unless the home last saw that very version. A note that an earlier build has left has no record, and is believed as before.
+**What is left.** `--from` is only a number, so it cannot tell two records apart unless the home last saw that very version. To refuse a version that the home has not seen would stop every script with a new home, for good, after one rescue. [The guide](../docs/owning.md) says to read the name in the same home. A note that an earlier build has left has no record, and is believed as before.

@@ -1137,9 +1137,11 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | The test of unknown headers in cert/complete_test.go asks `Unseated`, since `Retired` now takes a quorum. The excuses of mutants follow that | As strict |
 | `TestAChangeFromAVersionThatWasGivenUpDoesNotReplaceAnotherOfThatNumber` has one more step: `ark add --from` is refused too, and does not advise `--force` | Stricter, by a later reading of the diff: every old step and assertion is kept, and the new step only adds two demands |
 
-### With repeated-from
+### With repeated-from, audit-warning-not-in-json and unreadable-update
 
 | Change | Verdict |
 |---|---|
 | `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost` is no longer expected to fail. Its steps are the same, but it now takes the exit code as the other tests do. It had read a success as code 1, and so could never have passed | |
 | The connections of the tests in internal/cli can withhold history, which only a new test asks for | |
+| `TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown` has one more step, which demands the warning in the JSON | |
+| The server of the tests in internal/gateway/updates may be given a log, which only a new test does | |
