@@ -38,6 +38,9 @@ func (r *rig) carry() uint64 {
 // One source has room for half of these updates at a time.
 func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	for name, takeOn := range map[string]func(*rig, *client, []*record.Record){
+		"when receipts are late": func(r *rig, c *client, updates []*record.Record) {
+			r.desk.Submit(c, nil, updates, true)
+		},
 		"when a peer's bundle has failed": func(r *rig, c *client, updates []*record.Record) {
 			r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: updates})
 			r.desk.Arrived(world.Take(&r.lanes.Arrived)[0])
@@ -53,11 +56,7 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, c := newRig(t), new(client)
 			r.Room /= 10
-			updates := make([]*record.Record, r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
-			for i := range updates {
-				updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
-			}
-			r.vouchFor(updates)
+			updates := r.updates(r.desk.roomFor(lanes.Updates) / seal.SignatureCost)
 			takeOn(r, c, updates)
 			for range 5 {
 				r.bundled()
@@ -72,6 +71,56 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	}
 }
 
+// updates returns so many valid updates, each of another name.
+func (r *rig) updates(count int) []*record.Record {
+	updates := make([]*record.Record, count)
+	for i := range updates {
+		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+	}
+	r.vouchFor(updates)
+	return updates
+}
+
+// The mob has more addresses than the seat has room for updates, so it leaves none free.
+func TestAModestOwnerIsNextWhenAMobsUpdatesWaitForRoom(t *testing.T) {
+	const each = 5
+	r := newRig(t)
+	r.Room /= 10
+	mob := make([]client, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+	updates := r.updates(1 + each*len(mob))
+	own, junk := updates[0], updates[1:]
+	for i := range junk {
+		r.desk.Submit(&mob[i%len(mob)], nil, junk[i:i+1], true)
+	}
+	r.bundled()
+	owner := new(client)
+	r.desk.Submit(owner, nil, []*record.Record{own}, true)
+	r.bundled()
+	for range 3 { // Each address's first update is as modest as the owner's, and came before it.
+		r.carry()
+	}
+	if r.desk.items[own.Digest()].via.Bundle == nil || len(owner.refusals) > 0 {
+		t.Errorf("the owner's update has not been bundled, and was refused for %v", owner.refusals)
+	}
+}
+
+func TestUpdatesThatWaitForRoomAreBoundedAndLeaveNothingBehind(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.Room, r.Places = r.Room/10, r.Places/10
+	places := r.desk.capacity(lanes.Updates, r.Places) / seal.SignatureCost
+	r.desk.Submit(c, nil, r.updates(places), true)
+	if len(c.refusals) != places/2 {
+		t.Fatalf("one source has half of the %d places, and %d updates were refused at once", places, len(c.refusals))
+	}
+	r.bundled()
+	r.bundled()
+	r.Pass(r.RequestLife)
+	r.bundled()
+	if r.bundled(); len(c.refusals) != places || len(r.desk.roomless) > 0 || len(r.desk.items) != int(r.Counters.Bundled) {
+		t.Errorf("%d of %d were answered, and %d still wait for room", len(c.refusals), places, len(r.desk.roomless))
+	}
+}
+
 // Liars who show updates to only a few seats leave those seats repairs to make, which could take half of their lanes. Here owners ask for three
 // quarters of a lane, one update each, and the repairs last for three seconds. See journal/bug-siege.md.
 func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
@@ -79,11 +128,7 @@ func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 	refusedBeside := func(repairs int) (refused int) {
 		r := newRig(t)
 		perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost * 3 / 4
-		updates := make([]*record.Record, repairs+turns*perTurn)
-		for i := range updates {
-			updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
-		}
-		r.vouchFor(updates)
+		updates := r.updates(repairs + turns*perTurn)
 		for _, u := range updates[:repairs] {
 			r.desk.Repair(early.Repair{Record: u})
 		}
@@ -92,6 +137,7 @@ func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 			r.desk.Submit(&owners[i], nil, []*record.Record{updates[repairs+i]}, true)
 			if (i+1)%perTurn == 0 {
 				r.carry()
+				refused += len(r.desk.roomless) // To be kept waiting for room counts too.
 			}
 		}
 		for _, owner := range owners {
@@ -112,11 +158,7 @@ func TestRepairsGetThroughAFullLaneAndSoonerIfAClientWaits(t *testing.T) {
 	const turns, repairs = 8, 400
 	r := newRig(t)
 	perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost
-	updates := make([]*record.Record, repairs+turns*perTurn)
-	for i := range updates {
-		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
-	}
-	r.vouchFor(updates)
+	updates := r.updates(repairs + turns*perTurn)
 	for _, u := range updates[:repairs] {
 		r.desk.Repair(early.Repair{Record: u})
 	}
