@@ -424,6 +424,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [genesis-mirrors-ignored](bug-genesis-mirrors-ignored.md) | Audits, zones and mirrors ignored the mirrors of the genesis file |
 | [python-asks-once](bug-python-asks-once.md) | The Python verifier stopped at 4,096 changes of roster |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
+| [led-back](bug-led-back.md) | One retired key led four operators back into an epoch that they had left, and they gave up their memory |
+| [unsigned-header](bug-unsigned-header.md) | An operator gave up its memory for a header that nobody had signed |
 
 ## The second core
 

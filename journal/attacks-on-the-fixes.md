@@ -224,6 +224,15 @@ By reading, it found no way to add statements up, to open a claim early, or to g
 It had about ten minutes with f888cd3, and found nothing. On real processes it made 32 replacements, 30 of them of a dead operator, with outages, power cuts and 13 rescues at or just after the change.
 Five runs reached its checker, with 7,141 saved writes and 3,787 reads, and four ended early by faults of its own harness. In the simulator it only extended one script, and it found no new attack by reading.
 
+## The thirteenth
+
+It attacked 6567bc0, in the simulator.
+
+| What gave | |
+|---|---|
+| One retired key made four operators give up their memory, and the shard stalled for good | [led-back](bug-led-back.md) |
+| Five retired keys did so to one, with a header that nobody had signed | [unsigned-header](bug-unsigned-header.md) |
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

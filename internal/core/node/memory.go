@@ -65,9 +65,14 @@ func (n *Node) isOwn(h *cert.Header) bool {
 	return h.Shard == w.Shard && h.Seat == w.Self && !n.signer.Lost && w.Verifier.Key(h) == n.cfg.Key.Public() && !n.outdated(h.Roster)
 }
 
+// hasForgotten reports whether a header, if it is genuine, shows that the operator has signed something which it does not remember.
+func (n *Node) hasForgotten(h *cert.Header) bool {
+	return n.isOwn(h) && n.signer.Forgot(h) && !n.heedless()
+}
+
 // hearOwnHeader takes a verified header of this seat's from a peer, and checks that the operator remembers signing it.
 func (n *Node) hearOwnHeader(h *cert.Header) {
-	if n.isOwn(h) && n.signer.Forgot(h) && !n.heedless() {
+	if n.hasForgotten(h) {
 		n.loseMemory("the peers hold a batch of this operator's that its disk does not")
 	}
 }

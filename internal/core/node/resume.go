@@ -285,6 +285,7 @@ func (n *Node) join() {
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
 	case n.signer.MayHaveDisavowed(e.Roster): // Only a later change has brought it back, and it waits for that one's epoch.
+	case n.signer.HasLeft(e.Roster, e.Number): // A retired key has shown it two chains. It waits for a checkpoint of a later roster.
 	case n.signer.Lost && n.lag() > uint64(w.Kept): // It may never get nearer to a busy shard, and must have its grant before it is needed.
 		n.admitted(e)
 	case n.admitted(e):

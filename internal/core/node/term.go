@@ -172,10 +172,11 @@ func (n *Node) advance(t *term) {
 		t.lanes.Hear(r)
 	}
 	for _, b := range world.Take(&t.log.Decided) {
-		// Verify has not seen the reports of a block that was fetched. Five honest operators have, unless the epoch is forged, so
-		// their headers may fault this operator's memory, but are not passed on.
+		// Verify has not seen the reports of a block that was fetched. Five honest operators have, unless the epoch is forged. So
+		// their headers are not passed on, and one that would fault this operator's memory is verified first.
 		for _, r := range b.Reports {
-			if n.hearOwnHeader(r.Member.Header); t.Over {
+			if h := r.Member.Header; n.hasForgotten(h) && inEpoch(t.Verifier.Header(h)) == nil {
+				n.hearOwnHeader(h)
 				return
 			}
 		}

@@ -39,6 +39,12 @@ func (s Standing) StandsIn(roster, epoch uint64) bool {
 	return !s.Lost && s.Roster == roster && s.Epoch == epoch
 }
 
+// HasLeft reports whether the operator remembers, and has gone on from an epoch to a later one of the same roster. It no longer knows what it
+// has said in the first.
+func (s Standing) HasLeft(roster, epoch uint64) bool {
+	return !s.Lost && s.Roster == roster && epoch < s.Epoch
+}
+
 // OfPresentEpoch returns the frames at the end of a log that were written in the operator's epoch. Earlier ones with the same numbers
 // would be from under a rival of its roster.
 func (s Standing) OfPresentEpoch(frames []*Frame) []*Frame {

@@ -31,9 +31,10 @@ type machine struct {
 	backups     []*faultfs.Memory
 	routes      []*route // from this machine
 
-	lies bool
-	twin bool // it is the second machine with its key
-	off  bool // for good
+	lies  bool
+	twin  bool // it is the second machine with its key
+	heeds bool // it counts as a liar, but gives up its memory for the same reasons as an honest operator
+	off   bool // for good
 
 	node     *node.Node // nil while it is down
 	ledger   *ledger.Ledger
@@ -124,7 +125,7 @@ func (m *machine) open() (err error) {
 	}
 	m.referee.followForgery(m)
 	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: m.segment}
-	cfg.Heedless = func() bool { return m.lies }
+	cfg.Heedless = func() bool { return m.lies && !m.heeds }
 	m.Read(cfg.Seed[:])
 	m.node, err = node.Open(cfg, m)
 	return err

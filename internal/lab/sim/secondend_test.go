@@ -30,7 +30,7 @@ func side(t *testing.T, absent roster.Set, script func(w *world)) (played *world
 func (w *world) bringOver(from *machine) *machine {
 	m := w.machines[from.seat]
 	w.adversary.corrupt(m.public)
-	m.off, m.disk, m.kept = false, from.disk.Clone(), from.kept
+	m.off, m.heeds, m.disk, m.kept = false, true, from.disk.Clone(), from.kept
 	m.checkpoint = must(ledger.Stored(m.disk, from.verifier)).Number
 	m.crash(0)
 	return m

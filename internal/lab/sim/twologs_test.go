@@ -107,7 +107,7 @@ func TestAttackByShowingLaggardsTwoChainsOfOneEpoch(t *testing.T) {
 				for seat := range cutOff.Seats() {
 					m := w.machines[seat] // As bringOver does, for a ledger that has stored no checkpoint.
 					w.adversary.corrupt(m.public)
-					m.off, m.disk = false, forged.at(seat).disk.Clone()
+					m.off, m.heeds, m.disk = false, true, forged.at(seat).disk.Clone()
 					m.crash(0)
 					laggards = append(laggards, m)
 				}
