@@ -42,7 +42,7 @@ func (c *Client) certifiedMirrors(ctx context.Context) ([]CertifiedMirror, error
 }
 
 func (s *server) certifiedMirrors(ctx context.Context) (mirrors []CertifiedMirror, err error) {
-	m, err := call[*wire.Warrants](ctx, s, func(id uint64) wire.Message { return &wire.GetWarrants{ID: id} })
+	m, _, err := callSeat[*wire.Warrants](ctx, s, func(id uint64) wire.Message { return &wire.GetWarrants{ID: id} })
 	if err != nil {
 		return nil, err
 	}

@@ -117,7 +117,8 @@ func (s *server) status(ctx context.Context) Status {
 	}
 }
 
-// Evidence gathers what the operators hold against each other, and returns each case that verifies, once, by seat.
+// Evidence gathers what the operators hold against each other, and returns each case that verifies, once, by seat. It reports that
+// there is none only if more operators of each shard have answered than can lie.
 func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 	return underOneRoster(ctx, c, c.evidence)
 }
@@ -125,20 +126,30 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 func (c *Client) evidence(ctx context.Context) ([]*cert.Evidence, error) {
 	servers := c.allOperators()
 	enough := len(servers) - c.verifier.Size().Liars()
-	lists, err := poll(ctx, servers, enough, stragglerGrace, func(ctx context.Context, s *server) ([]*cert.Evidence, error) {
-		m, err := call[*wire.Evidence](ctx, s, func(id uint64) wire.Message { return &wire.GetEvidence{ID: id} })
+	type holding struct {
+		shard int
+		cases []*cert.Evidence
+	}
+	holdings, err := poll(ctx, servers, enough, stragglerGrace, func(ctx context.Context, s *server) (holding, error) {
+		m, by, err := callSeat[*wire.Evidence](ctx, s, func(id uint64) wire.Message { return &wire.GetEvidence{ID: id} })
 		if err != nil {
-			return nil, err
+			return holding{}, err
 		}
-		return slices.DeleteFunc(m.Cases, func(e *cert.Evidence) bool {
-			return s.verify(ctx, func() error { return c.verifier.Evidence(e) }) != nil
-		}), nil
+		return holding{s.shard.number, slices.DeleteFunc(m.Cases, func(e *cert.Evidence) bool {
+			return by.verify(ctx, func() error { return c.verifier.Evidence(e) }) != nil
+		})}, nil
 	})
-	if len(lists) == 0 {
+	var cases []*cert.Evidence
+	replies := make([]int, len(c.shards))
+	for _, h := range holdings {
+		cases = append(cases, h.cases...)
+		replies[h.shard]++
+	}
+	if len(cases) == 0 && slices.Min(replies) < c.verifier.Size().OneHonest() {
 		return nil, unavailable(err)
 	}
 	seen := map[string]bool{}
-	cases := slices.DeleteFunc(slices.Concat(lists...), func(e *cert.Evidence) bool {
+	cases = slices.DeleteFunc(cases, func(e *cert.Evidence) bool {
 		what := fmt.Sprint(e.A.Header.Shard, e.A.Header.Roster, e.A.Header.Epoch, e)
 		repeated := seen[what]
 		seen[what] = true

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -99,6 +100,17 @@ func (s *server) itself() *server {
 		s.bypass.direct = true
 	}
 	return s.bypass
+}
+
+// callSeat is call for a request that a relay may answer for its operator. If the relay fails to, the operator is asked. It also returns
+// the way by which the reply came.
+func callSeat[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (Reply, *server, error) {
+	reply, err := call[Reply](ctx, s, request)
+	if err != nil && ctx.Err() == nil && s.itself() != s {
+		s = s.itself()
+		reply, err = call[Reply](ctx, s, request)
+	}
+	return reply, s, err
 }
 
 // ways returns the server, and its bypass if it has one.

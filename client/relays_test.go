@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -127,6 +128,32 @@ func TestAWriteReachesAnOperatorWhenEveryRelayIsDead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEvidenceAndWarrantsAreHadWhenEveryRelayIsDead(t *testing.T) {
+	for name, fault := range map[string]transport.DialFunc{"refusing": refuses, "unreachable": neverAnswers, "frozen": neverShakesHands} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				ctx, cluster, _ := start(t, threeRelaysEach)
+				board := &switchboard{cluster: cluster, fault: fault}
+				must(cluster.ClientWith(client.Config{Dial: board.dial}).Evidence(ctx))
+				must(cluster.ClientWith(client.Config{Dial: board.dial}).CertifiedMirrors(ctx))
+			})
+		})
+	}
+}
+
+func TestThoseWhoMayAllBeLiarsCannotSayThatThereIsNoEvidence(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		cluster.Stop(2)
+		cluster.Stop(3)
+		must(c.Evidence(ctx))
+		cluster.Stop(1)
+		if _, err := c.Evidence(ctx); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("only one of four operators has answered, and the error is %v", err)
+		}
+	})
 }
 
 func TestAClientLeavesRelaysThatFallSilentAndReturnsWhenTheyDo(t *testing.T) {

@@ -426,6 +426,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 | [led-back](bug-led-back.md) | One retired key led four operators back into an epoch that they had left, and they gave up their memory |
 | [unsigned-header](bug-unsigned-header.md) | An operator gave up its memory for a header that nobody had signed |
+| [evidence-behind-relays](bug-evidence-behind-relays.md) | `ark evidence` did not get past a silent relay, and took liars' word that there was none |
 
 ## The second core
 
