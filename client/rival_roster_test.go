@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -68,11 +71,7 @@ func TestAForgedBranchIsFoundOutByAnyHonestServer(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, cluster, c := start(t, inproc.Options{})
 		id, first := cluster.Genesis.ID(), cluster.Genesis.Roster
-		for range 2 {
-			present := c.Verifier().Roster()
-			must(c.ChangeRoster(ctx, must(must(present.Amend(present.Rules)).Sign(id, present.Record, cluster.OfflineKeys...))))
-			time.Sleep(3 * time.Second)
-		}
+		amendOften(ctx, cluster, c, 2)
 		var branch []*cert.Certified
 		for present := first; len(branch) < 2; {
 			present = must(present.Rescue(present.Operators))
@@ -94,6 +93,75 @@ func TestAForgedBranchIsFoundOutByAnyHonestServer(t *testing.T) {
 	})
 }
 
+// amendOften makes so many changes of roster that change nothing.
+func amendOften(ctx context.Context, cluster *inproc.Cluster, c *client.Client, changes int) {
+	for range changes {
+		present := c.Verifier().Roster()
+		must(c.ChangeRoster(ctx, must(must(present.Amend(present.Rules)).Sign(cluster.Genesis.ID(), present.Record, cluster.OfflineKeys...))))
+		time.Sleep(3 * time.Second)
+	}
+}
+
+// A changeCounter notes the longest list of changes that a server has sent.
+type changeCounter struct {
+	transport.Conn
+	longest *atomic.Int64
+}
+
+func (c changeCounter) Send(m wire.Message) {
+	if rosters, ok := m.(*wire.Rosters); ok && int64(len(rosters.Changes)) > c.longest.Load() {
+		c.longest.Store(int64(len(rosters.Changes)))
+	}
+	c.Conn.Send(m)
+}
+
+func TestAClientIsNotSentTheChainThatItHasAlready(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var longest atomic.Int64
+		ctx, cluster, c := start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn { return changeCounter{conn, &longest} }
+		}})
+		amendOften(ctx, cluster, c, 5)
+		c.Close()
+		longest.Store(0)
+		must(cluster.ClientWith(client.Config{RosterChanges: c.Verifier().Heard()}).Lookup(ctx, "a.ark"))
+		if longest.Load() != 2 {
+			t.Errorf("a server sent it %d changes, and the last two would do", longest.Load())
+		}
+	})
+}
+
+// The true chain has four changes, and the forged branch leaves it at the first. The last two of either do not show where.
+func TestAForgedBranchIsFoundOutWhateverItsLength(t *testing.T) {
+	for _, length := range []int{2, 3, 4, 5, 7} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				ctx, cluster, c := start(t, inproc.Options{})
+				amendOften(ctx, cluster, c, 4)
+				forger := cert.NewVerifier(cluster.Genesis)
+				for range length {
+					present := forger.Roster()
+					rules := present.Rules
+					rules.ClaimBytes++
+					r := must(must(present.Amend(rules)).Sign(forger.ID(), present.Record, cluster.OfflineKeys...))
+					q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+					for seat := range present.Size().Quorum() {
+						header := cert.Header{Roster: present.Version(), Seat: seat, Number: 1}
+						q.Members = append(q.Members, cert.NewBatch(forger.Scope(present), cluster.Keys[seat], header, []cert.Entry{q.Entry}).Signed(0).Member)
+					}
+					if err := forger.Follow(&cert.Certified{Record: r, Certificate: q}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				deceived := cluster.ClientWith(client.Config{RosterChanges: forger.Changes(0)})
+				if _, err := deceived.Lookup(ctx, "a.ark"); err == nil || deceived.Verifier().Forked() == nil {
+					t.Errorf("among honest servers it keeps to the forged branch, and its lookup gives the error %v", err)
+				}
+			})
+		})
+	}
+}
+
 // The changes that follow a rescue must be weighed like any others, although a client checks a known rescue again and passes over the rest.
 func TestARivalThatFollowsARescueIsWeighedToo(t *testing.T) {
 	simulate(t, func(t *testing.T) {
@@ -103,11 +171,7 @@ func TestARivalThatFollowsARescueIsWeighedToo(t *testing.T) {
 		rescued := cluster.Rescue(0, 1, 2).Roster
 		time.Sleep(10 * time.Second) // until all are back
 		must(c.Lookup(ctx, "a.ark"))
-		for range 2 {
-			present := c.Verifier().Roster()
-			must(c.ChangeRoster(ctx, must(must(present.Amend(present.Rules)).Sign(id, present.Record, cluster.OfflineKeys...))))
-			time.Sleep(3 * time.Second)
-		}
+		amendOften(ctx, cluster, c, 2)
 		forge := func(present *roster.Roster) *cert.Certified {
 			rules := present.Rules
 			rules.ClaimBytes++

@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -50,7 +51,7 @@ type server struct {
 	conn      transport.Conn // nil while there is none
 	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip time.Duration  // the shortest seen on this connection
-	compared  transport.Conn // the last on which the server was asked for all its changes of roster
+	compared  comparison     // the last time that the server's changes of roster were held against the client's
 	ticker    *time.Timer
 	ticks     int // of this connection
 	idleTicks int
@@ -237,17 +238,44 @@ func (s *server) askRosters() {
 	s.send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: s.shard.verifier.Roster().Version()})
 }
 
-// compareRosters asks, once on each connection, for all the changes that the client has only on some server's word. A forged branch
-// may have the length and the operators of the true one, so that nothing else which an honest server says would show it up.
+// A comparison is a request for a server's changes of roster, from one that the client has too.
+type comparison struct {
+	conn transport.Conn
+	id   uint64
+	from *roster.Roster // nil if it asks for all that the client has only on some server's word
+}
+
+// compareRosters checks, once on each connection, the changes that the client has only on some server's word. A forged branch may have
+// the length and the operators of the true one, so that nothing else which an honest server says would show it up.
+//
+// The whole chain from every server would fill a slow link. So it asks only for the last two, whose hash links cover the rest. Those do not
+// cover the restarts of a rescue.
 func (s *server) compareRosters() (asked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if v := s.shard.verifier; s.conn != nil && s.conn != s.compared && v.Roster().Version() > v.Handed() {
-		s.compared = s.conn
-		s.conn.Send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: v.Handed()})
-		return true
+	v := s.shard.verifier
+	newest, after := v.Roster().Version(), v.Handed()
+	if s.conn == nil || s.conn == s.compared.conn || newest == after {
+		return false
 	}
-	return false
+	s.compared = comparison{conn: s.conn, id: s.shard.lastID.Add(1)}
+	if from := v.RosterAt(newest - 1); from != nil && from.Version() > after && v.LastRescue() <= after {
+		s.compared.from, after = from, from.Version()
+	}
+	s.conn.Send(&wire.GetRosters{ID: s.compared.id, After: after})
+	return true
+}
+
+// mayHaveForkedEarlier reports whether a message is the reply to a comparison, and fails to show that the chains agree up to its start.
+func (s *server) mayHaveForkedEarlier(m *wire.Rosters) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.ID != s.compared.id {
+		return false
+	}
+	from := s.compared.from
+	s.compared.from = nil
+	return from != nil && (len(m.Changes) == 0 || m.Changes[0].Record.Digest() != from.Record.Digest())
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
@@ -304,6 +332,10 @@ func (s *server) full(retryAfter time.Duration) {
 }
 
 func (s *server) rosters(m *wire.Rosters) {
+	if s.mayHaveForkedEarlier(m) {
+		s.send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: s.shard.verifier.Handed()})
+		return
+	}
 	_ = s.followCopies(m.Changes) // The changes before a forged one stand.
 	s.reply(m.ID, m)
 	s.mu.Lock()

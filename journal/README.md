@@ -427,6 +427,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [led-back](bug-led-back.md) | One retired key led four operators back into an epoch that they had left, and they gave up their memory |
 | [unsigned-header](bug-unsigned-header.md) | An operator gave up its memory for a header that nobody had signed |
 | [evidence-behind-relays](bug-evidence-behind-relays.md) | `ark evidence` did not get past a silent relay, and took liars' word that there was none |
+| [chain-from-every-server](bug-chain-from-every-server.md) | After many changes of roster a client on a slow link could do nothing |
 
 ## The second core
 

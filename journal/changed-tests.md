@@ -1151,3 +1151,4 @@ The twelfth attacker, who wrote none of it, read these and the next.
 |---|---|
 | In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | |
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | |
+| Two tests in client/rival_roster_test.go make their changes of roster with one helper | |
