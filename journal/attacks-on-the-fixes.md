@@ -233,6 +233,8 @@ It attacked 6567bc0, in the simulator.
 | One retired key made four operators give up their memory, and the shard stalled for good | [led-back](bug-led-back.md) |
 | Five retired keys did so to one, with a header that nobody had signed | [unsigned-header](bug-unsigned-header.md) |
 
+It also tested the four arguments that a bug has no fix. Three held, and that of [dropped-replacement](bug-dropped-replacement.md) was too strong.
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

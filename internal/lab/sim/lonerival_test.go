@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/knownbug"
@@ -88,6 +89,47 @@ func TestLaggardsThatHaveCertifiedADroppedReplacementTakeTheTrueChange(t *testin
 	laggard := certifyRival(t, setOf(0, 2, 4, 5), replaceALiar, genuine.changes[0], 0).at(7)
 	if err := laggard.verifier.Follow(genuine.at(0).verifier.Changes(0)...); err != nil {
 		t.Errorf("%v, which was only cut off, refuses the true change: %v", laggard, err)
+	}
+}
+
+// A replacement is signed and dropped. Its version is then spent on a change that replaces no key, before any key is replaced. Four
+// operators are cut off throughout, and the retired key and the liars have them certify the dropped one. They must return by themselves.
+func TestLaggardsReturnFromADroppedReplacementWhoseVersionWasSpent(t *testing.T) {
+	const outgoing = 1
+	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
+	for _, dropped := range []int{2, 3} { // an honest signer of the true changes, and a liar
+		t.Run(fmt.Sprint("of seat ", dropped), func(t *testing.T) {
+			t.Parallel()
+			side(t, cutOff, func(w *world) {
+				w.amendRules()
+				w.await(w.unanswered)
+				w.await(w.absent)
+				w.changeRoster(outgoing, true)
+				w.await(w.unanswered)
+				w.await(w.absent)
+				saved := w.claimed("a.ark")
+				w.pass(3 * time.Second)
+				forged := certifyRival(t, informed, func(f *world, _ *record.Record) *record.Record {
+					first := f.cast.genesis.Roster
+					return must(must(first.Replace(dropped, f.cast.operator(impostor))).Sign(f.cast.id, first.Record, f.cast.offline...))
+				}, nil, 0)
+				w.assume(forged.at(7).verifier.Roster().Version() == 2)
+
+				for seat := range followers.With(outgoing).Seats() {
+					w.machines[seat].switchOff()
+				}
+				var laggards []*machine
+				for seat := range cutOff.Seats() {
+					laggards = append(laggards, w.bringOver(forged.at(seat)))
+				}
+				for _, m := range laggards {
+					w.until(func() bool { return m.node != nil })
+					must(0, m.verifier.Follow(w.at(0).verifier.Changes(0)...))
+				}
+				w.awaitReturn(laggards, saved)
+				w.claimed("b.ark")
+			})
+		})
 	}
 }
 
