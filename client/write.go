@@ -112,6 +112,9 @@ func (c *Client) edit(ctx context.Context, next record.Content, from *record.Rec
 
 // confirm ends an edit that changes nothing. The edit holds only if from is still the name's newest version.
 func (c *Client) confirm(ctx context.Context, from *record.Record) (*Outcome, error) {
+	if err := from.Intact(); err != nil { // The caller has made its edit in from itself, so it only seems to change nothing.
+		return nil, &RefusedError{Reason: err}
+	}
 	now, err := c.Lookup(ctx, from.Name)
 	switch {
 	case err != nil:

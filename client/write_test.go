@@ -118,6 +118,18 @@ func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
 	})
 }
 
+func TestAnEditThatWasMadeInTheRecordItselfIsNotCalledDone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, _, c := start(t, inproc.Options{})
+		must(c.Claim(ctx, "a.ark", sole(alice), []byte("first"), alice))
+		read := must(c.Lookup(ctx, "a.ark")).Record
+		read.Data = []byte("second")
+		if outcome, err := c.Set(ctx, read, read.Data, alice); !errors.Is(err, record.ErrEdited) {
+			t.Errorf("nothing was written, and the call gives %+v and the error %v", outcome, err)
+		}
+	})
+}
+
 func TestSaveWaitsForTheHistoryThatShowsItsOutcome(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		s := newStage(t, 4)

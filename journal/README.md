@@ -428,6 +428,9 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [unsigned-header](bug-unsigned-header.md) | An operator gave up its memory for a header that nobody had signed |
 | [evidence-behind-relays](bug-evidence-behind-relays.md) | `ark evidence` did not get past a silent relay, and took liars' word that there was none |
 | [chain-from-every-server](bug-chain-from-every-server.md) | After many changes of roster a client on a slow link could do nothing |
+| [late-signature](bug-late-signature.md) | A saved draft was called lost once a further holder had signed it |
+| [from-zero](bug-from-zero.md) | `--from 0` switched the check of the version off |
+| [edited-in-place](bug-edited-in-place.md) | The Go client called an edit done that was made in the record itself |
 
 ## The second core
 

@@ -1145,6 +1145,7 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | The connections of the tests in internal/cli can withhold history, which only a new test asks for | |
 | `TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown` has one more step, which demands the warning in the JSON | |
 | The server of the tests in internal/gateway/updates may be given a log, which only a new test does | |
+
 ### With led-back and updates-refused-in-a-stall
 
 | Change | Verdict |
@@ -1152,3 +1153,4 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | |
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | |
 | Two tests in client/rival_roster_test.go make their changes of roster with one helper | |
+| `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | |

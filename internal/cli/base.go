@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -32,7 +33,21 @@ func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
 	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
 	// Give it in scripts, whose own lookups renew that memory. No gain was measured; journal/cli.md has the reasoning.
-	cmd.Flags().Uint64Var(&f.version, "from", 0, "write only if the name is still at this `version`")
+	cmd.Flags().Var((*versionFlag)(&f.version), "from", "write only if the name is still at this `version`")
+}
+
+// A versionFlag refuses 0. A script may give that for a version which it has failed to read, and it would switch the check off.
+type versionFlag uint64
+
+func (v *versionFlag) Type() string   { return "version" }
+func (v *versionFlag) String() string { return strconv.FormatUint(uint64(*v), 10) }
+func (v *versionFlag) Set(text string) error {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || version == 0 {
+		return errors.New("a version is a whole number, from 1 up")
+	}
+	*v = versionFlag(version)
+	return nil
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {

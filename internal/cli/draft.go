@@ -107,6 +107,13 @@ func (d *draft) sign(keys []record.Signer) error {
 	return nil
 }
 
+// hasSignaturesOf reports whether a record with the draft's content was made from it, perhaps before more keys had signed.
+func (d *draft) hasSignaturesOf(r *record.Record) bool {
+	return !slices.ContainsFunc(r.Shares, func(s record.Share) bool {
+		return !bytes.Equal(d.Signatures[d.signer().Keys[s.Key]], s.Signature[:])
+	})
+}
+
 // signed returns the finished record.
 func (d *draft) signed() (*record.Record, error) {
 	signer := d.signer()
@@ -360,7 +367,7 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 	}
 	return a.writing(ctx, signed.Name, d.fingerprint(), &writeFlags{out: out}, func(w *writer) error {
 		if d.previous == nil {
-			return w.submitFirstClaim(signed)
+			return w.submitFirstClaim(d, signed)
 		}
 		return w.conclude(w.save(d.previous, signed))
 	})
@@ -368,32 +375,32 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 
 // submitFirstClaim sends a drafted version 1. A draft is made without a lookup, so the name may have been claimed long ago with the
 // same owner and data, and have changed since. Only the signatures tell such a record from the draft's own.
-func (w *writer) submitFirstClaim(signed *record.Record) error {
+func (w *writer) submitFirstClaim(d *draft, signed *record.Record) error {
 	w.claiming = true
 	result, certified, err := w.interpret(w.save(nil, signed))
 	if err != nil {
 		return err
 	}
-	return w.concludeFirstClaim(signed, result, certified)
+	return w.concludeFirstClaim(d, result, certified)
 }
 
 // concludeFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state.
-func (w *writer) concludeFirstClaim(signed *record.Record, result outcome, certified *cert.Certified) error {
-	mayBeOlder := result != lost && certified.Record.Digest() != signed.Digest()
-	current, err := w.lookupAfterClaim(signed.Version)
+func (w *writer) concludeFirstClaim(d *draft, result outcome, certified *cert.Certified) error {
+	mayBeOlder := result != lost && !d.hasSignaturesOf(certified.Record)
+	current, err := w.lookupAfterClaim(d.next.Version)
 	if err != nil && mayBeOlder {
 		return err
 	}
 	if err := w.checkStillCertified(certified); err != nil {
 		return err
 	}
-	asked := change{Owner: signed.Owner, Data: signed.Data}
+	asked := change{Owner: d.next.Owner, Data: d.next.Data}
 	if err == nil && current.Record != nil && !asked.isClaimedIn(current.Record) {
 		switch owner := current.Record.Owner; {
 		case owner.IsNobody():
 			w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
 		case result == lost:
-		case owner.Equal(signed.Owner):
+		case owner.Equal(d.next.Owner):
 			w.notef("warning: %s has been changed since version 1, and has other data now", w.target)
 		default:
 			w.notef("warning: %s has been transferred since version 1, and has another owner now", w.target)

@@ -50,6 +50,24 @@ func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasOtherData(t *tes
 	}
 }
 
+func TestASavedDraftIsStillItsOwnWhenALateKeyHasSignedIt(t *testing.T) {
+	u := newUser(t)
+	keys := []string{"a", "b", "c"}
+	for _, key := range keys {
+		u.want(exitOK, "keygen", u.file(key+".key"))
+	}
+	owner := strings.Join([]string{u.file("a.pub"), u.file("b.pub"), u.file("c.pub")}, ",")
+	for i, late := range keys {
+		name, path := "shop-"+late, u.file(late+".json")
+		prompt := []string{"--key", u.file(keys[(i+1)%3] + ".key"), "--key", u.file(keys[(i+2)%3] + ".key")}
+		u.want(exitOK, append([]string{"claim", name, "--owner", owner, "--threshold", "2", "--propose", path}, prompt...)...)
+		u.want(exitOK, "submit", path)
+		u.want(exitOK, append([]string{"add", name, "www A 192.0.2.1"}, prompt...)...)
+		u.want(exitOK, "sign", path, "--key", u.file(late+".key"))
+		u.want(exitOK, "submit", path)
+	}
+}
+
 // The command is held up between the claim's certificate and its lookup, and meanwhile a rescue gives the claim up.
 func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T) {
 	u := newUser(t)
@@ -66,7 +84,7 @@ func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T
 		certified := must(w.save(nil, signed)).Certified
 		u.rescued("another")
 		w.restartClock()
-		return w.concludeFirstClaim(signed, saved, certified)
+		return w.concludeFirstClaim(d, saved, certified)
 	})
 	if exitCode(err) != exitUnknown || strings.Contains(output.String(), "Saved") {
 		t.Fatalf("the name has no owner, and the command ends with %v:\n%s", err, &output)

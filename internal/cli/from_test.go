@@ -141,3 +141,13 @@ func TestACommandThatHasNothingToDoIsNotCalledLostIfAnotherWritesMeanwhile(t *te
 	}
 	u.wantVersion(u.cluster.Client(), 3)
 }
+
+func TestAChangeFromAVersionThatTheNameHasNeverHadFails(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	if code, output := u.ark("release", "shop", "--yes", "--from", "0"); code == exitOK || !strings.Contains(output, "from 1 up") {
+		t.Errorf("--from 0 exits with %d:\n%s", code, output)
+	}
+	u.want(exitLost, "add", "shop", "@ A 192.0.2.1", "--from", "2")
+	u.wantVersion(u.cluster.Client(), 1)
+}

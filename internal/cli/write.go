@@ -110,7 +110,11 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		return err
 	}
 	from := current.Record
-	if named := w.flags.base.version; named > 0 && from != nil && named < from.Version && w.flags.propose == "" {
+	switch named := w.flags.base.version; {
+	case named == 0 || from == nil:
+	case named > from.Version: // That fails, even if there is nothing to change.
+		return w.checkBase(ch, from)
+	case named < from.Version && w.flags.propose == "":
 		return w.concludeFromOlderVersion(ch, from, keys)
 	}
 	if from != nil && !from.Owner.IsNobody() && ch.Verb != claim {
