@@ -431,6 +431,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [late-signature](bug-late-signature.md) | A saved draft was called lost once a further holder had signed it |
 | [from-zero](bug-from-zero.md) | `--from 0` switched the check of the version off |
 | [edited-in-place](bug-edited-in-place.md) | The Go client called an edit done that was made in the record itself |
+| [rivals-in-a-standstill](bug-rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still. **Open** |
 
 ## The second core
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -46,5 +48,36 @@ func TestUpdatesGoOnWhileAnEpochThatIsClosingRunsItsCourse(t *testing.T) {
 		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
 		w.pass(100 * ms)
 		w.inTime(time.Second, "an update", func() { w.mustWin(w.insist(w.sign(claim.Name, claim))) })
+	})
+}
+
+// Nobody lies. Owners sign two rivals each, a little further apart for each name, while the log stands still. Where five operators have
+// endorsed one, four liars could have certified it, so no nine vouch for the version before. And nobody has a certificate to show.
+func TestANameWithRivalUpdatesIsReadWhileTheLogStandsStill(t *testing.T) {
+	knownbug.Expect(t, "rivals-in-a-standstill", "cannot be read")
+	play(t, usual(13, 0), func(w *world) {
+		w.await(w.absent)
+		var claims []*record.Record
+		for range 20 {
+			claims = append(claims, w.claimed(w.coin(0)))
+		}
+		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
+		for i, claim := range claims {
+			w.submit(w.sign(claim.Name, claim), setOf(1))
+			w.pass(time.Duration(i) * 2 * ms)
+			w.submit(w.sign(claim.Name, claim), setOf(7))
+			w.pass(100 * ms)
+		}
+		w.pass(5 * time.Second)
+		for _, claim := range claims {
+			answer := &cert.Answer{Checkpoint: w.at(0).ledger.Checkpoint()}
+			question := &cert.Question{Checkpoint: answer.Checkpoint.Number, Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(claim.Slot().Name)}}}}
+			for _, m := range w.serving() {
+				answer.Statements = append(answer.Statements, m.node.Statement(question))
+			}
+			if vouchers := answer.Vouchers(0, w.referee.newest[claim.Slot().Name].Version).Len(); vouchers < w.size.Quorum() {
+				w.violate("%s cannot be read, since only %d operators vouch for its newest certified version", claim.Name, vouchers)
+			}
+		}
 	})
 }
