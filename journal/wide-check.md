@@ -11,6 +11,7 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bug-slow-claim.md).
 Another found that [an operator which waited at a handover logged nothing](#a-run-in-which-keys-failed).
 The run at d118cda found [a call that ended late, and a repeated command that was called lost](#a-run-which-broke-p38-and-p67).
+The run at 6567bc0 found that [a name with rival updates cannot be read while the log stands still](#a-run-in-which-leaks-failed).
 With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
@@ -58,6 +59,8 @@ With at most four liars, no run lost a saved write that a rescue had not listed,
 | d118cda | 9201 | All 30 parts of `everything` but `rosters` and `machines` | Passed |
 | | | `rosters` | **P38**: [one of 25,845 calls ended 3.15 s late](#a-run-which-broke-p38-and-p67) |
 | | | `machines` | **P67**: [a saved change, run again after a kill, exited with 3](#a-run-which-broke-p38-and-p67) |
+| 6567bc0 | 10101 | All 30 parts of `everything` but `leaks` | Passed |
+| | | `leaks` | **P53** by the judge, and **P42** in truth: [one lookup was refused](#a-run-in-which-leaks-failed) |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -229,6 +232,36 @@ The workloads had no wrong answer, and refused these shares of all operations:
 
 In seven of them the load was short of processors, and sent 1 to 14% of its requests late. When they ended, 362 operations in `swamped-roster` had no outcome, 15 in `ousting`, four in `thieves` and two in `long-partition`.
 `swamped-roster` refused more than the 33 to 39% of the earlier runs. `honest-nine` refused 882 operations, against one with seed 6101, which also ran four parts at a time. That is one run of each, and no cause was looked for.
+
+The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
+
+## A run in which `leaks` failed
+
+The run with seed 10101 was made from a new clone of 6567bc0, by another reader who wrote none of the registry's code. Two parts ran at a time, each on 8 cores, and the machine's other cores were very busy. The upgrade started from d98578b. No part was run twice.
+The plans recorded 130,766 writes, 259,953 fresh reads and 54,929 stale ones, of which the judge made 2,393,978 comparisons. One of those failed. No call ended as much as 1 s after its deadline.
+The longest step that P10 demanded took 5.7 s, and 9.3 s beside a starved operator. The slowest return of an operator that had lost its memory took 18.2 s.
+
+**In `leaks`, one DNS lookup was refused** while every request was owed an answer. The judge counts that under P53, but no retired key was accepted. The plan cuts the thief's hosts off from the four remaining operators, and the nine newcomers live on those hosts too.
+With this seed the leader and the next two were among the four, so the log stood still for 4.9 s. The name had rival updates, and [its lookups waited for the log](bug-rivals-in-a-standstill.md). That breaks P42. The check was not changed.
+
+The workloads had no wrong answer and no theft, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | 6 of 81,600 | `long-partition` | 4.4% |
+| `three-thieves` | 0.2% | `thieves` | 6.4% |
+| `spread-wipe` | 1.0% | `ousting` | 9.2% |
+| `spread-rollback` | 1.7% | `swamped-roster` | 41% |
+| `spread` | 3.3% | `swamped` | 41% |
+
+In six of them the load was short of processors, and sent 1 to 7% of its requests late. Four operations in `ousting` had no outcome, three in `long-partition`, and 176 in `swamped-roster`.
+
+**The operations with no outcome in `swamped-roster` break no promise.** Those 176, like the 362 with seed 9201, were all claims from the thief's city, where the workload delays each by 2 s on its way to an honest seat. They ended as "outcome unknown" at the load's deadline of 30 s.
+In the recorded quarter, all such claims were sent between 6 and 13 s, and the faults lasted from 8 to 24 s. The backlog's first outcomes came after 27 s, or 29 s with seed 9201, and its last 12 s later. The other cities' slowest claims took 26 and 24 s, and the last phase was answered in full.
+The logs of seed 9101, which left none, are gone.
+
+**A reading of the judges found two gaps.** A theft could not fail a workload, which 479c3c1 has mended. And no exit with 4 is held against the name's history, nor is an exit with 3 shown to have had a rival.
+A scratch judge did that for this run: 1,073 lookups, 17 writes that exited with 4 and 734 with 3 were all true. Nor had any of 263 commands that said "nothing was changed" been saved by an earlier run.
 
 The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
