@@ -14,7 +14,7 @@ import (
 //
 //	A read that has used half of its time goes to the panel: more operators than can lie, dialled by name and asked at once.
 //
-// One of them is honest. Lookups keep the rule in reads.bypass, and histories in Client.page. Status and LookupStale ask every operator
+// One of them is honest. Lookups keep the rule in reads.bypass, and histories in walk.page. Status and LookupStale ask every operator
 // from the start.
 
 // lateAt returns when a read has used half of its time.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -153,7 +152,7 @@ func (c *Client) linkBackTo(ctx context.Context, later *cert.Certified, r *recor
 	// spares them the walk.
 	if later.Record.Version-r.Version > wire.MaxHistory {
 		_, err := underOneRoster(ctx, c, func(ctx context.Context) ([]*record.Record, error) {
-			return c.page(ctx, r.Slot(), r.Digest(), time.Now())
+			return c.beginWalk(ctx).page(ctx, r.Slot(), r.Digest())
 		})
 		if errors.Is(err, errOtherRecord) {
 			return nil, nil

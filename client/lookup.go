@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -100,8 +99,17 @@ func (c *Client) renew(ctx context.Context, r *record.Record) (*cert.Certified, 
 }
 
 // linkBack turns the certificate of one version of a name into that of the same or an earlier version.
+//
+// If retired keys have forged the later version, no honest server has those before it, and a liar can send its reply until the
+// deadline. So the walk ends when a change of roster shows up the certificate.
 func (c *Client) linkBack(ctx context.Context, later *cert.Certified, version uint64) (*cert.Certified, error) {
-	chain, err := c.versions(ctx, version, later.Record)
+	began := c.reconsider()
+	chain, err := underOneRoster(ctx, c, func(ctx context.Context) ([]*record.Record, error) {
+		if c.reconsider() != began && !c.stands(later) {
+			return nil, unavailable(cert.ErrRetired)
+		}
+		return c.versions(ctx, version, later.Record)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -295,9 +303,9 @@ func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Rec
 	chain := []*record.Record{newest}
 	var held int64
 	defer func() { c.historyBytes.Add(-held) }()
-	began := time.Now()
+	w := c.beginWalk(ctx)
 	for last := newest; last.Version > oldest; last = chain[len(chain)-1] {
-		older, err := c.page(ctx, record.Slot{Name: last.Slot().Name, Version: last.Version - 1}, last.Prev, began)
+		older, err := w.page(ctx, record.Slot{Name: last.Slot().Name, Version: last.Version - 1}, last.Prev)
 		if err != nil {
 			return nil, err
 		}
@@ -328,143 +336,5 @@ func (c *Client) Versions(ctx context.Context, name string, version uint64, dige
 	if name == first.Name && version == 1 && digest == first.Digest() {
 		return []*record.Record{first}, nil
 	}
-	return c.page(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest, time.Now())
-}
-
-// page is Versions, from the ledger alone. The servers that are connected may all be lying, and still answer lookups well. So once a
-// walk through a history has used half of its time, the rest of it goes to the panel: see appeal.go.
-func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest, walkBegan time.Time) ([]*record.Record, error) {
-	sh, denials := c.shardOf(from.Name), new(denials)
-	deadline, _ := ctx.Deadline()
-	nearby, cancel := context.WithDeadline(ctx, lateAt(walkBegan, earliest(walkBegan.Add(lookupTimeout), deadline)))
-	defer cancel()
-	for began := time.Now(); time.Since(began) < lookupTimeout; {
-		records, pause := sh.older(nearby, from, digest, denials), 200*time.Millisecond
-		if len(records) == 0 && nearby.Err() != nil {
-			records, pause = sh.olderFromPanel(ctx, from, digest, denials), time.Second
-		}
-		if len(records) == 0 && nearby.Err() != nil { // a reader may be able to reach nothing but mirrors
-			records = sh.older(ctx, from, digest, denials)
-		}
-		if len(records) > 0 {
-			return records, nil
-		}
-		if denials.convince(c.verifier.Size()) {
-			return nil, unavailable(errOtherRecord)
-		}
-		// Servers have history only as far as their checkpoint, which is about a second behind.
-		if late, _ := nearby.Deadline(); nearby.Err() == nil {
-			pause = min(pause, time.Until(late)+time.Millisecond)
-		}
-		if err := c.sleep(ctx, pause); err != nil {
-			return nil, unavailable(err)
-		}
-	}
-	return nil, errLookupTimeout
-}
-
-var errOtherRecord = errors.New("that version has another digest")
-
-// denials are the servers that have shown another record than the one asked for. Each sent a whole page with it, and a gateway's
-// caller can name any digest. So none of them is asked again, and nobody is once one of them must be honest.
-type denials struct {
-	mu      sync.Mutex
-	servers []*server
-	seats   roster.Set
-}
-
-// request returns a request for a page, which notes the servers that deny it.
-func (d *denials) request(from record.Slot, digest record.Digest) func(context.Context, *server) ([]*record.Record, error) {
-	return func(ctx context.Context, s *server) ([]*record.Record, error) {
-		records, err := s.older(ctx, from, digest)
-		if err == errOtherRecord {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			if d.servers = append(d.servers, s); s.seat != noSeat {
-				d.seats = d.seats.With(s.seat)
-			}
-		}
-		return records, err
-	}
-}
-
-func (d *denials) convince(size roster.Size) bool { return d.seats.Len() >= size.OneHonest() }
-
-// older is one attempt at a page. It asks the nearest servers first, a few at a time.
-func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) []*record.Record {
-	sh.connector.seek(reading, racers)
-	var servers []*server
-	sh.reads.locked(func(*callbacks) {
-		for _, c := range candidates(sh.servers, time.Now()) {
-			if !slices.Contains(denials.servers, c.server) {
-				servers = append(servers, c.server)
-			}
-		}
-	})
-	for few := range slices.Chunk(servers, racers) {
-		if ctx.Err() != nil || denials.convince(sh.verifier.Size()) {
-			break
-		}
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		found, _ := poll(ctx, few, 1, 0, denials.request(from, digest))
-		cancel()
-		if len(found) > 0 {
-			return found[0]
-		}
-	}
-	return nil
-}
-
-// olderFromPanel is one attempt at a page. A liar may be quick to send a short one, so only a whole page ends the wait.
-func (sh *shard) olderFromPanel(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) (longest []*record.Record) {
-	var panel []*server
-	sh.reads.locked(func(*callbacks) {
-		panel = sh.reads.panel(denials.seats, time.Now()) // If the digest is right, those that have denied it are liars.
-	})
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request := denials.request(from, digest)
-	found, _ := poll(ctx, panel, len(panel), 0, func(ctx context.Context, s *server) ([]*record.Record, error) {
-		records, err := request(ctx, s)
-		if err == nil && isWholePage(records) {
-			cancel()
-		}
-		return records, err
-	})
-	for _, records := range found {
-		if len(records) > len(longest) {
-			longest = records
-		}
-	}
-	return longest
-}
-
-// isWholePage reports whether an honest server would have sent no more versions. The first roster is in no ledger.
-func isWholePage(records []*record.Record) bool {
-	bytes, last := 0, records[len(records)-1]
-	for _, r := range records {
-		bytes += len(r.Bytes())
-	}
-	return last.Version == 1 || last.Version == 2 && last.Name == record.RosterName || len(records) == wire.MaxHistory || bytes >= wire.HistoryBytes
-}
-
-func (s *server) older(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
-	m, err := call[*wire.History](ctx, s, func(id uint64) wire.Message { return &wire.GetHistory{ID: id, Slot: from} })
-	if err != nil {
-		return nil, err
-	}
-	if len(m.Records) == 0 {
-		return nil, ErrUnavailable
-	}
-	r := m.Records[0]
-	if r.Slot() != from || r.Digest() != digest {
-		return nil, errOtherRecord
-	}
-	for _, older := range m.Records[1:] {
-		if err := r.Follows(older); err != nil {
-			return nil, err
-		}
-		r = older
-	}
-	return m.Records, nil
+	return c.beginWalk(ctx).page(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest)
 }

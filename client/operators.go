@@ -54,7 +54,8 @@ func (c *Client) allOperators() (servers []*server) {
 
 // Status asks every operator of every shard, and returns their accounts by shard, then seat.
 //
-// An operator has three seconds to reply. If too few do, the silent are asked once more, since it may be this machine that has stalled.
+// An operator has three seconds to reply, and longer while the replies are crossing a slow link. If too few reply, the silent are asked
+// once more, since it may be this machine that has stalled.
 func (c *Client) Status(ctx context.Context) []Status {
 	accounts, _ := underOneRoster(ctx, c, func(ctx context.Context) ([]Status, error) {
 		accounts := make([]Status, len(c.shards)*int(c.verifier.Size()))

@@ -66,7 +66,11 @@ func newGhosts(t *testing.T) *ghosts {
 
 // victim returns a client that has only the genesis file.
 func (g *ghosts) victim(play trick) *client.Client {
-	return g.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	return g.ClientWith(client.Config{Dial: g.dial(play)})
+}
+
+func (g *ghosts) dial(play trick) transport.DialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
 		seat := slices.IndexFunc(g.Genesis.Roster.Operators[:3], func(o roster.Operator) bool { return o.Addrs[0] == addr })
 		if seat >= 0 {
 			near, far := net.Pipe()
@@ -79,7 +83,7 @@ func (g *ghosts) victim(play trick) *client.Client {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-	}})
+	}
 }
 
 func (g *ghosts) haunt(seat int, raw net.Conn, play trick) {
@@ -145,8 +149,8 @@ func TestWhatRetiredKeysSaidFirstIsJudgedAgain(t *testing.T) {
 
 		reader := g.victim(func(conn transport.Conn, m wire.Message) bool {
 			request, ok := m.(*wire.GetHistory)
-			if ok { // They are too slow for the first half of the walk's time.
-				time.AfterFunc(1200*ms, func() { conn.Send(&wire.History{ID: request.ID, Records: g.theft[:1]}) })
+			if ok { // The news reaches the reader before their page does.
+				time.AfterFunc(2200*ms, func() { conn.Send(&wire.History{ID: request.ID, Records: g.theft[:1]}) })
 			}
 			return ok
 		})

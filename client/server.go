@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,6 +169,12 @@ func (s *server) isConnected() bool {
 	return connected
 }
 
+// isSending reports whether a message from the server is on its way in.
+func (s *server) isSending() bool {
+	conn, _ := s.state()
+	return transport.IsArriving(conn)
+}
+
 func (s *server) hangUp() {
 	if conn, _ := s.state(); conn != nil {
 		conn.Close()
@@ -200,7 +207,7 @@ func (s *server) tick(conn transport.Conn) {
 		s.idleTicks = 0
 		s.shard.askAround()
 	}
-	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano()
+	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano() && !transport.IsArriving(conn)
 	if s.idleTicks >= maxIdleTicks || silent && s.isRelay(conn) {
 		conn.Close()
 		return
@@ -409,13 +416,42 @@ func (s *server) await(ctx context.Context) error {
 	}
 }
 
-// call sends one request and waits for its one reply, which it does not verify.
+// call is exchange for a reply that is small, and waits for callTimeout. A request to every operator brings many such replies, which
+// together can fill a slow link for longer. So the wait goes on for as long as they are arriving.
+func call[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (Reply, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for s.shard.sleep(ctx, callTimeout) == nil {
+			if !s.shard.repliesAreArriving() {
+				cancel(context.DeadlineExceeded)
+			}
+		}
+	}()
+	reply, err := exchange[Reply](ctx, s, request)
+	if errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("no reply: %w", context.Cause(ctx))
+	}
+	return reply, err
+}
+
+// repliesAreArriving reports whether more seats than can lie are in the middle of a message. Liars alone cannot bring that about by
+// sending slowly.
+func (sh *shard) repliesAreArriving() bool {
+	sending := 0
+	for _, s := range sh.operators {
+		if slices.ContainsFunc(s.ways(), (*server).isSending) {
+			sending++
+		}
+	}
+	return sending >= sh.verifier.Size().OneHonest()
+}
+
+// exchange sends one request and waits for its one reply, which it does not verify.
 //
 // A connection to a machine that has lost its power looks sound until something is sent on it. So if the one that was there already
 // is lost, the request goes once more, on a new one. No call changes anything at the server.
-func call[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func exchange[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (Reply, error) {
 	old, _ := s.state()
 	reply, err := callOnce[Reply](ctx, s, request)
 	if err == errHungUp && old != nil && s.shard.sleep(ctx, 2*firstRedial) == nil {

@@ -361,6 +361,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [retired-with-a-seat](bug-retired-with-a-seat.md) | A retired operator whose key was given another seat stayed retired |
 | [slow-disk-never-returns](bug-slow-disk-never-returns.md) | A wiped operator with a very slow disk never asked to be let back in |
 | [slow-disk-stays-behind](bug-slow-disk-stays-behind.md) | It still does not catch up with a busy shard that has no need of it. **Open** |
+| [history-on-a-slow-link](bug-history-on-a-slow-link.md) | Over a slow link a history could never be read, nor a released name claimed |
+| [long-chain-on-a-slow-link](bug-long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused. **Open** |
 | [unread-after-a-restart](bug-unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds. **Open** |
 | [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add \| head -1`, the same command said "Saved" and wrote nothing |
 | [repeated-or-new](bug-repeated-or-new.md) | A client cannot always tell a repeated write from a new one. **Open** |

@@ -10,7 +10,7 @@
 
 **The tests.** [withheld_test.go](../client/withheld_test.go), and `TestAHistoryInAHurryGetsPastRelaysThatWithholdIt`.
 
-**The cost.** A walk that takes over 2.5 s fetches each further page from five operators.
+**The cost.** A walk that takes over 2.5 s fetches each further page from five operators. Since [history-on-a-slow-link](bug-history-on-a-slow-link.md), that is so only if it has stalled for that long, or has used half of its caller's time.
 
 **Tried against it.** The first cure waited 2.5 s whatever the deadline, and went through relays, which may be the ones that withhold. Both are mended.
 

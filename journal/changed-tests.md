@@ -1154,3 +1154,10 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | |
 | Two tests in client/rival_roster_test.go make their changes of roster with one helper | |
 | `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | |
+
+### With history-on-a-slow-link
+
+| Change | Verdict |
+|---|---|
+| In `TestWhatRetiredKeysSaidFirstIsJudgedAgain` the retired keys send their page after 2.2 s, where it was 1.2 s. The test needs the news, at 2 s, to come before the walk ends, and had relied on a reply after 1 s being thrown away. It still fails if `History` does not begin again under a new roster | |
+| The dialler of the victims in client/retired_test.go is a method of its own, which a new test uses | |

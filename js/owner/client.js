@@ -374,16 +374,25 @@ export class Client {
     this.#mirrors = [...found, ...(this.#mirrors ?? []).filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
 
-  /** Returns the JSON of a reply. A body goes as plain text, which spares the round trip of a preflight. */
+  /**
+   * Returns the JSON of a reply. A body goes as plain text, which spares the round trip of a preflight.
+   *
+   * A large reply may take longer than limitMS to cross a slow link. So if there is a signal to end the wait, the limit is only on silence.
+   */
   async #call(url, path, { signal, limitMS, body }) {
     signal?.throwIfAborted(); // a claim may have been settled while its roster was being proven again
     const stop = new AbortController();
-    const timer = setTimeout(() => stop.abort(new Error('no reply in time')), limitMS);
+    let timer;
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => stop.abort(new Error('no reply in time')), limitMS);
+    };
+    restartTimer();
     signal?.addEventListener('abort', () => stop.abort(), { signal: stop.signal });
     try {
       const request = { signal: stop.signal, cache: 'no-store', redirect: 'error', ...(body && { method: 'POST', body: JSON.stringify(body) }) };
       const response = await fetch(`${url.replace(/\/$/, '')}/v1/${path}`, request);
-      const reply = JSON.parse(await boundedText(response));
+      const reply = JSON.parse(await boundedText(response, signal && restartTimer));
       this.follow(reply.roster_changes); // the refusal of an envelope for an older roster has them too
       if (!response.ok && !reply.certified) throw Object.assign(new Error(String(reply.detail).slice(0, 200)), { status: response.status });
       return reply;
@@ -394,11 +403,12 @@ export class Client {
   }
 }
 
-async function boundedText(response) {
+async function boundedText(response, onChunk) {
   const [reader, chunks] = [response.body.getReader(), []];
   for (let size = 0; size <= MAX_REPLY_BYTES; ) {
     const { value, done } = await reader.read();
     if (done) return new TextDecoder().decode(concat(...chunks));
+    onChunk?.();
     chunks.push(value);
     size += value.length;
   }

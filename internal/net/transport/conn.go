@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -60,6 +61,8 @@ var Generous = Limits{Message: wire.MaxMessage, Queue: 64 << 20}
 
 const (
 	writeTimeout = 20 * time.Second
+	// longestGap is how long a message may bring no bytes, and still count as arriving. It covers a lost packet.
+	longestGap = time.Second
 	// chunkBytes is how much is written at a time, and the most that is allocated on the strength of a peer's length prefix
 	// alone.
 	chunkBytes = 256 << 10
@@ -96,6 +99,7 @@ type corked struct {
 
 	undecrypted int           // bytes read since TLS last gave any out; only the reader uses it
 	budget      *rate.Limiter // of bytes read, or nil
+	lastPart    atomic.Int64  // when bytes were last read, in Unix nanoseconds, or 0 if a message has been completed since
 }
 
 // pace limits the bytes read each second, unless that is 0.
@@ -111,6 +115,9 @@ func (c *corked) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.undecrypted += n
+	if n > 0 {
+		c.lastPart.Store(time.Now().UnixNano())
+	}
 	if c.budget != nil {
 		time.Sleep(c.budget.ReserveN(time.Now(), min(n, c.budget.Burst())).Delay())
 	}
@@ -292,12 +299,20 @@ func (c *conn) write(out []byte) error {
 
 func (c *conn) Recv() (wire.Message, error) {
 	m, err := c.recv()
+	c.out.lastPart.Store(0)
 	if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return nil, cmp.Or(c.unsent, err)
 	}
 	return m, nil
+}
+
+// IsArriving reports whether part of a message has just come on a connection that this package made, and the rest has yet to.
+// That tells a large reply on a slow link from no reply at all.
+func IsArriving(on Conn) bool {
+	c, ours := on.(*conn)
+	return ours && time.Since(time.Unix(0, c.out.lastPart.Load())) < longestGap
 }
 
 func (c *conn) recv() (wire.Message, error) {

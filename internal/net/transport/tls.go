@@ -85,6 +85,7 @@ func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *t
 	if s := c.renewer.socket; s != nil {
 		s.giveUpAfter(deadAfter)
 	}
+	c.out.lastPart.Store(0) // The handshake is no message.
 	c.remote = Remote{Addr: c.raw.RemoteAddr()}
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {

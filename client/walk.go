@@ -1,0 +1,244 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A page of history is large, and may take many seconds to cross a slow link. Asking again would only put more copies on that link. So a
+// request for a page stays open until the page is in hand, and nobody else is asked while a reply is arriving.
+//
+// A bad server can send its reply as slowly as it likes, and the Client cannot tell that from a slow link. So the rule in appeal.go comes
+// first: once a walk has used half of its time it goes to the panel, whatever is arriving.
+
+const (
+	// defaultTime is the time of which a walk may use half, if its caller has set no deadline.
+	defaultTime = time.Minute
+	// stalledAfter is how long a walk may bring neither a whole page nor bytes of one, before it goes to the panel.
+	stalledAfter = lookupTimeout / 2
+	// pagePause is the time between two rounds of the nearby servers. They have history only as far as their checkpoint, which is
+	// about a second behind.
+	pagePause = 200 * time.Millisecond
+	// listenEvery is how often a caller that waits for a large reply looks whether it is arriving.
+	listenEvery = 50 * time.Millisecond
+)
+
+var errOtherRecord = errors.New("that version has another digest")
+
+// A walk reads one name's history, page by page.
+type walk struct {
+	*Client
+	late     time.Time // when it has used half of its time
+	advanced time.Time // when it last got a whole page, or saw a reply arriving
+	appealed bool      // it has gone to the panel, and so does for every further page
+}
+
+func (c *Client) beginWalk(ctx context.Context) *walk {
+	now := time.Now()
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		deadline = now.Add(defaultTime)
+	}
+	return &walk{Client: c, late: lateAt(now, deadline), advanced: now}
+}
+
+// A fetch is the search for one page.
+type fetch struct {
+	walk   *walk
+	shard  *shard
+	from   record.Slot
+	digest record.Digest
+
+	open    []*server // those that owe a reply, and so are not asked again
+	replies chan pageReply
+	longest []*record.Record
+
+	untried    []*server // the nearby servers that this round has yet to ask
+	latest     []*server // the few that were asked last
+	askedFew   time.Time
+	beganRound time.Time
+	askedPanel time.Time
+
+	// The deniers have shown another record than the one asked for. Each sent a whole page with it, and a gateway's caller can name any
+	// digest. So none of them is asked again, and nobody is once one of them must be honest.
+	deniers      []*server
+	denyingSeats roster.Set
+}
+
+type pageReply struct {
+	from    *server
+	records []*record.Record
+	err     error
+}
+
+// page is Versions, from the ledger alone. It gives up when ctx ends, or when no page has been arriving for lookupTimeout.
+func (w *walk) page(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := &fetch{walk: w, shard: w.shardOf(from.Name), from: from, digest: digest, replies: make(chan pageReply)}
+	for heard := time.Now(); !f.found(); {
+		now, arriving := time.Now(), slices.ContainsFunc(f.open, (*server).isSending)
+		if arriving {
+			heard, w.advanced = now, now
+		}
+		switch isLate := !now.Before(w.late); {
+		case f.denyingSeats.Len() >= w.verifier.Size().OneHonest():
+			return nil, unavailable(errOtherRecord)
+		case now.Sub(heard) >= lookupTimeout && f.longest != nil:
+			return f.longest, nil
+		case now.Sub(heard) >= lookupTimeout:
+			return nil, errLookupTimeout
+		case isLate || !arriving:
+			w.appealed = w.appealed || isLate || now.Sub(w.advanced) >= stalledAfter
+			f.askPanel(ctx, now)
+			f.askNearby(ctx, now)
+		}
+		if err := f.listen(ctx); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	if isWholePage(f.longest) {
+		w.advanced = time.Now()
+	}
+	return f.longest, nil
+}
+
+// found reports whether the longest page so far will do. A liar on the panel may be quick to send a short one, so there only a whole page
+// ends the wait for the others.
+func (f *fetch) found() bool {
+	return f.longest != nil && (!f.walk.appealed || isWholePage(f.longest) || len(f.open) == 0)
+}
+
+// askPanel asks the panel, if the walk has appealed to it. Those of it that have had no page to give are asked again once a second.
+func (f *fetch) askPanel(ctx context.Context, now time.Time) {
+	if !f.walk.appealed || now.Sub(f.askedPanel) < raceEvery {
+		return
+	}
+	var panel []*server
+	f.shard.reads.locked(func(*callbacks) {
+		panel = f.shard.reads.panel(f.denyingSeats, now) // If the digest is right, those that have denied it are liars.
+	})
+	if f.askedPanel.IsZero() {
+		f.latest, f.askedFew = panel, now
+	}
+	f.askedPanel = now
+	f.ask(ctx, panel)
+}
+
+// askNearby asks the next few of the nearest servers, once those that were asked last have replied or had their time. It goes on beside
+// the panel, more slowly, since a reader may be able to reach nothing but mirrors.
+func (f *fetch) askNearby(ctx context.Context, now time.Time) {
+	patience, pause := raceEvery, pagePause
+	if f.walk.appealed {
+		patience, pause = callTimeout, raceEvery
+	}
+	if slices.ContainsFunc(f.latest, f.owes) && now.Sub(f.askedFew) < patience {
+		return
+	}
+	if len(f.untried) == 0 && now.Sub(f.beganRound) >= pause {
+		f.untried, f.beganRound = f.nearby(now), now
+	}
+	f.untried = slices.DeleteFunc(f.untried, f.needsNoRequest)
+	few := min(racers, len(f.untried))
+	f.latest, f.untried, f.askedFew = f.untried[:few], f.untried[few:], now
+	f.ask(ctx, f.latest)
+}
+
+// nearby returns the servers that are connected, nearest first, and seeks more if they are too few.
+func (f *fetch) nearby(now time.Time) (servers []*server) {
+	f.shard.connector.seek(reading, racers)
+	f.shard.reads.locked(func(*callbacks) {
+		for _, c := range candidates(f.shard.servers, now) {
+			servers = append(servers, c.server)
+		}
+	})
+	return servers
+}
+
+func (f *fetch) owes(s *server) bool { return slices.Contains(f.open, s) }
+
+func (f *fetch) needsNoRequest(s *server) bool { return f.owes(s) || slices.Contains(f.deniers, s) }
+
+// ask sends requests that stay open until ctx ends.
+func (f *fetch) ask(ctx context.Context, servers []*server) {
+	for _, s := range servers {
+		if f.needsNoRequest(s) {
+			continue
+		}
+		f.open = append(f.open, s)
+		go func() {
+			records, err := s.older(ctx, f.from, f.digest)
+			select {
+			case f.replies <- pageReply{s, records, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+// listen takes one reply, if one comes before it is time to look again at whom to ask.
+func (f *fetch) listen(ctx context.Context) error {
+	wait := listenEvery
+	if untilLate := time.Until(f.walk.late); untilLate > 0 {
+		wait = min(wait, untilLate)
+	}
+	select {
+	case reply := <-f.replies:
+		f.take(reply)
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-f.shard.ctx.Done():
+		return ErrClosed
+	}
+	return nil
+}
+
+func (f *fetch) take(reply pageReply) {
+	f.open = slices.DeleteFunc(f.open, func(s *server) bool { return s == reply.from })
+	if len(reply.records) > len(f.longest) {
+		f.longest = reply.records
+	}
+	if reply.err == errOtherRecord {
+		f.deniers = append(f.deniers, reply.from)
+		if seat := reply.from.seat; seat != noSeat {
+			f.denyingSeats = f.denyingSeats.With(seat)
+		}
+	}
+}
+
+// isWholePage reports whether an honest server would have sent no more versions. The first roster is in no ledger.
+func isWholePage(records []*record.Record) bool {
+	bytes, last := 0, records[len(records)-1]
+	for _, r := range records {
+		bytes += len(r.Bytes())
+	}
+	return last.Version == 1 || last.Version == 2 && last.Name == record.RosterName || len(records) == wire.MaxHistory || bytes >= wire.HistoryBytes
+}
+
+func (s *server) older(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+	m, err := exchange[*wire.History](ctx, s, func(id uint64) wire.Message { return &wire.GetHistory{ID: id, Slot: from} })
+	if err != nil {
+		return nil, err
+	}
+	if len(m.Records) == 0 {
+		return nil, ErrUnavailable
+	}
+	r := m.Records[0]
+	if r.Slot() != from || r.Digest() != digest {
+		return nil, errOtherRecord
+	}
+	for _, older := range m.Records[1:] {
+		if err := r.Follows(older); err != nil {
+			return nil, err
+		}
+		r = older
+	}
+	return m.Records, nil
+}
