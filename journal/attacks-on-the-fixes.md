@@ -235,6 +235,17 @@ It attacked 6567bc0, in the simulator.
 
 It also tested the four arguments that a bug has no fix. Three held, and that of [dropped-replacement](bug-dropped-replacement.md) was too strong.
 
+## The fourteenth
+
+It attacked cee7cb0, in the simulator and in the rig of the desk, and found no second certificate and no conviction.
+
+| What gave | |
+|---|---|
+| The cure of led-back missed a step back to an earlier roster | [led-back](bug-led-back.md) |
+| Liars can keep the new roster's first certificate from the honest, and so keep the outgoing key dangerous | [two-ends](bug-two-ends.md) |
+| A forged block crashed an operator | [block-out-of-order](bug-block-out-of-order.md) |
+| A mob kept an owner's update waiting for room | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

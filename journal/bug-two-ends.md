@@ -18,6 +18,9 @@ The operator cannot tell the two cases apart, and a halt is better than a theft.
 **What is open.** The ninth signer can be the newcomer. It is shown a certified end of the epoch, and eight peers that stand there. That is all that it sees in a true handover beside four silent operators, where the registry cannot go on without it.
 To leave the outgoing key out of the epoch's last quorum would close this, but would then let four silent liars prevent every handover. To tell the newcomer the true end from outside would make each handover wait for a person who has seen it.
 
-So [the threat model](../docs/threat-model.md#retired-keys-and-operators) counts the outgoing key among the 4 until the new roster has certified a checkpoint. It used to say: until the epoch ends.
+So [the threat model](../docs/threat-model.md#retired-keys-and-operators) counts the outgoing key among the 4 until an honest operator has a checkpoint of the new roster. It used to say: until the epoch ends.
 
-**The test.** `TestAttackByEndingAnEpochAgainWithItsOutgoingKey` in the simulator, which is expected to fail.
+That the checkpoint exists is not enough. In [the fourteenth attack](attacks-on-the-fixes.md#the-fourteenth) the liars kept its certificate from the five honest signers. The key leaked 20 s later, and led the four beyond the true end, and the shard stalled for good.
+The five could show the four their votes under the new roster, which would cure that case. We have not built it, since it takes nothing from the liars: they get the same stall by not helping the new roster to begin at all.
+
+**The tests.** `TestAttackByEndingAnEpochAgainWithItsOutgoingKey` and `TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate` in the simulator, which are expected to fail.

@@ -1150,8 +1150,8 @@ The twelfth attacker, who wrote none of it, read these and the next.
 
 | Change | Verdict |
 |---|---|
-| In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | |
-| `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | |
+| In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | Stricter. The 21 nearest mutations are still caught |
+| `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | As strict. The old and the new test fail for the same shares of the lane, and without its new line the test would miss one |
 | Two tests in client/rival_roster_test.go make their changes of roster with one helper | |
 | `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | |
 

@@ -56,6 +56,7 @@ type item struct {
 	repair   bool
 	ahead    int64 // by how many versions a repair is beyond the fold
 	listed   bool  // in one of the desk's lists
+	roomless bool  // that is the one of those that wait for room
 	room     *holding
 	turn     time.Duration // orders the queue, and those that wait for room
 	bundled  bool          // by this seat
@@ -125,6 +126,9 @@ func (d *Desk) attach(t *ticket, digest record.Digest, e seal.Envelope, update *
 		d.await(t, it.slot)
 	case it.hopeless != nil:
 		d.turnAway(t, wire.ReasonFor(it.hopeless))
+	case it.roomless && d.turnForRoom(t) < it.turn: // A source that holds much may have brought it first, to hold it back.
+		d.roomless = slices.DeleteFunc(d.roomless, func(other *item) bool { return other == it })
+		d.awaitRoom(it, t)
 	case it.listed:
 	case update != nil:
 		it.listed, d.unchecked = true, append(d.unchecked, it)
@@ -169,9 +173,9 @@ func (d *Desk) pursue(it *item) {
 	case it.repair || it.changesRoster():
 		d.repairs = append(d.repairs, it)
 	case d.lacksRoom(it):
-		d.roomless = d.lineUp(d.roomless, it, it.tickets[0].place, d.world.Places)
+		d.awaitRoom(it, slices.MinFunc(it.tickets, func(a, b *ticket) int { return a.place.share() - b.place.share() }))
 	case d.findRoom(it):
-		d.queues[it.class()] = d.lineUp(d.queues[it.class()], it, it.room, d.world.Patience)
+		d.enqueue(it)
 	default:
 		d.unlist(it)
 	}
@@ -195,18 +199,41 @@ func (d *Desk) shareRoom() {
 		if !d.needless(it) && it.via.Bundle == nil && !it.repair && d.lacksRoom(it) {
 			return false
 		}
+		it.roomless = false
 		d.pursue(it)
 		return true
 	})
 }
 
-// lineUp puts a client's write behind those that are to go sooner. The more its source holds of a pool, the later it goes, by longest at
-// most. So a mob that keeps the desk full hardly delays anyone who asks for less.
-func (d *Desk) lineUp(queue []*item, it *item, held *holding, longest time.Duration) []*item {
+// awaitRoom has an update wait for room, in the turn of one of its clients.
+func (d *Desk) awaitRoom(it *item, t *ticket) {
+	it.roomless, it.turn = true, d.turnForRoom(t)
+	d.roomless = lineUp(d.roomless, it)
+}
+
+// turnForRoom counts from the update that is next, and not from the present time. So sources take turns, however long the line has grown,
+// and an update waits for about as many of each other source's as its own source has places.
+func (d *Desk) turnForRoom(t *ticket) time.Duration {
+	turn := world.TimeFor(t.place.share(), d.rules().UpdateBytes)
+	if len(d.roomless) > 0 {
+		turn += d.roomless[0].turn
+	}
+	return turn
+}
+
+// enqueue puts a client's write in line for a bundle. The more room its source holds, the later it goes, so a mob that keeps the desk
+// full hardly delays anyone who asks for less.
+func (d *Desk) enqueue(it *item) {
 	const crowd = 32 // The write goes as if the lane were shared among so many sources.
-	it.turn = d.world.Now + min(world.TimeFor(crowd*held.share(), it.class().Rate(d.rules())), longest)
-	at, _ := slices.BinarySearchFunc(queue, it.turn+1, func(other *item, turn time.Duration) int { return cmp.Compare(other.turn, turn) })
-	return slices.Insert(queue, at, it)
+	class := it.class()
+	it.turn = d.world.Now + min(world.TimeFor(crowd*it.room.share(), class.Rate(d.rules())), d.world.Patience)
+	d.queues[class] = lineUp(d.queues[class], it)
+}
+
+// lineUp puts an item behind those whose turn is no later.
+func lineUp(line []*item, it *item) []*item {
+	at, _ := slices.BinarySearchFunc(line, it.turn+1, func(other *item, turn time.Duration) int { return cmp.Compare(other.turn, turn) })
+	return slices.Insert(line, at, it)
 }
 
 // findRoom charges an item to one of the clients that have brought it, and refuses those before that one. If all were refused for

@@ -81,26 +81,35 @@ func (r *rig) updates(count int) []*record.Record {
 	return updates
 }
 
-// The mob has more addresses than the seat has room for updates, so it leaves none free.
+// The mob has more addresses than the seat has room for updates, so it leaves none free. Its updates have waited for a long time.
 func TestAModestOwnerIsNextWhenAMobsUpdatesWaitForRoom(t *testing.T) {
-	const each = 5
-	r := newRig(t)
-	r.Room /= 10
-	mob := make([]client, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
-	updates := r.updates(1 + each*len(mob))
-	own, junk := updates[0], updates[1:]
-	for i := range junk {
-		r.desk.Submit(&mob[i%len(mob)], nil, junk[i:i+1], true)
-	}
-	r.bundled()
-	owner := new(client)
-	r.desk.Submit(owner, nil, []*record.Record{own}, true)
-	r.bundled()
-	for range 3 { // Each address's first update is as modest as the owner's, and came before it.
-		r.carry()
-	}
-	if r.desk.items[own.Digest()].via.Bundle == nil || len(owner.refusals) > 0 {
-		t.Errorf("the owner's update has not been bundled, and was refused for %v", owner.refusals)
+	for name, copied := range map[string]bool{"alone": false, "after the mob has brought a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			const each = 5
+			r := newRig(t)
+			r.Room /= 10
+			mob := make([]client, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+			updates := r.updates(1 + each*len(mob))
+			own, junk := updates[:1], updates[1:]
+			for i := range junk {
+				r.desk.Submit(&mob[i/each], nil, junk[i:i+1], true)
+				r.desk.Tick()
+				r.Work()
+			}
+			if r.Pass(r.Places); copied {
+				r.desk.Submit(&mob[0], nil, own, true)
+				r.bundled()
+			}
+			owner := new(client)
+			r.desk.Submit(owner, nil, own, true)
+			r.bundled()
+			for range 2 * 2 { // The owner's turn is with each address's second update, and the room holds half a round.
+				r.carry()
+			}
+			if r.desk.items[own[0].Digest()].via.Bundle == nil || len(owner.refusals) > 0 {
+				t.Errorf("the owner's update has not been bundled, and was refused for %v", owner.refusals)
+			}
+		})
 	}
 }
 

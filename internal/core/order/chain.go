@@ -81,6 +81,13 @@ func (l *Log) reach(decision *cert.Quorum) bool {
 	if len(blocks) == 0 || blocks[len(blocks)-1].Parent != l.decided.Digest {
 		return false
 	}
+	parent := l.decided
+	for _, b := range slices.Backward(blocks) { // Retired keys can decide one that no honest operator has prepared.
+		if !follows(b, parent) {
+			return false
+		}
+		parent = At(b)
+	}
 	l.noteLateness()
 	for _, b := range slices.Backward(blocks) {
 		l.retire(b)
@@ -157,8 +164,8 @@ func (l *Log) WantBlocks(peer int, m *wire.WantBlocks) {
 	}
 }
 
-// Blocks takes a reply whose decision has been verified. It keeps only the blocks that fill a gap. Those need no other check,
-// since five honest operators have prepared them.
+// Blocks takes a reply whose decision has been verified. It keeps only the blocks that fill a gap. Five honest operators have
+// prepared those, unless the epoch is forged, so their reports are not verified.
 func (l *Log) Blocks(from int, m *wire.Blocks) {
 	before := l.decided.Height
 	if m.Decision != nil && l.term.OwnsQuorum(m.Decision, cert.KindCommit) {

@@ -39,10 +39,10 @@ func (s Standing) StandsIn(roster, epoch uint64) bool {
 	return !s.Lost && s.Roster == roster && s.Epoch == epoch
 }
 
-// HasLeft reports whether the operator remembers, and has gone on from an epoch to a later one of the same roster. It no longer knows what it
-// has said in the first.
+// HasLeft reports whether the operator remembers, and has gone on from an epoch to a later one, or to a later roster. It no longer knows
+// what it has said in the first.
 func (s Standing) HasLeft(roster, epoch uint64) bool {
-	return !s.Lost && s.Roster == roster && epoch < s.Epoch
+	return !s.Lost && (roster < s.Roster || roster == s.Roster && epoch < s.Epoch)
 }
 
 // OfPresentEpoch returns the frames at the end of a log that were written in the operator's epoch. Earlier ones with the same numbers

@@ -61,40 +61,175 @@ func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
 	}
 }
 
-// One operator is cut off through five changes of key. Those keys and the liars then decide a block for it, with a report in its name that
-// nobody has signed. It must keep its memory, since the eight other honest operators could not let it back in.
-func TestALaggardKeepsItsMemoryThoughAForgedBlockHasAHeaderInItsName(t *testing.T) {
-	for name, inItsName := range map[string]bool{"in its name": true, "control": false} {
+// keepOldHeaders gathers, from now on, the last header that each seat signs in the first epoch.
+func (w *world) keepOldHeaders() map[int]*cert.Header {
+	headers := map[int]*cert.Header{}
+	w.adversary.eavesdrop = func(m wire.Message) {
+		if b, ok := m.(*wire.Batch); ok && b.Header.Roster == 1 && b.Header.Epoch == 0 {
+			headers[b.Header.Seat] = b.Header
+		}
+	}
+	return headers
+}
+
+// Four operators are cut off while a key is replaced. That key and the liars lead them under a change of rules that was signed and dropped.
+// A liar then shows them the true change, and offers them checkpoint 0. They must not go back to the first roster's first epoch, where their
+// own batches would show them to have forgotten something.
+func TestLaggardsThatLeaveARivalAreNotLedBackToTheStart(t *testing.T) {
+	for name, shown := range map[string]bool{"shown checkpoint 0": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
-			play(t, usual(13, followers), func(w *world) {
-				w.await(w.absent)
-				claim, victim := w.claimed("a.ark"), w.at(1)
-				w.pass(2 * time.Second)
-				w.network.isolate(victim.seat)
-				w.pass(time.Second)
-				victim.off, victim.exposed = true, true // It runs on, and the script does not wait for it.
-				f := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim))
-				victim.off = false
-				w.assume(victim.verifier.Roster().Version() == 1 && victim.status().State == wire.Live)
-
-				height := victim.status().Height
-				parent := w.referee.blocks[w.referee.decided[place{number: height}]]
-				b := &wire.Block{Height: height + 1, Parent: parent.Digest(), Next: parent.Next}
-				if inItsName {
-					b.Reports = []*wire.Report{{Member: cert.Member{Header: &cert.Header{Roster: 1, Seat: victim.seat, Number: 1 << 30, Count: 1}}}}
+			const outgoing = 1
+			informed, cutOff, five := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11), followers.With(outgoing)
+			t.Parallel()
+			side(t, cutOff, func(w *world) {
+				w.changeRoster(outgoing, true)
+				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
+				saved := w.claimed("a.ark")
+				w.pass(10 * time.Second)
+				for seat := range five.Seats() {
+					w.machines[seat].switchOff()
 				}
-				e := cert.Entry{Kind: cert.KindCommit, Number: b.Height, Digest: b.Digest()}
-				var votes []cert.Signed
-				for _, seat := range f.seats {
-					votes = append(votes, w.adversary.say(cert.Header{Roster: 1}, seat, e).Signed(0))
-				}
-				w.adversary.tell(victim, 3, &wire.Blocks{Decision: ballot.Assemble(votes, e, w.size), Blocks: []*wire.Block{b}})
-				w.pass(time.Second)
 
-				w.adversary.silence()
-				w.network.heal()
+				forged := side(t, informed, func(f *world) {
+					old := f.keepOldHeaders()
+					rival := loneRivals["a change of rules that was signed and dropped"](f, nil)
+					f.changes = append(f.changes, f.referee.meet(rival, true))
+					f.insist(rival)
+					f.until(func() bool { return f.at(7).node.Stats().TakenUp == 2 })
+					for seat := range five.Seats() {
+						f.adversary.corrupt(f.machines[seat].public)
+						f.machines[seat].switchOff()
+					}
+					f.pass(time.Second)
+					for seat := range cutOff.Seats() {
+						m := f.machines[seat]
+						f.adversary.corrupt(m.public) // This side's referee knows nothing of the true change.
+						m.heeds = true
+						f.network.isolate(seat)
+					}
+					f.pass(time.Second)
+					for seat := range cutOff.Seats() {
+						m := f.machines[seat]
+						f.adversary.tell(m, 3, &wire.Rosters{Changes: w.at(0).verifier.Changes(0)})
+						for serial := range uint64(10) {
+							if f.pass(100 * ms); shown {
+								f.adversary.tell(m, 3, &wire.Snapshot{Checkpoint: new(cert.CertifiedCheckpoint)})
+							}
+							f.adversary.tell(m, 3, &wire.Pulse{Run: 1, Serial: serial + 1, Roster: 2, Headers: []*cert.Header{old[seat]}})
+						}
+						f.assume(m.verifier.Roster().Operators[outgoing].Key != f.machines[outgoing].public)
+					}
+				})
+				var laggards []*machine
+				for seat := range cutOff.Seats() {
+					laggards = append(laggards, w.bringOver(forged.machines[seat]))
+				}
+				w.awaitReturn(laggards, saved)
 				w.claimed("b.ark")
 			})
 		})
 	}
+}
+
+// The same with no dropped draft. The true changes are one of the rules and then one of a key. A laggard is shown the first, and a checkpoint
+// under it, and so stands where that roster began. It then loses its ledger, and is offered the forged checkpoint that has that number.
+func TestALaggardThatLosesItsLedgerIsNotLedBackToAnEarlierRoster(t *testing.T) {
+	for name, shown := range map[string]bool{"shown a forged checkpoint": true, "control": false} {
+		t.Run(name, func(t *testing.T) {
+			const outgoing = 1
+			informed, cutOff, five := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11), followers.With(outgoing)
+			t.Parallel()
+			side(t, cutOff, func(w *world) {
+				w.amendRules()
+				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
+				first, proof, began := w.at(0).verifier.Changes(0), w.at(0).ledger.Checkpoint(), w.at(0).status().Epoch
+				w.changeRoster(outgoing, true)
+				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 3 })
+				saved := w.claimed("a.ark")
+				w.pass(10 * time.Second)
+				for seat := range five.Seats() {
+					w.machines[seat].switchOff()
+				}
+
+				forged := side(t, informed, func(f *world) {
+					victim, old := f.at(7), f.keepOldHeaders()
+					f.until(func() bool { return victim.checkpoint == began })
+					bait := victim.snapshot()
+					f.until(func() bool { return f.allHave(cutOff, began+1) })
+					for seat := range (five | cutOff).Seats() {
+						f.adversary.corrupt(f.machines[seat].public) // This side's referee knows nothing of the true changes.
+						if f.machines[seat].heeds = true; five.Has(seat) {
+							f.machines[seat].switchOff()
+						}
+					}
+					f.drop(func(_, _ *machine, m wire.Message) bool { return !is[*wire.Pulse](m) })
+					f.adversary.tell(victim, 3, &wire.Rosters{Changes: first})
+					f.pass(100 * ms)
+					f.adversary.tell(victim, 3, &wire.Checkpoint{Certified: proof})
+					f.pass(time.Second)
+					victim.loseLedger()
+					victim.checkpoint = 0
+					victim.crash(0)
+					for serial := range uint64(80) {
+						if f.pass(100 * ms); shown {
+							f.adversary.tell(victim, 3, bait)
+						}
+						for liar := range five.Seats() {
+							f.adversary.tell(victim, liar, &wire.Pulse{Run: 1, Serial: serial + 1, Remembers: true, Roster: 1, Checkpoint: 1, Headers: []*cert.Header{old[victim.seat]}})
+						}
+					}
+				})
+				var laggards []*machine
+				for seat := range cutOff.Seats() {
+					laggards = append(laggards, w.bringOverAt(forged.machines[seat], forged.machines[seat].ledger.Checkpoint().Number))
+				}
+				w.awaitReturn(laggards, saved)
+				w.claimed("b.ark")
+			})
+		})
+	}
+}
+
+// decideForALaggard cuts one operator off through five changes of key. Those keys and the liars then decide a block for it, which has
+// one report. The shard must go on afterwards, though it needs that operator, and the eight others could not let it back in.
+func decideForALaggard(t *testing.T, report func(w *world, victim *machine, parent *wire.Block) *wire.Report) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		claim, victim := w.claimed("a.ark"), w.at(1)
+		w.pass(2 * time.Second)
+		w.network.isolate(victim.seat)
+		w.pass(time.Second)
+		victim.off, victim.exposed = true, true // It runs on, and the script does not wait for it.
+		f := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim))
+		victim.off = false
+		w.assume(victim.verifier.Roster().Version() == 1 && victim.status().State == wire.Live)
+
+		parent := w.referee.blocks[w.referee.decided[place{number: victim.status().Height}]]
+		b := &wire.Block{Height: parent.Height + 1, Parent: parent.Digest(), Next: parent.Next, Reports: []*wire.Report{report(w, victim, parent)}}
+		b.Next[b.Reports[0].Seat()]++
+		e := cert.Entry{Kind: cert.KindCommit, Number: b.Height, Digest: b.Digest()}
+		var votes []cert.Signed
+		for _, seat := range f.seats {
+			votes = append(votes, w.adversary.say(cert.Header{Roster: 1}, seat, e).Signed(0))
+		}
+		w.adversary.tell(victim, 3, &wire.Blocks{Decision: ballot.Assemble(votes, e, w.size), Blocks: []*wire.Block{b}})
+		w.pass(time.Second)
+
+		w.adversary.silence()
+		w.network.heal()
+		w.claimed("b.ark")
+	})
+}
+
+func TestALaggardKeepsItsMemoryThoughAForgedBlockHasAHeaderInItsName(t *testing.T) {
+	decideForALaggard(t, func(_ *world, victim *machine, parent *wire.Block) *wire.Report {
+		unsigned := &cert.Header{Roster: 1, Seat: victim.seat, Number: 1 << 30, Count: 1}
+		return &wire.Report{Number: parent.Next[victim.seat], Member: cert.Member{Header: unsigned}}
+	})
+}
+
+func TestALaggardOutlivesAForgedBlockWhoseReportIsOutOfOrder(t *testing.T) {
+	decideForALaggard(t, func(w *world, _ *machine, parent *wire.Block) *wire.Report {
+		return w.report(cert.Header{Roster: 1}, 3, wire.Report{Number: parent.Next[3] + 5}).Reports[0]
+	})
 }

@@ -115,6 +115,7 @@ var safety = []mutation{
 	{"knowing the end that it has signed only by its state", rostersGo, theAttack("ByASecondEndWithTheStateOfTheTrueOne"), []string{"h.digest = e.Digest", ""}},
 	{"giving up its memory to evidence that it remembers", memoryGo, theAttack("ByShowingLaggardsTwoChainsOfOneEpoch"), []string{"if e.Entries && !n.signer", "if false && !n.signer"}},
 	{"going back to an epoch that it has left", resumeGo, "^TestLaggardsAreNotLedBackToAnEarlierEpoch$", []string{"case n.signer.HasLeft(e.Roster, e.Number):", "case false:"}},
+	{"going back to a roster that it has left", "signer/frame.go", "^TestLaggardsThatLeaveARivalAreNotLedBackToTheStart$", []string{"roster < s.Roster || ", ""}},
 	{"giving up its memory to a header that nobody has signed", termGo, "^TestALaggardKeepsItsMemoryThoughAForgedBlockHasAHeaderInItsName$", []string{" && inEpoch(t.Verifier.Header(h)) == nil", ""}},
 	{"believing a second end of the roster that it has ended", rostersGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{" && !n.contradictsHandover(k)", ""}},
 	{"noting the end that it has signed only at a restart", nodeGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{"if n.noteHandover(f); f.Batch", "if f.Batch"}},

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -28,10 +30,15 @@ func side(t *testing.T, absent roster.Set, script func(w *world)) (played *world
 // bringOver starts an absent operator on the disk that it has on another side. This side's referee knows nothing of what it has said
 // there, and so counts it as a liar, though one with no vice.
 func (w *world) bringOver(from *machine) *machine {
+	return w.bringOverAt(from, must(ledger.Stored(from.disk.Clone(), from.verifier)).Number)
+}
+
+// bringOverAt is bringOver for a ledger that may have stored no checkpoint.
+func (w *world) bringOverAt(from *machine, checkpoint uint64) *machine {
 	m := w.machines[from.seat]
 	w.adversary.corrupt(m.public)
 	m.off, m.heeds, m.disk, m.kept = false, true, from.disk.Clone(), from.kept
-	m.checkpoint = must(ledger.Stored(m.disk, from.verifier)).Number
+	m.checkpoint = checkpoint
 	m.crash(0)
 	return m
 }
@@ -113,4 +120,47 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 		}
 		goOn(w, laggards, saved)
 	})
+}
+
+// The new roster certifies its first checkpoint, and a reader verifies that, but the liars keep the certificate from the five honest signers.
+// The outgoing key leaks only then. It and the liars lead four laggards beyond the true end, and fall silent.
+func TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate(t *testing.T) {
+	for name, withheld := range map[string]bool{"withheld": true, "control": false} {
+		t.Run(name, func(t *testing.T) {
+			if withheld {
+				knownbug.Expect(t, "two-ends", "no progress")
+			}
+			const outgoing = 1
+			informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
+			t.Parallel()
+			side(t, cutOff, func(w *world) {
+				saved := w.claimed("a.ark")
+				mend := w.drop(func(from, to *machine, m wire.Message) bool {
+					b, isBatch := m.(*wire.Batch)
+					return withheld && followers.Has(from.seat) && !followers.Has(to.seat) &&
+						(isBatch && b.Header.Roster == 2 && says(m, cert.KindCheckpoint) || is[*wire.Checkpoint](m) || is[*wire.Snapshot](m))
+				})
+				w.changeRoster(outgoing, true)
+				liar := w.at(3)
+				w.until(func() bool { return liar.inForce == 2 && liar.checkpoint > liar.status().Epoch })
+				w.pass(20 * time.Second)
+				end, reader := liar.status().Epoch, must(cert.NewReader(w.cast.genesis, liar.verifier.Changes(0)...))
+				must(0, reader.Checkpoint(liar.ledger.Checkpoint(), 0))
+				w.assume(w.machines[outgoing].status().State == wire.Retired && (w.at(0).checkpoint == end) == withheld)
+				for seat := range followers.With(outgoing).Seats() {
+					w.machines[seat].switchOff()
+				}
+				w.pass(time.Second)
+				mend()
+
+				forged := side(t, informed, func(f *world) { f.until(func() bool { return f.allHave(cutOff, end+1) }) })
+				var laggards []*machine
+				for seat := range cutOff.Seats() {
+					laggards = append(laggards, w.bringOver(forged.at(seat)))
+				}
+				w.awaitReturn(laggards, saved)
+				w.claimed("b.ark")
+			})
+		})
+	}
 }
