@@ -434,6 +434,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [from-zero](bug-from-zero.md) | `--from 0` switched the check of the version off |
 | [edited-in-place](bug-edited-in-place.md) | The Go client called an edit done that was made in the record itself |
 | [rivals-in-a-standstill](bug-rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still. **Open** |
+| [outgoing-not-halted](bug-outgoing-not-halted.md) | A rescue counted a newcomer as halted while the old roster went on saving writes |
 | [block-out-of-order](bug-block-out-of-order.md) | A forged block whose reports were out of order crashed an operator |
 
 ## The second core

@@ -243,6 +243,7 @@ It attacked cee7cb0, in the simulator and in the rig of the desk, and found no s
 |---|---|
 | The cure of led-back missed a step back to an earlier roster | [led-back](bug-led-back.md) |
 | Liars can keep the new roster's first certificate from the honest, and so keep the outgoing key dangerous | [two-ends](bug-two-ends.md) |
+| After a rescue was planned, the old roster went on saving writes | [outgoing-not-halted](bug-outgoing-not-halted.md) |
 | A forged block crashed an operator | [block-out-of-order](bug-block-out-of-order.md) |
 | A mob kept an owner's update waiting for room | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
 

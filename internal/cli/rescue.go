@@ -102,7 +102,7 @@ func readSurvey(path string) (*rescue.Survey, error) {
 // planFlags name what a plan is made from, besides the surveys.
 type planFlags struct {
 	ledgers, certificates, replacements []string
-	fewLogs, newerCheckpoint            bool
+	fewLogs, newerCheckpoint, outgoing  bool
 }
 
 func (a *app) rescuePlanCommand() *cobra.Command {
@@ -130,6 +130,10 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	// may then give up saved writes. Give it once every operator and mirror has been asked for that ledger. No gain was measured; see
 	// journal/bug-mirror-rescue.md.
 	cmd.Flags().BoolVar(&flags.newerCheckpoint, "despite-newer-checkpoint", false, "go on although a source shows a newer checkpoint than any sound ledger has")
+	// --despite-outgoing-operator allows a rescue just after the replacement of an operator that is gone for good. It is off because one
+	// that still runs could help the old roster to save writes, which would be lost. Give it once that server is known to have stopped. No
+	// gain was measured; see journal/bug-outgoing-not-halted.md.
+	cmd.Flags().BoolVar(&flags.outgoing, "despite-outgoing-operator", false, "go on although an operator that has just been replaced may still be running")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
 	return required(cmd, "ledger", "out")
 }
@@ -173,11 +177,13 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	if err != nil {
 		return err
 	}
-	sources.Despite.FewLogs, sources.Despite.NewerCheckpoint = flags.fewLogs, flags.newerCheckpoint
+	sources.Despite.FewLogs, sources.Despite.NewerCheckpoint, sources.Despite.OutgoingOperator = flags.fewLogs, flags.newerCheckpoint, flags.outgoing
 	made, err := rescue.NewPlan(v, sources)
 	switch {
 	case errors.Is(err, rescue.ErrFewLogs):
 		return fail(exitRefused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
+	case errors.Is(err, rescue.ErrOutgoingOperator):
+		return fail(exitRefused, "%w.\nHave that party halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
 	case errors.Is(err, rescue.ErrNewerCheckpoint):
 		return fail(exitRefused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
 			"That carries over the writes in their sound pages. It gives up any others in between, and cannot list them.", err)

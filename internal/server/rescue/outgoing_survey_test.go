@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -42,4 +43,34 @@ func TestAPlanDoesNotPassOverTheCheckpointOfAnOutgoingOperator(t *testing.T) {
 	if _, err := rescue.NewPlan(s.v, s.Sources); err == nil || !strings.Contains(err.Error(), "get a copy of its ledger") {
 		t.Errorf("want a demand for its ledger, got %v", err)
 	}
+}
+
+// Eight keys of the first roster have halted, of which four may lie. Those, the outgoing operator and the four others could go on saving writes.
+func TestANewcomerDoesNotHaltForTheOperatorBeforeIt(t *testing.T) {
+	s := newScene()
+	outgoing := s.keys[0]
+	s.offline[0] = record.GenerateKey()
+	s.Operators = slices.Clone(s.Operators)
+	s.Operators[0].OfflineKey = s.offline[0].Public()
+	s.rekey(0)
+	must(s.plan())
+	s.Surveys = s.Surveys[:9]
+	if _, err := rescue.NewPlan(s.v, s.Sources); !errors.Is(err, rescue.ErrOutgoingOperator) {
+		t.Error("with the newcomer as the ninth:", err)
+	}
+	despite := s.Sources
+	despite.Despite.OutgoingOperator = true
+	must(rescue.NewPlan(s.v, despite))
+
+	survey := *s.Surveys[0]
+	survey.Sign(s.v.ID(), outgoing)
+	s.Surveys = append(s.Surveys, &survey)
+	must(rescue.NewPlan(s.v, s.Sources))
+}
+
+func TestAPartyHaltsForItsOwnOldKey(t *testing.T) {
+	s := newScene()
+	s.rekey(0)
+	s.Surveys = s.Surveys[:9]
+	must(s.plan())
 }

@@ -72,7 +72,7 @@ type Sources struct {
 	// Operators are those of the new roster, by seat.
 	Operators []roster.Operator
 	// Despite lists the doubts that are not to stop the plan, because the parties have weighed them.
-	Despite struct{ FewLogs, NewerCheckpoint bool }
+	Despite struct{ FewLogs, NewerCheckpoint, OutgoingOperator bool }
 }
 
 // certificates returns the owners' and the surveys'.
@@ -110,6 +110,9 @@ func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
 
 // ErrFewLogs means that all the operators that still have a log could be liars.
 var ErrFewLogs = errors.New("too few surveys have a log")
+
+// ErrOutgoingOperator means that a shard may still be running under an earlier roster, with an operator that has since been replaced.
+var ErrOutgoingOperator = errors.New("an outgoing operator has not halted")
 
 var errNewerRoster = errors.New("the ledger has a newer roster than any survey")
 
@@ -174,6 +177,9 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	if have, need := account.Surveyed.Len(), v.Size().Quorum(); have < need {
 		return fmt.Errorf("%d operators have halted and given a survey, and %d must", have, need)
 	}
+	if err := checkEarlierRosters(v, base, from.Surveys, account.Surveyed); err != nil && !from.Despite.OutgoingOperator {
+		return err
+	}
 	if have, need := account.Remembered.Len(), v.Size().OneHonest(); have < need && !from.Despite.FewLogs {
 		return fmt.Errorf("%w: %d do, and %d would include an honest one. Checkpoint %d may be any old one that liars have chosen", ErrFewLogs, have, need, base.Number)
 	}
@@ -199,6 +205,29 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	update.Checkpoint.Number = RestartAfter(max(base.Number, v.LastRestart(base.Shard)))
 	p.Restarts = append(p.Restarts, cert.Restart{From: base.Number, Kept: base.Pages, Checkpoint: update.Checkpoint})
 	p.Carried, p.Accounts = append(p.Carried, carried), append(p.Accounts, account)
+	return nil
+}
+
+// checkEarlierRosters fails unless a quorum has also halted of each earlier roster that a checkpoint's shard may still be under. A newcomer's
+// survey says nothing of the party before it, which runs until its epoch has ended.
+func checkEarlierRosters(v *cert.Verifier, k *cert.CertifiedCheckpoint, surveys []*Survey, surveyed roster.Set) error {
+	for version := max(ledger.RosterOf(v, k), v.LastRescue(), 1); version < v.Roster().Version(); version++ {
+		halted, outgoing := 0, []string{}
+		for seat, was := range v.RosterAt(version).Operators {
+			is := v.Roster().Operators[seat]
+			stays := was.Key == is.Key || was.OfflineKey == is.OfflineKey
+			switch {
+			case stays && surveyed.Has(seat), slices.ContainsFunc(surveys, func(s *Survey) bool { return s.Shard == k.Shard && s.Operator == was.Key }):
+				halted++
+			case !stays:
+				outgoing = append(outgoing, was.Name)
+			}
+		}
+		if need := v.Size().Quorum(); halted < need {
+			return fmt.Errorf("%w: the shard may still be under roster %d, of which %d have halted, and %d must. There is no survey from %q",
+				ErrOutgoingOperator, version, halted, need, outgoing)
+		}
+	}
 	return nil
 }
 
