@@ -1161,3 +1161,9 @@ The twelfth attacker, who wrote none of it, read these and the next.
 |---|---|
 | In `TestWhatRetiredKeysSaidFirstIsJudgedAgain` the retired keys send their page after 2.2 s, where it was 1.2 s. The test needs the news, at 2 s, to come before the walk ends, and had relied on a reply after 1 s being thrown away. It still fails if `History` does not begin again under a new roster | |
 | The dialler of the victims in client/retired_test.go is a method of its own, which a new test uses | |
+### With plan-of-an-earlier-halt
+
+| Change | Verdict |
+|---|---|
+| `TestRescue`, and the rescues of `arkcheck`, give `ark rescue sign` the codes that `ark rescue halt` has shown | |
+| The tests that call `members.Halt` give it an empty note | |

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -75,6 +76,7 @@ func TestRescue(t *testing.T) {
 
 	// The last liar gives no survey, and goes on under the old roster.
 	plan := []string{"rescue", "plan", "--replace", "operator-4=reborn.json"}
+	var codes []string
 	for _, seat := range all[:12] {
 		for shard := range *rescueShards {
 			survey := fmt.Sprintf("%d-%d.survey", seat, shard)
@@ -82,26 +84,30 @@ func TestRescue(t *testing.T) {
 			if slices.Contains(wiped, seat) && !bytes.Contains(said, []byte("no complete log")) {
 				t.Errorf("halting an empty directory says only: %s", said)
 			}
+			codes = append(codes, strings.Fields(string(regexp.MustCompile(`--halt-code \w+`).Find(said)))...)
 			plan = append(plan, survey, "--ledger", d.data(seat, shard))
 		}
 	}
 	d.ark(2, "operator", "run", "-c", "0-0.toml")
 	d.start(12)
+	sign := func(wantCode int, file string, seat int) {
+		d.ark(wantCode, append([]string{"rescue", "sign", file, "--key", fmt.Sprintf("offline-%d.key", seat)}, codes...)...)
+	}
 	var signed []string
 	for _, seat := range honest {
 		signed = append(signed, fmt.Sprint("plan-", seat))
 		shown := d.ark(0, append(plan, "--out", signed[seat])...)
-		d.ark(0, "rescue", "sign", signed[seat], "--key", fmt.Sprintf("offline-%d.key", seat))
+		sign(0, signed[seat], seat)
 		if seat == 0 {
 			t.Logf("%s", shown)
 		}
 	}
 	d.ark(2, append(plan, "--out", "offline-12.key")...) // and the next command can still read that key
-	d.ark(5, "rescue", "sign", "plan-0", "--key", "offline-12.key")
+	sign(5, "plan-0", 12)
 	d.ark(0, "operator", "seat", "--name", "moved", "--country", "NO", "--key", "operator-0.key", "--offline-key", "offline-0.key", "--out", "moved.json",
 		"--addr", strings.Join(d.genesis.Roster.Operators[0].Addrs, ","))
 	d.ark(0, append(plan, "--replace", "0=moved.json", "--out", "rival")...)
-	d.ark(5, "rescue", "sign", "rival", "--key", "offline-0.key")
+	sign(5, "rival", 0)
 	d.ark(5, append([]string{"rescue", "apply", "-c", "0-0.toml"}, signed[:8]...)...)
 	var made struct {
 		From   []uint64         `json:"from_checkpoints"`

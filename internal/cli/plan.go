@@ -86,7 +86,8 @@ func (p *plan) open(v *cert.Verifier) (err error) {
 	return nil
 }
 
-// readPlans reads copies of one plan, and pools their signatures.
+// readPlans reads copies of one plan, and pools their signatures. Those do not cover the halts, and a liar may have added one to its
+// copy, so only the halts that every copy has are kept.
 func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 	for _, path := range paths {
 		p := new(plan)
@@ -105,6 +106,12 @@ func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 			return nil, fail(exitUsage, "%s and %s are different plans", paths[0], path)
 		}
 		maps.Copy(pooled.Signatures, p.Signatures)
+		for shard, account := range p.Accounts {
+			maps.DeleteFunc(pooled.Accounts[shard].Halts, func(code string, _ int) bool {
+				_, shared := account.Halts[code]
+				return !shared
+			})
+		}
 	}
 	return pooled, nil
 }
@@ -113,6 +120,32 @@ func (p *plan) message() []byte { return p.change.Rescue.Message(p.Registry, p.c
 
 // fingerprint is for the parties to compare by another channel.
 func (p *plan) fingerprint() record.Digest { return sha256.Sum256(p.message()) }
+
+// checkSigner returns an error unless the plan was made from the present halt of an offline key's party, in every shard. An offline machine
+// has only the codes that the party has brought from its server by which to tell the plan of a rescue that was called off. The error does not
+// give the plan's own codes away, since whoever copied those would check nothing.
+func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
+	seat := slices.Index(p.before.Record.Owner.Keys, key)
+	if seat < 0 {
+		return fail(exitRefused, "%v is not an offline key of roster %d", key.Checksummed(), p.before.Version())
+	}
+	if slices.ContainsFunc(p.Accounts, func(account rescue.Account) bool { return !account.Surveyed.Has(seat) }) {
+		return fail(exitRefused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
+			oneLine(p.before.Operators[seat].Name))
+	}
+	for shard, account := range p.Accounts {
+		isOwn := func(code string) bool {
+			giver, known := account.Halts[strings.ToLower(code)]
+			return known && giver == seat
+		}
+		if !slices.ContainsFunc(codes, isOwn) {
+			return fail(exitRefused, "no --halt-code is that of the survey which the plan has from %s for shard %d. The plan may be from an earlier halt, "+
+				"and give up all writes since.\nGive the code that \"ark rescue halt\" has just shown, for each shard. If you have, make the plan again from the new surveys.",
+				oneLine(p.before.Operators[seat].Name), shard)
+		}
+	}
+	return nil
+}
 
 // follow has the plan's verifier follow the rescue, if there are signatures enough.
 func (p *plan) follow() error {
@@ -157,7 +190,7 @@ func (a *app) reportPlan(p *plan, path string) {
 		a.field("fingerprint", p.fingerprint())
 		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
 		if have == 0 {
-			a.printf("Next, compare the fingerprint with every other party's. Then, offline: ark rescue sign %s --key FILE", path)
+			a.printf("Next, compare the fingerprint with every other party's. Then, offline: ark rescue sign %s --key FILE --halt-code CODE", path)
 		} else {
 			a.printf("Next, with %d signatures among them: ark rescue apply SIGNED-COPIES... --config FILE", need)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -29,7 +30,7 @@ docs/operating.md has the whole procedure.`,
 		a.rescueHaltCommand(), a.rescuePlanCommand(), a.rescueSignCommand(), a.rescueApplyCommand())
 }
 
-const surveyFormat = "ark/survey/2"
+const surveyFormat = "ark/survey/3"
 
 type surveyFile struct {
 	Format string `json:"format"`
@@ -72,8 +73,10 @@ func (a *app) halt(s *operatorSetup, out string) error {
 	if survey.Checkpoint != nil {
 		checkpoint = survey.Checkpoint.Number
 	}
-	a.report(map[string]any{"file": out, "shard": s.Shard, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
+	code := rescue.HaltCode(survey.Digest())
+	a.report(map[string]any{"file": out, "shard": s.Shard, "halt_code": code, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
 		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
+		a.printf("Take this to your offline machine, which signs only a plan of this halt: --halt-code %s", code)
 		if survey.LacksCheckpoint() {
 			a.printf("That checkpoint is damaged or missing, so the plan needs a sound copy of the ledger. Failing that, it needs these pages.")
 		}
@@ -278,7 +281,7 @@ func sameFile(a, b string) bool {
 }
 
 func (a *app) rescueSignCommand() *cobra.Command {
-	var keyFiles []string
+	var keyFiles, codes []string
 	var review bool
 	cmd := &cobra.Command{
 		Use:   "sign PLAN",
@@ -286,12 +289,16 @@ func (a *app) rescueSignCommand() *cobra.Command {
 		Long: `Add your offline key's signature to a plan. It needs the genesis file, and no network.
 
 Sign only a plan that you made yourself, and only once all have the same fingerprint. A signature
-cannot be taken back, and two rescues would split the registry, so a key signs only one.`,
-		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key",
+cannot be taken back, and two rescues would split the registry, so a key signs only one.
+
+The plan of a rescue that was called off would give up all writes since. So give the code that
+"ark rescue halt" has shown this time, for each shard.`,
+		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, review) },
+		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, review) },
 	}
 	registerKeys(cmd, &keyFiles)
+	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
 	// there to sign. Give it while the parties compare fingerprints. No gain was measured; journal/rescue.md says why they should compare
 	// first, and does not discuss the flag.
@@ -299,7 +306,7 @@ cannot be taken back, and two rescues would split the registry, so a key signs o
 	return cmd
 }
 
-func (a *app) signPlan(path string, keyFiles []string, review bool) error {
+func (a *app) signPlan(path string, keyFiles, codes []string, review bool) error {
 	v, err := a.verifier()
 	if err != nil {
 		return err
@@ -316,6 +323,12 @@ func (a *app) signPlan(path string, keyFiles []string, review bool) error {
 	if err != nil {
 		return err
 	}
+	// A key that has signed is bound to the plan, so none does until all have been checked.
+	for _, key := range keys {
+		if err := p.checkSigner(key.Public(), codes); err != nil {
+			return err
+		}
+	}
 	for _, key := range keys {
 		if err := a.signPlanWith(p, key); err != nil {
 			return err
@@ -329,14 +342,6 @@ func (a *app) signPlan(path string, keyFiles []string, review bool) error {
 }
 
 func (a *app) signPlanWith(p *plan, key record.Signer) error {
-	seat := slices.Index(p.before.Record.Owner.Keys, key.Public())
-	if seat < 0 {
-		return fail(exitRefused, "%v is not an offline key of roster %d", key.Public().Checksummed(), p.before.Version())
-	}
-	if slices.ContainsFunc(p.Accounts, func(account rescue.Account) bool { return !account.Surveyed.Has(seat) }) {
-		return fail(exitRefused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
-			oneLine(p.before.Operators[seat].Name))
-	}
 	// The note is durable before the signature exists. It binds the key until there has been a rescue, whatever else the roster
 	// has done: liars could otherwise have a second plan signed by showing a change that they had hidden.
 	note := a.registryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
@@ -357,8 +362,13 @@ func (a *app) signPlanWith(p *plan, key record.Signer) error {
 	return err
 }
 
+type applyFlags struct {
+	ledgers    []string
+	unsurveyed bool
+}
+
 func (a *app) rescueApplyCommand() *cobra.Command {
-	var copied []string
+	var flags applyFlags
 	cmd := &cobra.Command{
 		Use:   "apply PLAN...",
 		Short: "Prepare a halted operator to start from a signed plan",
@@ -368,13 +378,17 @@ Like "ark operator init", it declares that this key has signed nothing since. Af
 do not halt and apply again: just use "ark operator run". To an operator that has run, it only adds --ledger.`,
 		Example: "  ark rescue apply signed/*.json --config 0.toml --ledger from-kenya",
 	}
-	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), copied) })
+	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), flags) })
 	cmd.Args = cobra.MinimumNArgs(1)
-	cmd.Flags().StringArrayVar(&copied, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name more if it is damaged")
+	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name more if it is damaged")
+	// --despite-unsurveyed lets a party that halted after the plan was made be one of those that restart. It is off because the plan of a rescue
+	// that was called off looks just the same. Give it once the signers have confirmed the plan. No gain was measured; see
+	// journal/bug-plan-of-an-earlier-halt.md.
+	cmd.Flags().BoolVar(&flags.unsurveyed, "despite-unsurveyed", false, "go on although the plan was not made from this directory's present halt, and keep a copy of its log")
 	return cmd
 }
 
-func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error {
+func (a *app) applyPlan(s *operatorSetup, paths []string, flags applyFlags) error {
 	v := cert.NewVerifier(s.genesis)
 	p, err := readPlans(v, paths...)
 	if err != nil {
@@ -399,11 +413,14 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 	if data.RanUnder >= p.after.Version() && errors.Is(members.CheckNotHalted(data), members.ErrHalted) {
 		return fail(exitRefused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
 	}
+	if err := guardUnsurveyed(s, data, p, flags.unsurveyed); err != nil {
+		return err
+	}
 	if err := data.Begin(); err != nil {
 		return s.explainCustody(err)
 	}
 	var sources []disk.FS
-	for _, path := range copied {
+	for _, path := range flags.ledgers {
 		if sameFile(path, s.Data) {
 			continue
 		}
@@ -446,4 +463,25 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 		a.printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())
 	})
 	return nil
+}
+
+// guardUnsurveyed refuses a halted directory whose survey the plan was not made from, since it may hold writes that the plan neither keeps
+// nor lists. If it is told to go on, it keeps a copy of the log. The ledger sets aside by itself whatever pages it gives up.
+func guardUnsurveyed(s *operatorSetup, data disk.FS, p *plan, goOn bool) error {
+	if err := members.CheckNotHalted(data); !errors.Is(err, members.ErrHalted) {
+		return err // Applying the plan discards no log then.
+	}
+	note, err := members.LoadHaltNote(data)
+	if err != nil {
+		return err
+	}
+	if _, surveyed := p.Accounts[s.Shard].Halts[rescue.HaltCode(note.Survey)]; surveyed {
+		return nil
+	}
+	if goOn {
+		return wal.CopyAside(data)
+	}
+	return fail(exitRefused, "not every copy of the plan shows that it was made from the present halt of %s, so it may give up writes that are there. It keeps checkpoint %d.\n"+
+		"If it is the plan of a rescue that was called off, let no client or operator see it, and tell the other parties.\n"+
+		"If they confirm that it is of this rescue, as when you have halted too late for it, add --despite-unsurveyed.", s.Data, p.change.Rescue.Restarts[s.Shard].From)
 }

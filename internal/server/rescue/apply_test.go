@@ -55,7 +55,7 @@ func halted() *faultfs.Memory {
 	fs := faultfs.NewMemory()
 	must(0, signer.Init(fs))
 	run(fs, signer.Frame{})
-	must(0, members.Halt(fs))
+	must(0, members.Halt(fs, members.HaltNote{}))
 	return fs
 }
 
@@ -189,7 +189,7 @@ func newDamagedPair() (p signedPlan, strayPage, badCheckpoint *faultfs.Memory) {
 	pages := whole.Contents()["ledger-pages"]
 	firstPage := strings.Index(pages, "\n") + 1
 	strayPage.Put("ledger-pages", pages[:firstPage]+pages[secondPage:]+pages[secondPage:])
-	must(0, members.Halt(strayPage))
+	must(0, members.Halt(strayPage, members.HaltNote{}))
 	badCheckpoint.Flip("ledger-checkpoint", 60)
 
 	s.Ledgers = []disk.FS{strayPage, badCheckpoint}

@@ -34,6 +34,8 @@ type Omission struct {
 type Account struct {
 	Surveyed   roster.Set `json:"surveyed"`
 	Remembered roster.Set `json:"remembered"` // those of them that still had a log
+	// Halts has the HaltCode of each survey, and the seat that gave it, which is -1 for a key that has left the roster.
+	Halts map[string]int `json:"halts"`
 	// Certified and Unproven count the writes that are carried over: those known to have been saved, and those that may have been.
 	Certified int    `json:"certified"`
 	Unproven  int    `json:"unproven"`
@@ -154,7 +156,7 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		return err
 	}
 	base, t := l.Checkpoint(), newTally(v, l.Checkpoint())
-	var account Account
+	account, given := Account{Halts: map[string]int{}}, map[record.PublicKey]record.Digest{}
 	for _, s := range from.Surveys {
 		if s.Shard != shard {
 			continue
@@ -163,6 +165,12 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		if err != nil {
 			return err
 		}
+		// A survey from an earlier halt still verifies, and could count among the logs although that disk has been lost since.
+		digest := s.Digest()
+		if other, twice := given[s.Operator]; twice && other != digest {
+			return fmt.Errorf("%s is here in two versions. Ask that party which is of its present halt, and leave out the other", s.name())
+		}
+		given[s.Operator], account.Halts[HaltCode(digest)] = digest, seat
 		if t.addSurvey(s); seat >= 0 {
 			account.Surveyed = account.Surveyed.With(seat)
 		}

@@ -333,7 +333,7 @@ func TestARescueNeverUndoesAnEarlierOne(t *testing.T) {
 	if _, err := s.plan(); err == nil {
 		t.Error("a second plan starts from the genesis")
 	}
-	must(0, members.Halt(s.Ledgers[0]))
+	must(0, members.Halt(s.Ledgers[0], members.HaltNote{}))
 	if _, err := rescue.Apply(s.Ledgers[0], s.v, 0, nil, nil); !errors.Is(err, cert.ErrInvalid) {
 		t.Errorf("applying the first without its records: %v", err)
 	}

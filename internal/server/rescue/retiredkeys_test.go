@@ -66,7 +66,7 @@ func TestApplyReplacesAForgedLedger(t *testing.T) {
 	first := *p.scene
 	first.v = cert.NewVerifier(p.v.Genesis())
 	fs := first.forgedLedger(p.claim(1)[0])
-	must(0, members.Halt(fs))
+	must(0, members.Halt(fs, members.HaltNote{}))
 	if !must(p.apply(fs, p.copied)) {
 		t.Error("the ledger does not reach the restart")
 	}

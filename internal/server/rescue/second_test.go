@@ -18,7 +18,7 @@ func rescuedOnce() *scene {
 	s := newScene()
 	p := must(s.plan())
 	s.sign(p)
-	must(0, members.Halt(s.Ledgers[0]))
+	must(0, members.Halt(s.Ledgers[0], members.HaltNote{}))
 	must(rescue.Apply(s.Ledgers[0], s.v, 0, p.Carried[0]))
 	for _, survey := range s.Surveys[1:] {
 		survey.Changes = s.v.Changes(0)

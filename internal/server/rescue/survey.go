@@ -7,6 +7,7 @@ package rescue
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ import (
 type Survey struct {
 	Operator  record.PublicKey
 	Shard     int
-	Remembers bool // the log is there, and the operator does not know it to be incomplete
+	Nonce     [16]byte // tells this halt from any other, even if the disk was empty at both
+	Remembers bool     // the log is there, and the operator does not know it to be incomplete
 	Changes   []*cert.Certified
 	// Checkpoint is nil if there is none. If the log has been trimmed up to one that the ledger no longer shows, it has only that one's
 	// shard and number.
@@ -44,6 +46,7 @@ type Survey struct {
 func (s *Survey) signed(c *codec.Codec) {
 	s.Operator.Code(c)
 	codec.Uint(c, &s.Shard, roster.MaxShards-1)
+	c.Fixed(s.Nonce[:])
 	c.Bool(&s.Remembers)
 	codec.Pointers(c, &s.Changes, math.MaxInt32)
 	codec.Optional(&s.Checkpoint, c)
@@ -63,6 +66,12 @@ func (s *Survey) message(registry record.Digest) []byte {
 	sum := sha256.Sum256(codec.Append(nil, codec.Func(s.signed)))
 	return append(record.Tagged("ark/survey", registry, len(sum)), sum[:]...)
 }
+
+// Digest covers all that a survey says, and the halt at which it was made.
+func (s *Survey) Digest() record.Digest { return sha256.Sum256(codec.Append(nil, s)) }
+
+// HaltCode returns enough of a survey's digest for a person to tell one halt from another, on a machine that has seen neither.
+func HaltCode(survey record.Digest) string { return survey.String()[:16] }
 
 // LacksCheckpoint reports whether the operator has lost the checkpoint that it had reached, and knows only its number.
 func (s *Survey) LacksCheckpoint() bool { return s.Checkpoint != nil && isBare(s.Checkpoint) }
@@ -128,7 +137,7 @@ func (s *Survey) Sign(registry record.Digest, key record.PrivateKey) {
 }
 
 // Halt keeps the operator in fs from starting until a rescue is applied, and returns its survey. Of a damaged log it
-// has the frames that are sound.
+// has the frames that are sound. To repeat it while the operator is halted gives the same survey, unless the disk has changed.
 func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey) (*Survey, error) {
 	v := cert.NewVerifier(genesis)
 	if err := members.LoadRosters(fs, v); err != nil {
@@ -167,6 +176,13 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
+	present, err := members.LoadHaltNote(fs)
+	if err != nil {
+		return nil, err
+	}
+	if s.Nonce = present.Nonce; present == (members.HaltNote{}) {
+		rand.Read(s.Nonce[:])
+	}
 	s.Sign(v.ID(), key)
-	return s, members.Halt(fs)
+	return s, members.Halt(fs, members.HaltNote{Nonce: s.Nonce, Survey: s.Digest()})
 }

@@ -212,6 +212,17 @@ func tornPreamble(segment []byte) bool {
 	return len(segment) <= sector && (bytes.HasPrefix(preamble, segment) || disk.Blank(segment))
 }
 
+// CopyAside durably keeps a copy of the log for a person, and leaves the log itself as it is.
+func CopyAside(fs disk.FS) error {
+	names, err := list(fs)
+	for _, name := range names {
+		if err == nil {
+			err = disk.CopyAside(fs, name, 0)
+		}
+	}
+	return err
+}
+
 // SetAside moves a corrupt log out of the way, and leaves an empty one. If it is interrupted, the log stays corrupt.
 func SetAside(fs disk.FS) error {
 	marker, err := fs.Open(condemned)

@@ -38,9 +38,10 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	}
 	prefix := fmt.Sprint("rescue-", e.Start.Milliseconds())
 	planning := []string{"rescue", "plan"}
+	codes := map[int][]string{}
 	for _, n := range parties {
 		survey := fmt.Sprintf("%s-%s.survey", prefix, n.name)
-		s.do(s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey))
+		codes[n.seat] = append(codes[n.seat], "--halt-code", s.halt(n, survey))
 		planning = append(planning, survey, "--ledger", n.data())
 	}
 	var signed []string
@@ -48,7 +49,7 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	for _, seat := range signers[:seats-tolerated] {
 		file, home := fmt.Sprintf("%s-%d.plan", prefix, seat), s.path("home-offline-%d", seat)
 		s.do(s.ark(append(planning, "--out", file)...))
-		s.do(s.ark("rescue", "sign", file, "--key", s.offlineKeyFile(seat), "--home", home))
+		s.do(s.ark(append([]string{"rescue", "sign", file, "--key", s.offlineKeyFile(seat), "--home", home}, codes[seat]...)...))
 		signed = append(signed, file)
 	}
 	e.GivenUp = s.givenUp(signed[0])
@@ -59,6 +60,15 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	s.abandon(e.GivenUp)
 	s.owed = rescuesKeepOrList
 	s.note("a rescue is applied, which gives up writes of %d names", len(e.GivenUp))
+}
+
+// halt has a stopped operator write its survey, and returns the code that its party takes to the offline machine.
+func (s *script) halt(n *node, survey string) string {
+	var said struct {
+		Code string `json:"halt_code"`
+	}
+	must(json.Unmarshal(get(s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey, "--json").Output()), &said))
+	return said.Code
 }
 
 // givenUp returns the first version of each name that a plan lists as given up.
