@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -25,6 +26,10 @@ func (s *operatorSetup) paths() custody.Paths {
 
 // lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
 func (s *operatorSetup) lockData() (*custody.Dir, error) {
+	// Root may be making these for an operator that runs as another user. That user is given the data directory, but not its parents.
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(s.Data)), 0o755); err != nil {
+		return nil, err
+	}
 	data, err := disk.OpenDir(s.Data)
 	if errors.Is(err, disk.ErrInUse) {
 		return nil, fmt.Errorf("%w\nStop the operator that is using it first", err)

@@ -67,3 +67,16 @@ func TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing(t *testing.T) {
 		t.Error("it is taken for a restore, since", found.Restored)
 	}
 }
+
+// Root halts on a new machine, and then gives the data directory to the operator's user, who must be able to get to it.
+func TestOnlyTheDataDirectoryItselfIsMadePrivate(t *testing.T) {
+	s, _ := preparedOperator(t)
+	ordinary, parent := filepath.Join(t.TempDir(), "ordinary"), filepath.Join(t.TempDir(), "ark")
+	must(0, os.Mkdir(ordinary, 0o755))
+	s.Data = filepath.Join(parent, "0")
+	must(0, (&app{stdout: io.Discard, stderr: io.Discard}).halt(s, filepath.Join(t.TempDir(), "survey")))
+	mode := func(path string) os.FileMode { return must(os.Stat(path)).Mode().Perm() }
+	if mode(parent) != mode(ordinary) || mode(s.Data) != 0o700 {
+		t.Errorf("its mode is %v, and its parent's %v", mode(s.Data), mode(parent))
+	}
+}
