@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -118,7 +119,7 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, removed := without(name, data, matches)
+	data, removed := without(name, handOnTTLs(name, data, matches), matches)
 	if removed > 0 {
 		return data, nil
 	}
@@ -126,6 +127,24 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 		return nil, fmt.Errorf("%s has no record that matches %q. Some of its lines cannot be read, and \"ark edit\" can remove those", name, pattern)
 	}
 	return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
+}
+
+var entryWithTTL = regexp.MustCompile(`(?i)^[^ ]* +((IN|CLASS1) +)?\d`)
+
+// handOnTTLs prepares a name's data for the removal of some records. A set is served with the TTL of its first line, so if that line is to
+// go, its TTL is written into the first that stays, unless that gives one of its own.
+func handOnTTLs(name string, data []byte, goes func(dns.RR) bool) []byte {
+	lines, found := findEntries(name, data, math.MaxInt)
+	found = slices.DeleteFunc(found, func(e dataEntry) bool { return e.rr == nil })
+	for i, e := range found {
+		first := slices.IndexFunc(found, func(other dataEntry) bool { return sameSet(other.rr, e.rr) })
+		heir := slices.IndexFunc(found, func(other dataEntry) bool { return sameSet(other.rr, e.rr) && !goes(other.rr) })
+		if ttl := found[first].rr.Header().Ttl; i == heir && ttl != e.rr.Header().Ttl && !entryWithTTL.MatchString(e.text) {
+			host, _, _ := strings.Cut(e.text, " ")
+			lines[e.first] = fmt.Appendf(nil, "%s %d%s", host, ttl, lines[e.first][len(host):])
+		}
+	}
+	return bytes.Join(lines, nil)
 }
 
 // without returns a name's data less the records that match, and how many those were.

@@ -1,6 +1,7 @@
 package zone_test
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"strings"
@@ -253,5 +254,42 @@ func TestRemoveSaysHowToBeRidOfALineThatCannotBeRead(t *testing.T) {
 	_, err := zone.Remove("a.ark", []byte("x AMTRELAY 10 1 1 203.0.113.15\n"), "x")
 	if err == nil || !strings.Contains(err.Error(), "ark edit") {
 		t.Error(err)
+	}
+}
+
+func TestASemicolonThatCutsAnyTextShortIsASlip(t *testing.T) {
+	for line, cut := range map[string]bool{
+		"@ CAA 0 issue ca.example;validationmethods=dns-01": true,
+		"@ CAA 0 issue ca.example; account=1":               true,
+		"@ SPF a;b":                                         true,
+		"@ URI 1 1 https://a.example/x;y":                   true,
+		"@ HINFO a b;c":                                     true,
+		"@ HTTPS 1 . key65000=a;b":                          true,
+		"@ SVCB 1 . key65000=a;b":                           true,
+		`@ CAA 0 issue "ca.example; account=1"; a comment`:  false,
+		"@ CAA 0 issue ca.example ; a comment":              false,
+		"@ A 192.0.2.1; a comment":                          false,
+	} {
+		slips := zone.Slips("a.ark", []byte(line))
+		if warned := strings.Contains(strings.Join(slips, ""), "starts a comment"); warned != cut {
+			t.Errorf("%q: got %q", line, slips)
+		}
+	}
+}
+
+func TestTheRestOfASetKeepsItsTTLWhenTheFirstLineIsRemoved(t *testing.T) {
+	for data, want := range map[string]string{
+		"www 30 A 192.0.2.1\nwww A 192.0.2.2 ; new\nwww A 192.0.2.3\n": "www 30 A 192.0.2.2 ; new\nwww A 192.0.2.3\n",
+		"www 30 A 192.0.2.1\n\tIN A 192.0.2.2\n":                       "www 30\tIN A 192.0.2.2\n",
+		"www 30 A 192.0.2.1\nwww TXT a\nwww(\nA 192.0.2.2 )\n":         "www TXT a\nwww 30(\nA 192.0.2.2 )\n",
+		"www A 192.0.2.1\n$TTL 1h\nwww A 192.0.2.2\n":                  "$TTL 1h\nwww 300 A 192.0.2.2\n",
+		"www A 192.0.2.1\nwww A 192.0.2.2\n":                           "www A 192.0.2.2\n",
+		"www 30 A 192.0.2.2\nwww A 192.0.2.1\nwww A 192.0.2.3\n":       "www 30 A 192.0.2.2\nwww A 192.0.2.3\n",
+		"www 30 A 192.0.2.1\nwww IN 5 A 192.0.2.2\n":                   "www IN 5 A 192.0.2.2\n", // It has asked for another.
+	} {
+		got, err := zone.Remove("a.ark", []byte(data), "www A 192.0.2.1")
+		if err := cmp.Or(err, zone.Check("a.ark", got)); err != nil || string(got) != want {
+			t.Errorf("%q: got %q, want %q: %v", data, got, want, err)
+		}
 	}
 }

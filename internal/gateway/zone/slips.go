@@ -77,14 +77,25 @@ func isAllQuoted(text string) bool {
 	return strings.Contains(text, `"`) && (strings.HasSuffix(bare, "TXT") || strings.HasSuffix(bare, "TYPE16"))
 }
 
+// hasBareText reports whether an entry has text without quotes, of a kind in which a semicolon may be meant as part of the text.
+func hasBareText(e dataEntry) bool {
+	switch e.rr.(type) {
+	case *dns.TXT:
+		return !isAllQuoted(e.text)
+	case *dns.CAA, *dns.URI, *dns.HINFO, *dns.HTTPS, *dns.SVCB, *dns.SPF, *dns.AVC, *dns.NINFO, *dns.RESINFO:
+		return !strings.HasSuffix(e.text, `"`)
+	}
+	return false
+}
+
 func textSlip(e dataEntry, source []byte) string {
-	txt, ok := e.rr.(*dns.TXT)
+	txt, isTXT := e.rr.(*dns.TXT)
 	switch {
-	case !ok || isAllQuoted(e.text):
+	case !hasBareText(e):
 		return ""
 	case semicolonInAWord.Match(quotedString.ReplaceAll(source, []byte(`""`))):
 		return `without quotes, the ";" starts a comment and the rest is lost. Put the whole text in double quotes.`
-	case len(txt.Txt) > 1:
+	case isTXT && len(txt.Txt) > 1:
 		return fmt.Sprintf("without quotes this is %d strings, which most programs read as %q. Put the whole text in double quotes.", len(txt.Txt), strings.Join(txt.Txt, ""))
 	}
 	return ""
