@@ -433,6 +433,10 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [late-signature](bug-late-signature.md) | A saved draft was called lost once a further holder had signed it |
 | [from-zero](bug-from-zero.md) | `--from 0` switched the check of the version off |
 | [edited-in-place](bug-edited-in-place.md) | The Go client called an edit done that was made in the record itself |
+| [semicolon-in-caa](bug-semicolon-in-caa.md) | A semicolon cut a CAA record short without a warning |
+| [ttl-lost-with-first-line](bug-ttl-lost-with-first-line.md) | Removing a set's first record changed the TTL of the rest |
+| [chain-with-every-reply](bug-chain-with-every-reply.md) | The JavaScript client fetched every change of roster with every reply |
+| [emoji-never-refused](bug-emoji-never-refused.md) | A JavaScript claim of an emoji name never had an outcome |
 | [rivals-in-a-standstill](bug-rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still. **Open** |
 | [outgoing-not-halted](bug-outgoing-not-halted.md) | A rescue counted a newcomer as halted while the old roster went on saving writes |
 | [block-out-of-order](bug-block-out-of-order.md) | A forged block whose reports were out of order crashed an operator |

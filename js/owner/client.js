@@ -1,10 +1,12 @@
 // Reading and writing over HTTP, by the rules of the Go client. Nothing that a server says is believed without its proof.
 
 import { base64 } from '@scure/base';
+import { toUnicode } from 'punycode/punycode.es6.js';
 
 import { concat, hex, ProofError } from '../src/codec.js';
 import { canonical, encodeFile, newAsk } from '../src/index.js';
 import { hashName, parseRecord, shardOf } from '../src/record.js';
+import { getWithChanges } from './chain.js';
 import { hedge, NoResult } from './hedge.js';
 import { canSign } from './keys.js';
 import { seal } from './seal.js';
@@ -16,7 +18,10 @@ const WRITE_MS = 20_000; // longer than a mirror works on a write
 const READ_MS = 8000;
 const PROOF_MS = 6000; // how long a roster that has been proven to be the newest may be sealed for
 const PROOF_TRIES = 3;
-const MAX_REPLY_BYTES = 4 << 20;
+const MAX_REPLY_BYTES = 32 << 20; // a new client is sent every change of roster, at about 4.6 kB each
+
+// The symbols and punctuation that browsers take in a host's name, and IDNA2008 does not. The exceptions are in RFC 5892, section 2.6.
+const NEVER_IN_A_NAME = /(?![-.\u00b7\u0375\u05f3\u05f4\u06fd\u06fe\u0f0b\u30fb])[\p{S}\p{P}]/u;
 
 /** Another record has the place. It is `record`, which is verified. */
 export class LostError extends Error {
@@ -35,10 +40,20 @@ export class UnknownError extends Error {}
 /** The claim's very record is saved and overtaken, and its keys cannot tell whether this call saved it or an earlier one. See reclaim. */
 export class ClaimedBeforeError extends UnknownError {}
 
+/** Catches the commonest names that the operators refuse. Their refusal can be proven only where five of them have mirrors. */
+function mayBeRegistered(name) {
+  try {
+    return !NEVER_IN_A_NAME.test(toUnicode(name));
+  } catch {
+    return false; // It is not Punycode.
+  }
+}
+
 /** Returns a copy of what a claim asks for, spelled as in a parsed record. Otherwise the claim might not know its own record. */
 function wantedOf(typed, owner, data) {
   const name = canonical(typed);
   if (!name) throw new RefusedError(`${typed} is not a name`);
+  if (!mayBeRegistered(name)) throw new RefusedError(`${typed} is not a valid international name: use letters, digits and inner hyphens`);
   try {
     return { name, owner: { threshold: Number(owner.threshold), keys: owner.keys.map((key) => key.toLowerCase()) }, data: concat(data) };
   } catch (cause) {
@@ -374,12 +389,20 @@ export class Client {
     this.#mirrors = [...found, ...(this.#mirrors ?? []).filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
 
+  /** Returns the JSON of a reply that is no refusal, and follows its changes to the roster. */
+  async #call(url, path, options) {
+    const reply = await getWithChanges(this.verifier, path, (asked) => this.#request(url, asked, options));
+    this.follow(reply.roster_changes); // the refusal of an envelope for an older roster has them too
+    if (!reply.ok && !reply.certified) throw Object.assign(new Error(String(reply.detail).slice(0, 200)), { status: reply.status });
+    return reply;
+  }
+
   /**
-   * Returns the JSON of a reply. A body goes as plain text, which spares the round trip of a preflight.
+   * Returns the JSON of a reply, with the `ok` and `status` of the response. A body goes as plain text, which spares the round trip of a preflight.
    *
    * A large reply may take longer than limitMS to cross a slow link. So if there is a signal to end the wait, the limit is only on silence.
    */
-  async #call(url, path, { signal, limitMS, body }) {
+  async #request(url, path, { signal, limitMS, body }) {
     signal?.throwIfAborted(); // a claim may have been settled while its roster was being proven again
     const stop = new AbortController();
     let timer;
@@ -392,10 +415,7 @@ export class Client {
     try {
       const request = { signal: stop.signal, cache: 'no-store', redirect: 'error', ...(body && { method: 'POST', body: JSON.stringify(body) }) };
       const response = await fetch(`${url.replace(/\/$/, '')}/v1/${path}`, request);
-      const reply = JSON.parse(await boundedText(response, signal && restartTimer));
-      this.follow(reply.roster_changes); // the refusal of an envelope for an older roster has them too
-      if (!response.ok && !reply.certified) throw Object.assign(new Error(String(reply.detail).slice(0, 200)), { status: response.status });
-      return reply;
+      return { ...JSON.parse(await boundedText(response, signal && restartTimer)), ok: response.ok, status: response.status };
     } finally {
       clearTimeout(timer);
       stop.abort();

@@ -1,5 +1,6 @@
 // The live view of the operators, and of the evidence against them.
 
+import { getWithChanges } from '../owner/chain.js';
 import { encodeFile } from '../src/index.js';
 import { $, download, h, seat, update } from './dom.js';
 import { get, unbase64 } from './registry.js';
@@ -13,7 +14,7 @@ export async function watch(registry) {
   const convictions = new Map(); // by key, and kept: a mirror cannot take evidence back
   for (; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
     if (document.hidden || document.body.classList.contains('owning')) continue; // checking signatures must not hold an owner up
-    const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => get(path).catch(() => null)));
+    const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => getWithChanges(registry.verifier, path, get).catch(() => null)));
     attempt(() => registry.follow(status.roster_changes));
     showEvidence(registry, evidence?.cases, convictions);
     showOperators(registry.verifier, status?.operators, convictions);

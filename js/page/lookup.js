@@ -1,5 +1,6 @@
 // One lookup. Of the mirror's reply only the proof is read; everything shown comes out of the verifier.
 
+import { getWithChanges } from '../owner/chain.js';
 import { canonical, newAsk } from '../src/index.js';
 import { $, h, mark, seat, verdict } from './dom.js';
 import { showData, showHistory, showOwner } from './record.js';
@@ -35,8 +36,9 @@ export async function lookUp(registry, typed) {
   if (!name) return showProblem('Not a name', 'Use one label of letters, digits and inner hyphens, such as example.ark.');
   $('result').replaceChildren(verdict('idle', 'Asking', `Waiting for the operators’ word on ${name}.`));
   const ask = newAsk(name);
+  const getAnswer = (query) => getWithChanges(registry.verifier, `names/${name}?${query}`, get);
   try {
-    const reply = await get(`names/${name}?nonce=${ask.nonce}`).catch(() => get(`names/${name}?stale=true`));
+    const reply = await getAnswer(`nonce=${ask.nonce}`).catch(() => getAnswer('stale=true'));
     if (turn === latest) show(check(registry, name, ask, reply));
   } catch (error) {
     if (turn === latest) showProblem('No answer', `Try again, or try another mirror: ${error.message}.`);

@@ -116,6 +116,11 @@ export class Verifier {
     return this.#rosters.at(-1);
   }
 
+  /** The version up to which the rosters came with the genesis file. */
+  get handed() {
+    return this.#handed;
+  }
+
   /** The rescues known, oldest first. Each is {version, restarts, shares}: the roster that it made, and {from} for each shard. */
   get rescues() {
     return this.#rosters.filter((roster) => roster.rescue).map(({ version, rescue }) => ({ version, ...rescue }));

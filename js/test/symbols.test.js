@@ -1,0 +1,23 @@
+// Only five seats' own mirrors can prove that the operators refuse a name. Where there are fewer, a claim that they refuse never has an outcome.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { Client, newKeyFile, readKeyFile, RefusedError, soleOwner } from '../owner/index.js';
+import { ZERO } from '../src/codec.js';
+
+const key = await readKeyFile((await newKeyFile()).text);
+const aboutToSend = new Error('the claim was about to be sent');
+
+function claim(name) {
+  const client = new Client({ verifier: { id: ZERO }, gateway: 'https://gateway' });
+  return client.claim(name, soleOwner(key.publicKey), new Uint8Array(), [key], { beforeSend: () => Promise.reject(aboutToSend) });
+}
+
+test('a claim of a name with an emoji, a symbol or punctuation is refused before it is sent', async () => {
+  for (const name of ['😀', 'xn--e28h.ark', 'i♥you', '5€', 'l’eau']) await assert.rejects(claim(name), RefusedError, name);
+});
+
+test('the few signs that IDNA2008 allows are left to the operators', async () => {
+  for (const name of ['a-b', 'bücher', 'col·legi', 'ア・イ', 'α͵α', 'א׳', 'א״ב', 'ا۽', 'ا۾', 'ཀ་ཁ']) await assert.rejects(claim(name), aboutToSend, name);
+});
