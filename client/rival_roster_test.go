@@ -131,12 +131,29 @@ func TestAClientIsNotSentTheChainThatItHasAlready(t *testing.T) {
 	})
 }
 
+// A newsDelayer has a server take its time over each request for changes of roster, while it is switched on.
+type newsDelayer struct {
+	transport.Conn
+	on *atomic.Bool
+}
+
+func (c newsDelayer) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	if _, forNews := m.(*wire.GetRosters); forNews && c.on.Load() {
+		time.Sleep(150 * time.Millisecond)
+	}
+	return m, err
+}
+
 // The true chain has four changes, and the forged branch leaves it at the first. The last two of either do not show where.
 func TestAForgedBranchIsFoundOutWhateverItsLength(t *testing.T) {
 	for _, length := range []int{2, 3, 4, 5, 7} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				ctx, cluster, c := start(t, inproc.Options{})
+				var slowNews atomic.Bool
+				ctx, cluster, c := start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+					return func(conn transport.Conn) transport.Conn { return newsDelayer{conn, &slowNews} }
+				}})
 				amendOften(ctx, cluster, c, 4)
 				forger := cert.NewVerifier(cluster.Genesis)
 				for range length {
@@ -156,6 +173,12 @@ func TestAForgedBranchIsFoundOutWhateverItsLength(t *testing.T) {
 				deceived := cluster.ClientWith(client.Config{RosterChanges: forger.Changes(0)})
 				if _, err := deceived.Lookup(ctx, "a.ark"); err == nil || deceived.Verifier().Forked() == nil {
 					t.Errorf("among honest servers it keeps to the forged branch, and its lookup gives the error %v", err)
+				}
+				// This call ends as soon as all have replied, so the news must come first, though each request for it takes a while.
+				deceived = cluster.ClientWith(client.Config{RosterChanges: forger.Changes(0)})
+				slowNews.Store(true)
+				if _, err := deceived.Evidence(ctx); deceived.Verifier().Forked() == nil {
+					t.Errorf("it takes the replies of honest servers and keeps to the forged branch, with the error %v", err)
 				}
 			})
 		})

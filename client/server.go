@@ -142,6 +142,9 @@ func (s *server) take(m wire.Message) {
 	if wasUnheard {
 		s.shard.reads.loop.Wake()
 	}
+	if s.holdsBack(m) {
+		return
+	}
 	if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
 		s.mu.Lock()
 		s.parked.add(m)
@@ -247,9 +250,10 @@ func (s *server) askRosters() {
 
 // A comparison is a request for a server's changes of roster, from one that the client has too.
 type comparison struct {
-	conn transport.Conn
-	id   uint64
-	from *roster.Roster // nil if it asks for all that the client has only on some server's word
+	conn  transport.Conn
+	id    uint64
+	from  *roster.Roster // nil if it asks for all that the client has only on some server's word
+	again bool           // the first reply showed no agreement, and the server has yet to send all those
 }
 
 // compareRosters checks, once on each connection, the changes that the client has only on some server's word. A forged branch may have
@@ -273,16 +277,33 @@ func (s *server) compareRosters() (asked bool) {
 	return true
 }
 
-// mayHaveForkedEarlier reports whether a message is the reply to a comparison, and fails to show that the chains agree up to its start.
-func (s *server) mayHaveForkedEarlier(m *wire.Rosters) bool {
+// comparesAgain reports whether a message is the reply to a comparison, and fails to show that the chains agree up to its start. It then
+// asks for all the changes.
+func (s *server) comparesAgain(m *wire.Rosters) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if m.ID != s.compared.id {
+	c := &s.compared
+	if m.ID != c.id {
 		return false
 	}
-	from := s.compared.from
-	s.compared.from = nil
-	return from != nil && (len(m.Changes) == 0 || m.Changes[0].Record.Digest() != from.Record.Digest())
+	c.again = c.from != nil && (len(m.Changes) == 0 || m.Changes[0].Record.Digest() != c.from.Record.Digest())
+	if c.from = nil; c.again {
+		c.conn.Send(&wire.GetRosters{ID: c.id, After: s.shard.verifier.Handed()})
+	}
+	return c.again
+}
+
+// holdsBack parks a message if the server has been asked again for its changes. Its news must come ahead of its replies, or a request
+// could end with what a forger has said, although an honest server had been heard.
+func (s *server) holdsBack(m wire.Message) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.compared
+	if news, ok := m.(*wire.Rosters); !c.again || c.conn != s.conn || ok && news.ID == c.id {
+		return false
+	}
+	s.parked.add(m)
+	return true
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
@@ -339,8 +360,7 @@ func (s *server) full(retryAfter time.Duration) {
 }
 
 func (s *server) rosters(m *wire.Rosters) {
-	if s.mayHaveForkedEarlier(m) {
-		s.send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: s.shard.verifier.Handed()})
+	if s.comparesAgain(m) {
 		return
 	}
 	_ = s.followCopies(m.Changes) // The changes before a forged one stand.

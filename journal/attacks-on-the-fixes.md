@@ -247,6 +247,15 @@ It attacked cee7cb0, in the simulator and in the rig of the desk, and found no s
 | A forged block crashed an operator | [block-out-of-order](bug-block-out-of-order.md) |
 | A mob kept an owner's update waiting for room | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
 
+## The fifteenth
+
+It attacked 7e97e08, in the simulator and on real processes.
+
+| What gave | |
+|---|---|
+| The first cure of outgoing-not-halted, in two ways | [outgoing-not-halted](bug-outgoing-not-halted.md) |
+| Retired keys stopped an operator with a number that could not be encoded | [largest-numbers](bug-largest-numbers.md) |
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

@@ -10,6 +10,9 @@
 
 **The tests.** `TestAClientIsNotSentTheChainThatItHasAlready` in client. `TestAForgedBranchIsFoundOutWhateverItsLength` fails without the second request.
 
-**The cost.** A client on a forged branch may need one more round trip to find that out.
+**The cost.** A client on a forged branch may need one more round trip to find that out. So does a request to a server that is two changes behind.
+
+**Tried against it.** The first cure gave wrong answers, as a tester showed on real processes. A server's other replies overtook the second request, so a client on a forged branch took a forged record from `LookupStale`, 12 times of 12, though twelve honest operators had answered.
+A server's replies now wait until it has sent the changes. The second test demands that of `Evidence`.
 
 **What is left.** No hash link covers a rescue's restarts, so a client that has a rescue only on a server's word still asks each for everything. A new home has to fetch the chain too. A current `genesis.rosters` spares both.

@@ -7,8 +7,10 @@ Thirty seconds later the first roster saved a claim, which a reader that had not
 
 **The cause.** The plan demanded nine surveys of the newest roster. Only eight of them were of the roster that the shard was still under.
 
-**The fix.** Nine must have halted of every roster from the kept checkpoint's on. A party that has only changed one of its keys counts for both.
+**The fix.** Nine must have halted of every roster from the kept checkpoint's on. A key counts only by its own survey, unless its party has lost it, and gets another by the rescue.
 
-**The tests.** `TestANewcomerDoesNotHaltForTheOperatorBeforeIt` and `TestAPartyHaltsForItsOwnOldKey` in internal/server/rescue.
+**The tests.** `TestANewcomerDoesNotHaltForTheOperatorBeforeIt` and `TestOnlyAPartyThatHasLostItsKeyHaltsForItWithAnother` in internal/server/rescue.
 
 **The cost.** If the disks are lost just as a dead operator is replaced, and only nine parties answer, the plan is refused. `--despite-outgoing-operator` lets it go on, on the parties' word that the old server has stopped.
+
+**Tried against it.** [The fifteenth attack](attacks-on-the-fixes.md#the-fifteenth) got round the first cure in two ways, on real processes. A stranger to whom the rescue gave a seat counted for that seat's old key, and so did a party's own new key. Neither does now.

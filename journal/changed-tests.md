@@ -1167,3 +1167,9 @@ The twelfth attacker, who wrote none of it, read these and the next.
 |---|---|
 | `TestRescue`, and the rescues of `arkcheck`, give `ark rescue sign` the codes that `ark rescue halt` has shown | |
 | The tests that call `members.Halt` give it an empty note | |
+
+### With outgoing-not-halted
+
+| Change | Verdict |
+|---|---|
+| The scenes of internal/server/rescue, some of which replace five keys, let a plan go on without the surveys of those, unless a test says otherwise | |

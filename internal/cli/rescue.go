@@ -186,7 +186,7 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	case errors.Is(err, rescue.ErrFewLogs):
 		return fail(exitRefused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
 	case errors.Is(err, rescue.ErrOutgoingOperator):
-		return fail(exitRefused, "%w.\nHave that party halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
+		return fail(exitRefused, "%w.\nHave that key halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
 	case errors.Is(err, rescue.ErrNewerCheckpoint):
 		return fail(exitRefused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
 			"That carries over the writes in their sound pages. It gives up any others in between, and cannot list them.", err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/order"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -205,6 +206,9 @@ func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
 func couldSign(k *cert.CertifiedCheckpoint, state *fold.State) bool {
 	if k.Certificate == nil {
 		return k.Fold.IsZero()
+	}
+	if at := &state.Log; max(at.View, at.Height, slices.Max(at.Next[:])) >= order.Unreachable {
+		return false
 	}
 	under, e := signedUnder(k), &state.Epoch
 	return state.Ended == k.Number && e.Number <= k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)

@@ -78,10 +78,14 @@ func (l *Log) countComplaint(v ballot.Vote) {
 	}
 }
 
+// Unreachable is above any view, height or number of a report that a true log gets to. Retired keys could otherwise lead an operator to
+// one that cannot be encoded.
+const Unreachable = 1 << 52
+
 // NewView takes nine verified complaints, and moves to the view after theirs unless the operator is that far already.
 func (l *Log) NewView(complaints *cert.Quorum) {
 	t := l.term
-	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number {
+	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number || complaints.Round >= Unreachable {
 		return
 	}
 	l.changes, l.complaints = min(l.unforgiven()+1, l.mostChanges()), nil

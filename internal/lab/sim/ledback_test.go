@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -188,48 +187,4 @@ func TestALaggardThatLosesItsLedgerIsNotLedBackToAnEarlierRoster(t *testing.T) {
 			})
 		})
 	}
-}
-
-// decideForALaggard cuts one operator off through five changes of key. Those keys and the liars then decide a block for it, which has
-// one report. The shard must go on afterwards, though it needs that operator, and the eight others could not let it back in.
-func decideForALaggard(t *testing.T, report func(w *world, victim *machine, parent *wire.Block) *wire.Report) {
-	play(t, usual(13, followers), func(w *world) {
-		w.await(w.absent)
-		claim, victim := w.claimed("a.ark"), w.at(1)
-		w.pass(2 * time.Second)
-		w.network.isolate(victim.seat)
-		w.pass(time.Second)
-		victim.off, victim.exposed = true, true // It runs on, and the script does not wait for it.
-		f := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim))
-		victim.off = false
-		w.assume(victim.verifier.Roster().Version() == 1 && victim.status().State == wire.Live)
-
-		parent := w.referee.blocks[w.referee.decided[place{number: victim.status().Height}]]
-		b := &wire.Block{Height: parent.Height + 1, Parent: parent.Digest(), Next: parent.Next, Reports: []*wire.Report{report(w, victim, parent)}}
-		b.Next[b.Reports[0].Seat()]++
-		e := cert.Entry{Kind: cert.KindCommit, Number: b.Height, Digest: b.Digest()}
-		var votes []cert.Signed
-		for _, seat := range f.seats {
-			votes = append(votes, w.adversary.say(cert.Header{Roster: 1}, seat, e).Signed(0))
-		}
-		w.adversary.tell(victim, 3, &wire.Blocks{Decision: ballot.Assemble(votes, e, w.size), Blocks: []*wire.Block{b}})
-		w.pass(time.Second)
-
-		w.adversary.silence()
-		w.network.heal()
-		w.claimed("b.ark")
-	})
-}
-
-func TestALaggardKeepsItsMemoryThoughAForgedBlockHasAHeaderInItsName(t *testing.T) {
-	decideForALaggard(t, func(_ *world, victim *machine, parent *wire.Block) *wire.Report {
-		unsigned := &cert.Header{Roster: 1, Seat: victim.seat, Number: 1 << 30, Count: 1}
-		return &wire.Report{Number: parent.Next[victim.seat], Member: cert.Member{Header: unsigned}}
-	})
-}
-
-func TestALaggardOutlivesAForgedBlockWhoseReportIsOutOfOrder(t *testing.T) {
-	decideForALaggard(t, func(w *world, _ *machine, parent *wire.Block) *wire.Report {
-		return w.report(cert.Header{Roster: 1}, 3, wire.Report{Number: parent.Next[3] + 5}).Reports[0]
-	})
 }

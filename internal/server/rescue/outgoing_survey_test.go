@@ -48,6 +48,7 @@ func TestAPlanDoesNotPassOverTheCheckpointOfAnOutgoingOperator(t *testing.T) {
 // Eight keys of the first roster have halted, of which four may lie. Those, the outgoing operator and the four others could go on saving writes.
 func TestANewcomerDoesNotHaltForTheOperatorBeforeIt(t *testing.T) {
 	s := newScene()
+	s.Despite.OutgoingOperator = false
 	outgoing := s.keys[0]
 	s.offline[0] = record.GenerateKey()
 	s.Operators = slices.Clone(s.Operators)
@@ -68,9 +69,22 @@ func TestANewcomerDoesNotHaltForTheOperatorBeforeIt(t *testing.T) {
 	must(rescue.NewPlan(s.v, s.Sources))
 }
 
-func TestAPartyHaltsForItsOwnOldKey(t *testing.T) {
-	s := newScene()
-	s.rekey(0)
-	s.Surveys = s.Surveys[:9]
-	must(s.plan())
+func TestOnlyAPartyThatHasLostItsKeyHaltsForItWithAnother(t *testing.T) {
+	for name, stranger := range map[string]bool{"the same party": false, "a stranger": true} {
+		s := newScene()
+		s.Despite.OutgoingOperator = false
+		s.rekey(0) // Its party may still be running the old key.
+		s.newKey(1)
+		if stranger {
+			s.Operators[1].OfflineKey = record.GenerateKey().Public()
+		}
+		s.Surveys = s.Surveys[:10]
+		if _, err := s.plan(); errors.Is(err, rescue.ErrOutgoingOperator) != stranger {
+			t.Errorf("the rescue gives a seat to %s, which is the ninth, and the error is %v", name, err)
+		}
+		s.Surveys = s.Surveys[:9]
+		if _, err := s.plan(); !errors.Is(err, rescue.ErrOutgoingOperator) {
+			t.Errorf("a party's new key is the ninth, and the error is %v", err)
+		}
+	}
 }

@@ -185,7 +185,7 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	if have, need := account.Surveyed.Len(), v.Size().Quorum(); have < need {
 		return fmt.Errorf("%d operators have halted and given a survey, and %d must", have, need)
 	}
-	if err := checkEarlierRosters(v, base, from.Surveys, account.Surveyed); err != nil && !from.Despite.OutgoingOperator {
+	if err := p.checkEarlierRosters(v, base, from.Surveys, account.Surveyed); err != nil && !from.Despite.OutgoingOperator {
 		return err
 	}
 	if have, need := account.Remembered.Len(), v.Size().OneHonest(); have < need && !from.Despite.FewLogs {
@@ -216,19 +216,21 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	return nil
 }
 
-// checkEarlierRosters fails unless a quorum has also halted of each earlier roster that a checkpoint's shard may still be under. A newcomer's
-// survey says nothing of the party before it, which runs until its epoch has ended.
-func checkEarlierRosters(v *cert.Verifier, k *cert.CertifiedCheckpoint, surveys []*Survey, surveyed roster.Set) error {
+// checkEarlierRosters fails unless a quorum has also halted of each earlier roster that a checkpoint's shard may still be under. A new key's
+// survey says nothing of the one before it, which runs until its epoch has ended. Only a party that has lost its key, and gets another
+// by the rescue, halts for it.
+func (p *Plan) checkEarlierRosters(v *cert.Verifier, k *cert.CertifiedCheckpoint, surveys []*Survey, surveyed roster.Set) error {
 	for version := max(ledger.RosterOf(v, k), v.LastRescue(), 1); version < v.Roster().Version(); version++ {
 		halted, outgoing := 0, []string{}
 		for seat, was := range v.RosterAt(version).Operators {
-			is := v.Roster().Operators[seat]
-			stays := was.Key == is.Key || was.OfflineKey == is.OfflineKey
+			is, willBe := v.Roster().Operators[seat], p.Roster.Operators[seat]
 			switch {
-			case stays && surveyed.Has(seat), slices.ContainsFunc(surveys, func(s *Survey) bool { return s.Shard == k.Shard && s.Operator == was.Key }):
+			case slices.ContainsFunc(surveys, func(s *Survey) bool { return s.Shard == k.Shard && s.Operator == was.Key }):
 				halted++
-			case !stays:
+			case was.Key != is.Key:
 				outgoing = append(outgoing, was.Name)
+			case surveyed.Has(seat) && is.OfflineKey == willBe.OfflineKey:
+				halted++
 			}
 		}
 		if need := v.Size().Quorum(); halted < need {

@@ -40,7 +40,7 @@ func newScene() *scene {
 	}
 	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", s.Operators))})
 	s.Ledgers = []disk.FS{faultfs.NewMemory()}
-	s.Despite.FewLogs = true
+	s.Despite.FewLogs, s.Despite.OutgoingOperator = true, true
 	return s
 }
 
