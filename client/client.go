@@ -223,17 +223,42 @@ func (c *Client) sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
+// overdueAfter is how long a call that is being given up may take to find out how it stands.
+const overdueAfter = 500 * time.Millisecond
+
 // wait turns an asynchronous call into a synchronous one. If ctx ends first, giveUp must see to it that done is called.
-func wait[T any](ctx context.Context, begin func(done func(T, error)) (giveUp func(error))) (T, error) {
-	var result T
-	ended := make(chan error, 1)
-	giveUp := begin(func(value T, err error) {
-		result = value
-		ended <- err
-	})
-	defer context.AfterFunc(ctx, func() { giveUp(ctx.Err()) })()
-	err := <-ended
-	return result, err
+//
+// Both begin and giveUp need a lock, and in a process that is short of processors its holder may not run for seconds. So the caller
+// waits for neither beyond overdueAfter. It then gets the error that overdue makes, which must be true whatever has become of the call.
+func wait[T any](ctx context.Context, overdue func(cause error) error, begin func(done func(T, error)) (giveUp func(error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results, ended := make(chan result, 1), make(chan struct{})
+	go func() {
+		giveUp := begin(func(value T, err error) {
+			results <- result{value, err}
+			close(ended)
+		})
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			giveUp(ctx.Err())
+		}
+	}()
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+	}
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-time.After(overdueAfter):
+		var none T
+		return none, overdue(ctx.Err())
+	}
 }
 
 // callbacks holds the calls to done functions, which have to wait until a lock is released.

@@ -32,3 +32,14 @@ func (c *Client) LetTimePass() (connections int) {
 	}
 	return connections
 }
+
+// HoldLocks takes the locks of the first shard's reads and writes, as a goroutine may have that is not being run, until release is called.
+func (c *Client) HoldLocks() (release func()) {
+	sh := c.shards[0]
+	sh.reads.mu.Lock()
+	sh.writes.mu.Lock()
+	return func() {
+		sh.writes.mu.Unlock()
+		sh.reads.mu.Unlock()
+	}
+}

@@ -80,22 +80,25 @@ func (c *Client) Prove(ctx context.Context, name string, nonce [16]byte) (*Resul
 // Renew returns a certificate from today's operators for a record that was certified earlier. It is for one whose own
 // certificate fails with cert.ErrRetired. If the registry has another record of that version, the error is a *LostError.
 func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
-	return underOneRoster(ctx, c, func(ctx context.Context) (*cert.Certified, error) { return c.renew(ctx, r) })
-}
-
-func (c *Client) renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
-	now, err := c.Lookup(ctx, r.Name)
-	if err != nil {
-		return nil, err
-	}
-	if now.Record == nil || now.Record.Version < r.Version {
-		return nil, &RefusedError{Reason: ErrNotCertified}
-	}
-	certified, err := c.linkBack(ctx, now.Certified(), r.Version)
+	certified, err := c.Certificate(ctx, r.Name, r.Version)
 	if err == nil && certified.Record.Digest() != r.Digest() {
 		return nil, &LostError{Certified: certified}
 	}
 	return certified, err
+}
+
+// Certificate is Renew for whichever record is a version of a name. It comes with all the later versions, up to a fresh one.
+func (c *Client) Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error) {
+	return underOneRoster(ctx, c, func(ctx context.Context) (*cert.Certified, error) {
+		now, err := c.Lookup(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if now.Record == nil || version == 0 || version > now.Record.Version {
+			return nil, &RefusedError{Reason: ErrNotCertified}
+		}
+		return c.linkBack(ctx, now.Certified(), version)
+	})
 }
 
 // linkBack turns the certificate of one version of a name into that of the same or an earlier version.
@@ -125,13 +128,16 @@ func (c *Client) LookupAsync(name string, deadline time.Time, done func(*Result,
 }
 
 func (c *Client) lookup(ctx context.Context, l *lookup) (*Result, error) {
-	return wait(ctx, func(done func(*Result, error)) func(error) {
+	l.deadline, _ = ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+overdueAfter)
+	defer cancel()
+	refused := func(cause error) error { return unavailable(cause) }
+	return wait(ctx, refused, func(done func(*Result, error)) func(error) {
 		l.done = done
-		l.deadline, _ = ctx.Deadline()
 		r := c.beginLookup(l)
 		return func(cause error) {
 			if r != nil {
-				r.locked(func(then *callbacks) { r.fail(l, unavailable(cause), then) })
+				r.locked(func(then *callbacks) { r.fail(l, refused(cause), then) })
 			}
 		}
 	})

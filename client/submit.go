@@ -179,8 +179,9 @@ func (c *Client) deliver(ctx context.Context, r *record.Record, isClaim, patient
 		return nil, &RefusedError{Reason: err}
 	}
 	ws := c.shardOf(r.Slot().Name).writes
+	unknown := func(cause error) error { return &UnknownError{Reasons: []error{cause}} }
 	for attempt := 0; ; attempt++ {
-		shown, err := wait(ctx, func(done func(*cert.Certified, error)) func(error) {
+		shown, err := wait(ctx, unknown, func(done func(*cert.Certified, error)) func(error) {
 			w := &write{record: r, delivery: delivery{isClaim: isClaim}, patient: patient, done: done}
 			ws.begin(w)
 			return func(cause error) { ws.locked(func(then *callbacks) { ws.giveUp(w, cause, then) }) }

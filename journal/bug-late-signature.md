@@ -12,4 +12,6 @@
 
 **The cost.** None.
 
+**Tried against it.** If one key had signed two copies, the order of the files decided between "Saved" and "Lost". The signatures of all copies now count, as `TestASavedDraftIsItsOwnBesideACopyThatTheSameKeyHasSignedAgain` demands.
+
 **What is left.** Copies that lack a signature of the saved record cannot show that it is theirs. They are called lost if the name has changed since, with a warning that says how.

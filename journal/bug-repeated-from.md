@@ -29,4 +29,7 @@ A script that needs one winner puts something of its own in the data, as [the gu
 **The cost.** A command whose `--from` is out of date reads the history back to that version, and waits for a checkpoint if version N is not under one yet. While no history is served, it exits with 7 where it used to exit with 3 at once.
 If another change followed N, it now exits with 3 even if the name is as it asks, where it said "Nothing to do", and even if the name has another owner or none, where it exited with 5 or 4.
 
+**Tried against it.** A tester ran 522 changes on real processes, killing 636 of the 2,315 runs, and no exit code was false. But beside four mirrors that trickled, a `--from` that was eight pages of history old exited with 7, in 7 runs of 12.
+Each page was a walk of its own, and used half of the time that was left. The command now makes one walk, by `Client.Certificate`. Only that tester's script shows the difference.
+
 **What is left.** If the first lookup fails, the command exits with 6, which says nothing of an earlier run.

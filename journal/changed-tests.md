@@ -1141,10 +1141,10 @@ The twelfth attacker, who wrote none of it, read these and the next.
 
 | Change | Verdict |
 |---|---|
-| `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost` is no longer expected to fail. Its steps are the same, but it now takes the exit code as the other tests do. It had read a success as code 1, and so could never have passed | |
-| The connections of the tests in internal/cli can withhold history, which only a new test asks for | |
-| `TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown` has one more step, which demands the warning in the JSON | |
-| The server of the tests in internal/gateway/updates may be given a log, which only a new test does | |
+| `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost` is no longer expected to fail. Its steps are the same, but it now takes the exit code as the other tests do. It had read a success as code 1, and so could never have passed | Stricter. The steps are the same, and it must now pass. With the fix undone it fails, with exit code 3 |
+| The connections of the tests in internal/cli can withhold history, which only a new test asks for | As strict, by reading: nothing changes unless `withholding` is set, and no old test sets it |
+| `TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown` has one more step, which demands the warning in the JSON | Stricter. Every old step is kept, and the new one fails with the fix undone |
+| The server of the tests in internal/gateway/updates may be given a log, which only a new test does | As strict. The default is the same, and the new test fails with the fix undone |
 
 ### With led-back and updates-refused-in-a-stall
 
@@ -1152,21 +1152,21 @@ The twelfth attacker, who wrote none of it, read these and the next.
 |---|---|
 | In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | Stricter. The 21 nearest mutations are still caught |
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | As strict. The old and the new test fail for the same shares of the lane, and without its new line the test would miss one |
-| Two tests in client/rival_roster_test.go make their changes of roster with one helper | |
-| `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | |
+| Two tests in client/rival_roster_test.go make their changes of roster with one helper | As strict. The helper is the old loop, and both fail if the client does not compare its chain |
+| `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | As strict. It gives what the command gives, and fails without `checkStillCertified` |
 
 ### With history-on-a-slow-link
 
 | Change | Verdict |
 |---|---|
-| In `TestWhatRetiredKeysSaidFirstIsJudgedAgain` the retired keys send their page after 2.2 s, where it was 1.2 s. The test needs the news, at 2 s, to come before the walk ends, and had relied on a reply after 1 s being thrown away. It still fails if `History` does not begin again under a new roster | |
-| The dialler of the victims in client/retired_test.go is a method of its own, which a new test uses | |
+| In `TestWhatRetiredKeysSaidFirstIsJudgedAgain` the retired keys send their page after 2.2 s, where it was 1.2 s. The test needs the news, at 2 s, to come before the walk ends, and had relied on a reply after 1 s being thrown away. It still fails if `History` does not begin again under a new roster | As strict. If `History` does not begin again, it fails with the same error as the old test did on the old code (3 of 3). At 1.2 s the new code takes the forged page before the news at 2 s, which is outside the test's premise that the honest operator is heard before the call ends |
+| The dialler of the victims in client/retired_test.go is a method of its own, which a new test uses | As strict, by reading: the same code, moved |
 ### With plan-of-an-earlier-halt
 
 | Change | Verdict |
 |---|---|
-| `TestRescue`, and the rescues of `arkcheck`, give `ark rescue sign` the codes that `ark rescue halt` has shown | |
-| The tests that call `members.Halt` give it an empty note | |
+| `TestRescue`, and the rescues of `arkcheck`, give `ark rescue sign` the codes that `ark rescue halt` has shown | As strict. No step or limit is changed, and the three refusals with exit code 5 still come for their old reasons (no survey, another plan signed, 8 of 9 signatures) |
+| The tests that call `members.Halt` give it an empty note | As strict, by reading: only the argument is new |
 
 ### With outgoing-not-halted
 

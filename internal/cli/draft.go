@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -28,6 +27,8 @@ type draft struct {
 	Signatures map[record.PublicKey][]byte `json:"signatures"`
 
 	previous, next *record.Record
+	// inAnyCopy has the signatures of all the copies that were read. A key that signs a first claim twice makes two that differ.
+	inAnyCopy []record.Signature
 }
 
 const draftFormat = "ark/draft/1"
@@ -109,9 +110,7 @@ func (d *draft) sign(keys []record.Signer) error {
 
 // hasSignaturesOf reports whether a record with the draft's content was made from it, perhaps before more keys had signed.
 func (d *draft) hasSignaturesOf(r *record.Record) bool {
-	return !slices.ContainsFunc(r.Shares, func(s record.Share) bool {
-		return !bytes.Equal(d.Signatures[d.signer().Keys[s.Key]], s.Signature[:])
-	})
+	return !slices.ContainsFunc(r.Shares, func(s record.Share) bool { return !slices.Contains(d.inAnyCopy, s.Signature) })
 }
 
 // signed returns the finished record.
@@ -147,7 +146,9 @@ func readDrafts(registry record.Digest, paths ...string) (pooled *draft, err err
 		} else if !bytes.Equal(d.message(), pooled.message()) {
 			return nil, fail(exitUsage, "%s and %s are drafts of different records", paths[0], path)
 		}
-		maps.Copy(pooled.Signatures, d.Signatures)
+		for key, signature := range d.Signatures {
+			pooled.Signatures[key], pooled.inAnyCopy = signature, append(pooled.inAnyCopy, record.Signature(signature))
+		}
 	}
 	return pooled, nil
 }

@@ -68,6 +68,18 @@ func TestASavedDraftIsStillItsOwnWhenALateKeyHasSignedIt(t *testing.T) {
 	}
 }
 
+func TestASavedDraftIsItsOwnBesideACopyThatTheSameKeyHasSignedAgain(t *testing.T) {
+	u := newUser(t)
+	saved, again := u.file("saved.json"), u.file("again.json")
+	for _, path := range []string{saved, again} {
+		u.want(exitOK, "claim", "shop", "--key", u.file("owner.key"), "--propose", path)
+	}
+	u.want(exitOK, "submit", saved)
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	u.want(exitOK, "submit", saved, again)
+	u.want(exitOK, "submit", again, saved)
+}
+
 // The command is held up between the claim's certificate and its lookup, and meanwhile a rescue gives the claim up.
 func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T) {
 	u := newUser(t)
