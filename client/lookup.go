@@ -94,7 +94,8 @@ func (c *Client) Certificate(ctx context.Context, name string, version uint64) (
 		if err != nil {
 			return nil, err
 		}
-		if now.Record == nil || version == 0 || version > now.Record.Version {
+		isGenesis := now.Name == record.RosterName && version == 1 // It is in no ledger.
+		if now.Record == nil || version == 0 || version > now.Record.Version || isGenesis {
 			return nil, &RefusedError{Reason: ErrNotCertified}
 		}
 		return c.linkBack(ctx, now.Certified(), version)

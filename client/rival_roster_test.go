@@ -115,6 +115,17 @@ func (c changeCounter) Send(m wire.Message) {
 	c.Conn.Send(m)
 }
 
+func TestTheFirstRosterHasNoCertificate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		amendOften(ctx, cluster, c, 2)
+		must(c.Certificate(ctx, record.RosterName, 2))
+		if _, err := c.Certificate(ctx, record.RosterName, 1); !errors.Is(err, client.ErrNotCertified) {
+			t.Errorf("it can never be had, and the error is %v", err)
+		}
+	})
+}
+
 func TestAClientIsNotSentTheChainThatItHasAlready(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var longest atomic.Int64

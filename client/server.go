@@ -25,8 +25,8 @@ const (
 	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
 	maxIdleTicks = 12
 	callTimeout  = 3 * time.Second
-	// maxParkedBytes bounds one server's messages that wait for the roster that they were signed under. What does not fit
-	// is dropped, and asked for again like any reply that is lost.
+	// maxParkedBytes bounds one server's messages that wait for its changes of roster. What does not fit is dropped, like any reply
+	// that is lost.
 	maxParkedBytes = 1 << 20
 	// forgeryPause is how long a connection is left unread after a list of changes that does not verify. Each takes a millisecond to
 	// judge, so a stream of them would take a core. The server is not shunned for it, since it may be the Client that is deceived.

@@ -256,6 +256,19 @@ It attacked 7e97e08, in the simulator and on real processes.
 | The first cure of outgoing-not-halted, in two ways | [outgoing-not-halted](bug-outgoing-not-halted.md) |
 | Retired keys stopped an operator with a number that could not be encoded | [largest-numbers](bug-largest-numbers.md) |
 
+About 1,000 random runs with two chains gave three stalls, all of them [leaving-a-rival](bug-leaving-a-rival.md). That is weak evidence, since those runs do not notice if the cure of led-back is taken out.
+
+## The sixteenth
+
+It attacked 931e9e6, in the simulator, and mostly without retired keys. It found no second certificate, stale answer or conviction.
+
+| What gave | |
+|---|---|
+| One liar made every plan of a rescue panic | [twin-of-the-first-change](bug-twin-of-the-first-change.md) |
+| The cure of largest-numbers missed the height of a lock | [largest-numbers](bug-largest-numbers.md) |
+
+No promise broke in 4,000 storms that were harsher than the usual ones. Another 1,500 ended in a rescue, with lying surveys. No saved write that an honest survey showed was lost unlisted. In 41 of them one was lost that no honest survey showed, [as a rescue may](../docs/threat-model.md#a-rescue).
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.
@@ -280,5 +293,6 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 21,000,001 to 21,040,000, at f5225de | 0 | |
 | 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
 | 23,000,001 to 23,032,000, at f888cd3 | 0 | |
+| 25,000,001 to 25,050,000, at 931e9e6 | 0 | |
 
 The aim of 200,000 on the final core has not been reached.

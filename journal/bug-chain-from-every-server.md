@@ -10,7 +10,7 @@
 
 **The tests.** `TestAClientIsNotSentTheChainThatItHasAlready` in client. `TestAForgedBranchIsFoundOutWhateverItsLength` fails without the second request.
 
-**The cost.** A client on a forged branch may need one more round trip to find that out. So does a request to a server that is two changes behind.
+**The cost.** A client on a forged branch may need one more round trip to find that out. So does a request to a server that is behind. Meanwhile only 1 MiB of its replies is kept: with every server behind, 74 to 250 of 600 stale lookups that were made at once were refused.
 
 **Tried against it.** The first cure gave wrong answers, as a tester showed on real processes. A server's other replies overtook the second request, so a client on a forged branch took a forged record from `LookupStale`, 12 times of 12, though twelve honest operators had answered.
 A server's replies now wait until it has sent the changes. The second test demands that of `Evidence`.

@@ -14,6 +14,6 @@ If the first of the two differs or is missing, they repeat the request for all t
 **The rerun.** At roster 915 the client that was handed all the changes made three lookups and a claim, in 44 to 687 ms, and a lookup's reply had 4,434 bytes. One that was handed none took 61 s over its first lookup, which verifies the chain,
 on busy cores. Its next two took under 60 ms, with 13,459 bytes each.
 
-**The cost.** A lying server can make a client hold 32 MiB for one request, where it was 4. A server that is two or more changes behind the client is asked twice.
+**The cost.** A lying server can make a client hold 32 MiB for one request, where it was 4. A server that is behind the client is asked twice.
 
 **What is left.** As in Go, a client that has only heard of a rescue asks for everything that it was not handed. A new client is sent the chain in one reply. A current `genesis.rosters` spares both.

@@ -11,3 +11,5 @@
 **The tests.** `TestALaggardOutlivesForgedComplaintsOfTheLastView` and `TestALaggardOutlivesAForgedStateWithTheLargestNumbers` in the simulator.
 
 **The cost.** None, since no true log gets that far.
+
+**Tried against it.** [The sixteenth attack](attacks-on-the-fixes.md#the-sixteenth) did the same with a lock on a block of that height, which the operator had to extend as leader. It now builds on no such block, as `TestALaggardOutlivesAForgedLockAtTheLastHeight` demands.

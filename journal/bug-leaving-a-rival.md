@@ -6,7 +6,7 @@
 
 **How it shows.** An operator has been cut off through a change of key, and the retired key and the liars have led it to a rival of that change.
 
-1. It hears the true change, stores that, and is killed before its next frame. It starts with its memory lost, and needs nine others to let it back in. Beside four silent liars there are only eight.
+1. It hears the true change, stores that, and is killed before its next frame. It starts with its memory lost, and needs nine others to let it back in. Beside four silent liars there are only eight. By reading, so does one that is restarted with the true `genesis.rosters` before it has heard the change.
 2. It is shown a second rival before the true change. It then stays out until the next change of roster. That takes a replacement which was signed and dropped.
 
 **The causes.** In the first case the log's last signature no longer verifies, and the operator takes the log for another registry's. In the second, its frames have room for one roster that it has left, so after two it cannot tell under which it has spoken.

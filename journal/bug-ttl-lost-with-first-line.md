@@ -10,6 +10,6 @@
 
 **The test.** `TestTheRestOfASetKeepsItsTTLWhenTheFirstLineIsRemoved` in internal/gateway/zone.
 
-**The cost.** One more line may change, and the diff shows it.
+**The cost.** One more line may change, and the diff shows it. So a removal with `--from` that an earlier build has saved exits with 3 if this one repeats it.
 
 **What is left.** `ark edit` and the page save the lines as their user leaves them, so there a TTL goes with its line.

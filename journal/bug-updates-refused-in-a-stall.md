@@ -22,4 +22,14 @@ Turns now count from the update that is next, and that owner was through in 4 to
 
 So the old code fails only now and then, and these few runs do not prove that the new one never does. The run that failed was beside other work. It had recovered from the attack in 4 s, and 10 s later stood still for about 1.5 s, which had 7 claims refused. We did not find out why.
 
-**The cost.** In a true overload of updates, they wait for up to 15 s where they were refused at once, and a crowd spreads to other seats only by hedging. The line is gone through every 20 ms. It has 5,000 updates at most under the default rules, and we have not measured that under wider ones.
+**The long siege** ran alone on 32 cores, three times each, in turn.
+
+| Code | Result | Updates refused, of 5,400 | Their p99 in the attack, in s |
+|---|---|---|---|
+| Before, 6567bc0 | passed, three times | 0, 1, 7 | 5.2, 3.9, 6.8 |
+| After, 931e9e6 | passed twice, and **failed** once | 0, 0, 0 | 9.0, 6.2, 6.5 |
+
+In the run that failed, every update completed, but from 10 s after the attack their p99 was 522 ms, against 340 ms before it. The cure may be to blame: a client suspects a seat that has held a write which a later seat bundled, for a minute or more, and so uses farther ones. We have not shown that.
+The cure is kept, since a refused update breaks P37, and a slower one does not.
+
+**The cost.** Under a siege the slowest updates take longer, as above. In a true overload of updates, they wait for up to 15 s where they were refused at once, and a crowd spreads to other seats only by hedging. The line is gone through every 20 ms. It has 5,000 updates at most under the default rules, and we have not measured that under wider ones.

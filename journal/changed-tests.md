@@ -1172,4 +1172,6 @@ The twelfth attacker, who wrote none of it, read these and the next.
 
 | Change | Verdict |
 |---|---|
-| The scenes of internal/server/rescue, some of which replace five keys, let a plan go on without the surveys of those, unless a test says otherwise | |
+| `TestChangesOfRosterDoNotTakeAPlanBack` and one case of `TestAPlanGivesUpNoCheckpointThatItWasShownUnlessToldTo` replace five keys, and let their plans go on without the surveys of those | As strict, since the rule is new and no old demand is dropped. At first every scene had that excuse, which hid a rule that demands too much. The checker asked for it to be kept to these two |
+| `TestAPartyHaltsForItsOwnOldKey` became `TestOnlyAPartyThatHasLostItsKeyHaltsForItWithAnother` | Stricter. The old case must now be refused |
+| `TestAForgedBranchIsFoundOutWhateverItsLength` has a step with `Evidence` | Stricter. The old steps are kept |

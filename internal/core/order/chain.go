@@ -35,7 +35,7 @@ func (l *Log) position(digest record.Digest) (_ Position, known bool) {
 	if digest == l.decided.Digest {
 		return l.decided, true
 	}
-	if b := l.blocks[digest]; b != nil && b.Height > l.decided.Height {
+	if b := l.blocks[digest]; b != nil && b.Height > l.decided.Height && b.Height < Unreachable {
 		return At(b), true
 	}
 	return Position{}, false

@@ -129,7 +129,7 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 	return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
 }
 
-var entryWithTTL = regexp.MustCompile(`(?i)^[^ ]* +((IN|CLASS1) +)?\d`)
+var entryWithTTL = regexp.MustCompile(`(?i)^[^ ]* +((IN|CLASS0*1) +)?\d`)
 
 // handOnTTLs prepares a name's data for the removal of some records. A set is served with the TTL of its first line, so if that line is to
 // go, its TTL is written into the first that stays, unless that gives one of its own.

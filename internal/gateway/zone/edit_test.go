@@ -286,6 +286,7 @@ func TestTheRestOfASetKeepsItsTTLWhenTheFirstLineIsRemoved(t *testing.T) {
 		"www A 192.0.2.1\nwww A 192.0.2.2\n":                           "www A 192.0.2.2\n",
 		"www 30 A 192.0.2.2\nwww A 192.0.2.1\nwww A 192.0.2.3\n":       "www 30 A 192.0.2.2\nwww A 192.0.2.3\n",
 		"www 30 A 192.0.2.1\nwww IN 5 A 192.0.2.2\n":                   "www IN 5 A 192.0.2.2\n", // It has asked for another.
+		"www 30 A 192.0.2.1\nwww CLASS01 5 A 192.0.2.2\n":              "www CLASS01 5 A 192.0.2.2\n",
 	} {
 		got, err := zone.Remove("a.ark", []byte(data), "www A 192.0.2.1")
 		if err := cmp.Or(err, zone.Check("a.ark", got)); err != nil || string(got) != want {

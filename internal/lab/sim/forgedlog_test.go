@@ -108,3 +108,25 @@ func TestALaggardOutlivesAForgedStateWithTheLargestNumbers(t *testing.T) {
 		})
 	}
 }
+
+// The laggard is made the leader of view 1, and must extend a lock at the greatest height that can be encoded.
+func TestALaggardOutlivesAForgedLockAtTheLastHeight(t *testing.T) {
+	for name, height := range map[string]uint64{"the last height": largest, "control": largest - 100} {
+		t.Run(name, func(t *testing.T) {
+			forgeForALaggard(t, func(f *forger, victim *machine) {
+				f.adversary.tell(victim, 3, &wire.NewView{Complaints: f.firstEpochQuorum(cert.Entry{Kind: cert.KindComplaint})})
+				f.pass(100 * ms)
+				f.assume(victim.status().Leader == victim.seat)
+				b := &wire.Block{Height: height}
+				lock := f.firstEpochQuorum(cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Digest: b.Digest()})
+				for _, seat := range f.seats {
+					leave := &wire.Leave{View: 1, Lock: lock}
+					leave.Member = f.adversary.say(cert.Header{Roster: 1}, seat, leave.Entry()).Signed(0).Member
+					f.adversary.tell(victim, 3, leave)
+				}
+				f.pass(100 * ms)
+				f.adversary.tell(victim, 3, &wire.Blocks{Blocks: []*wire.Block{b}})
+			})
+		})
+	}
+}

@@ -39,7 +39,7 @@ func TestAPlanGivesUpNoCheckpointThatItWasShownUnlessToldTo(t *testing.T) {
 		"in a copy whose signers have mostly been replaced": func(s *scene, r *record.Record) {
 			dir, _ := s.ledgerOf(r, quorum)
 			s.rekey(4, 5, 6, 7, 8)
-			s.Ledgers = append(s.Ledgers, dir)
+			s.Ledgers, s.Despite.OutgoingOperator = append(s.Ledgers, dir), true
 		},
 		"in a survey that has lost the changes of roster": func(s *scene, r *record.Record) {
 			s.rekey(0)

@@ -228,7 +228,9 @@ func (t *tally) contradictionBy(l *ledger.Ledger, r *record.Record) (contradicti
 		return noContradiction, err
 	}
 	var prev *record.Record
-	if r.Version > 1 {
+	if r.Name == record.RosterName && r.Version == 2 { // The first roster is in the genesis file, and not in the ledger.
+		prev = t.verifier.RosterAt(1).Record
+	} else if r.Version > 1 {
 		before, err := l.History(record.Slot{Name: r.Slot().Name, Version: r.Version - 1}, 1)
 		if err != nil {
 			return noContradiction, err

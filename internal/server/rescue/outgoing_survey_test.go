@@ -48,7 +48,6 @@ func TestAPlanDoesNotPassOverTheCheckpointOfAnOutgoingOperator(t *testing.T) {
 // Eight keys of the first roster have halted, of which four may lie. Those, the outgoing operator and the four others could go on saving writes.
 func TestANewcomerDoesNotHaltForTheOperatorBeforeIt(t *testing.T) {
 	s := newScene()
-	s.Despite.OutgoingOperator = false
 	outgoing := s.keys[0]
 	s.offline[0] = record.GenerateKey()
 	s.Operators = slices.Clone(s.Operators)
@@ -72,7 +71,6 @@ func TestANewcomerDoesNotHaltForTheOperatorBeforeIt(t *testing.T) {
 func TestOnlyAPartyThatHasLostItsKeyHaltsForItWithAnother(t *testing.T) {
 	for name, stranger := range map[string]bool{"the same party": false, "a stranger": true} {
 		s := newScene()
-		s.Despite.OutgoingOperator = false
 		s.rekey(0) // Its party may still be running the old key.
 		s.newKey(1)
 		if stranger {

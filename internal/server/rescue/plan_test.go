@@ -40,7 +40,7 @@ func newScene() *scene {
 	}
 	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", s.Operators))})
 	s.Ledgers = []disk.FS{faultfs.NewMemory()}
-	s.Despite.FewLogs, s.Despite.OutgoingOperator = true, true
+	s.Despite.FewLogs = true
 	return s
 }
 
@@ -308,6 +308,7 @@ func TestChangesOfRosterDoNotTakeAPlanBack(t *testing.T) {
 	s.handIn(own[1], quorum)
 	s.say(early, own[2], 0)
 	s.rekey(0, 4, 5, 6, 7)
+	s.Despite.OutgoingOperator = true
 	if p := must(s.plan()); p.Restarts[0].Checkpoint.Prev != head.Digest() || p.Accounts[0].Certified+p.Accounts[0].Unproven != 2 {
 		t.Errorf("with five of the signers still seated, the plan starts from checkpoint %d: %+v", p.Restarts[0].From, p.Accounts[0])
 	}
