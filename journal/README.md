@@ -441,7 +441,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [outgoing-not-halted](bug-outgoing-not-halted.md) | A rescue counted a newcomer as halted while the old roster went on saving writes |
 | [largest-numbers](bug-largest-numbers.md) | Retired keys stopped an operator with a number that could not be encoded |
 | [late-calls](bug-late-calls.md) | In a process that was short of processors, calls ended seconds after their deadline |
-| [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) | Updates were refused whenever a needed operator was slow for a moment |
+| [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment. **Open** |
 | [twin-of-the-first-change](bug-twin-of-the-first-change.md) | One liar could make every plan of a rescue panic |
 | [block-out-of-order](bug-block-out-of-order.md) | A forged block whose reports were out of order crashed an operator |
 | [plan-of-an-earlier-halt](bug-plan-of-an-earlier-halt.md) | The plan of a rescue that was called off could be signed later, and lost every write since |

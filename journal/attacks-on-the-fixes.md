@@ -245,7 +245,7 @@ It attacked cee7cb0, in the simulator and in the rig of the desk, and found no s
 | Liars can keep the new roster's first certificate from the honest, and so keep the outgoing key dangerous | [two-ends](bug-two-ends.md) |
 | After a rescue was planned, the old roster went on saving writes | [outgoing-not-halted](bug-outgoing-not-halted.md) |
 | A forged block crashed an operator | [block-out-of-order](bug-block-out-of-order.md) |
-| A mob kept an owner's update waiting for room | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
+| A mob kept an owner's update waiting for room, under a cure that has since been undone | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
 
 ## The fifteenth
 
@@ -293,6 +293,6 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 21,000,001 to 21,040,000, at f5225de | 0 | |
 | 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
 | 23,000,001 to 23,032,000, at f888cd3 | 0 | |
-| 25,000,001 to 25,050,000, at 931e9e6 | 0 | |
+| 25,000,001 to 25,054,000, at 931e9e6 | 0 | |
 
 The aim of 200,000 on the final core has not been reached.

@@ -1,7 +1,7 @@
 # The siege, on one machine
 
-**The siege of one minute is now outlasted on one machine**, in [five runs of six](bug-updates-refused-in-a-stall.md), though half of its claims are refused. So is that of three minutes, in two runs of three. The runs on this page are older.
-Neither has been run again on separate machines. At 0f1c99e each ran once more, on 32 cores. The long one passed, and **the short one failed**: 87 of the victims' 88 updates completed. That led to [one more cure](bug-updates-refused-in-a-stall.md), much like the *waiting* below.
+**The siege of one minute is now outlasted on one machine**, in [five runs of six](bug-updates-refused-in-a-stall.md), though half of its claims are refused. So is that of three minutes, in four runs of four. Most runs on this page are older.
+Neither has been run again on separate machines. At 0f1c99e each ran once more, on 32 cores. The long one passed, and **the short one failed**: 87 of the victims' 88 updates completed. That is [an open bug](bug-updates-refused-in-a-stall.md), and a second attempt at the *waiting* below was undone too.
 
 **Found by** the lab's own attack on separate machines, before the review of d98578b.
 

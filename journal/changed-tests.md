@@ -1146,12 +1146,11 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | `TestADirectoryIsAuditedByItsOwnRostersWhileTheRegistryIsDown` has one more step, which demands the warning in the JSON | Stricter. Every old step is kept, and the new one fails with the fix undone |
 | The server of the tests in internal/gateway/updates may be given a log, which only a new test does | As strict. The default is the same, and the new test fails with the fix undone |
 
-### With led-back and updates-refused-in-a-stall
+### With led-back
 
 | Change | Verdict |
 |---|---|
 | In the simulator, laggards that `bringOver` starts, and those of `TestAttackByShowingLaggardsTwoChainsOfOneEpoch`, give up their memory as honest operators do | Stricter. The 21 nearest mutations are still caught |
-| `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` also counts the updates that wait for room, since none is refused for that any more. It and two others make their updates with one helper, and `TestAnUpdateThatWasTakenOnWaitsForRoom` has one more case | As strict. The old and the new test fail for the same shares of the lane, and without its new line the test would miss one |
 | Two tests in client/rival_roster_test.go make their changes of roster with one helper | As strict. The helper is the old loop, and both fail if the client does not compare its chain |
 | `TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved` gives `concludeFirstClaim` the draft, where it gave the record | As strict. It gives what the command gives, and fails without `checkStillCertified` |
 

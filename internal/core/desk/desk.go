@@ -74,6 +74,7 @@ func (d *Desk) Begin(parts *Parts) {
 			d.close(t)
 			continue
 		}
+		d.item(old.digest).promised = true
 		d.attach(t, old.digest, old.envelope, old.update)
 	}
 	d.Survey()

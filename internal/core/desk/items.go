@@ -23,8 +23,7 @@ type writes struct {
 	checking  bool
 	queues    [lanes.Classes][]*item // clients' writes that are to be bundled
 	repairs   []*item                // and this operator's own
-	roomless  []*item                // clients' updates that wait for room
-	watched   []*item                // those that a bundle is relied on to get through
+	watched   []*item                // those that a bundle is relied on to get through, and those that wait for room
 	sent      []sent
 
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
@@ -55,10 +54,10 @@ type item struct {
 	tickets  []*ticket
 	repair   bool
 	ahead    int64 // by how many versions a repair is beyond the fold
+	promised bool  // a client was let wait for it, and a bundle or an epoch has since failed to get it through
 	listed   bool  // in one of the desk's lists
-	roomless bool  // that is the one of those that wait for room
 	room     *holding
-	turn     time.Duration // orders the queue, and those that wait for room
+	turn     time.Duration // orders the queue
 	bundled  bool          // by this seat
 
 	settled  bool // the fold has taken it, and its slot has a winner
@@ -126,9 +125,6 @@ func (d *Desk) attach(t *ticket, digest record.Digest, e seal.Envelope, update *
 		d.await(t, it.slot)
 	case it.hopeless != nil:
 		d.turnAway(t, wire.ReasonFor(it.hopeless))
-	case it.roomless && d.turnForRoom(t) < it.turn: // A source that holds much may have brought it first, to hold it back.
-		d.roomless = slices.DeleteFunc(d.roomless, func(other *item) bool { return other == it })
-		d.awaitRoom(it, t)
 	case it.listed:
 	case update != nil:
 		it.listed, d.unchecked = true, append(d.unchecked, it)
@@ -160,11 +156,11 @@ func (d *Desk) check() {
 }
 
 // pursue puts an item into the list that it belongs in: it is watched if a bundle has it, and otherwise queued for this seat's
-// next. A claim that finds no room is refused at once, so that a crowd spreads to other seats.
+// next. A client's write that finds no room is refused at once, so that a crowd spreads to other seats.
 func (d *Desk) pursue(it *item) {
 	it.listed = true
 	switch {
-	case d.needless(it):
+	case !it.wanted() || it.update != nil && d.decided(it.update.Slot()):
 		it.repair = false
 		d.unlist(it)
 	case it.via.Bundle != nil:
@@ -172,8 +168,8 @@ func (d *Desk) pursue(it *item) {
 		d.watched = append(d.watched, it)
 	case it.repair || it.changesRoster():
 		d.repairs = append(d.repairs, it)
-	case d.lacksRoom(it):
-		d.awaitRoom(it, slices.MinFunc(it.tickets, func(a, b *ticket) int { return a.place.share() - b.place.share() }))
+	case d.waitsForRoom(it):
+		d.watched = append(d.watched, it)
 	case d.findRoom(it):
 		d.enqueue(it)
 	default:
@@ -181,59 +177,22 @@ func (d *Desk) pursue(it *item) {
 	}
 }
 
-func (d *Desk) needless(it *item) bool {
-	return !it.wanted() || it.update != nil && d.decided(it.update.Slot())
-}
-
-// lacksRoom reports whether an item is an update for which none of its clients has room. It is not refused for that. Room comes back only
-// with nine receipts, so beside silent liars one slow operator fills every seat at once, as does the end of an epoch. The owner would take
-// that for an overload, although the copy that any one seat bundles soon frees the others. The update's place bounds how many can wait.
-func (d *Desk) lacksRoom(it *item) bool {
+// waitsForRoom reports whether an update that finds no room is to try again, in place of being refused. When an epoch ends, every seat
+// has to bundle again all that it holds, hedges included. So all would be full at once, and their client would take that for an overload,
+// although the copy that any one of them bundles soon frees the others. The update still has its place, which bounds how many can wait.
+func (d *Desk) waitsForRoom(it *item) bool {
 	hasRoom := func(t *ticket) bool { return d.hasRoom(t.client.Source(), lanes.Updates, it.cost()) }
-	return it.update != nil && !slices.ContainsFunc(it.tickets, hasRoom)
+	return it.update != nil && it.promised && !slices.ContainsFunc(it.tickets, hasRoom)
 }
 
-// shareRoom gives what room there is to the updates that wait for it, and lets go of those that no longer need any.
-func (d *Desk) shareRoom() {
-	d.roomless = slices.DeleteFunc(d.roomless, func(it *item) bool {
-		if !d.needless(it) && it.via.Bundle == nil && !it.repair && d.lacksRoom(it) {
-			return false
-		}
-		it.roomless = false
-		d.pursue(it)
-		return true
-	})
-}
-
-// awaitRoom has an update wait for room, in the turn of one of its clients.
-func (d *Desk) awaitRoom(it *item, t *ticket) {
-	it.roomless, it.turn = true, d.turnForRoom(t)
-	d.roomless = lineUp(d.roomless, it)
-}
-
-// turnForRoom counts from the update that is next, and not from the present time. So sources take turns, however long the line has grown,
-// and an update waits for about as many of each other source's as its own source has places.
-func (d *Desk) turnForRoom(t *ticket) time.Duration {
-	turn := world.TimeFor(t.place.share(), d.rules().UpdateBytes)
-	if len(d.roomless) > 0 {
-		turn += d.roomless[0].turn
-	}
-	return turn
-}
-
-// enqueue puts a client's write in line for a bundle. The more room its source holds, the later it goes, so a mob that keeps the desk
-// full hardly delays anyone who asks for less.
+// enqueue puts a client's write behind those that are to go sooner. The more room its source holds, the later it goes, so a mob
+// that keeps the desk full hardly delays anyone who asks for less.
 func (d *Desk) enqueue(it *item) {
 	const crowd = 32 // The write goes as if the lane were shared among so many sources.
-	class := it.class()
+	class, queue := it.class(), d.queues[it.class()]
 	it.turn = d.world.Now + min(world.TimeFor(crowd*it.room.share(), class.Rate(d.rules())), d.world.Patience)
-	d.queues[class] = lineUp(d.queues[class], it)
-}
-
-// lineUp puts an item behind those whose turn is no later.
-func lineUp(line []*item, it *item) []*item {
-	at, _ := slices.BinarySearchFunc(line, it.turn+1, func(other *item, turn time.Duration) int { return cmp.Compare(other.turn, turn) })
-	return slices.Insert(line, at, it)
+	at, _ := slices.BinarySearchFunc(queue, it.turn+1, func(other *item, turn time.Duration) int { return cmp.Compare(other.turn, turn) })
+	d.queues[class] = slices.Insert(queue, at, it)
 }
 
 // findRoom charges an item to one of the clients that have brought it, and refuses those before that one. If all were refused for
@@ -277,7 +236,7 @@ func (d *Desk) Repair(r early.Repair) {
 
 // review frees the room of the bundles that nine have stored, and takes up the items that a bundle has failed to get through.
 func (d *Desk) review() {
-	w, usedBefore := d.world, d.room[lanes.Updates].used
+	w := d.world
 	d.sent = slices.DeleteFunc(d.sent, func(s sent) bool {
 		if !s.bundle.Carried(w.Size) {
 			return false
@@ -287,11 +246,7 @@ func (d *Desk) review() {
 		}
 		return true
 	})
-	due := len(d.watched)+len(d.roomless) > 0 && w.Reached(d.nextReview)
-	if due || d.room[lanes.Updates].used < usedBefore { // at once, or newcomers would take what is freed
-		d.shareRoom()
-	}
-	if !due {
+	if len(d.watched) == 0 || !w.Reached(d.nextReview) {
 		return
 	}
 	d.nextReview = w.Now + w.BundleEvery
@@ -300,7 +255,8 @@ func (d *Desk) review() {
 			d.watched = append(d.watched, it)
 			continue
 		}
-		if it.wanted() && len(it.tickets) > 0 {
+		if it.wanted() && len(it.tickets) > 0 && (!it.promised || it.via.Bundle != nil) {
+			it.promised = true
 			w.Counters.Backups++
 		}
 		it.via = lanes.Item{}

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -38,9 +39,6 @@ func (r *rig) carry() uint64 {
 // One source has room for half of these updates at a time.
 func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	for name, takeOn := range map[string]func(*rig, *client, []*record.Record){
-		"when receipts are late": func(r *rig, c *client, updates []*record.Record) {
-			r.desk.Submit(c, nil, updates, true)
-		},
 		"when a peer's bundle has failed": func(r *rig, c *client, updates []*record.Record) {
 			r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: updates})
 			r.desk.Arrived(world.Take(&r.lanes.Arrived)[0])
@@ -56,7 +54,11 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, c := newRig(t), new(client)
 			r.Room /= 10
-			updates := r.updates(r.desk.roomFor(lanes.Updates) / seal.SignatureCost)
+			updates := make([]*record.Record, r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+			for i := range updates {
+				updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+			}
+			r.vouchFor(updates)
 			takeOn(r, c, updates)
 			for range 5 {
 				r.bundled()
@@ -71,62 +73,24 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	}
 }
 
-// updates returns so many valid updates, each of another name.
-func (r *rig) updates(count int) []*record.Record {
-	updates := make([]*record.Record, count)
+// Owners ask for a quarter of the lane, and one operator that a quorum needs is slow for three seconds, so that no bundle gets nine receipts.
+func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment(t *testing.T) {
+	knownbug.Expect(t, "updates-refused-in-a-stall", "were refused, though the lane")
+	r := newRig(t)
+	const turns = 40
+	perTurn := r.desk.capacity(lanes.Updates, 4*r.BundleEvery) / seal.SignatureCost / 4
+	updates, owners := make([]*record.Record, turns*perTurn), make([]client, turns*perTurn)
 	for i := range updates {
 		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
 	}
 	r.vouchFor(updates)
-	return updates
-}
-
-// The mob has more addresses than the seat has room for updates, so it leaves none free. Its updates have waited for a long time.
-func TestAModestOwnerIsNextWhenAMobsUpdatesWaitForRoom(t *testing.T) {
-	for name, copied := range map[string]bool{"alone": false, "after the mob has brought a copy": true} {
-		t.Run(name, func(t *testing.T) {
-			const each = 5
-			r := newRig(t)
-			r.Room /= 10
-			mob := make([]client, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
-			updates := r.updates(1 + each*len(mob))
-			own, junk := updates[:1], updates[1:]
-			for i := range junk {
-				r.desk.Submit(&mob[i/each], nil, junk[i:i+1], true)
-				r.desk.Tick()
-				r.Work()
-			}
-			if r.Pass(r.Places); copied {
-				r.desk.Submit(&mob[0], nil, own, true)
-				r.bundled()
-			}
-			owner := new(client)
-			r.desk.Submit(owner, nil, own, true)
+	for i := range updates {
+		if r.desk.Submit(&owners[i], nil, updates[i:i+1], true); (i+1)%perTurn == 0 {
 			r.bundled()
-			for range 2 * 2 { // The owner's turn is with each address's second update, and the room holds half a round.
-				r.carry()
-			}
-			if r.desk.items[own[0].Digest()].via.Bundle == nil || len(owner.refusals) > 0 {
-				t.Errorf("the owner's update has not been bundled, and was refused for %v", owner.refusals)
-			}
-		})
+		}
 	}
-}
-
-func TestUpdatesThatWaitForRoomAreBoundedAndLeaveNothingBehind(t *testing.T) {
-	r, c := newRig(t), new(client)
-	r.Room, r.Places = r.Room/10, r.Places/10
-	places := r.desk.capacity(lanes.Updates, r.Places) / seal.SignatureCost
-	r.desk.Submit(c, nil, r.updates(places), true)
-	if len(c.refusals) != places/2 {
-		t.Fatalf("one source has half of the %d places, and %d updates were refused at once", places, len(c.refusals))
-	}
-	r.bundled()
-	r.bundled()
-	r.Pass(r.RequestLife)
-	r.bundled()
-	if r.bundled(); len(c.refusals) != places || len(r.desk.roomless) > 0 || len(r.desk.items) != int(r.Counters.Bundled) {
-		t.Errorf("%d of %d were answered, and %d still wait for room", len(c.refusals), places, len(r.desk.roomless))
+	if served := slices.DeleteFunc(owners, func(c client) bool { return len(c.refusals) > 0 }); len(served) < len(updates) {
+		t.Errorf("%d of %d updates were refused, though the lane was mostly idle", len(updates)-len(served), len(updates))
 	}
 }
 
@@ -137,7 +101,11 @@ func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 	refusedBeside := func(repairs int) (refused int) {
 		r := newRig(t)
 		perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost * 3 / 4
-		updates := r.updates(repairs + turns*perTurn)
+		updates := make([]*record.Record, repairs+turns*perTurn)
+		for i := range updates {
+			updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+		}
+		r.vouchFor(updates)
 		for _, u := range updates[:repairs] {
 			r.desk.Repair(early.Repair{Record: u})
 		}
@@ -146,7 +114,6 @@ func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 			r.desk.Submit(&owners[i], nil, []*record.Record{updates[repairs+i]}, true)
 			if (i+1)%perTurn == 0 {
 				r.carry()
-				refused += len(r.desk.roomless) // To be kept waiting for room counts too.
 			}
 		}
 		for _, owner := range owners {
@@ -167,7 +134,11 @@ func TestRepairsGetThroughAFullLaneAndSoonerIfAClientWaits(t *testing.T) {
 	const turns, repairs = 8, 400
 	r := newRig(t)
 	perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost
-	updates := r.updates(repairs + turns*perTurn)
+	updates := make([]*record.Record, repairs+turns*perTurn)
+	for i := range updates {
+		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+	}
+	r.vouchFor(updates)
 	for _, u := range updates[:repairs] {
 		r.desk.Repair(early.Repair{Record: u})
 	}

@@ -55,8 +55,8 @@ type Limits struct {
 	// At rest, the operators that do not lead send only about two in that time.
 	PulseEvery time.Duration
 
-	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. A claim
-	// that has no room is refused, and an update waits. It is also the widest that the seat's window for claims can be.
+	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. The seat
+	// refuses whatever has no room. It is also the widest that the seat's window for claims can be.
 	Room time.Duration
 	// Places is how much of its lane's time a seat may have taken in writes and not answered.
 	Places time.Duration
