@@ -443,6 +443,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [late-calls](bug-late-calls.md) | In a process that was short of processors, calls ended seconds after their deadline |
 | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment. **Open** |
 | [twin-of-the-first-change](bug-twin-of-the-first-change.md) | One liar could make every plan of a rescue panic |
+| [restart-with-a-certificate](bug-restart-with-a-certificate.md) | A liar's copy of the ledger kept a rescued registry from starting |
 | [block-out-of-order](bug-block-out-of-order.md) | A forged block whose reports were out of order crashed an operator |
 | [plan-of-an-earlier-halt](bug-plan-of-an-earlier-halt.md) | The plan of a rescue that was called off could be signed later, and lost every write since |
 | [rescue-on-a-new-machine](bug-rescue-on-a-new-machine.md) | After a rescue on a new machine the operator could not reach its data directory |

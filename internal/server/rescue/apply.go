@@ -118,8 +118,9 @@ func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Restart, carried [
 
 // copyLedger brings l to a restart or to the checkpoint before it, with the pages in other directories.
 func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Restart, dirs []disk.FS) error {
+	// A restart has no certificate. Whatever a liar had put in that place would be stored and served with it.
 	wanted := func(k *cert.CertifiedCheckpoint) bool {
-		return k != nil && (k.Digest() == restart.Checkpoint.Prev || k.Checkpoint == restart.Checkpoint)
+		return k != nil && (k.Digest() == restart.Checkpoint.Prev || k.Checkpoint == restart.Checkpoint && k.Certificate == nil)
 	}
 	source, err := openWanted(v, restart.Checkpoint.Shard, dirs, wanted)
 	if err != nil {

@@ -267,3 +267,20 @@ func TestAnOperatorUnderTwoChangesThatTheRescueGivesUpIsToldApart(t *testing.T) 
 		t.Error("it should be refused for that, and left alone:", err)
 	}
 }
+
+// Anyone can work the restart out from the surveys. This liar takes a copy of the ledger on to it, and signs that alone.
+func TestARestartIsNotTakenWithALiarsCertificate(t *testing.T) {
+	p, fs := newSignedPlan(), halted()
+	spoilt := p.copied.(*faultfs.Memory).Clone()
+	l := must(ledger.Open(spoilt, p.v, 0))
+	update := must(l.Prepare(p.plan.Carried[0]))
+	update.Checkpoint = p.plan.Restarts[0].Checkpoint
+	must(0, errors.Join(l.Commit(update, p.quorum(update.Checkpoint.Entry(), liars[:1])), l.Close()))
+
+	if !must(rescue.Apply(fs, p.v, 0, p.plan.Carried[0], spoilt, p.copied)) {
+		t.Fatal("the ledger has not reached the restart")
+	}
+	if err := p.v.Checkpoint(must(ledger.Stored(fs, p.v)), 0); err != nil {
+		t.Error("the operator's checkpoint does not verify:", err)
+	}
+}
