@@ -104,7 +104,7 @@ The worst come first in each part. Those that are still open are among the READM
 |---|---|
 | [seated-but-misled](bug-seated-but-misled.md) | Nine keys that were all still seated gave a name two certificates |
 | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) | One retired key and one rotten page gave a name two certificates |
-| [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true |
+| [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true. **Part of it is open** |
 | [js-name-unchecked](bug-js-name-unchecked.md) | A lying gateway could prove to the JavaScript client that a misspelt name was free |
 | [newcomers-log](bug-newcomers-log.md) | A rescue counted a newcomer among the five logs, and went back to an old checkpoint |
 | [two-logs](bug-two-logs.md) | One retired key had four honest operators contradict themselves, and give up their memory |

@@ -12,6 +12,7 @@ Both are fixed. A later run found that [a paused claim which was saved exited wi
 Another found that [an operator which waited at a handover logged nothing](#a-run-in-which-keys-failed).
 The run at d118cda found [a call that ended late, and a repeated command that was called lost](#a-run-which-broke-p38-and-p67).
 The run at 6567bc0 found that [a name with rival updates cannot be read while the log stands still](#a-run-in-which-leaks-failed).
+The run at 931e9e6 broke no promise, but showed that [a fix had made updates queue](#a-run-in-which-updates-queued).
 With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
@@ -61,6 +62,9 @@ With at most four liars, no run lost a saved write that a rescue had not listed,
 | | | `machines` | **P67**: [a saved change, run again after a kill, exited with 3](#a-run-which-broke-p38-and-p67) |
 | 6567bc0 | 10101 | All 30 parts of `everything` but `leaks` | Passed |
 | | | `leaks` | **P53** by the judge, and **P42** in truth: [one lookup was refused](#a-run-in-which-leaks-failed) |
+| 931e9e6 | 10201 | All 30 parts of `everything` | Passed, but [updates were much slower](#a-run-in-which-updates-queued) |
+| | | `three-thieves` once more, and it and `spread-rollback` with the desk of 6567bc0, to compare them | No wrong answer, by `arklab`'s own checker |
+| 5f34022 | 10201 | `three-thieves` and `spread-rollback`, on cores that were short | Passed |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -262,6 +266,40 @@ The logs of seed 9101, which left none, are gone.
 
 **A reading of the judges found two gaps.** A theft could not fail a workload, which 479c3c1 has mended. And no exit with 4 is held against the name's history, nor is an exit with 3 shown to have had a rival.
 A scratch judge did that for this run: 1,073 lookups, 17 writes that exited with 4 and 734 with 3 were all true. Nor had any of 263 commands that said "nothing was changed" been saved by an earlier run.
+
+The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
+
+## A run in which updates queued
+
+The run with seed 10201 was made from a new clone of 931e9e6, by another reader who wrote none of the registry's code. Two parts ran at a time, each on 8 cores, and the machine's other cores were very busy. The upgrade started from d98578b. All 30 parts passed at the first try.
+The plans recorded 125,530 writes, 251,791 fresh reads and 53,573 stale ones, of which the judge made 2,337,644 comparisons. No call ended more than 1.3 s after its deadline.
+The longest step that P10 demanded took 5.6 s, and the slowest return of an operator that had lost its memory 16.0 s.
+
+**Updates were much slower in five of the workloads.** At that commit [an update that found no room waited for it](bug-updates-refused-in-a-stall.md). Fewer were refused, but the queue outlasted the faults. Each cell has seed 10101 first, and then this run:
+
+| Workload | The median update, in s | Updates refused | Updates with no outcome in 30 s |
+|---|--:|--:|--:|
+| `three-thieves` | 1.3, 4.3 | 17, 0 | 0, 0 |
+| `thieves` | 3.6, 11.8 | 1,874, 412 | 0, 140 |
+| `spread-wipe` | 1.3, 6.0 in the last phase | 352, 1 | 0, 0 |
+| `spread-rollback` | 1.6, 9.2 in the last phase | 641, 8 | 0, 65 |
+| `ousting` | 3.0, 8.7 in the last phase | 2,519, 997 | 3, 189 |
+
+With the same seed, `three-thieves` had a median of 5.9 s in a second run, and 1.4 s once only the desk was put back as it had been. So b73f74a has undone the change.
+**Three further runs with the old desk were short of processors, and settle nothing.** `spread-rollback` refused 14% of all operations in one, and 3.2% at 5f34022, with a median update of 3.4 and 2.5 s in its last phase. At 5f34022 `three-thieves` refused 7.3%, and its median was 7.3 s.
+In those the load sent 23%, 7% and 6% of its requests late, and the operators got 2.6 to 4.5 cores, where they had about 6. The whole check has not been run since b73f74a.
+
+The workloads had no wrong answer and no theft, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | none | `long-partition` | 4.5% |
+| `three-thieves` | 0.2% | `thieves` | 5.2% |
+| `spread-rollback` | 0.7% | `ousting` | 10% |
+| `spread-wipe` | 0.9% | `swamped-roster` | 38% |
+| `spread` | 3.3% | `swamped` | 45% |
+
+In six of them the load was short of processors, and sent 2 to 6% of its requests late. Besides those updates, 312 operations in `swamped-roster` had no outcome, 25 in `ousting` and four in `long-partition`.
 
 The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
