@@ -271,7 +271,7 @@ No promise broke in 4,000 storms that were harsher than the usual ones. Another 
 
 ## Not yet attacked
 
-No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.
+No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md), [dialling-for-a-proof](bug-dialling-for-a-proof.md) or [restart-with-a-certificate](bug-restart-with-a-certificate.md). Other cures that only their authors have tried say so on their pages.
 
 ## New seeds
 
@@ -294,5 +294,6 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
 | 23,000,001 to 23,032,000, at f888cd3 | 0 | |
 | 25,000,001 to 25,054,000, at 931e9e6 | 0 | |
+| 26,000,001 to 26,014,000, at 532a441 | 0 | These two batches had the desk that [let updates wait](bug-updates-refused-in-a-stall.md), which has since been undone |
 
 The aim of 200,000 on the final core has not been reached.
