@@ -65,6 +65,7 @@ With at most four liars, no run lost a saved write that a rescue had not listed,
 | 931e9e6 | 10201 | All 30 parts of `everything` | Passed, but [updates were much slower](#a-run-in-which-updates-queued) |
 | | | `three-thieves` once more, and it and `spread-rollback` with the desk of 6567bc0, to compare them | No wrong answer, by `arklab`'s own checker |
 | 5f34022 | 10201 | `three-thieves` and `spread-rollback`, on cores that were short | Passed |
+| 5f34022 | 10301 | All 30 parts of `everything` | Passed, and [updates no longer queued](#a-run-after-the-undoing) |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -287,7 +288,7 @@ The longest step that P10 demanded took 5.6 s, and the slowest return of an oper
 
 With the same seed, `three-thieves` had a median of 5.9 s in a second run, and 1.4 s once only the desk was put back as it had been. So b73f74a has undone the change.
 **Three further runs with the old desk were short of processors, and settle nothing.** `spread-rollback` refused 14% of all operations in one, and 3.2% at 5f34022, with a median update of 3.4 and 2.5 s in its last phase. At 5f34022 `three-thieves` refused 7.3%, and its median was 7.3 s.
-In those the load sent 23%, 7% and 6% of its requests late, and the operators got 2.6 to 4.5 cores, where they had about 6. The whole check has not been run since b73f74a.
+In those the load sent 23%, 7% and 6% of its requests late, and the operators got 2.6 to 4.5 cores, where they had about 6. [The next run](#a-run-after-the-undoing) repeated both.
 
 The workloads had no wrong answer and no theft, and refused these shares of all operations:
 
@@ -300,6 +301,37 @@ The workloads had no wrong answer and no theft, and refused these shares of all 
 | `spread` | 3.3% | `swamped` | 45% |
 
 In six of them the load was short of processors, and sent 2 to 6% of its requests late. Besides those updates, 312 operations in `swamped-roster` had no outcome, 25 in `ousting` and four in `long-partition`.
+
+The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
+
+## A run after the undoing
+
+The run with seed 10301 was made from a new clone of 5f34022, by another reader who wrote none of the registry's code. Two parts ran at a time, and four in the last nine minutes, each on 8 cores. The comparisons above ran during its first six minutes, and may have shared those cores.
+The upgrade started from d98578b. All 30 parts passed at the first try. The plans recorded 126,726 writes, 252,753 fresh reads and 55,115 stale ones, of which the judge made 2,363,966 comparisons. No call in them ended more than 1.9 s after its deadline.
+The longest step that P10 demanded took 5.9 s, and the slowest return of an operator that had lost its memory 15.7 s.
+
+**Updates no longer queue, and are [refused again](bug-updates-refused-in-a-stall.md) instead.** The desk's code is that of 6567bc0. Each cell has seed 10101 first, and then this run, in which every update of these workloads had an outcome:
+
+| Workload | The median update, in s | Its p99, in s | Updates refused |
+|---|--:|--:|--:|
+| `three-thieves` | 1.3, 1.5 | 6.4, 6.6 | 17, 8 |
+| `thieves` | 3.6, 4.6 | 16.6, 16.4 | 1,874, 1,971 |
+| `spread-wipe` | 1.3, 1.2 in the last phase | 6.6, 6.1 in it | 352, 271 |
+| `spread-rollback` | 1.6, 1.1 in the last phase | 7.4, 5.3 in it | 641, 269 |
+| `ousting` | 3.0, 2.4 in the last phase | 8.7, 8.3 in it | 2,519, 1,992 |
+
+The workloads had no wrong answer and no theft, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | none | `ousting` | 6.6% |
+| `three-thieves` | 0.2% | `thieves` | 7.4% |
+| `spread-wipe` | 0.8% | `spread` | 10% |
+| `spread-rollback` | 0.8% | `swamped` | 41% |
+| `long-partition` | 4.4% | `swamped-roster` | 45% |
+
+In six of them the load was short of processors, and sent 1 to 10% of its requests late. 496 operations in `swamped-roster` had no outcome, 17 in `ousting` and one in `long-partition`.
+**`swamped-roster` did worse than in any earlier run**, where it refused at most 42% and left at most 362 without an outcome. `spread` refused three times as much as in the last two. That is one run of each, and no cause was looked for.
 
 The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
