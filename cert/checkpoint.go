@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"

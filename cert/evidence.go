@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 )
 
 // Evidence shows that an operator said two things where it may say one: two batches under one number, or two entries that

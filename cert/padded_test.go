@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 )
 
 // A Verifier keeps the first proof that it is shown of each change, for good, and passes that on. Later versions need no signatures, so

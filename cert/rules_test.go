@@ -15,7 +15,7 @@ import (
 )
 
 // trusted are the packages that a verifier is made of.
-var trusted = []string{".", "../record", "../roster", "../internal/merkle", "../codec"}
+var trusted = []string{".", "../record", "../roster", "../internal/merkle", "../internal/codec"}
 
 // -mutants is how the test speaks to a build of itself whose rules can be taken out (journal/vectors.md). It is off because the ordinary
 // build is not such a one, so never give it by hand. It has no gain to measure.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 

@@ -257,7 +257,7 @@ func TestAStripeThatOthersHaveOutrunIsClosed(t *testing.T) {
 	}
 }
 
-// Thieves delay the way to the nearest server for three minutes, so it is outrun whenever it is tried. See journal/bug-siege.md.
+// Thieves delay the way to the nearest server for three minutes, so it is outrun whenever it is tried. See journal/bugs/siege.md.
 func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T) {
 	r := newRig(t, 3)
 	nearest, end := r.servers[0], r.now.Add(3*time.Minute)

@@ -25,21 +25,21 @@ In one of them, an operator that had been away and knew of no change was led by 
 
 ## The second, on progress
 
-It scripted the simulator against the windows, quick rejoins and the leader's patience. It found [endless-epochs](bug-endless-epochs.md), [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md), [recap-floods-the-leader](bug-recap-floods-the-leader.md) and [feigned-promptness](bug-feigned-promptness.md), which are fixed. The last still costs up to 50 s beside an honest operator that is a second away, and can cost more on a slower network.
+It scripted the simulator against the windows, quick rejoins and the leader's patience. It found [endless-epochs](bugs/endless-epochs.md), [mob-on-a-narrow-window](bugs/mob-on-a-narrow-window.md), [recap-floods-the-leader](bugs/recap-floods-the-leader.md) and [feigned-promptness](bugs/feigned-promptness.md), which are fixed. The last still costs up to 50 s beside an honest operator that is a second away, and can cost more on a slower network.
 It also showed that liars who end epochs take away the doubled patience that a slow network needs. With one honest operator a second away, claims then took 11 to 23 s, and 4 to 11 s otherwise.
 
 ## The third, on safety
 
-It went at rescues and at the reading of the write-ahead log, and found [handover-to-a-rescue](bug-handover-to-a-rescue.md), [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) and [log-lost-while-running](bug-log-lost-while-running.md). It then broke its own first cure of the second.
+It went at rescues and at the reading of the write-ahead log, and found [handover-to-a-rescue](bugs/handover-to-a-rescue.md), [same-version-as-a-rescue](bugs/same-version-as-a-rescue.md) and [log-lost-while-running](bugs/log-lost-while-running.md). It then broke its own first cure of the second.
 
 ## The fourth, on both
 
 It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
-It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). The first two cures have been attacked since, as below.
+It found [baited-out-of-every-epoch](bugs/baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bugs/retired-at-the-wrong-time.md) and [other-shards-log](bugs/other-shards-log.md). The first two cures have been attacked since, as below.
 
 ## On catching up
 
-A reader went at the fetching of pages, which the simulator does not model, on a simulated clock. Liars could [take turns to keep one page](bug-slow-servers-in-turn.md) for up to 80 s, and [dole out a whole ledger](bug-trickled-pages.md). Both are fixed.
+A reader went at the fetching of pages, which the simulator does not model, on a simulated clock. Liars could [take turns to keep one page](bugs/slow-servers-in-turn.md) for up to 80 s, and [dole out a whole ledger](bugs/trickled-pages.md). Both are fixed.
 In 750 downloads beside slow liars, the slowest then took 2.3 s. The fetcher and the ending of epochs have not been attacked together.
 
 ## On storage and rescues
@@ -48,13 +48,13 @@ A reader went at the fixes for old disks, damaged logs, failed reads and rescues
 
 | The fix | What was tried | What gave |
 |---|---|---|
-| [five-old-disks](bug-five-old-disks.md) | 3,000 random lives of eight starts on real files, and a reading | [past-the-keep](bug-past-the-keep.md), in four ways |
-| [other-shards-log](bug-other-shards-log.md) | 200 random runs, and scripts | [other-registrys-log](bug-other-registrys-log.md) |
-| [signing-after-a-failure](bug-signing-after-a-failure.md) | 400 runs with 3,050 failed reads, and a client in the old script | [refusing-after-a-failure](bug-refusing-after-a-failure.md) |
-| [log-lost-while-running](bug-log-lost-while-running.md) | 400 random runs, and 2,455 deletions of real files | nothing |
-| [last-frame-of-a-term](bug-last-frame-of-a-term.md) | the old script with 120 seeds | nothing |
-| [wrong-operator-replaced](bug-wrong-operator-replaced.md) | 14 more ways to name a seat | nothing |
-| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | a reading | nothing |
+| [five-old-disks](bugs/five-old-disks.md) | 3,000 random lives of eight starts on real files, and a reading | [past-the-keep](bugs/past-the-keep.md), in four ways |
+| [other-shards-log](bugs/other-shards-log.md) | 200 random runs, and scripts | [other-registrys-log](bugs/other-registrys-log.md) |
+| [signing-after-a-failure](bugs/signing-after-a-failure.md) | 400 runs with 3,050 failed reads, and a client in the old script | [refusing-after-a-failure](bugs/refusing-after-a-failure.md) |
+| [log-lost-while-running](bugs/log-lost-while-running.md) | 400 random runs, and 2,455 deletions of real files | nothing |
+| [last-frame-of-a-term](bugs/last-frame-of-a-term.md) | the old script with 120 seeds | nothing |
+| [wrong-operator-replaced](bugs/wrong-operator-replaced.md) | 14 more ways to name a seat | nothing |
+| [deceived-above-a-rescue](bugs/deceived-above-a-rescue.md) | a reading | nothing |
 
 ## Another, on progress
 
@@ -62,14 +62,14 @@ It read all of the core and scripted the simulator. Nothing of it ran on real pr
 
 | What gave | The fix that it got past |
 |---|---|
-| [scorning-liars](bug-scorning-liars.md): a rush collapsed for good after one operator had paused for 3 s | slow-link |
-| The same beside a mob, whose claims either nobody finds good or only the liars favour. The second is [favoured-mob](bug-favoured-mob.md), which is partly open | scorning-liars |
-| [trickled-pages](bug-trickled-pages.md), which another reader found too, and then [one-bait-after-another](bug-one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
-| [newer-than-the-pulses](bug-newer-than-the-pulses.md): in seed 8008515 every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
-| [displaced-claims](bug-displaced-claims.md), in two ways | mob-on-a-narrow-window |
-| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md), of which the second is open | |
-| [pinned-by-a-release](bug-pinned-by-a-release.md), and [resuming-for-ever](bug-resuming-for-ever.md): write-ahead logs that were never trimmed | |
-| [endless-confession](bug-endless-confession.md) | |
+| [scorning-liars](bugs/scorning-liars.md): a rush collapsed for good after one operator had paused for 3 s | slow-link |
+| The same beside a mob, whose claims either nobody finds good or only the liars favour. The second is [favoured-mob](bugs/favoured-mob.md), which is partly open | scorning-liars |
+| [trickled-pages](bugs/trickled-pages.md), which another reader found too, and then [one-bait-after-another](bugs/one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
+| [newer-than-the-pulses](bugs/newer-than-the-pulses.md): in seed 8008515 every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
+| [displaced-claims](bugs/displaced-claims.md), in two ways | mob-on-a-narrow-window |
+| [lulled-in-a-standstill](bugs/lulled-in-a-standstill.md) and [next-version-in-a-standstill](bugs/next-version-in-a-standstill.md), of which the second is open | |
+| [pinned-by-a-release](bugs/pinned-by-a-release.md), and [resuming-for-ever](bugs/resuming-for-ever.md): write-ahead logs that were never trimmed | |
+| [endless-confession](bugs/endless-confession.md) | |
 
 These did not work, or not for 60 s:
 
@@ -84,8 +84,8 @@ The new rule for the leader's patience had only a reading. Most of the cures abo
 ## The fifth, on safety
 
 It read all of the core, the ledger and the Go verifier. It found no way to two certificates, a lost write, a stale read, a stolen name or an early look at a claim. It did get an honest operator convicted, in two ways:
-[with its own vote](bug-framed-with-its-own-vote.md), and [on a forged chain](bug-framed-on-a-forged-chain.md). Both need five changes of key, and an operator that has lost its disk and its keep. The attacker wrote both cures.
-A second reader reasoned through the first, and found no way round it. The second gave way to [a twin of a true rescue](bug-twin-of-a-rescue.md), whose own cure only its author has attacked.
+[with its own vote](bugs/framed-with-its-own-vote.md), and [on a forged chain](bugs/framed-on-a-forged-chain.md). Both need five changes of key, and an operator that has lost its disk and its keep. The attacker wrote both cures.
+A second reader reasoned through the first, and found no way round it. The second gave way to [a twin of a true rescue](bugs/twin-of-a-rescue.md), whose own cure only its author has attacked.
 
 It wrote a new script, or varied the timing of the old one, against each of revived-mark, last-frame-of-a-term, outgoing-operator, signing-after-a-failure, dead-fork, baited-out-of-every-epoch and retired-at-the-wrong-time. None won, and their pages have the details.
 In 740 random runs, of four or seven seats, one operator was a puppet: the attacker held its messages back, let them go in bursts, withheld certificates, and timed its snapshots, turns and restarts. Those had 4,167 resumptions, and broke nothing.
@@ -108,14 +108,14 @@ One more attacker read the clients, the three verifiers, the page, mirrors, rela
 
 | What gave | |
 |---|---|
-| A version that retired keys had made up went on counting as seen, so `ark set` overwrote unseen data and `ark watch` was silent | [forgery-counts-as-seen](bug-forgery-counts-as-seen.md) |
-| One network could take 28 cores of a DNS gateway, by the time that one query took | [uncharged-answers](bug-uncharged-answers.md) |
-| One address could have a DNS gateway hold 261 MiB | [unread-dns-replies](bug-unread-dns-replies.md) |
-| Retired keys could pad a true change of roster, for good | [padded-change](bug-padded-change.md) |
-| The last cure of the burst of outcomes, in three ways | [watch-burst](bug-watch-burst.md) |
-| The HTTP API could call a saved update refused | [recall-refused](bug-recall-refused.md) |
-| A DNS gateway's cache outlasted a suspension | [cached-across-a-suspension](bug-cached-across-a-suspension.md) |
-| A bad address crashed the Python verifier, which also did not follow operators that had moved | [python-addresses](bug-python-addresses.md) |
+| A version that retired keys had made up went on counting as seen, so `ark set` overwrote unseen data and `ark watch` was silent | [forgery-counts-as-seen](bugs/forgery-counts-as-seen.md) |
+| One network could take 28 cores of a DNS gateway, by the time that one query took | [uncharged-answers](bugs/uncharged-answers.md) |
+| One address could have a DNS gateway hold 261 MiB | [unread-dns-replies](bugs/unread-dns-replies.md) |
+| Retired keys could pad a true change of roster, for good | [padded-change](bugs/padded-change.md) |
+| The last cure of the burst of outcomes, in three ways | [watch-burst](bugs/watch-burst.md) |
+| The HTTP API could call a saved update refused | [recall-refused](bugs/recall-refused.md) |
+| A DNS gateway's cache outlasted a suspension | [cached-across-a-suspension](bugs/cached-across-a-suspension.md) |
+| A bad address crashed the Python verifier, which also did not follow operators that had moved | [python-addresses](bugs/python-addresses.md) |
 
 All were found by reading, and shown in one process. Its only random runs were 700 lists of true and forged changes of roster, on which Go, JavaScript and Python agreed.
 
@@ -126,11 +126,11 @@ the owner's commands, key files, the import and the ceremony. It found no lost d
 
 | What gave | |
 |---|---|
-| The JavaScript client could return a claim's certificate after learning that its keys were retired | [claim-on-retired-keys](bug-claim-on-retired-keys.md) |
-| One server could take a core of a Go client | [stream-of-false-changes](bug-stream-of-false-changes.md) |
-| One network could take two cores of a DNS gateway, by the time that one query took | [compressed-answers](bug-compressed-answers.md) |
-| A small DNS reply held 39 times what it counted for | [oversized-buffers](bug-oversized-buffers.md) |
-| A bait held an operator for 20 s, and not 10 | [earlier-servers-counted](bug-earlier-servers-counted.md) |
+| The JavaScript client could return a claim's certificate after learning that its keys were retired | [claim-on-retired-keys](bugs/claim-on-retired-keys.md) |
+| One server could take a core of a Go client | [stream-of-false-changes](bugs/stream-of-false-changes.md) |
+| One network could take two cores of a DNS gateway, by the time that one query took | [compressed-answers](bugs/compressed-answers.md) |
+| A small DNS reply held 39 times what it counted for | [oversized-buffers](bugs/oversized-buffers.md) |
+| A bait held an operator for 20 s, and not 10 | [earlier-servers-counted](bugs/earlier-servers-counted.md) |
 
 On real processes, BIND followed `ark zone serve` through 273 writes and a kill of the primary, and ended with the same records as `ark zone`. Adding a record to 200,000 random zone texts, and removing one, changed no other record.
 None of its real processes lied, or had retired keys. Nobody else has attacked its five cures.
@@ -145,17 +145,17 @@ certificate or a disk from one to the other.
 
 | The second end | What gave, at 9259876 |
 |---|---|
-| had the true change of roster, and was shown to the newcomer, or to an operator that had signed the true end and not seen its certificate | [two-ends](bug-two-ends.md). The new roster certified a second claim of a saved name, with no retired signer. A reader that had been handed that roster accepted it. In both scripts the key leaked before the new roster had certified a checkpoint |
-| had a rival change: the true one with a liar's share in it, or a draft that had been dropped | [lone-rival](bug-lone-rival.md). Neither lone change yielded to the other, so readers and the four refused the true one. With the draft, a reader that had been shown the true change still took a stale answer for fresh |
-| had the number of a true epoch that was yet to come | [framed-laggards](bug-framed-laggards.md). The four rejoined in that epoch, and so signed its batches twice. The evidence convicted the one that was watched |
-| had a higher number than the true end | [misled-laggards](bug-misled-laggards.md). The four gave up their memory when they heard the truth, and beside silent liars the shard halted |
+| had the true change of roster, and was shown to the newcomer, or to an operator that had signed the true end and not seen its certificate | [two-ends](bugs/two-ends.md). The new roster certified a second claim of a saved name, with no retired signer. A reader that had been handed that roster accepted it. In both scripts the key leaked before the new roster had certified a checkpoint |
+| had a rival change: the true one with a liar's share in it, or a draft that had been dropped | [lone-rival](bugs/lone-rival.md). Neither lone change yielded to the other, so readers and the four refused the true one. With the draft, a reader that had been shown the true change still took a stale answer for fresh |
+| had the number of a true epoch that was yet to come | [framed-laggards](bugs/framed-laggards.md). The four rejoined in that epoch, and so signed its batches twice. The evidence convicted the one that was watched |
+| had a higher number than the true end | [misled-laggards](bugs/misled-laggards.md). The four gave up their memory when they heard the truth, and beside silent liars the shard halted |
 
-It also found that [the cure of hanging up](bug-hanging-up-on-the-truth.md) missed a rescue that has the same version as the change which it gives up.
+It also found that [the cure of hanging up](bugs/hanging-up-on-the-truth.md) missed a rescue that has the same version as the change which it gives up.
 
 These did not give:
 
-- A second end with a number at or below the true one's. In 30 variations, beside silent and helpful liars, the four gave up [the forged ledger](bug-forged-under-a-rival.md) and returned. `TestLaggardsReturnFromASecondEndOfTheirEpoch` keeps two.
-- By reading alone: the draft in `Verifier.Follow`, [the trim at a leap](bug-resuming-for-ever.md), [twins of a rescue](bug-twin-of-a-rescue.md), also with a directory that has been prepared again, and a ledger that was [forged above a restart](bug-deceived-above-a-rescue.md).
+- A second end with a number at or below the true one's. In 30 variations, beside silent and helpful liars, the four gave up [the forged ledger](bugs/forged-under-a-rival.md) and returned. `TestLaggardsReturnFromASecondEndOfTheirEpoch` keeps two.
+- By reading alone: the draft in `Verifier.Follow`, [the trim at a leap](bugs/resuming-for-ever.md), [twins of a rescue](bugs/twin-of-a-rescue.md), also with a directory that has been prepared again, and a ledger that was [forged above a restart](bugs/deceived-above-a-rescue.md).
 - By reading alone too: what mirrors, audits, the zone's primary, rescue plans and the Go, JavaScript and Python clients keep when a change gives way to a firm rival.
 
 ## The seventh, on safety and progress
@@ -164,30 +164,30 @@ It read the core at 29e3698, and scripted the simulator. It found no lost write,
 
 | What gave | |
 |---|---|
-| Four liars stopped a shard for good, with no other fault | [asked-once](bug-asked-once.md) |
-| Around a change of key, laggards fetched no checkpoint | [fifth-holder](bug-fifth-holder.md) |
-| An operator that was waiting to vote missed a rescue's new keys | [old-peers](bug-old-peers.md) |
-| A forged checkpoint stopped a deceived operator | [false-tree](bug-false-tree.md) |
+| Four liars stopped a shard for good, with no other fault | [asked-once](bugs/asked-once.md) |
+| Around a change of key, laggards fetched no checkpoint | [fifth-holder](bugs/fifth-holder.md) |
+| An operator that was waiting to vote missed a rescue's new keys | [old-peers](bugs/old-peers.md) |
+| A forged checkpoint stopped a deceived operator | [false-tree](bugs/false-tree.md) |
 
 These held, mostly with its own trial cures applied:
 
-- [shorter-checkpoint](bug-shorter-checkpoint.md), in 45 combinations of a forged length, a damaged ledger, and changes of roster or a rescue.
+- [shorter-checkpoint](bugs/shorter-checkpoint.md), in 45 combinations of a forged length, a damaged ledger, and changes of roster or a rescue.
 - 1,200 random rescues with damage and crashes, judged on progress alone.
-- About 9,000 random runs among 4 or 7 seats, with hoarded certificates, changes of roster and blackouts. Six failed, all by fifth-holder. A fifth of them left 200 bytes of room for shares, and none stalled for [that](bug-one-block-for-each-recap.md).
+- About 9,000 random runs among 4 or 7 seats, with hoarded certificates, changes of roster and blackouts. Six failed, all by fifth-holder. A fifth of them left 200 bytes of room for shares, and none stalled for [that](bugs/one-block-for-each-recap.md).
 
-It left two leads. In 8 of 370 runs, an operator that reached the end of an epoch and did not join the next had [its log trimmed](bug-trimmed-between-leaps.md) at its first leap. No promise broke, and on a real machine the keep notices a log that has lost its end.
+It left two leads. In 8 of 370 runs, an operator that reached the end of an epoch and did not join the next had [its log trimmed](bugs/trimmed-between-leaps.md) at its first leap. No promise broke, and on a real machine the keep notices a log that has lost its end.
 And by its arithmetic, the fold's state could outgrow a message between peers with 16 seats, though not with 13.
 
 ## The eighth, on the newest seams
 
-It attacked the cure of [misled-laggards](bug-misled-laggards.md) at d55e238, in the simulator. Neither of its finds gave a wrong answer, and both are fixed.
+It attacked the cure of [misled-laggards](bugs/misled-laggards.md) at d55e238, in the simulator. Neither of its finds gave a wrong answer, and both are fixed.
 
 | What gave | |
 |---|---|
-| Four misled laggards were never shown a true checkpoint, and the shard stood still. It showed that on real processes too | [never-shown](bug-never-shown.md) |
-| An operator that was led to a rival roster and back was convicted | [there-and-back](bug-there-and-back.md) |
+| Four misled laggards were never shown a true checkpoint, and the shard stood still. It showed that on real processes too | [never-shown](bugs/never-shown.md) |
+| An operator that was led to a rival roster and back was convicted | [there-and-back](bugs/there-and-back.md) |
 
-With its own trial cures, 2,000 random runs of both sides of a partition, among 4 or 7 seats, broke nothing. They had second ends, rivals, two changes in a row and forged snapshots. By reading, it found no way to make the wait at a handover endless, outside [two-ends](bug-two-ends.md).
+With its own trial cures, 2,000 random runs of both sides of a partition, among 4 or 7 seats, broke nothing. They had second ends, rivals, two changes in a row and forged snapshots. By reading, it found no way to make the wait at a handover endless, outside [two-ends](bugs/two-ends.md).
 
 ## The ninth, on laggards
 
@@ -195,18 +195,18 @@ It attacked 4d8fb00, in the simulator. All that gave has one root: four honest o
 
 | What gave | |
 |---|---|
-| An operator with one rotten page took a second end for the true one, and a name got two certificates | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) |
-| A stale lookup showed a thief, and audits and zone primaries stopped | [laggards-ledger](bug-laggards-ledger.md) |
-| A rescue carried a thief's claim over, and did not list it | [laggards-in-a-rescue](bug-laggards-in-a-rescue.md) |
-| One of the four did not return if its ledger was damaged | [rotten-forgery](bug-rotten-forgery.md) |
-| The four were convicted, and gave up their memory | [two-logs](bug-two-logs.md) |
+| An operator with one rotten page took a second end for the true one, and a name got two certificates | [second-end-on-a-bad-page](bugs/second-end-on-a-bad-page.md) |
+| A stale lookup showed a thief, and audits and zone primaries stopped | [laggards-ledger](bugs/laggards-ledger.md) |
+| A rescue carried a thief's claim over, and did not list it | [laggards-in-a-rescue](bugs/laggards-in-a-rescue.md) |
+| One of the four did not return if its ledger was damaged | [rotten-forgery](bugs/rotten-forgery.md) |
+| The four were convicted, and gave up their memory | [two-logs](bugs/two-logs.md) |
 
 ## The tenth, on those cures
 
-It attacked f5225de, and found no wrong answer, lost write or new stall. It had one retired key [convict an operator](bug-two-logs.md) that had been started afresh without the last change.
+It attacked f5225de, and found no wrong answer, lost write or new stall. It had one retired key [convict an operator](bugs/two-logs.md) that had been started afresh without the last change.
 
 In the simulator, 460 random handovers with a bare quorum had one stall, which took a fault more than is tolerated. Of 510 random runs in which one or two retired keys misled operators, 508 passed, and two scripts went wrong.
-On real processes, four registries went through 19 changes of key under load, with outages during and after the handover. Its checker passed 6,124 saved writes and 3,247 reads, and 703 probes had no wrong answer. Those found [python-not-ready](bug-python-not-ready.md).
+On real processes, four registries went through 19 changes of key under load, with outages during and after the handover. Its checker passed 6,124 saved writes and 3,247 reads, and 703 probes had no wrong answer. Those found [python-not-ready](bugs/python-not-ready.md).
 
 ## The eleventh, on what adds up
 
@@ -214,8 +214,8 @@ It attacked b9ff71f, in the simulator, with three scripts. All three won.
 
 | What gave | |
 |---|---|
-| Two certificates for one version, by keys that were all still seated, in two ways | [seated-but-misled](bug-seated-but-misled.md) |
-| Four misled operators never returned | [handover-under-a-rival](bug-handover-under-a-rival.md) |
+| Two certificates for one version, by keys that were all still seated, in two ways | [seated-but-misled](bugs/seated-but-misled.md) |
+| Four misled operators never returned | [handover-under-a-rival](bugs/handover-under-a-rival.md) |
 
 By reading, it found no way to add statements up, to open a claim early, or to get round the wait at a handover.
 
@@ -230,10 +230,10 @@ It attacked 6567bc0, in the simulator.
 
 | What gave | |
 |---|---|
-| One retired key made four operators give up their memory, and the shard stalled for good | [led-back](bug-led-back.md) |
-| Five retired keys did so to one, with a header that nobody had signed | [unsigned-header](bug-unsigned-header.md) |
+| One retired key made four operators give up their memory, and the shard stalled for good | [led-back](bugs/led-back.md) |
+| Five retired keys did so to one, with a header that nobody had signed | [unsigned-header](bugs/unsigned-header.md) |
 
-It also tested the four arguments that a bug has no fix. Three held, and that of [dropped-replacement](bug-dropped-replacement.md) was too strong.
+It also tested the four arguments that a bug has no fix. Three held, and that of [dropped-replacement](bugs/dropped-replacement.md) was too strong.
 
 ## The fourteenth
 
@@ -241,11 +241,11 @@ It attacked cee7cb0, in the simulator and in the rig of the desk, and found no s
 
 | What gave | |
 |---|---|
-| The cure of led-back missed a step back to an earlier roster | [led-back](bug-led-back.md) |
-| Liars can keep the new roster's first certificate from the honest, and so keep the outgoing key dangerous | [two-ends](bug-two-ends.md) |
-| After a rescue was planned, the old roster went on saving writes | [outgoing-not-halted](bug-outgoing-not-halted.md) |
-| A forged block crashed an operator | [block-out-of-order](bug-block-out-of-order.md) |
-| A mob kept an owner's update waiting for room, under a cure that has since been undone | [updates-refused-in-a-stall](bug-updates-refused-in-a-stall.md) |
+| The cure of led-back missed a step back to an earlier roster | [led-back](bugs/led-back.md) |
+| Liars can keep the new roster's first certificate from the honest, and so keep the outgoing key dangerous | [two-ends](bugs/two-ends.md) |
+| After a rescue was planned, the old roster went on saving writes | [outgoing-not-halted](bugs/outgoing-not-halted.md) |
+| A forged block crashed an operator | [block-out-of-order](bugs/block-out-of-order.md) |
+| A mob kept an owner's update waiting for room, under a cure that has since been undone | [updates-refused-in-a-stall](bugs/updates-refused-in-a-stall.md) |
 
 ## The fifteenth
 
@@ -253,10 +253,10 @@ It attacked 7e97e08, in the simulator and on real processes.
 
 | What gave | |
 |---|---|
-| The first cure of outgoing-not-halted, in two ways | [outgoing-not-halted](bug-outgoing-not-halted.md) |
-| Retired keys stopped an operator with a number that could not be encoded | [largest-numbers](bug-largest-numbers.md) |
+| The first cure of outgoing-not-halted, in two ways | [outgoing-not-halted](bugs/outgoing-not-halted.md) |
+| Retired keys stopped an operator with a number that could not be encoded | [largest-numbers](bugs/largest-numbers.md) |
 
-About 1,000 random runs with two chains gave three stalls, all of them [leaving-a-rival](bug-leaving-a-rival.md). That is weak evidence, since those runs do not notice if the cure of led-back is taken out.
+About 1,000 random runs with two chains gave three stalls, all of them [leaving-a-rival](bugs/leaving-a-rival.md). That is weak evidence, since those runs do not notice if the cure of led-back is taken out.
 
 ## The sixteenth
 
@@ -264,27 +264,27 @@ It attacked 931e9e6, in the simulator, and mostly without retired keys. It found
 
 | What gave | |
 |---|---|
-| One liar made every plan of a rescue panic | [twin-of-the-first-change](bug-twin-of-the-first-change.md) |
-| The cure of largest-numbers missed the height of a lock | [largest-numbers](bug-largest-numbers.md) |
+| One liar made every plan of a rescue panic | [twin-of-the-first-change](bugs/twin-of-the-first-change.md) |
+| The cure of largest-numbers missed the height of a lock | [largest-numbers](bugs/largest-numbers.md) |
 
 No promise broke in 4,000 storms that were harsher than the usual ones. Another 1,500 ended in a rescue, with lying surveys. No saved write that an honest survey showed was lost unlisted. In 41 of them one was lost that no honest survey showed, [as a rescue may](../docs/threat-model.md#a-rescue).
 
 ## Not yet attacked
 
-No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md), [dialling-for-a-proof](bug-dialling-for-a-proof.md) or [restart-with-a-certificate](bug-restart-with-a-certificate.md). Other cures that only their authors have tried say so on their pages.
+No independent attack is recorded on the cures of [the siege](bugs/siege.md), [withheld-outcomes](bugs/withheld-outcomes.md), [dialling-for-a-proof](bugs/dialling-for-a-proof.md) or [restart-with-a-certificate](bugs/restart-with-a-certificate.md). Other cures that only their authors have tried say so on their pages.
 
 ## New seeds
 
-At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has changed much since. With the cure of [framed-on-a-forged-chain](bug-framed-on-a-forged-chain.md), 2,500 new seeds broke no promise.
+At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has changed much since. With the cure of [framed-on-a-forged-chain](bugs/framed-on-a-forged-chain.md), 2,500 new seeds broke no promise.
 
 Another 86,000 were run while the last fixes were made, each batch on the core of its moment. Nine failed, and all nine pass now. The slowest of the others settled in 29 s.
 
 | Seeds | Failed | What they showed |
 |---|---|---|
-| 10,000,001 to 10,020,000 | 1 | [hanging-up-on-the-truth](bug-hanging-up-on-the-truth.md) |
-| 11,000,001 to 11,018,000 | 5 | Three showed [forged-under-a-rival](bug-forged-under-a-rival.md). Two stopped an operator with the error of [shorter-checkpoint](bug-shorter-checkpoint.md) |
-| 12,000,001 to 12,016,000 | 1 | [trimmed-between-leaps](bug-trimmed-between-leaps.md) |
-| 13,000,001 to 13,032,000, at 334185c | 2 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) and [shorter-checkpoint](bug-shorter-checkpoint.md) |
+| 10,000,001 to 10,020,000 | 1 | [hanging-up-on-the-truth](bugs/hanging-up-on-the-truth.md) |
+| 11,000,001 to 11,018,000 | 5 | Three showed [forged-under-a-rival](bugs/forged-under-a-rival.md). Two stopped an operator with the error of [shorter-checkpoint](bugs/shorter-checkpoint.md) |
+| 12,000,001 to 12,016,000 | 1 | [trimmed-between-leaps](bugs/trimmed-between-leaps.md) |
+| 13,000,001 to 13,032,000, at 334185c | 2 | [one-block-for-each-recap](bugs/one-block-for-each-recap.md) and [shorter-checkpoint](bugs/shorter-checkpoint.md) |
 | 14,000,001 to 14,022,000, at 29e3698 | 0 | |
 | 15,000,001 to 15,003,000 | 0 | |
 | 16,000,001 to 16,008,000, at 1d98b10 | 2 | A shortcut in the simulator's own checking of signatures, which made it panic |
@@ -294,6 +294,6 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 22,000,001 to 22,024,000, at b9ff71f | 0 | None of these three batches showed what the ninth and the eleventh attack had found by scripts. The random adversary does not mislead four operators at once |
 | 23,000,001 to 23,032,000, at f888cd3 | 0 | |
 | 25,000,001 to 25,054,000, at 931e9e6 | 0 | |
-| 26,000,001 to 26,014,000, at 532a441 | 0 | These two batches had the desk that [let updates wait](bug-updates-refused-in-a-stall.md), which has since been undone |
+| 26,000,001 to 26,014,000, at 532a441 | 0 | These two batches had the desk that [let updates wait](bugs/updates-refused-in-a-stall.md), which has since been undone |
 
 The aim of 200,000 on the final core has not been reached.

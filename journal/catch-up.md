@@ -25,7 +25,7 @@ more than 64 MiB, of more than one checkpoint, is being indexed.
 - A range is up to 1 MiB. A peer starts with one at a time and earns up to four. Requests run 96 ranges ahead.
 - A request is late after three times the median peer's reply time. Its range goes to
   another peer too, and the late one gets no more for a while.
-- If no page has come for 1 s, the first missing range is asked of five peers at once, so that [liars cannot take turns](bug-slow-servers-in-turn.md) to keep it.
+- If no page has come for 1 s, the first missing range is asked of five peers at once, so that [liars cannot take turns](bugs/slow-servers-in-turn.md) to keep it.
 - False or unrequested pages close the connection, and the peer is left alone for a minute.
 - A refusal, an empty reply, or one that is shorter than it had to be, earns a rest that doubles, up to 2 s. An honest peer that is
   one checkpoint behind looks the same, so this is no accusation.

@@ -356,7 +356,7 @@ The two new tests were each seen to fail under the mutation that the old ones ha
 
 **The failure was outside the promises.** Beside 3 liars, operator 3 was rolled back at 27 s. The change of key that was asked for at 6 s took effect only at 30 s, and retired an honest operator.
 From then on 8 honest operators had their memory, where progress is promised only with 9. The schedule was wrong, since it went by the clock: it also asked for its second change
-before the first newcomer was live, which [operating.md](../docs/operating.md#replacing-an-operator) says not to do.
+before the first newcomer was live, which [operating.md](../docs/recovery.md#replacing-an-operator) says not to do.
 
 **That does not show that no bug lay beside it.** Both recovering operators reached the others' checkpoint, and were never let in. Only one of the liars was a withholder, and the logs do not say
 who had cleared them, or which slots were still open. Nor do they show that a busy machine was all that made the change slow.
@@ -817,22 +817,22 @@ A verdict is by reading unless it says what was run.
 | Change | What was lost | What now holds |
 |---|---|---|
 | `demandTidiness` allowed 60 s for each checkpoint, after seed 1454 failed in a new setting with four times the `TallyLife` | **The limit of 90 s for all of it**, in every setting | The 90 s are back, beside the count of checkpoints. Only that setting has longer, in proportion to its checkpoints. Seeds 1 to 2,000 pass |
-| `TestPage` delivers both faces of a batch to one operator | That operators pass headers on. The old demand [was wrong](bug-test-page-by-chance.md), but it did show that | `TestAttackByTwoBatchesUnderOneNumber`, which was seen to fail if pulses carry no third seat's header |
+| `TestPage` delivers both faces of a batch to one operator | That operators pass headers on. The old demand [was wrong](bugs/test-page-by-chance.md), but it did show that | `TestAttackByTwoBatchesUnderOneNumber`, which was seen to fail if pulses carry no third seat's header |
 | The wide check gave a new client 60 s for its first lookup at the end | The limit of 15 s | A run fails at 15 s again, unless it is `--unhurried` |
 
 ### Changed with a rule
 
 | Change | Verdict |
 |---|---|
-| Vectors: evidence by a retired key is `retired`, and a rival rescue is `forked` | Both are refused, where the first was accepted. [`framed`](bug-framed.md) has the cost |
-| A new client's claim leaves after two connections and a lookup. In an outage the claim that must end "unknown" is an older client's | The window of 6 ms and the counts are the same. **The claim really is later**, which is [the fix's cost](bug-sealed-for-an-old-roster.md). The new client's case has a test of its own |
+| Vectors: evidence by a retired key is `retired`, and a rival rescue is `forked` | Both are refused, where the first was accepted. [`framed`](bugs/framed.md) has the cost |
+| A new client's claim leaves after two connections and a lookup. In an outage the claim that must end "unknown" is an older client's | The window of 6 ms and the counts are the same. **The claim really is later**, which is [the fix's cost](bugs/sealed-for-an-old-roster.md). The new client's case has a test of its own |
 | The client's and the page's tests overlook the lookup that proves a roster | They overlook only the hash of zeros, or 24 hexadecimal digits. A lookup of the claimed name fails them as before |
 | The desk stops behind claims that are late to be finished, and not behind a bundle that is late to be stored | Stricter where it matters: nine receipts, which liars can give, no longer satisfy it. It allows the narrowest window where it allowed one bundle |
 | A seat may rejoin three times at once | The new test pins each of six requests to its checkpoint. The test at rest has six wipes for two, each with the same 10 s |
-| A relay fines two forged claims, and not a lone one | Needed for [gateways](bug-gateway-forgeries.md). Both sides of the line are tested |
+| A relay fines two forged claims, and not a lone one | Needed for [gateways](bugs/gateway-forgeries.md). Both sides of the line are tested |
 | A repair sets aside the damaged page, and not the whole tail | It must hold the flipped byte, and the file must still be restored exactly. A copy that does not fit is tested through `GiveUp`, which still makes large ones |
 | An operator with other Unicode tables stays live; the slip in a draft is `99.0.0`; `founding.txtar` asks for the highest lawful rates | The old values are now refused earlier, which `roster/slips_test.go` demands. The other assertions are the same |
-| The script `unready` demands 503 of `/freshz`, and no longer of `/readyz` | The same demand of [another probe](bug-blind-mirror.md), and a new one of `/readyz` |
+| The script `unready` demands 503 of `/freshz`, and no longer of `/readyz` | The same demand of [another probe](bugs/blind-mirror.md), and a new one of `/readyz` |
 | A shard that changes have outrun; a relay that makes way; `mirror-rescue.txtar` | The first state can no longer be reached, which its successor demands. The second mechanism is gone, and its case is put to the panel. The third now demands a refusal where it took a warning |
 | `arkcheck` refuses a certificate from before a rescue only if the client knew of the rescue. It forgives what a rescue has listed | That is the protocol's rule. The old judge could pass no run with a rescue, and judges all others as before |
 | The wide check's `five-old-disks` demands that the registry waits. `mirrors-old-alone` allows an old answer over HTTP that gives its true age | The first is stricter for a plain restore. **It no longer tries five rollbacks that no machine can see**, which [no protocol survives](../docs/threat-model.md#a-rollback-that-nobody-can-see). The second was in no plan before |
@@ -847,7 +847,7 @@ A verdict is by reading unless it says what was run.
 | The storm has new faults and settings, so each seed has another history. Tidiness is demanded in 21% of runs, for 20% | Harsher. Its new setting with quick checkpoints was given `Kept` 8 **after a seed made no progress with 2**. That kept a quarter of a second of the log, an eighth of what production does, and nobody can configure it |
 | Scripts that had stopped failing without their rules were sharpened, and mutations followed the code | Each keeps its limits and its verdict. Mutations were dropped only with their mechanisms |
 | Scripted pulses show a checkpoint. Vectors and forgers sign in a rescue's epoch after one | Needed by two new rules, under which the old messages would have been ignored. No verdict of a vector changed, and `arkcheck` accepts less |
-| The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bug-siege.md) is a new test, whose link was widened after a narrower one had failed. It failed until [later cures](bug-siege.md#after-the-cures) |
+| The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bugs/siege.md) is a new test, whose link was widened after a narrower one had failed. It failed until [later cures](bugs/siege.md#after-the-cures) |
 | Two mutations have other judges: a window that never narrows, and retiring only on the peers' word | Their edits are the same, and so are the old judges, which later fixes had let pass with them. The script of a forged epoch above a rescue was split for a second test, and keeps its demand |
 | The attack that baits an operator out of every epoch has a second case, and other timing | Harsher, since it now also holds back honest snapshots. Its demand is the same |
 | The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
@@ -869,7 +869,7 @@ An eleventh reader, who wrote neither change, ran each mutation against its old 
 
 Two tests that the tenth reader describes have new names: `TestASeatRejoinsTwiceAtRest` is now `TestASeatRejoinsAgainAndAgainAtRest`, and `TestNoClaimsFollowABundleThatNineAreSlowToStore` is `TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish`. No other test of d98578b has lost its name.
 
-`TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was for a while left out under the race detector, whose runtime had crashed. It was not [the cause](bug-race-detector-crash.md), and it runs there again, unchanged.
+`TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was for a while left out under the race detector, whose runtime had crashed. It was not [the cause](bugs/race-detector-crash.md), and it runs there again, unchanged.
 
 ## The changes since d46e4e7, checked by a twelfth reader
 
@@ -880,7 +880,7 @@ A verdict is by reading unless it says what was run.
 
 | Change | What was lost |
 |---|---|
-| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` is no longer expected to fail, and its rescue restarts where this release would | **The case of a rescue that protocol version 2 planned.** The old script was run at 093e92c, and still fails: the operator keeps its forged ledger. [Its page](bug-deceived-above-a-rescue.md) admits that, but no test showed it any longer. For this release's rescues the test is stricter: it has three forgeries in place of one, allows 1 s in place of 5, and also demands that the signatures are void and that the operator returns |
+| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` is no longer expected to fail, and its rescue restarts where this release would | **The case of a rescue that protocol version 2 planned.** The old script was run at 093e92c, and still fails: the operator keeps its forged ledger. [Its page](bugs/deceived-above-a-rescue.md) admits that, but no test showed it any longer. For this release's rescues the test is stricter: it has three forgeries in place of one, allows 1 s in place of 5, and also demands that the signatures are void and that the operator returns |
 | The mutation "trimming a mark that a resumption has brought back" has a second edit, since a mark that is merely good is now stored again | **Any test of the first edit**, which is the rule in `Signer.Reread`. With that alone, the attack and the signer's tests were run, and pass. **Since 57f6d50 the two edits together were not caught either**, as runs of that commit and of its parent showed |
 
 ### Changed with a rule
@@ -921,22 +921,22 @@ A verdict is by reading unless it says what was run.
 
 ## Changed since then
 
-`TestAnAnswerThatDoesNotFitIsPaidFor` allowed its answer to be made one to five times for forged queries over UDP. It now allows that [never](bug-shared-dns-budget.md). Over TCP it is unchanged.
+`TestAnAnswerThatDoesNotFitIsPaidFor` allowed its answer to be made one to five times for forged queries over UDP. It now allows that [never](bugs/shared-dns-budget.md). Over TCP it is unchanged.
 
-`TestARosterIsRememberedWhileTheCommandStillRuns` allowed five seconds. As `TestARosterIsRememberedBeforeTheCommandActsOnIt` it allows [none](bug-killed-gateway-forgets-roster.md). Three excuses from mutation went with the lines that they were for, and one came, for the call that stores the changes.
+`TestARosterIsRememberedWhileTheCommandStillRuns` allowed five seconds. As `TestARosterIsRememberedBeforeTheCommandActsOnIt` it allows [none](bugs/killed-gateway-forgets-roster.md). Three excuses from mutation went with the lines that they were for, and one came, for the call that stores the changes.
 
-`TestInventedHashesDoNotKeepAClaimedNameFromBeingRead` has its old case, and one with [a mob](bug-invented-prefixes.md). `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` had each operator asked once at most for a certificate that does not exist, and now has none asked.
+`TestInventedHashesDoNotKeepAClaimedNameFromBeingRead` has its old case, and one with [a mob](bugs/invented-prefixes.md). `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` had each operator asked once at most for a certificate that does not exist, and now has none asked.
 `TestEveryFieldTravels` lets a Statement end before its new last field, as it does an Answer.
 
 ### After the testers
 
 | Change | Why |
 |---|---|
-| In `TestAnUpdateIsAppliedOnce`, the tool's clock is 2 s ahead, and not 4 minutes | An update that far ahead is [now refused](bug-updates-lost-disk.md). The 4 minutes were there so that only the file could stop the replay. `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` now demands that, and the two updates that must pass afterwards |
-| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` has its old script back, as a fourth case | That case [is fixed](bug-deceived-above-a-rescue.md). Every case now also demands that a batch signed in the forged epoch does not verify |
+| In `TestAnUpdateIsAppliedOnce`, the tool's clock is 2 s ahead, and not 4 minutes | An update that far ahead is [now refused](bugs/updates-lost-disk.md). The 4 minutes were there so that only the file could stop the replay. `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` now demands that, and the two updates that must pass afterwards |
+| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` has its old script back, as a fourth case | That case [is fixed](bugs/deceived-above-a-rescue.md). Every case now also demands that a batch signed in the forged epoch does not verify |
 | The mutation "trimming a mark that a resumption has brought back" has a third edit | A leap now trims too, which also stops that attack. `TestFramesThatAreReadAgainAreGivenUpNoLonger` fails with the first edit alone |
-| Two cases of `TestNsupdate` expect the comment "; spare" on a line that is written again | They had demanded [its loss](bug-comment-lost-with-a-ttl.md) |
-| The tests of `internal/gateway/primary` leave out the TXT record at the apex when they compare zones, as they do the SOA. One write's increment may have 6 other records, where it was 10 with its four SOA records | That record is [the edition's tag](bug-serial-reused.md), and differs each time |
+| Two cases of `TestNsupdate` expect the comment "; spare" on a line that is written again | They had demanded [its loss](bugs/comment-lost-with-a-ttl.md) |
+| The tests of `internal/gateway/primary` leave out the TXT record at the apex when they compare zones, as they do the SOA. One write's increment may have 6 other records, where it was 10 with its four SOA records | That record is [the edition's tag](bugs/serial-reused.md), and differs each time |
 
 ### The twelfth reader on those
 
@@ -954,20 +954,20 @@ The same reader went through every line that was removed or changed from 093e92c
 | `TestEveryFieldTravels` | As strict for every old field. A Statement that ends just before its new field is lawful, as an Answer is |
 | `TestNsupdate` keeps a comment; the test of invented hashes has a mob too; one more spelling is refused, in Go and in JavaScript | Stricter |
 | A rush can have seats that claimants avoid; `newLoneUser`; `remember` takes the changes | The old callers do as they did |
-| The mutation "resting while a seat may not rejoin" has a second edit | [A new rule](bug-shortened-wait.md) also stops its script. Each of the two edits now has a mutation and a test of its own as well |
+| The mutation "resting while a seat may not rejoin" has a second edit | [A new rule](bugs/shortened-wait.md) also stops its script. Each of the two edits now has a mutation and a test of its own as well |
 | `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` takes its second guard from a server | The checker of the promises found that no test still showed the server to use its directory, and proposed this |
 
 ### After the sixth attack on safety
 
 | Change | Why |
 |---|---|
-| `TestEveryFieldTravels` no longer lets a Statement end early | [That field is always there now](bug-statement-hid-new-fields.md), so the test is as it was |
-| The vectors for the scope sign for the new one | [It has changed](bug-lone-rival.md). Each keeps its verdict, and there are two more |
+| `TestEveryFieldTravels` no longer lets a Statement end early | [That field is always there now](bugs/statement-hid-new-fields.md), so the test is as it was |
+| The vectors for the scope sign for the new one | [It has changed](bugs/lone-rival.md). Each keeps its verdict, and there are two more |
 | One more mutant of `weigh` is excused from the vectors | It concerns operators, and the vectors are for readers. `TestAnOperatorKeepsItsLoneChange` has it |
 | `arkcheck`'s own verifier passes over one new vector | It is never shown a change twice, as with the vectors of a rescue that is known |
 | `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` has its old bounds back, in a second case whose operators name the twin | A tester of the fixes found that no test still showed a certificate that does not come to be asked for only once |
-| `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster` counts the files under their new names | [They have no directory of their own](bug-home-roster-goes-back.md) |
-| The mutation that leaves no room for the next block's shares leaves none for those of any block that is due | [The rule is wider now](bug-one-block-for-each-recap.md). The same attack must catch it |
+| `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster` counts the files under their new names | [They have no directory of their own](bugs/home-roster-goes-back.md) |
+| The mutation that leaves no room for the next block's shares leaves none for those of any block that is due | [The rule is wider now](bugs/one-block-for-each-recap.md). The same attack must catch it |
 
 ### The twelfth reader, from adc6d2e to 5719c64
 
@@ -994,9 +994,9 @@ Another reader, who wrote none of the code, went through every line of a test th
 | `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster` looks for `heard-*` | As strict. The pattern follows the files' new names, and must still match exactly one, so a wrong pattern would fail |
 | The mutation "no room for the shares of blocks that are due" | As strict. It leaves the same code as the old one did, in which only a peer's room counts, and the same attack must catch it. It does not show that the wider rule is needed. `TestTheSharesOfEveryBlockThatIsDueHaveRoom` does |
 | `TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd` shows the second end before the restart too | Stricter. The stage after the restart has its old script and its old demand. Its assumption is now that the operator holds version 1 or a later one, where it was exactly 1, but the script makes no later one. Each stage has a new mutation |
-| `TestAClaimFromANewHomeOfANameThatIsStillOnesOwnSaysSo` came with 8b3d5b8, and was removed in 52165f2 | Rightly removed: it demanded a message that [could be false](bug-slow-claim.md), and the code is back as it was. **But no test took its place.** The code that told a saved claim that nothing had changed passed the tests of its time, and could return unnoticed |
-| `TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages`, of 8b07759, became `TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes` | Stricter. It had assumed that the operator begins the leap, and [now forbids that](bug-shorter-checkpoint.md). It still demands that the operator survives and returns, and has a second case |
-| That test shares its first steps with the new test of [repeated-leaps](bug-repeated-leaps.md) | As strict. Its cases, assumptions and demands are the same, and only the name on the added page differs |
+| `TestAClaimFromANewHomeOfANameThatIsStillOnesOwnSaysSo` came with 8b3d5b8, and was removed in 52165f2 | Rightly removed: it demanded a message that [could be false](bugs/slow-claim.md), and the code is back as it was. **But no test took its place.** The code that told a saved claim that nothing had changed passed the tests of its time, and could return unnoticed |
+| `TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages`, of 8b07759, became `TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes` | Stricter. It had assumed that the operator begins the leap, and [now forbids that](bugs/shorter-checkpoint.md). It still demands that the operator survives and returns, and has a second case |
+| That test shares its first steps with the new test of [repeated-leaps](bugs/repeated-leaps.md) | As strict. Its cases, assumptions and demands are the same, and only the name on the added page differs |
 
 ### The fourteenth reader, of 20c268c
 
@@ -1004,7 +1004,7 @@ A reader who wrote none of the code read this commit's change of `TestASlowClaim
 
 | Change | Verdict |
 |---|---|
-| The case "transferred" demands exit code 7 of the first run, and not 3 | As strict. It still demands one exact code, and the old one [broke P67](bug-saved-claim-called-lost.md). The staging and the other demands are the same. It fails without the fix |
+| The case "transferred" demands exit code 7 of the first run, and not 3 | As strict. It still demands one exact code, and the old one [broke P67](bugs/saved-claim-called-lost.md). The staging and the other demands are the same. It fails without the fix |
 | The case "released" | Unchanged. It still demands 3, which breaks P67. The new `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` demands 7 and is expected to fail, so a cure must change this case |
 | The new case "edited" | Stricter, and it fails without the fix. It is also the test that 52165f2 lacked: with the condition that 52165f2 removed put back, this case alone fails, on exit code 5 |
 
@@ -1015,30 +1015,30 @@ A verdict comes from reading unless it says that something was run. No seed and 
 
 | Change | Verdict |
 |---|---|
-| `TestAttackByFramingLaggardsWithOneRetiredKey` waits for the forged epoch in another way, and its mutation went with [the rule that was replaced](bug-framed-laggards.md) | **Weaker, and mended.** It was run without the new rule, and passed. It also passed when the laggards then gave up their memory, as they had in the bug. It now demands that the victim signs nothing in the forged epoch, and has a mutation again, which was run and is caught. The reader made this change, and nobody else has checked it |
+| `TestAttackByFramingLaggardsWithOneRetiredKey` waits for the forged epoch in another way, and its mutation went with [the rule that was replaced](bugs/framed-laggards.md) | **Weaker, and mended.** It was run without the new rule, and passed. It also passed when the laggards then gave up their memory, as they had in the bug. It now demands that the victim signs nothing in the forged epoch, and has a mutation again, which was run and is caught. The reader made this change, and nobody else has checked it |
 | `TestTheLatestEpochThatWasForgottenOutlivesRestartsAndEarlierEpochs` is removed | Rightly: the field that it tested is gone |
 | `TestAttackWithAKeyThatIsSeatedAgain` also cuts the absent operators off from each other | As strict. Its mutation was run, and a reader takes an old version for fresh |
-| `TestAttackByFramingAnOperatorWithItsOwnVote` gives its victim the pulses that [it now waits for](bug-misled-laggards.md) | As strict. The attacker is given more than it had. It was run with [the fix](bug-framed-with-its-own-vote.md) undone, and fails |
+| `TestAttackByFramingAnOperatorWithItsOwnVote` gives its victim the pulses that [it now waits for](bugs/misled-laggards.md) | As strict. The attacker is given more than it had. It was run with [the fix](bugs/framed-with-its-own-vote.md) undone, and fails |
 | The mutations "taking the same bait again and again" and "waiting for peers that have all been replaced" have other edits | As strict. They follow the code and keep their judges. Both were run, and are caught |
-| The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | As strict. It was run, and is caught. Its author found that the old judge, which is unchanged, recovers even with the mutation since [that fix](bug-favoured-mob.md) |
-| `TestAnOperatorKeepsItsLoneChange` became `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` | It demands the opposite, since the old demand was [a bug](bug-misled-laggards.md). It is as exact, tries both orders, and one excuse for `weigh` has gone |
-| Eight tests are no longer expected to fail: one of a slow claim, two of [the siege](bug-siege.md#two-later-cures), two of misled laggards, one of repeated leaps, one of a favoured mob, and the one in the next row | Stricter. The first seven keep their staging and their demands. `TestASlowClaimDoesNotUndoARelease` also demands that the call succeeds as version 1 |
-| `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` is merged into `TestASlowClaimIsNeitherMadeTwiceNorCalledLost`, which demands exit code 0 where it demanded 3 or 7 | Stricter. The command [now knows its own record](bug-slow-claim.md), so the staging saves that record, and no longer an identical one. A repeated run is tried too. The demand for 7 is kept for a key in an agent, and `TestANewHomeTakesAReleasedNameBackWithTheIdenticalClaim` has the identical claim |
+| The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | As strict. It was run, and is caught. Its author found that the old judge, which is unchanged, recovers even with the mutation since [that fix](bugs/favoured-mob.md) |
+| `TestAnOperatorKeepsItsLoneChange` became `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` | It demands the opposite, since the old demand was [a bug](bugs/misled-laggards.md). It is as exact, tries both orders, and one excuse for `weigh` has gone |
+| Eight tests are no longer expected to fail: one of a slow claim, two of [the siege](bugs/siege.md#two-later-cures), two of misled laggards, one of repeated leaps, one of a favoured mob, and the one in the next row | Stricter. The first seven keep their staging and their demands. `TestASlowClaimDoesNotUndoARelease` also demands that the call succeeds as version 1 |
+| `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` is merged into `TestASlowClaimIsNeitherMadeTwiceNorCalledLost`, which demands exit code 0 where it demanded 3 or 7 | Stricter. The command [now knows its own record](bugs/slow-claim.md), so the staging saves that record, and no longer an identical one. A repeated run is tried too. The demand for 7 is kept for a key in an agent, and `TestANewHomeTakesAReleasedNameBackWithTheIdenticalClaim` has the identical claim |
 | `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` demands 0, and not 3 | Stricter. The 3 denied a record that was saved, and the test now also demands that no version is added |
 | `TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns` also runs with a key in an agent | Stricter. That case is the old one, in which both claims have the same bytes |
-| `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | As strict. The 0 was [a bug](bug-drafted-twin.md), and the warning is still demanded |
-| `TestAPreparedDirectoryMayBeCopiedUntilTheKeyHasRun` became `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut` | Stricter. The copy that it had allowed [could fork the registry](bug-unstamped-backups.md). A copy that is put back after the key has run must still be recognised, and one that is moved must keep its frame |
-| The ledger's helper `reach` returns an error of `Extend`, and the simulator's forger lets `Extend` refuse with `ErrExcluded` | As strict. That refusal is [the fix](bug-repeated-leaps.md), and any other error still reaches the test |
+| `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | As strict. The 0 was [a bug](bugs/drafted-twin.md), and the warning is still demanded |
+| `TestAPreparedDirectoryMayBeCopiedUntilTheKeyHasRun` became `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut` | Stricter. The copy that it had allowed [could fork the registry](bugs/unstamped-backups.md). A copy that is put back after the key has run must still be recognised, and one that is moved must keep its frame |
+| The ledger's helper `reach` returns an error of `Extend`, and the simulator's forger lets `Extend` refuse with `ErrExcluded` | As strict. That refusal is [the fix](bugs/repeated-leaps.md), and any other error still reaches the test |
 | The simulator always verifies a checkpoint under a roster that its receiver lacks, and a scenario can make a leap slow | The first is what a server does. The second changes nothing unless it is asked for |
 | The tests of a second end and of a lone rival share their steps with new tests | As strict. The scripts and the demands are the same |
-| `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | As strict, with `TestAddDoesNotPassOverAnotherTTL`. The old case demanded [a bug](bug-add-passed-over.md) |
-| One case of the new `TestAnOriginWithNoFinalDotIsAppliedOnce` came to name the origin | Without one such a file is [now refused](bug-import-later-origin.md), which another test demands. It expects the same data |
+| `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | As strict, with `TestAddDoesNotPassOverAnotherTTL`. The old case demanded [a bug](bugs/add-passed-over.md) |
+| One case of the new `TestAnOriginWithNoFinalDotIsAppliedOnce` came to name the origin | Without one such a file is [now refused](bugs/import-later-origin.md), which another test demands. It expects the same data |
 | Two tests of released names in js/test/owner.test.js give their gateway a history to serve, and the storage in js/test/remember.test.js can list and remove keys | As strict. The client now reads that history, and the page uses those calls |
 | `record.Uniquely` and its signer are excused from the vectors' mutations | Rightly: they sign, and check nothing that was received. `TestUniqueSignaturesDifferAndVerifyAnywhere` tests them |
 
 #### The wide check no longer excuses a slow claim
 
-The same reader made this change, and nobody else has checked it. The judge had let any `Claim` or `ark claim` take a released name a second time (P24), and any but a paused command be called lost though its record was saved (P22, P67). That was [the bug](bug-slow-claim.md).
+The same reader made this change, and nobody else has checked it. The judge had let any `Claim` or `ark claim` take a released name a second time (P24), and any but a paused command be called lost though its record was saved (P22, P67). That was [the bug](bugs/slow-claim.md).
 Now no call of the library is excused, since the load never repeats one. A command is excused only if an earlier run of it printed its result and was then killed: that run may have removed its pending record, so the next is a new claim.
 Such a run is now excused if it is paused too, which it was not before. The judge's tests have six new lies, of which the old judge misses five, and two new stories that it must accept.
 
@@ -1057,7 +1057,7 @@ A tester who wrote none of it read these, and ran the new mutation.
 
 ### The wide check's rollback
 
-Its rollback is meant to leave no trace, but since [unstamped-backups](bug-unstamped-backups.md) the copied log gave it away. So `leaks` could not stage its attack, and the other plans staged an easier one. The checker made the change, and that fix's author read it.
+Its rollback is meant to leave no trace, but since [unstamped-backups](bugs/unstamped-backups.md) the copied log gave it away. So `leaks` could not stage its attack, and the other plans staged an easier one. The checker made the change, and that fix's author read it.
 
 | Change | Verdict |
 |---|---|
@@ -1065,7 +1065,7 @@ Its rollback is meant to leave no trace, but since [unstamped-backups](bug-unsta
 
 ### The salvage of pages in a rescue
 
-These came with [random-plan](bug-random-plan.md). A tester who wrote none of it read them, and those of the mirror below, and ran them with their rules removed.
+These came with [random-plan](bugs/random-plan.md). A tester who wrote none of it read them, and those of the mirror below, and ran them with their rules removed.
 
 | Change | Verdict |
 |---|---|
@@ -1079,7 +1079,7 @@ The tenth attacker, who wrote none of it, read these, and tried the excused muta
 
 | Change | Verdict |
 |---|---|
-| Eleven vectors of evidence that must pass follow no change of key, and two files have theirs under the new roster. The two vectors for three lost keys are now for one | As strict for the new rule, which is itself weaker for P70. No vector had four seats, so none noticed [what that rule costs there](bug-two-logs.md) |
+| Eleven vectors of evidence that must pass follow no change of key, and two files have theirs under the new roster. The two vectors for three lost keys are now for one | As strict for the new rule, which is itself weaker for P70. No vector had four seats, so none noticed [what that rule costs there](bugs/two-logs.md) |
 | The vector "no statements, and five signers that are still seated" is now *retired*, and five vectors are new | As strict. `TestACheckpointIsCredibleWhileFiveSignersAreSeated` fails if the count is moved either way |
 | The lists of mutants that no vector need notice have entries for what is remembered of handovers, and for `newAsk` | As strict, but for one mutant in JavaScript that no test noticed. The two lines that the reader asked for now do |
 | The judges of the vectors take `handed` and `previous`, and forget what earlier vectors have shown | As strict |
@@ -1089,12 +1089,12 @@ The tenth attacker, who wrote none of it, read these, and tried the excused muta
 
 ### The mirror's requests for certificates, and three excuses
 
-Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` takes a source with each slot.
+Since [one-owner-fills-the-wants](bugs/one-owner-fills-the-wants.md), `request` takes a source with each slot.
 
 | Change | Verdict |
 |---|---|
 | `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | As strict |
-| Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bug-laggards-ledger.md) | As strict, by reading |
+| Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bugs/laggards-ledger.md) | As strict, by reading |
 
 ### With crash-in-a-handover
 

@@ -32,7 +32,7 @@ version or a later one, of any age. All rules stand on that (`client/write.go`, 
 - A lost write is an error, so the careless call is the safe one.
 - A claim is always followed by a fresh lookup, which costs it one more round of messages. A random nonce in the signature would
   prove a certificate new without that, but an SSH agent or a hardware key cannot be asked for one, and a claim that is made again
-  would compete with itself. Claims [have such a nonce now](bug-slow-claim.md), where the key allows, and still make the lookup.
+  would compete with itself. Claims [have such a nonce now](bugs/slow-claim.md), where the key allows, and still make the lookup.
 - An edit takes the record that it was made from, and is signed as the version after it. The slot then does the comparing.
 - `ark set` is a different process from the `ark lookup` before it, so the home directory remembers the version shown. We
   considered a `--from` that is required, which people would fill in blindly, and one that is optional, which protects only those

@@ -13,7 +13,7 @@ differ in what they get right, not in speed, so nothing was measured.
 3. *Remember the MACs in memory, and keep each secret's newest time of signing on disk.* What is no newer than a forgotten update is refused.
    The same rule bounds the memory, and the disk is written only when that time advances.
 
-We chose the third, and [later added the second](bug-updates-lost-disk.md). A tool that hears nothing over UDP sends the same bytes again, and must not be told that a saved update has failed. So a copy from the same UDP
+We chose the third, and [later added the second](bugs/updates-lost-disk.md). A tool that hears nothing over UDP sends the same bytes again, and must not be told that a saved update has failed. So a copy from the same UDP
 address gets the first reply again, and any other copy gets BADTIME.
 
 At first, a copy of a forgotten update got BADTIME too. With 16 `nsupdate` loops on 13 operators, and the server killed and started again, 17 of them sent their datagram again and were told BADTIME,

@@ -10,7 +10,7 @@ Everything ran on 12 cores of a shared virtual machine (AMD EPYC, 32 cores, a lo
 `arkcheck` was written for a core without a leader. Its faults fall by chance, it made no change of roster, and it knew only of the evidence that operators had found for themselves. So it has two additions:
 
 - **`arkcheck --aimed`** asks who leads, and strikes there. It kills the next leaders, or pauses, deafens, mutes, wipes or rolls them back, and damages their files. It kills everyone during a change of view.
-  It holds an outage for longer than a seat holds a write. It gives the leader a new key as [the runbook](../docs/operating.md#a-new-key-for-the-same-operator) says, once with a blackout before the epoch has ended. It takes three minutes, and `make test` does not run it.
+  It holds an outage for longer than a seat holds a write. It gives the leader a new key as [the runbook](../docs/recovery.md#a-new-key-for-the-same-operator) says, once with a blackout before the epoch has ended. It takes three minutes, and `make test` does not run it.
 - **`innocent` compares the signatures in all the certificates that clients got**, by the protocol's rule for evidence.
 
 To see that the checks can fail, the code was broken in four ways and run under `--aimed`:

@@ -28,7 +28,7 @@ line such as `ark wal 1 886b570b` ([format.go](../internal/store/disk/format.go)
 
 The log and the ledger each check all their files before they change one, since after a step back only the newest segment may be of the newer format.
 
-What is damaged is renamed. Two files are copied instead. Of `ledger-pages` only the damaged page is copied, and it is then [mended in place](bug-rot-in-every-ledger.md). A damaged `ledger-checkpoint` stays until a new one
+What is damaged is renamed. Two files are copied instead. Of `ledger-pages` only the damaged page is copied, and it is then [mended in place](bugs/rot-in-every-ledger.md). A damaged `ledger-checkpoint` stays until a new one
 replaces it, or the next start would look like a first one. A DNS gateway's key is already in a versioned format, RFC 5915, and stays in it.
 
 ## Torn or damaged

@@ -54,7 +54,7 @@ holds 4,096 records that its ledger lacks. That bound is tested, but its effect 
 
 **Choosing a mirror.** One rule covers the silent, the slow and the censor: a server is banned when a name that it still
 owes was answered by another long ago. A timeout alone would punish an honest mirror that waits for an undecided write, or
-everyone during a stall. Bans start at 2 s (32 s for an answer that does not verify) and [grow fourfold once](bug-siege.md#two-later-cures). Servers are ranked
+everyone during a stall. Bans start at 2 s (32 s for an answer that does not verify) and [grow fourfold once](bugs/siege.md#two-later-cures). Servers are ranked
 only by races, run at the same moment: for every name at first, and then for one name a second. Races pay only at a cold
 start, as the second table shows. Asking twice draws on an allowance that refills at a tenth of the traffic, so overload is
 not multiplied. Two first attempts were wrong. Asking again after a *refusal* drew on the allowance too, so one mirror that

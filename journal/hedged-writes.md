@@ -17,7 +17,7 @@ A liar can drop a write, wait for the second seat to bundle it, and then be the 
 
 The witness may be the liar, so a suspect only goes to the back, for a minute that doubles, and its successor is checked at once.
 
-`TestAClientThatStaysLeavesLyingSeats` played eight kinds of liar (and [now has a ninth](bug-withheld-outcomes.md)) against a client that writes ten times a second, on a simulated clock, with stand-in seats that certify in 600 ms. The figures are for the worst kind, the four nearest
+`TestAClientThatStaysLeavesLyingSeats` played eight kinds of liar (and [now has a ninth](bugs/withheld-outcomes.md)) against a client that writes ten times a second, on a simulated clock, with stand-in seats that certify in 600 ms. The figures are for the worst kind, the four nearest
 seats dropping writes, over 1,500 writes from 10 s after the lying began.
 
 | | Writes over 800 ms | The slowest | Copies of each write |

@@ -110,5 +110,5 @@ Progress is not modelled: a stall would not show here.
 The models had held while the code forked, because they assumed what the code got wrong: that an operator remembers what binds it, and that a reader knows the newest roster. Two more models now check those assumptions.
 `frames` has one operator's write-ahead log, and `epochs` has starts, grants and handovers. They are apart from `names`, whose largest worlds already take gigabytes.
 
-They were written from the fixed code, so they found no new bug. With its fix taken out, each of [revived-mark](bug-revived-mark.md), [last-frame-of-a-term](bug-last-frame-of-a-term.md), [outgoing-operator](bug-outgoing-operator.md) and [key-seated-again](bug-key-seated-again.md) is found in seconds.
+They were written from the fixed code, so they found no new bug. With its fix taken out, each of [revived-mark](bugs/revived-mark.md), [last-frame-of-a-term](bugs/last-frame-of-a-term.md), [outgoing-operator](bugs/outgoing-operator.md) and [key-seated-again](bugs/key-seated-again.md) is found in seconds.
 A first draft let a second operator be rolled back as soon as the first had been granted, and lost an update in 17 steps: both voted in the old epoch, which two of three peers had yet to leave. That is two faults among four operators, as the threat model counts them.

@@ -30,7 +30,7 @@ None was measured; these are arguments.
 | Who checks that checkpoint | the offline machine; **each party's server** | It takes the whole ledger. The ceremony already has each party make the import and compare |
 | Which record of a slot | the most endorsed; **a certificate, or a proof or 5 endorsers, or no rival** | With 4 survivors and 4 liars, a count would award names to thieves. A tie is listed and given up |
 | Whether survivors have certificates | the log has only their own votes; **they store them when stopped with no quorum** | It costs nothing while the registry runs, and settles those ties |
-| The restart's number | the next; **ten million on**, and [now far more](bug-deceived-above-a-rescue.md) | Mirrors, `ark status` and zone serials compare numbers, and a mirror may be past the checkpoint |
+| The restart's number | the next; **ten million on**, and [now far more](bugs/deceived-above-a-rescue.md) | Mirrors, `ark status` and zone serials compare numbers, and a mirror may be past the checkpoint |
 | Not convicting the honest | new incarnations; **a rule of the verifier** | A lost disk does not know its last incarnation |
 | Fencing the old roster | by the runbook; **a file that keeps the operator from starting** | Five survivors and four liars are still a quorum, and could save writes after the surveys |
 

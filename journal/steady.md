@@ -26,7 +26,7 @@ newest header, and three peers were shown a sample of those that had come and go
 
 The last is `sightings.go`. Eight bytes would let a liar search for two batches with one hash. It is certain while the link between the two
 operators stays up and both still hold the number, which is for 512 batches. A liar that takes care leaves no evidence anyway, since it can give each audience numbers of their own.
-In 48 runs of `TestPage`, 24 at a time, every liar was convicted. That is too few to show a cure by itself: the evidence is the argument, and `TestOneTwoFacedBatchIsEnoughToConvict`, which went with that core. [The present one](bug-test-page-by-chance.md) can miss a single such batch.
+In 48 runs of `TestPage`, 24 at a time, every liar was convicted. That is too few to show a cure by itself: the evidence is the argument, and `TestOneTwoFacedBatchIsEnoughToConvict`, which went with that core. [The present one](bugs/test-page-by-chance.md) can miss a single such batch.
 
 **Liar 10 of `landrush.json`** is never convicted now, and [once was](old-against-new.md). It erases and is slow, and tells everyone the same story, so nothing of its own convicts it. At 9d29f01 it was convicted in one of
 three runs, the one over packets, for two round-0 votes on a contested claim, a kind of vote that it never falsifies. By reading, the only other source of such a vote is its accomplices, who sign with all the gang's keys:

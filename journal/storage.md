@@ -71,4 +71,4 @@ of 65,536 parsed records.
   whole `Commit` of 20,000 names, syncs included, took 25 to 63 ms on this loaded machine; the pause is a part of that.
 - Each page costs 72 bytes of memory and one read at the start. A registry that lists something every second adds 31
   million pages a year, about 2 GB. Keeping only the upper levels of the log's tree in memory would fix that; it is not done.
-- A damaged page is [fetched again and mended in place](bug-rot-in-every-ledger.md). Nothing looks for damage between starts, so a page that nobody reads can stay bad unseen.
+- A damaged page is [fetched again and mended in place](bugs/rot-in-every-ledger.md). Nothing looks for damage between starts, so a page that nobody reads can stay bad unseen.

@@ -5,10 +5,10 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 
 ## What it found
 
-- **[A start could clear 6 GiB of memory](bug-start-clears-6-gib.md)**, and take 14 s over it. It showed in the first run after the check began to look at memory.
-- **[A stale lookup asked only the relays](bug-stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
+- **[A start could clear 6 GiB of memory](bugs/start-clears-6-gib.md)**, and take 14 s over it. It showed in the first run after the check began to look at memory.
+- **[A stale lookup asked only the relays](bugs/stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
 
-Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bug-slow-claim.md).
+Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bugs/slow-claim.md).
 Another found that [an operator which waited at a handover logged nothing](#a-run-in-which-keys-failed).
 The run at d118cda found [a call that ended late, and a repeated command that was called lost](#a-run-which-broke-p38-and-p67).
 The run at 6567bc0 found that [a name with rival updates cannot be read while the log stands still](#a-run-in-which-leaks-failed).
@@ -148,10 +148,10 @@ The run with seed 6101 was made from a new clone of 47084c3, by another reader w
 **In `leaders`, one command's exit code was false**, of 2,817 in all the plans. An `ark claim` sent its record, and was paused. That record won version 1, and the owner saved version 2 through the library 8 s later. When the command went on, it exited with 3, which means "lost".
 Its message was true: it said that this claim, or an identical one, is saved as version 1. The record is in the final history, and the name was still the claimant's. But a script that goes by the code would take it for somebody else's.
 
-The fault was the command's, and not the judge's. [The fix for a slow claim](bug-slow-claim.md) gave that code on purpose, since the command cannot tell its own record from an identical one of long ago, and its test demanded it. That fix is newer than the run with seed 5101. The load meets this case only by chance, and met it once.
+The fault was the command's, and not the judge's. [The fix for a slow claim](bugs/slow-claim.md) gave that code on purpose, since the command cannot tell its own record from an identical one of long ago, and its test demanded it. That fix is newer than the run with seed 5101. The load meets this case only by chance, and met it once.
 
-**[The fix](bug-saved-claim-called-lost.md) is 20c268c.** A reader who did not write it ran `leaders` from a new clone of that commit, once with seed 6101 and once with 6102. Both passed, with 253 and 246 exit codes judged. No other part was run again.
-A seed does not fix the timing, and neither of those runs met the case. [Claims that were paused on purpose](testers.md) did: of 127 that were saved and then edited by the owner, 90 exited with 0, 37 with 7, and none with 3. After a release the code was still 3, until [slow-claim](bug-slow-claim.md) was cured.
+**[The fix](bugs/saved-claim-called-lost.md) is 20c268c.** A reader who did not write it ran `leaders` from a new clone of that commit, once with seed 6101 and once with 6102. Both passed, with 253 and 246 exit codes judged. No other part was run again.
+A seed does not fix the timing, and neither of those runs met the case. [Claims that were paused on purpose](testers.md) did: of 127 that were saved and then edited by the owner, 90 exited with 0, 37 with 7, and none with 3. After a release the code was still 3, until [slow-claim](bugs/slow-claim.md) was cured.
 
 At 47084c3 no other promise was broken. The plans recorded 126,373 writes, 250,475 fresh reads and 54,379 stale ones. The longest step that P10 demanded took 6.1 s, and the slowest return of a wiped operator 15.6 s. Beside a starved operator a step took 7.4 s, against 2.8 s with seed 5101. The workloads had no wrong answer, and refused these shares of all operations:
 
@@ -172,7 +172,7 @@ The run could not judge P15, which needs many machines, or P37, since the worklo
 Other independent readers made these. They are given here as those readers reported them, and could not be checked.
 
 **At 29e3698, with seed 7101,** 29 parts passed, with 3,672,495 comparisons. `long-partition` was not run. `silences` and most of `years` had only 4 cores.
-`thieves` refused 6.9% with that seed, 27% and 13% with seed 6101, and 33% and 23% with seed 5101. That reader traced the differences to [unread-after-a-restart](bug-unread-after-a-restart.md).
+`thieves` refused 6.9% with that seed, 27% and 13% with seed 6101, and 33% and 23% with seed 5101. That reader traced the differences to [unread-after-a-restart](bugs/unread-after-a-restart.md).
 
 **At ec7381e, with seed 8101,** the run was cut short when the machine was shut down. These plans had passed: `rosters`, `readers`, `silences`, `years`, `rescues`, `disks`, `liars`, `leaders`, `machines`, `starved`, `mishaps`, `relays`, `returns`, `backups` and `short`.
 `leaks` failed by a fault of the check, whose own rollback of a disk was now recognised as a restore. So the other plans' rollbacks were weaker in that run too. That is mended in 7eb0779. The other parts have no result.
@@ -182,7 +182,7 @@ Other independent readers made these. They are given here as those readers repor
 The run with seed 9101 was made from a new clone of 4d8fb00, by another reader who wrote none of the registry's code. Two parts ran at a time, each on 8 cores, and the machine's other cores were very busy. The upgrade started from d98578b.
 The plans recorded 132,432 writes, 266,237 fresh reads and 55,205 stale ones, of which the judge made 2,424,096 comparisons. No answer was wrong. The longest step that P10 demanded took 6.4 s. The slowest return of an operator that had lost its memory took 24.1 s, against 15.6 s with seed 6101.
 
-**In `keys`, the check waited in vain for an epoch to end.** Four operators were down, and a seat was given a new key. The outgoing operator logged about a second later that its last epoch had ended. The other eight then waited for their peers, and [logged nothing](bug-silent-gathering.md) until the four came back.
+**In `keys`, the check waited in vain for an epoch to end.** Four operators were down, and a seat was given a new key. The outgoing operator logged about a second later that its last epoch had ended. The other eight then waited for their peers, and [logged nothing](bugs/silent-gathering.md) until the four came back.
 The check goes by those logs, so it reported P51. It then never started the new key, and reported P43 of the retired one. It also left out the episode `rekey-all`, which was run by itself afterwards, and passed.
 
 The first fix, d28375c, passed its own test, but `keys` failed in the same way at 8f5536f. That fix missed an operator that reaches the handover without a restart, which is the usual way. With a draft that logs in either case, `keys` passed. The check was not changed.
@@ -222,8 +222,8 @@ The plans recorded 129,490 writes, 258,120 fresh reads and 54,822 stale ones, of
 For two seconds the load signed 7 records a second, against about 60 before. So the driver was probably short of processors, as in the two earlier breaches. That is not proven: no profile was taken, and a wait inside the client is not ruled out.
 
 **In `machines`, a change that was saved was called lost** (P67). An `ark set --from 51` saved version 52, printed its result, and was killed. Another writer saved version 53. The same command was run again from the same home. It exited with 3, and said "your record was not saved". The change is in the history once.
-By a reading of the code, the kill came after the command had forgotten its record, which is the second case of [repeated-or-new](bug-repeated-or-new.md). The second run was then a new command. It found its own data at version 52, looked again to confirm that, and found version 53.
-So `--from` kept the change from being made twice, but did not make the exit code true. The case was not reproduced. The judge excuses such a run only for a claim, and was not changed. It has since been reproduced, and [fixed](bug-repeated-from.md).
+By a reading of the code, the kill came after the command had forgotten its record, which is the second case of [repeated-or-new](bugs/repeated-or-new.md). The second run was then a new command. It found its own data at version 52, looked again to confirm that, and found version 53.
+So `--from` kept the change from being made twice, but did not make the exit code true. The case was not reproduced. The judge excuses such a run only for a claim, and was not changed. It has since been reproduced, and [fixed](bugs/repeated-from.md).
 
 The workloads had no wrong answer, and refused these shares of all operations:
 
@@ -247,7 +247,7 @@ The plans recorded 130,766 writes, 259,953 fresh reads and 54,929 stale ones, of
 The longest step that P10 demanded took 5.7 s, and 9.3 s beside a starved operator. The slowest return of an operator that had lost its memory took 18.2 s.
 
 **In `leaks`, one DNS lookup was refused** while every request was owed an answer. The judge counts that under P53, but no retired key was accepted. The plan cuts the thief's hosts off from the four remaining operators, and the nine newcomers live on those hosts too.
-With this seed the leader and the next two were among the four, so the log stood still for 4.9 s. The name had rival updates, and [its lookups waited for the log](bug-rivals-in-a-standstill.md). That breaks P42. The check was not changed.
+With this seed the leader and the next two were among the four, so the log stood still for 4.9 s. The name had rival updates, and [its lookups waited for the log](bugs/rivals-in-a-standstill.md). That breaks P42. The check was not changed.
 
 The workloads had no wrong answer and no theft, and refused these shares of all operations:
 
@@ -276,7 +276,7 @@ The run with seed 10201 was made from a new clone of 931e9e6, by another reader 
 The plans recorded 125,530 writes, 251,791 fresh reads and 53,573 stale ones, of which the judge made 2,337,644 comparisons. No call ended more than 1.3 s after its deadline.
 The longest step that P10 demanded took 5.6 s, and the slowest return of an operator that had lost its memory 16.0 s.
 
-**Updates were much slower in five of the workloads.** At that commit [an update that found no room waited for it](bug-updates-refused-in-a-stall.md). Fewer were refused, but the queue outlasted the faults. Each cell has seed 10101 first, and then this run:
+**Updates were much slower in five of the workloads.** At that commit [an update that found no room waited for it](bugs/updates-refused-in-a-stall.md). Fewer were refused, but the queue outlasted the faults. Each cell has seed 10101 first, and then this run:
 
 | Workload | The median update, in s | Updates refused | Updates with no outcome in 30 s |
 |---|--:|--:|--:|
@@ -310,7 +310,7 @@ The run with seed 10301 was made from a new clone of 5f34022, by another reader 
 The upgrade started from d98578b. All 30 parts passed at the first try. The plans recorded 126,726 writes, 252,753 fresh reads and 55,115 stale ones, of which the judge made 2,363,966 comparisons. No call in them ended more than 1.9 s after its deadline.
 The longest step that P10 demanded took 5.9 s, and the slowest return of an operator that had lost its memory 15.7 s.
 
-**Updates no longer queue, and are [refused again](bug-updates-refused-in-a-stall.md) instead.** The desk's code is that of 6567bc0. Each cell has seed 10101 first, and then this run, in which every update of these workloads had an outcome:
+**Updates no longer queue, and are [refused again](bugs/updates-refused-in-a-stall.md) instead.** The desk's code is that of 6567bc0. Each cell has seed 10101 first, and then this run, in which every update of these workloads had an outcome:
 
 | Workload | The median update, in s | Its p99, in s | Updates refused |
 |---|--:|--:|--:|

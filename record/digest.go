@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 )
 
 // A Digest is a SHA-256 hash. The zero Digest stands for nothing: no previous record, a nil vote, an empty tree.

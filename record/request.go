@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 )
 
 // A TransferRequest asks a name's owner to hand it to Owner. Its signatures show that the recipient's keys work, so the

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/judge"
 	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/judge"
 	labreport "github.com/ark-registry/ark/internal/lab/report"
 )
 

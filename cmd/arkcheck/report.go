@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/judge"
 	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/judge"
 )
 
 const examples = 5

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/wide"
+	"github.com/ark-registry/ark/internal/lab/wide"
 )
 
 // The wide check starts itself again in a network namespace, so it is run as a program. The tests may share their machine, so

@@ -65,7 +65,7 @@ type workloadFlags struct {
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
 	// --floods lets a machine that is too small for a full mob run a siege. It is off because it weakens the attack. Give it beside --scale
-	// and --lanes, as journal/bug-siege.md does. Its gain was not measured.
+	// and --lanes, as journal/bugs/siege.md does. Its gain was not measured.
 	cmd.Flags().Float64Var(&f.floods, "floods", 0, "multiply those of the liars' floods that --lanes does not (default: as in the workload)")
 	// --liar tries other liars without another workload, and "none" makes a control run. It is off so that a workload's name says what was
 	// run. Give it to find what one move achieves, as journal/determined-liars.md does with its controls. It has no gain to measure.
@@ -108,7 +108,7 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	// --wan, --network packets, --loss and --link each make the network more like a real one, and so gain truth and not speed. Give the
 	// first three for any time that is to be quoted: on the first core the worst p99 of claims was 627 ms with --wan alone, 3,850 ms over
 	// packets, and 6,914 ms with 0.1% loss, in one run each (journal/packets.md). Give --link for an attack that fills links
-	// (journal/bug-siege.md). They are off because --wan needs a file, and the others need root, and a core for each 100,000 packets a
+	// (journal/bugs/siege.md). They are off because --wan needs a file, and the others need root, and a core for each 100,000 packets a
 	// second.
 	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
 	flags.Var(networkFlag{&cfg.Packets}, "network", "loopback, or packets to carry every link through the kernel's TCP in 1,500-byte packets (needs root)")

@@ -153,7 +153,7 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the genesis `FILE`")
 	flags.StringVar(&f.Dir, "dir", "", "the data `DIR`")
 	// --init and --init-only let an operator vote without rejoining. They are off because an operator that has lost its disk must not pass
-	// for a new one. Give one of them at a seat's first start, and never again. No gain was measured; journal/bug-old-disks.md says how far
+	// for a new one. Give one of them at a seat's first start, and never again. No gain was measured; journal/bugs/old-disks.md says how far
 	// such a directory is believed.
 	flags.BoolVar(&f.first, "init", false, "this is the first start; without it, an empty directory means lost memory")
 	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")

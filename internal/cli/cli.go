@@ -90,7 +90,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	flags.StringVar(&a.home, "home", defaultHome(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&a.genesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
 	// --mirror sends lookups to a mirror of one's choice, and finds a registry whose addresses have all changed
-	// (journal/bug-all-keys-changed.md). It is off because the genesis file names servers already. Give it if you run a mirror nearby, or
+	// (journal/bugs/all-keys-changed.md). It is off because the genesis file names servers already. Give it if you run a mirror nearby, or
 	// those no longer answer. No gain was measured.
 	flags.StringSliceVar(&a.mirrors, "mirror", nil, "`address` of a mirror to try before those in the genesis file")
 	flags.DurationVar(&a.timeout, "timeout", 15*time.Second, "how long to wait for the registry")

@@ -57,7 +57,7 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
-	// because an answer is then no longer proven fresh, and a full cache can take 400 MB (journal/bug-dns-unlimited.md). Turn it on, for a
+	// because an answer is then no longer proven fresh, and a full cache can take 400 MB (journal/bugs/dns-unlimited.md). Turn it on, for a
 	// few seconds, where the same names are asked for often and such an age does no harm. Its gain was not measured: the rates in
 	// journal/dns.md are without it.
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
@@ -67,7 +67,7 @@ With --upstream it needs none: make it the machine's only name server.`,
 	// queries a second upstream, and followed a delegation 7,756 times a second (journal/dns.md).
 	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
 	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
-	// (journal/bug-dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
+	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
 	// your own resolvers and machines. No gain was measured.
 	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream, and have no rate limit")
 	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/web"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"

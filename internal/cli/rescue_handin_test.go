@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"

@@ -19,7 +19,7 @@ func (a *app) rosterCommand() *cobra.Command {
 	submit := a.submitCommand()
 	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off because the command
 	// cannot check the promise, and the registry stops if it is broken. Give it only if both of the conditions in its help hold. No gain
-	// was measured; see journal/changing-the-roster.md and journal/bug-moved-seat-counted.md.
+	// was measured; see journal/changing-the-roster.md and journal/bugs/moved-seat-counted.md.
 	submit.Flags().BoolVar(&a.handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
 	return group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
 of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.

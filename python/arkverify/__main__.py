@@ -34,7 +34,7 @@ def main():
     lookup = commands.add_parser("lookup")
     lookup.add_argument("name", type=str.encode, help="in canonical form, such as example.ark")
     # --stale still shows a record while fewer than 9 operators answer. It is off because that record may name a former owner. Give it in an
-    # outage, when an old answer is better than none. No gain was measured; see journal/bug-stale-between-keys.md.
+    # outage, when an old answer is better than none. No gain was measured; see journal/bugs/stale-between-keys.md.
     lookup.add_argument("--stale", action="store_true", help="for an outage: show a certified record that is not proven fresh")
     commands.add_parser("verify").add_argument("file", type=Path)
     args = parser.parse_args()

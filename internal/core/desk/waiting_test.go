@@ -95,7 +95,7 @@ func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment(t *testing.T) 
 }
 
 // Liars who show updates to only a few seats leave those seats repairs to make, which could take half of their lanes. Here owners ask for three
-// quarters of a lane, one update each, and the repairs last for three seconds. See journal/bug-siege.md.
+// quarters of a lane, one update each, and the repairs last for three seconds. See journal/bugs/siege.md.
 func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 	const turns = 40
 	refusedBeside := func(repairs int) (refused int) {

@@ -3,7 +3,7 @@ package signer_test
 import (
 	"testing"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/record"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 )
 

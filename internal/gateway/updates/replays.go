@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/internal/lab/inproc"

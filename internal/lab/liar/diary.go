@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 

@@ -2,7 +2,7 @@ package wire
 
 import (
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 )
 
 // Abridge is a relay's word to its operator that it remembers certificates, as an Abridger does, for the rest of this connection.

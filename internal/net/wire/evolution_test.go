@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 )
 

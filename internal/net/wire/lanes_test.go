@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/warrant"
 )
 

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/ark-registry/ark/codec"
+import "github.com/ark-registry/ark/internal/codec"
 
 // Trial asks an operator to give this connection over to measuring the link, in one direction. The operator refuses, or sends
 // the same message back. One end then sends Padding until either hangs up.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/ledger"

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )

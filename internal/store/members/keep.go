@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 

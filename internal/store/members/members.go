@@ -13,14 +13,14 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/roster"
 )
 
 var (
 	rostersFormat = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1, MaxSize: 256 << 20}
-	// Version 3 is there to be refused by the builds that speak version 2 of the protocol. See journal/bug-going-back.md.
+	// Version 3 is there to be refused by the builds that speak version 2 of the protocol. See journal/bugs/going-back.md.
 	evidenceFormat = disk.Format{Kind: "evidence", Version: 3, Alike: 2, Protocol1: 1}
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/judge"
+	"github.com/ark-registry/ark/internal/lab/judge"
 	"github.com/ark-registry/ark/record"
 )
 

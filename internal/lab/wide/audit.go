@@ -1,0 +1,133 @@
+package wide
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/internal/lab/proof"
+	"github.com/ark-registry/ark/record"
+)
+
+// audit ends a recording. A client that knows only the genesis file reads every version of every name, or else an older one does.
+func (l *load) audit() {
+	c := l.dial(viaNew)
+	defer c.Close()
+	took, ok := l.until(stall, func() bool { return l.lookup(c, kindRead, l.nameIn(0)) })
+	l.rec.check(lookupsPassBadMirrors, took <= prompt, took, "a new client's first lookup took %.1f s at the end", took.Seconds())
+	if !ok {
+		l.rec.check(agreement, false, 0, "a client with only the genesis file can read nothing at the end")
+		c = l.observer
+	}
+	newest, complete := l.readHistories(c)
+	l.demandStatus("at the end")
+	for _, change := range l.observer.Verifier().Changes(1) {
+		l.rec.add(event{Kind: kindRoster, Proof: get(change.MarshalBinary())})
+	}
+	for _, seat := range l.convicted(c) {
+		l.rec.check(noFalseAccusation, slices.Contains(l.liars, seat), 0, "the evidence accuses honest seat %d", seat)
+	}
+	if !complete {
+		return
+	}
+	l.renew(c, newest)
+	for _, name := range l.dynamicNames {
+		l.checkProofs(name)
+	}
+	time.Sleep(6 * time.Second) // The audit and the zone are of a checkpoint.
+	out, err := l.ark("audit", "--timeout", "60s").CombinedOutput()
+	l.rec.check(auditPasses, err == nil, 0, "ark audit: %v: %s", err, out)
+	l.compareZone("ark zone", l.exportZone(), newest)
+	l.until(stall, func() bool { return l.transfer() && len(differences(l.secondary.tokens, newest)) == 0 })
+	l.compareZone("the secondary", l.secondary.tokens, newest)
+}
+
+// readHistories records the history of every name, and returns the newest record of each that has one. It gives up at the first
+// name that cannot be read, and the judge finds the rest missing.
+func (l *load) readHistories(c *caller) (newest []*record.Record, complete bool) {
+	var mu sync.Mutex
+	readers, ctx := errgroup.WithContext(l.ctx)
+	readers.SetLimit(64)
+	for _, name := range l.names() {
+		readers.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, stall)
+			defer cancel()
+			e := event{Kind: kindFinal, Name: name, Start: l.rec.now(), Outcome: answered}
+			var records []*record.Record
+			l.until(stall, func() bool {
+				records, err = c.History(ctx, name)
+				return err == nil || ctx.Err() != nil
+			})
+			if err != nil {
+				return err
+			}
+			for _, r := range records {
+				e.Got = append(e.Got, r.Bytes())
+			}
+			l.rec.add(e)
+			mu.Lock()
+			defer mu.Unlock()
+			newest = append(newest, records[max(0, len(records)-1):]...)
+			return nil
+		})
+	}
+	complete = readers.Wait() == nil
+	return newest, complete
+}
+
+func (l *load) convicted(c *caller) (seats []int) {
+	ctx, cancel := context.WithTimeout(l.ctx, stall)
+	defer cancel()
+	cases, err := c.Evidence(ctx)
+	l.rec.check(noFalseAccusation, err == nil, 0, "the evidence could not be had: %v", err)
+	for _, e := range cases {
+		seats = append(seats, e.Seat())
+	}
+	return seats
+}
+
+// renew asks for today's certificates of some records, and checks them as one who knows every change of roster.
+func (l *load) renew(c *caller, records []*record.Record) {
+	registry := get(proof.NewRegistry(get(os.ReadFile(l.path("genesis.json")))))
+	for _, change := range c.Verifier().Changes(1) {
+		must(registry.Change(get(change.MarshalBinary())))
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, stall)
+	defer cancel()
+	for _, r := range records[:min(50, len(records))] {
+		certified, err := c.Renew(ctx, r)
+		if err == nil {
+			_, err = registry.Certified(get(certified.MarshalBinary()), c.Verifier().Roster().Version())
+		}
+		l.rec.check(retiredKeysCountForNothing, err == nil, 0, "renewing %v: %v", r.Slot(), err)
+	}
+}
+
+// exportZone returns the token of each name in the zone file.
+func (l *load) exportZone() map[string]string {
+	out, err := l.ark("zone", "--timeout", "60s").Output()
+	l.rec.check(trueZone, err == nil, 0, "ark zone: %v", err)
+	tokens := map[string]string{}
+	for line := range strings.Lines(string(out)) {
+		if token := tokenIn.FindString(line); token != "" {
+			tokens[strings.TrimSuffix(strings.Fields(line)[0], ".")] = token
+		}
+	}
+	return tokens
+}
+
+// differences returns the records whose tokens a zone lacks. The liars may claim a released name at any time, but their data has no token.
+func differences(zone map[string]string, newest []*record.Record) []*record.Record {
+	return slices.DeleteFunc(slices.Clone(newest), func(r *record.Record) bool { return zone[r.Name] == tokenOf(r) })
+}
+
+func (l *load) compareZone(whose string, zone map[string]string, newest []*record.Record) {
+	for _, r := range newest {
+		l.rec.check(trueZone, zone[r.Name] == tokenOf(r), 0, "%s has %q for %s, and the history %q", whose, zone[r.Name], r.Name, tokenOf(r))
+	}
+}

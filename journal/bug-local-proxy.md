@@ -1,19 +1,0 @@
-# Behind a proxy on its own machine, a mirror limited no HTTP caller
-
-**Found by** the review of d98578b, in its part on the runbook.
-
-**How it showed.** With a budget of 50 requests, 200 from 127.0.0.2 got 197 refusals, and 200 from 127.0.0.1 got none.
-
-**The cause.** A mirror trusts its own address, for the sake of its API's client, and gave the HTTP server the same limits.
-
-**The fix.** The HTTP server trusts only the networks that are configured.
-
-**Tests.** The script `proxy` of `cmd/ark`.
-
-**The cost.** Callers behind such a proxy share one budget, unless it is listed as trusted and does the limiting.
-
-**Tried against it.** The other listeners were read for the same fault.
-
-**A second reader** weighed taking the trust from the other two listeners. That would put all of a proxy's callers in one budget, which any of them could spend, and would limit the machine's own programs. [No server can tell apart callers whose addresses it does not see](../docs/threat-model.md#what-a-request-costs), so this is a limit.
-
-**What is left.** The mirror's own port still trusts its machine, and a DNS gateway trusts loopback, since programs on that machine are their usual clients. The documents say that a proxy there must do the limiting.

@@ -1,23 +1,0 @@
-# Liars can make a name's next update wait for the log
-
-**It is open.** Nothing is lost, and no answer is wrong.
-
-**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
-
-**How it showed.** In the simulator, with the log stopped, liars certified an update with only five honest operators. The owner's next update of that name had no outcome for as long as the log stood still. Four bad leaders can stop it for 7 s, or 27 s after a spell of trouble.
-By reading, a fresh lookup of that name waits too, if the liars keep the certificate to themselves.
-
-**The cause.** An operator marks an update first only if it holds the certificate of the one before. The other four never saw that record, and the five repair it only once the log has taken their receipts.
-
-**What a fix would need.** The five could repair without waiting for the log. But they cannot tell this from any other update beside four silent liars, so in every stop of the log each update would be bundled nine times, just when updates must go on.
-
-**What was tried, and undone.** A seat bundled an update again with its unsettled predecessors, but only while a client or a mirror was held up, and operators repeated their endorsements. The test passed.
-A tester then showed three things in the simulator, each in one run:
-
-- With 600 updates that liars had kept from ever being certified, one Watch at each of five seats filled their lanes for as long as the log stood still. An honest update had no outcome in 8 s, where it had taken 120 ms.
-- With no liar, a client's releases were bundled again and again in its own room, and 4 of its 200 updates were refused.
-- The buyer of a name whose seller had signed twice still waited for the log.
-
-The first is worse than the bug, and the third shows that a cure would have to pass the certificate itself on, which takes a new message.
-
-**The test.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` in the simulator, which is expected to fail.

@@ -1,15 +1,0 @@
-# After one restart, liars can keep a name from being read for some seconds
-
-**It is open.** Nothing is lost, and no answer is wrong.
-
-**Found by** the tester who checked a record against every promise, on real processes. It is also why `thieves.json` refuses between 6 and 33% from run to run, with the same seed.
-
-**How it shows.** Four liars give no statement for some names, so a fresh lookup of those needs all nine honest operators. One of the nine is killed for 2 s. Under a light load, lookups that began in the next 2 to 4 s were refused.
-Under the load and the attacks of `thieves.json`, on 8 busy cores, those names could not be read until 17 s after the restart. With no liars, or silent ones, no lookup was refused. That breaks P37. After repeated restarts a later tester saw a grant take 24 s with four operators down, and 56 s beside four liars, since [rejoins are paced](../docs/threat-model.md#a-liar-that-holds-up-a-recovery).
-
-**The cause.** [A disk may be an old one](bug-old-disks.md), so after every start an operator gives no statement until an epoch has ended. Liars can pulse as if they would end it, which costs 4 s, and can then lead badly.
-
-**What was weighed.** An operator that gave statements at once would let one old disk, four liars and four laggards pass an old record off as fresh. That is the bug which this rule has fixed, and it is the worse one.
-One that gave them as soon as it votes from its disk would still be silent for the first 4 s, and an old disk would then need no vote to do harm. Nothing but the log can show that a disk is current, and liars can slow the log. So neither was built.
-
-**The test.** `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` in the simulator, which is expected to fail.

@@ -1,26 +1,0 @@
-# Updates are refused when a needed operator is slow for a moment
-
-**It is open.** A cure was built, and undone. Nothing is lost, and no answer is wrong. `ark` and the Go client's `Save` try again by themselves, but `Submit` and `Update` give up.
-
-**Found by** [the short siege](bug-siege.md), which failed at 0f1c99e by one of the victims' 88 updates. In that run 19 of 1,800 updates were refused.
-
-**The cause.** An update holds its room at a seat until nine operators have stored its bundle, and a seat has room for 0.6 s of its lane. Beside four silent liars, one slow operator holds up every seat's bundles, and clients then hedge to more seats.
-So all are soon full, and say "overloaded", though the lanes are mostly idle.
-
-**What was tried, and undone.** Every update that found no room kept its place and waited, up to 10 s of the lane, and sources took turns. In the first form of that, [the fourteenth attack](attacks-on-the-fixes.md#the-fourteenth) had a mob starve an owner, which was mended.
-
-These are all the sieges that were run, on AMD EPYC machines. Those after a semicolon ran on 16 cores beside other work, and the rest alone on 32, in turn. The victims' updates all completed.
-
-| Siege | Code | Result | Updates refused in the attack | Their p99, in s |
-|---|---|---|---|---|
-| 60 s | As it is, at 6567bc0 | passed five times | 0, 0, 1; 0, 10 of 1,800 | 4.6, 4.3, 5.4; 4.5, 7.1 |
-| 60 s | With waiting | passed five times, and **failed** once | none | 5.2, 4.7, 5.1; 5.2, 6.5, 6.1 |
-| 180 s | As it is, at 6567bc0 | passed three times | 0, 1, 7 of 5,400 | 5.2, 3.9, 6.8 |
-| 180 s | With waiting | passed twice, and **failed** once | none | 9.0, 6.2, 6.5 |
-
-Both failures were for being slower 10 s after the attack than before it. Then [the check of the promises](wide-check.md) showed worse, with seed 10201. In `three-thieves` the line never drained once a fault had made one, and the median update took 4.3 s, where it had taken 1.3 and 1.9.
-In `thieves` it took 11.8 s, where it had taken 3.6 and 4.9, and 140 updates had no outcome in 30 s. By reading, an update that waits is hedged to up to five seats, each of which then bundles it too, and that keeps the wait long. The refusals are what stops that.
-
-A queue that keeps itself going is worse than a refusal. A cure would first have to stop seats from bundling each other's hedges, which they do so that liars cannot hold an update back.
-
-**The test.** `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` in internal/core/desk is expected to fail.
