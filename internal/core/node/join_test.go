@@ -38,7 +38,7 @@ func atAHandover(t *testing.T, log *slog.Logger) (_ *Node, follow func()) {
 	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
 	end.Certificate = r.Quorum(end.Entry())
 	n.snapshot, n.state = &wire.Snapshot{Checkpoint: end}, &fold.State{Epoch: epoch.Epoch{Number: 5, Roster: 2}}
-	n.unproven, n.unused = false, false
+	n.trust, n.nonce = proven, [16]byte{}
 	n.reconsider()
 	return n, func() {
 		change := must(must(r.Roster.Amend(r.Roster.Rules)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))

@@ -32,7 +32,7 @@ var hardCases = []string{
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
 	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "keys seated again", "snapshots offered as bait",
 	"disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
-	"forged checkpoints that the deceived have signed",
+	"forged checkpoints that the deceived have signed", "restarts with a grant", "orderly stops",
 }
 
 func TestSeeds(t *testing.T) {

@@ -106,6 +106,10 @@ func (w *world) storm() {
 	sometimes(0.4, 2*time.Second, w.partition)
 	sometimes(0.2, 3*time.Second, w.seclude)
 	sometimes(0.5, time.Second, func() { w.anyone().crash(w.upTo(oneOf(w, 50*ms, time.Second, 5*time.Second))) })
+	sometimes(0.4, time.Second, func() {
+		m := w.anyone()
+		oneOf(w, m.kill, m.kill, m.stop)(w.upTo(oneOf(w, 50*ms, time.Second, 5*time.Second)))
+	})
 	sometimes(0.3, time.Second, func() { w.anyone().disk.FailStep(1+w.IntN(40), faultfs.Failure(w.chance(0.5))) })
 	sometimes(0.1, 3*time.Second, w.blackout)
 	sometimes(0.3, 500*ms, w.adversary.layAmbush)
@@ -208,11 +212,16 @@ func (w *world) seclude() {
 	w.after(time.Duration(w.limits.Kept)*w.limits.TickAfter+w.upTo(2*time.Second), w.network.heal)
 }
 
-// blackout cuts everybody's power at once.
+// blackout stops everybody at once, by cutting the power or by killing the processes.
 func (w *world) blackout() {
 	w.note("blackouts")
+	spared := oneOf(w, 0, 0, w.someSeats(), w.size.All())
 	for _, m := range w.machines {
-		m.crash(w.upTo(500 * ms))
+		if spared.Has(m.seat) {
+			m.kill(w.upTo(500 * ms))
+		} else {
+			m.crash(w.upTo(500 * ms))
+		}
 	}
 }
 

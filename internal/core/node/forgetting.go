@@ -1,0 +1,52 @@
+package node
+
+import "github.com/ark-registry/ark/cert"
+
+// This file has the ways in which a running operator finds out that it has forgotten something. memory.go has how it gets back in.
+
+// loseMemory is for an operator that has found out that its key has said more than its disk holds.
+func (n *Node) loseMemory(why string) {
+	n.world.Log.Warn(why + "; it will rejoin once it has caught up")
+	if n.term != nil { // The state at its checkpoint has been used up, and its fold may be about to change the ledger.
+		n.snapshot = nil
+	}
+	n.end()
+	n.signer.Forget()
+	if n.frames = nil; n.trust == proven {
+		n.distrustMemory()
+	} else { // Its request is as good as a new one, and the log may have it already.
+		n.become(asking)
+	}
+}
+
+// isOwn reports whether a verified header is of this operator's key, and of an epoch that may still matter to it.
+func (n *Node) isOwn(h *cert.Header) bool {
+	w := n.world
+	return h.Shard == w.Shard && h.Seat == w.Self && !n.signer.Lost && w.Verifier.Key(h) == n.cfg.Key.Public() && !n.outdated(h.Roster)
+}
+
+// hasForgotten reports whether a header, if it is genuine, shows that the operator has signed something which it does not remember.
+func (n *Node) hasForgotten(h *cert.Header) bool {
+	return n.isOwn(h) && n.signer.Forgot(h) && !n.heedless()
+}
+
+// hearOwnHeader takes a verified header of this seat's from a peer, and checks that the operator remembers signing it.
+func (n *Node) hearOwnHeader(h *cert.Header) {
+	if n.hasForgotten(h) {
+		n.loseMemory("the peers hold a batch of this operator's that its disk does not")
+	}
+}
+
+// hearOwnCase takes verified evidence. A case against the operator in its present epoch shows that it has forgotten something, unless it
+// remembers both batches: a retired key has then shown it two logs. One from an earlier epoch must not count, or liars could use it again
+// and again.
+func (n *Node) hearOwnCase(e *cert.Evidence) {
+	if e.Entries && !n.signer.Forgot(e.A.Header) && !n.signer.Forgot(e.B.Header) {
+		return
+	}
+	if h := e.A.Header; n.isOwn(h) && h.Roster == n.signer.Roster && h.Epoch == n.signer.Epoch && !n.heedless() {
+		n.loseMemory("there is evidence that this operator has contradicted itself in this epoch")
+	}
+}
+
+func (n *Node) heedless() bool { return n.cfg.Heedless != nil && n.cfg.Heedless() }

@@ -1,0 +1,70 @@
+package inproc
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+)
+
+// A note is what a machine's memory knows of one disk, as package custody keeps it on a tmpfs.
+type note struct {
+	intact atomic.Bool
+
+	mu        sync.Mutex
+	last      *node.Grant
+	grantedAt time.Time
+}
+
+func (c *Cluster) noteOf(fs *faultfs.Memory) *note {
+	n, _ := c.notes.LoadOrStore(fs, new(note))
+	return n.(*note)
+}
+
+func (n *note) keep(g *node.Grant) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.last, n.grantedAt = g, time.Now(); g != nil {
+		n.intact.Store(true)
+	}
+}
+
+func (n *note) grant() *node.Grant {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Since(n.grantedAt) >= node.GrantLife {
+		return nil
+	}
+	return n.last
+}
+
+// Unplug stops the machines of some operators, which then no longer know that their disks are intact.
+func (c *Cluster) Unplug(seats ...int) {
+	c.Stop(seats...)
+	for _, seat := range seats {
+		for _, fs := range c.Disks[seat] {
+			c.notes.Delete(fs)
+		}
+	}
+}
+
+// Vouch is "ark operator vouch".
+func (c *Cluster) Vouch(seats ...int) {
+	for _, seat := range seats {
+		for _, fs := range c.Disks[seat] {
+			c.noteOf(fs).intact.Store(true)
+		}
+	}
+}
+
+// StepDown stops an operator in order, as a signal does.
+func (c *Cluster) StepDown(seat int) {
+	var shards sync.WaitGroup
+	for _, o := range c.running[seat] {
+		shards.Go(o.StepDown)
+	}
+	shards.Wait()
+	c.Stop(seat)
+}

@@ -1,0 +1,29 @@
+package operator
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// StepDown prepares for an orderly stop, and should be called just before the context of Run is cancelled. If the operator leads,
+// its peers would otherwise hold every claim up until its silence had lasted for their patience. StepDown tells them, and returns
+// once another seat leads, or after stepDownWithin. It is safe for concurrent use.
+func (o *Operator) StepDown() {
+	if o.Status().State != wire.Live {
+		return
+	}
+	o.post(func() { o.node.StepDown() })
+	for deadline := time.Now().Add(stepDownWithin); time.Now().Before(deadline); {
+		if time.Sleep(lastWords); !o.snapshot.Load().needed {
+			return
+		}
+	}
+}
+
+const (
+	// stepDownWithin covers a change of leader across the world, with a lost packet at each step.
+	stepDownWithin = 2 * time.Second
+	// lastWords is time enough for the operator's last pulses and votes to be handed to the kernel.
+	lastWords = 50 * time.Millisecond
+)
