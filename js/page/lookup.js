@@ -52,7 +52,6 @@ function showProblem(title, detail) {
 function check(registry, name, ask, reply) {
   const lookup = { registry, verifier: registry.verifier, name, ask, reply, found: {}, tone: 'good' };
   const began = performance.now();
-  registry.rememberTakenUp(); // Another tab may have seen a handover end.
   try {
     registry.follow(reply.roster_changes);
     lookup.found.roster = lookup.verifier.roster;

@@ -53,7 +53,6 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
     },
     answer(bytes, vector) {
       const verifier = vector.handed ? handedOver(vector) : shared(vector);
-      verifier.takenUp = [];
       if (vector.previous) verifier.checkpoint(unhex(vector.previous));
       return verifier.answer(unhex(vector.ask), bytes).record?.version;
     },

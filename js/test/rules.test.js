@@ -13,10 +13,6 @@ const EXCUSES = {
   'it is about what a verifier keeps, and not about a verdict: see remember.test.js': [
     'verifier.js recall:',
     'verifier.js follow: drop !this.forked',
-    'verifier.js noteTakenUp: always news',
-    'verifier.js checkpoint: never this.noteTakenUp(',
-    'verifier.js checkpoint: always this.noteTakenUp(',
-    'verifier.js checkpoint: skip this.onTakenUp()',
   ],
   'it changes the work done, and never the verdict': [
     'verifier.js signature: drop this.#good.has(id)',
