@@ -83,10 +83,7 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 	case k.Number > 0 && k.Certificate.Entry != k.Entry():
 		return errOtherSubject
 	case k.Number > 0:
-		if err := v.Quorum(k.Certificate, shard); err != nil {
-			return err
-		}
-		v.NoteTakenUp(shard, k.Certificate.Members[0].Header.Roster)
+		return v.Quorum(k.Certificate, shard)
 	case k.Certificate != nil || k.Digest() != Start(v.genesis, shard):
 		return fmt.Errorf("%w: checkpoint 0 is not the one in the genesis file", ErrInvalid)
 	}
@@ -95,7 +92,7 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 
 // Credible is Checkpoint, but lets retired signers pass while five are still seated. Retired keys and liars could have made up any other
 // by themselves. A credible checkpoint is worth keeping, but honest operators that were cut off may have signed a false one, so it gives way
-// to any of a later roster. See Outlived.
+// to any of a later roster. It is for a server that decides which pages to keep: no answer to a reader may rest on it.
 func (v *Verifier) Credible(k *CertifiedCheckpoint, shard int) error {
 	err := v.Checkpoint(k, shard)
 	if errors.Is(err, ErrRetired) && k.Certificate != nil && v.seatedSigners(k.Certificate) >= v.Size().OneHonest() {

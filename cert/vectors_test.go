@@ -34,7 +34,6 @@ type vector struct {
 	Verdict  string          `json:"verdict"`
 	Value    uint64          `json:"value,omitempty"`
 	Follow   int             `json:"follow,omitempty"`
-	Handed   bool            `json:"handed,omitempty"`
 	Genesis  json.RawMessage `json:"genesis,omitempty"`
 	Key      hexBytes        `json:"key,omitempty"`
 	Message  hexBytes        `json:"message,omitempty"`
@@ -191,9 +190,6 @@ var checks = map[string]check{
 		if codec.Decode(vec.Ask, &ask) != nil || len(answer.Items) != 1 {
 			return 0, ErrInvalid
 		}
-		if len(answer.Statements) == 0 {
-			v = vec.staleReader(v)
-		}
 		reading, err := v.Answer(&ask, answer)
 		if err == nil {
 			_, err = reading.Fresh(&answer.Items[0])
@@ -216,17 +212,6 @@ var checks = map[string]check{
 
 // fork returns a verifier that knows the same rosters as v, and can follow more without moving v.
 func fork(v *Verifier) *Verifier { return v.knowing(*v.chain.Load()) }
-
-// staleReader returns a verifier that knows the same rosters as v, and has been shown no checkpoint but the vector's previous one.
-func (vec *vector) staleReader(v *Verifier) *Verifier {
-	if v = fork(v); vec.Handed {
-		v.handed = v.Roster().Version()
-	}
-	if shown := new(CertifiedCheckpoint); codec.Decode(vec.Previous, shown) == nil {
-		_ = v.Checkpoint(shown, shown.Shard)
-	}
-	return v
-}
 
 // judge returns what the code makes of a vector.
 func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {

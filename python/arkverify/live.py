@@ -116,7 +116,7 @@ def addresses(registry, name):
 
 
 def peek_all(registry, name, patience):
-    """Asks each server once. Returns the authentic records, and whether any server is catching up."""
+    """Asks each server once. Returns the authentic records, and whether any server is catching up, or is in a change of key."""
     answers, records, catching_up = [], [], False
     for address in addresses(registry, name):
         try:
@@ -124,14 +124,16 @@ def peek_all(registry, name, patience):
         except (Rejected, OSError) as error:
             catching_up |= isinstance(error, NotReady)
     registry.check_not_forked()
-    # They are judged only now, by the rosters and checkpoints that all the servers together have shown.
-    for answer in answers:
-        with suppress(Rejected):
-            registry.check_checkpoint(answer.checkpoint, answer.checkpoint.shard)
-    for answer in answers:
-        with suppress(Rejected):
+    # They are judged only now, by the rosters that all the servers together have shown. The oldest checkpoints come last.
+    retired = False
+    for answer in sorted(answers, key=lambda answer: answer.checkpoint.number == 0):
+        if retired and answer.checkpoint.number == 0:
+            break  # Any liar can show checkpoint 0, in which the name has not been claimed. It must not be left as the only answer.
+        try:
             records.append(registry.check_authentic(ask_for(name, bytes(16)), answer))
-    return records, catching_up
+        except Rejected as error:
+            retired |= error.verdict == "retired"
+    return records, catching_up or retired
 
 
 def look_up_stale(registry, name, patience=5):

@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from arkverify import live
@@ -17,20 +18,41 @@ def answer(name):
 class Handover(unittest.TestCase):
     def setUp(self):
         self.registry = read_genesis(json.dumps(FILE["genesis"]).encode())
-        self.registry.accept(decode(bytes.fromhex(FILE["changes"][0]), Reader.certified))
+        self.change = decode(bytes.fromhex(FILE["changes"][0]), Reader.certified)
+        self.outgoing = answer("no statements, and one retired signer of the checkpoint")
+        self.name = self.outgoing.items[0].record.name
 
-    def look_up(self, *answers):
-        with patch.object(live, "addresses", lambda *_: answers), patch.object(live, "request_answer", lambda _, shown, *__: shown):
-            return live.look_up_stale(self.registry, answers[0].items[0].record.name)
+    def look_up(self, *servers):
+        """Each server is a function that returns its answer."""
+        with patch.object(live, "addresses", lambda *_: servers), patch.object(live, "request_answer", lambda _, server, *__: server()):
+            return live.look_up_stale(self.registry, self.name, patience=0)
 
     def test_a_later_server_can_show_that_an_earlier_answer_rests_on_a_retired_key(self):
-        outgoing, current = answer("no statements, and one retired signer of the checkpoint"), answer("statements that are signed for the scope of their roster")
-        self.assertEqual(self.look_up(outgoing).version, 2)
-        current.items.clear()  # It shows a checkpoint of the new roster, and no record.
+        def informed():
+            self.registry.accept(self.change)
+            return self.outgoing
+
+        self.assertEqual(self.look_up(lambda: self.outgoing).version, 2)
         with self.assertRaises(ConnectionError):
-            self.look_up(outgoing, current)
+            self.look_up(lambda: self.outgoing, informed)
+
+    def test_checkpoint_0_is_not_left_as_the_only_answer(self):
+        self.registry.accept(self.change)
+        empty = SimpleNamespace(checkpoint=SimpleNamespace(number=0))
+        check = self.registry.check_authentic
+        with patch.object(self.registry, "check_authentic", lambda ask, shown: None if shown is empty else check(ask, shown)):
+            self.assertIsNone(self.look_up(lambda: empty))
+            with self.assertRaises(ConnectionError):
+                self.look_up(lambda: empty, lambda: self.outgoing)
 
     def test_a_server_that_is_not_ready_is_asked_again(self):
-        outgoing = answer("no statements, and one retired signer of the checkpoint")
-        with patch.object(live, "addresses", lambda *_: ["a:1"]), patch.object(live, "request_answer", side_effect=[live.NotReady(), outgoing]):
-            self.assertEqual(live.look_up_stale(self.registry, outgoing.items[0].record.name, patience=3600).version, 2)
+        with patch.object(live, "addresses", lambda *_: ["a:1"]), patch.object(live, "request_answer", side_effect=[live.NotReady(), self.outgoing]):
+            self.assertEqual(live.look_up_stale(self.registry, self.name, patience=3600).version, 2)
+
+    def test_a_server_that_is_in_a_change_of_key_is_asked_again(self):
+        self.registry.accept(self.change)
+        current = answer("statements that are signed for the scope of their roster")
+        current.statements.clear()
+        with patch.object(live, "addresses", lambda *_: ["a:1"]), patch.object(live, "request_answer", side_effect=[self.outgoing, current]) as asked:
+            self.assertEqual(live.look_up_stale(self.registry, self.name, patience=3600).version, 2)
+        self.assertEqual(asked.call_count, 2)

@@ -31,7 +31,7 @@ def judge(vector):
         return bytes.fromhex(vector.get(name, ""))
 
     shared = registry_after(json.dumps(vector.get("genesis", FILE["genesis"])), vector.get("follow", 0))
-    registry, data, text = replace(shared, rosters=list(shared.rosters), taken_up={}), field("bytes"), vector.get("text", "")
+    registry, data, text = replace(shared, rosters=list(shared.rosters)), field("bytes"), vector.get("text", "")
     match vector["type"]:
         case "integer":
             return decode(data, Reader.int)
@@ -64,11 +64,6 @@ def judge(vector):
             registry.check_certified(decode(then, Reader.certified))
             return len(registry.rosters)
         case "answer":
-            if vector.get("handed"):
-                registry.handed = len(registry.rosters)
-            if field("previous"):
-                shown = decode(field("previous"), Reader.certified_checkpoint)
-                registry.check_checkpoint(shown, shown.shard)
             record = registry.check_answer(decode(field("ask"), Reader.ask), decode(data, Reader.answer))
             return record.version if record else 0
         case "history":

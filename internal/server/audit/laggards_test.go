@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A showingConn is the liar's end of a connection. It shows strangers a forged ledger, once there is one.
@@ -117,6 +119,20 @@ func TestALedgerThatALaggardOnceSignedDeceivesNobody(t *testing.T) {
 		})
 	}
 	shown.Store(nil)
+	t.Run("a follower that was deceived, and has only heard of the change", func(t *testing.T) {
+		dir, v := faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis)
+		deceived := must(ledger.Open(dir, v, 0))
+		must(0, ledgertest.Copy(deceived, forged, forged.Checkpoint()))
+		must(0, deceived.Close())
+		f := must(audit.Follow(dir, v, 0))
+		defer f.Close()
+		if !f.Stands(forged.Checkpoint()) {
+			t.Fatal("before the change is known, the false ledger should pass")
+		}
+		if must(0, v.Follow(c.Verifier().Changes(0)...)); f.Stands(forged.Checkpoint()) {
+			t.Error("the false ledger still stands")
+		}
+	})
 	t.Run("a follower that was deceived, and now hears only the truth", func(t *testing.T) {
 		dir, v := faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis)
 		deceived := must(ledger.Open(dir, v, 0))
@@ -127,4 +143,43 @@ func TestALedgerThatALaggardOnceSignedDeceivesNobody(t *testing.T) {
 		must(0, f.AuditCopy(ctx))
 		owner(t, f)
 	})
+}
+
+func TestPagesFromBeforeAChangeOfKeyStandOnlyOnceTheNewRosterHasCertifiedThem(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cluster := inproc.Start(t, inproc.Options{})
+	c, v := cluster.Client(), cert.NewVerifier(cluster.Genesis)
+	f := must(audit.Follow(faultfs.NewMemory(), v, 0))
+	defer f.Close()
+	before := must(f.Advance(ctx, nil))
+	for before.Number == 0 {
+		time.Sleep(100 * time.Millisecond)
+		before = must(f.Advance(ctx, nil))
+	}
+
+	// Without seat 3, the three others cannot certify anything once the old key of seat 0 has stopped.
+	cluster.Stop(3)
+	first, key := cluster.Genesis.Roster, record.GenerateKey()
+	successor := first.Operators[0]
+	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
+	must(c.HandOverSeat(ctx, must(must(first.Replace(0, successor)).Sign(v.ID(), first.Record, cluster.OfflineKeys...))))
+	if _, err := f.Advance(ctx, nil); !errors.Is(err, audit.ErrUnreachable) || f.Stands(before) {
+		t.Errorf("between the keys, the follower gives %v, and its pages stand: %v", err, f.Stands(before))
+	}
+	if _, err := audit.Registry(ctx, cert.NewVerifier(cluster.Genesis), 0, nil, nil); !errors.Is(err, audit.ErrUnreachable) {
+		t.Errorf("between the keys, an audit gives %v", err)
+	}
+
+	cluster.Restart(3)
+	for _, err := f.Advance(ctx, nil); err != nil; _, err = f.Advance(ctx, nil) {
+		if !errors.Is(err, audit.ErrUnreachable) || ctx.Err() != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if !f.Stands(before) {
+		t.Error("the new roster has certified the same pages, and they do not stand")
+	}
 }
