@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,7 +116,9 @@ func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 	genesis := inproc.Start(t, inproc.Options{}).Genesis
 	l := newLoad(t, genesis, `{"clients": 4, "liars": [{"behaviours": ["rig"]}], "phases": [
 		{"seconds": 0.1, "fresh_claims_per_s": 50}, {"seconds": 0.1, "contested_claims_per_s": 90, "claimants_per_name": 3}]}`)
-	l.Presign()
+	l.Submit = true // so that the claimants send the very records that are saved for them below
+	var drawn atomic.Int64
+	l.freshName = func() string { return workload.Name("new-", int(drawn.Add(1))) }
 	gang, stranger := record.GenerateKey(), record.GenerateKey()
 	first := func(name string, key record.PrivateKey, holder uint64) {
 		claim := workload.Sign(l.id, l.claimContent(name, holder, key.Public()), key)
@@ -123,8 +126,8 @@ func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	first(freshName(l.presigned[0].fresh[0].secret), gang, 0)
-	first(freshName(l.presigned[0].fresh[1].secret), stranger, 0)
+	first(workload.Name("new-", 1), gang, 0)
+	first(workload.Name("new-", 2), stranger, 0)
 	for _, friendThenRival := range []int{0, 4} {
 		name, holder := l.claimant(1, friendThenRival)
 		first(name, l.Workload.Key(name, holder), holder)
@@ -144,9 +147,9 @@ func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 func TestUncontestedNamesDoNotFollowFromTheWorkload(t *testing.T) {
 	genesis := inproc.Start(t, inproc.Options{}).Genesis
 	const text = `{"seed": 1, "phases": [{"seconds": 1, "fresh_claims_per_s": 1}]}`
-	a, b := newLoad(t, genesis, text).freshClaim(0, 0), newLoad(t, genesis, text).freshClaim(0, 0)
-	if freshName(a.secret) == freshName(b.secret) {
-		t.Errorf("two runs both claim %s", freshName(a.secret))
+	a, b := newLoad(t, genesis, text).freshName(), newLoad(t, genesis, text).freshName()
+	if a == b {
+		t.Errorf("two runs both claim %s", a)
 	}
 }
 
