@@ -1,14 +1,23 @@
 package epochs
 
+import "github.com/ark-registry/ark/spec/size"
+
 // fail stops an operator, and starts it again on each kind of disk that the world has.
 func (m *model) fail(s *state, i int, to next) {
 	o := &s.operators[i]
+	// A proven operator whose process is killed gets its grant back, and has all that it has said on its disk. That changes nothing in
+	// this state. An unproven one asks again, and the machine's memory shows only that its log is the one which the last run left.
+	if t := *s; m.restarts && o.restored && !m.keeps("start: the machine's memory speaks only for a log that was trusted") {
+		t.operators[i].restored, t.operators[i].run = false, run{unproven: true}
+		to(t, by(i, "is killed, and starts on", "the same log", false))
+	}
 	if !m.restarts || m.inTurn && !s.atEase() {
 		return
 	}
 	start := func(d disk, unused bool, object string) {
 		t := *s
 		n := &t.operators[i]
+		n.restored = !m.falseWord && !d.lost && (o.restored || d != o.disk)
 		n.disk, n.run = d, run{unproven: d.lost || m.keeps("start: it is unproven, whatever its disk holds"), unused: unused}
 		if !m.keeps("rejoin: each run has a nonce of its own") {
 			n.granted = o.granted
@@ -43,7 +52,7 @@ func (m *model) rejoin(s *state, i int, to next) {
 		o.accepted && !m.keeps("rejoin: a request that is only accepted is not granted") {
 		t := *s
 		n := &t.operators[i]
-		if n.unproven, n.needed = false, false; o.lost {
+		if n.unproven, n.needed, n.restored = false, false, false; o.lost {
 			n.lost, n.remembered = false, 0
 		}
 		to(t, by(i, "finds", "its nonce granted", true))
@@ -73,7 +82,7 @@ func (m *model) askPeers(s *state, i int, to next) {
 	}
 	if t := *s; m.oldDisks && o.forgot() && m.keeps("header: one that it has forgotten stops it") {
 		n := &t.operators[i]
-		n.lost, n.needed, n.unused, n.remembered = true, false, false, 0
+		n.lost, n.needed, n.unused, n.restored, n.remembered = true, false, false, false, 0
 		to(t, by(i, "is shown", "a header that it has forgotten", false))
 
 		// Where every header reaches every peer, only one that has lost its own memory can fail to show it.
@@ -87,12 +96,16 @@ func (m *model) askPeers(s *state, i int, to next) {
 	level, alone := eight(func(p *operator) bool {
 		return (!p.lost || !m.keeps("header: the eight peers that answer have their memory")) && p.epoch <= o.epoch
 	})
-	if t := *s; (level || !m.keeps("needed: eight peers are in no later epoch")) && m.keeps("needed: it votes from its disk") {
+	// After a power cut, an administrator who knows that nothing was restored can always say so.
+	sincere, liars := s.count(roster, func(p *operator) bool { return p != o && !p.lost && p.epoch <= o.epoch })
+	vouched := !o.restored || !m.keeps("needed: something speaks for its disk") ||
+		sincere+liars == size.Operators-1 && !m.keeps("needed: the answers of all its peers do not")
+	if t := *s; vouched && (level || !m.keeps("needed: eight peers are in no later epoch")) && m.keeps("needed: it votes from its disk") {
 		t.operators[i].needed = true
 		to(t, by(i, "votes", "from its disk", alone))
 	}
 	if t := *s; o.unused && (m.firstEpoch(o) && level || !m.keeps("prepared: eight peers are at the start of the key's first epoch")) {
-		t.operators[i].run = run{}
+		t.operators[i].run, t.operators[i].restored = run{}, false
 		to(t, by(i, "believes", "its new directory", false))
 	}
 }
