@@ -45,6 +45,9 @@ func Export(ctx context.Context, w io.Writer, v *cert.Verifier, top Top, progres
 	if err != nil {
 		return err
 	}
+	if err := top.CheckServers(followers); err != nil {
+		return err
+	}
 	out := bufio.NewWriter(w) // it keeps the first error, for Flush
 	writeTop(out, v.ID(), top, checkpoints)
 	for shard, follower := range followers {

@@ -125,7 +125,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestTopRefusesWhatAServerWould(t *testing.T) {
-	for _, c := range [][2]string{{"ns.example.ark", ""}, {"ark", ""}, {"_ns.example.org", ""}, {"", ""}, {"a.org", "nobody"}, {"a.org", "@a.org"}, {"a.org", "a+b@a.org"}} {
+	for _, c := range [][2]string{{"ns.no--name.ark", ""}, {"ark", ""}, {"_ns.example.org", ""}, {"", ""}, {"a.org", "nobody"}, {"a.org", "@a.org"}, {"a.org", "a+b@a.org"}} {
 		if _, err := NewTop(c[:1], c[1]); err == nil {
 			t.Errorf("%q was accepted", c)
 		}

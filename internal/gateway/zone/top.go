@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/record"
 )
 
 // A Top says who serves the zone. The zero Top is for a server that only its own machine asks, and names no real host, as
@@ -23,8 +26,8 @@ func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 		switch host := dns.CanonicalName(server); {
 		case !plain(host) || !isHost(host):
 			return t, fmt.Errorf("the name server %q is not a host name", server)
-		case Within(host, Apex):
-			return t, fmt.Errorf("the name server %s is under .ark, where its owner could make the zone unloadable by removing its address", server)
+		case Within(host, Apex) && !record.WellSpelt(Registered(host)):
+			return t, fmt.Errorf("the name server %s is under .ark, and not in a name that can be registered", server)
 		case !slices.Contains(t.servers, host):
 			t.servers = append(t.servers, host)
 		}
@@ -38,6 +41,29 @@ func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 		t.mailbox = strings.ReplaceAll(user, ".", `\.`) + "." + domain
 	}
 	return t, nil
+}
+
+// CheckServers returns an error if a name server under .ark has no address in the followers' copies of the shards. Resolvers could not
+// reach it and BIND would not load the zone's file. If its name has no owner, whoever claimed that could answer for all of .ark.
+func (t Top) CheckServers(followers []*audit.Follower) error {
+	for _, host := range t.servers {
+		if !Within(host, Apex) {
+			continue
+		}
+		name := Registered(host)
+		hash := record.HashName(name)
+		r, err := followers[hash.Shard(len(followers))].Record(hash)
+		if err != nil {
+			return err
+		}
+		if r == nil || r.Owner.IsNobody() {
+			return fmt.Errorf("the name server %s is in %s, which has no owner: claim that name, and give the host an address", host, name)
+		}
+		if records, _ := Exported(name, r.Data); len(records.Addresses(host)) == 0 {
+			return fmt.Errorf("the name server %s has no A or AAAA record in %s", host, name)
+		}
+	}
+	return nil
 }
 
 // OrServedBy returns t with one server, if it names none, and reports whether it named none. The host may be under the apex,
