@@ -6,15 +6,12 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,9 +46,8 @@ type app struct {
 
 // Main runs the command, and returns its exit code.
 func Main(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := watchSignals()
 	defer stop()
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
 	a := &app{stdout: os.Stdout, stderr: os.Stderr, interrupted: ctx.Done(), opened: map[string]record.Signer{}}
 	defer a.flushOutput()

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/term"
+
+	"github.com/ark-registry/ark/internal/cli/files"
 )
 
 var errInterrupted = errors.New("interrupted")
@@ -54,7 +56,7 @@ const passphraseFile = "ARK_PASSPHRASE_FILE"
 // askPassphrase is a keyfile.Prompt for a key that exists.
 func (a *app) askPassphrase(path string) (string, error) {
 	if file := os.Getenv(passphraseFile); file != "" {
-		text, err := os.ReadFile(file)
+		text, err := files.ReadText(file, files.MaxSmall)
 		if err != nil {
 			return "", fmt.Errorf("$%s: %v", passphraseFile, err) // not wrapped: it is not the key that is missing
 		}

@@ -70,7 +70,7 @@ func explainCertFile(path string, err error) error {
 }
 
 func parseCertFile(path string) (file cert.File, err error) {
-	text, err := os.ReadFile(path)
+	text, err := files.ReadText(path, files.MaxCertificates)
 	if err != nil {
 		return file, err
 	}

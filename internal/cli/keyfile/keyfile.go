@@ -97,7 +97,7 @@ type file struct {
 }
 
 func load(path string) (*file, error) {
-	text, err := os.ReadFile(path)
+	text, err := files.ReadText(path, files.MaxSmall)
 	if err != nil {
 		return nil, err
 	}
