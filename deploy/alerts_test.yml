@@ -8,6 +8,10 @@ tests:
       - {series: 'ark_operator_catch_up_bytes_total{instance="waiting"}', values: 0x20}
       - {series: 'ark_operator_state{instance="fetching", state="recovering"}', values: 1x20}
       - {series: 'ark_operator_catch_up_bytes_total{instance="fetching"}', values: 0+1000x20}
+      - {series: 'ark_operator_awaits{instance="booted", what="vouch"}', values: 1x20}
+      - {series: 'ark_operator_awaits{instance="booted", what="true-end"}', values: 0x20}
+      - {series: 'ark_operator_awaits{instance="newcomer", what="true-end"}', values: 1x20}
+      - {series: 'ark_operator_awaits{instance="rejoined", what="vouch"}', values: 1x12 0x7}
 
       - {series: 'ark_operator_waiting_writes{instance="cut-off"}', values: 3x20}
       - {series: 'ark_operator_due_total{instance="cut-off"}', values: 7x20}
@@ -66,3 +70,5 @@ tests:
           - {labels: '{alertname="ArkOperatorFallingBehind", instance="small"}', value: 1}
           - {labels: '{alertname="ArkLaneBackedUp", instance="swamped"}', value: 1}
           - {labels: '{alertname="ArkLinkDown", instance="firewalled"}', value: 1}
+          - {labels: '{alertname="ArkOperatorAwaitsVouch", instance="booted"}', value: 1}
+          - {labels: '{alertname="ArkOperatorAwaitsTrueEnd", instance="newcomer"}', value: 1}

@@ -23,6 +23,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ark": main})
 func TestScripts(t *testing.T) { runScripts(t, "testdata") }
 
 // runScripts gives each script a home, the repository as $REPO, and ports of its own: $PORT and the 89 after it, $HTTP and $DNS.
+// To empty its $ARK_RUNTIME_DIR is to reboot its machines.
 func runScripts(t *testing.T, dir string) {
 	repo, err := filepath.Abs("../..")
 	if err != nil {
@@ -32,6 +33,10 @@ func runScripts(t *testing.T, dir string) {
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			port, err := freePorts(env)
+			if memory, err := os.MkdirTemp("/dev/shm", "ark-test-"); err == nil {
+				env.Setenv("ARK_RUNTIME_DIR", memory)
+				env.Defer(func() { os.RemoveAll(memory) })
+			}
 			env.Setenv("HOME", filepath.Join(env.WorkDir, "home"))
 			env.Setenv("REPO", repo)
 			env.Setenv("PORT", strconv.Itoa(port))

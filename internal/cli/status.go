@@ -13,6 +13,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -25,7 +26,8 @@ type operatorView struct {
 	Name        string        `json:"name"`
 	Country     string        `json:"country"`
 	State       string        `json:"state"`
-	Unproven    bool          `json:"unproven"` // no epoch has granted its request to rejoin since it started
+	Unproven    bool          `json:"unproven"`         // no epoch has granted its request to rejoin yet
+	Awaits      string        `json:"awaits,omitempty"` // what it needs from a person
 	Error       string        `json:"error,omitempty"`
 	RoundTripMS float64       `json:"round_trip_ms"`
 	Roster      uint64        `json:"roster"`
@@ -73,7 +75,7 @@ const momentBehind = 3
 
 func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	view := operatorView{
-		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, Unproven: s.Unproven, RoundTripMS: s.RoundTrip.Seconds() * 1000,
+		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, Unproven: s.Unproven, Awaits: s.Awaits, RoundTripMS: s.RoundTrip.Seconds() * 1000,
 		Roster: s.Roster, Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting, LaneBytes: s.Lanes,
 		Accuses:   operatorNames(r, s.Convicted),
 		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
@@ -139,9 +141,9 @@ func (a *app) statusCommand() *cobra.Command {
 it cannot reach. WAITING counts the writes that it has taken from clients and not answered.
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
-whenever the roster changes or an operator rejoins, as it does after every start. Until that is
-granted it may vote, but vouches for no lookup. Checkpoints are verified; the rest is each
-operator's own word.
+whenever the roster changes or an operator rejoins, as it does after its machine has booted. Until
+that is granted it may vote, but answers for no lookup. If an operator awaits a person, the last
+lines say what to type. Checkpoints are verified; the rest is each operator's own word.
 
 It exits with 6 if a shard has fewer than 9 operators live, and with 8 if two certified
 checkpoints conflict, which takes more than 4 liars.`,
@@ -175,6 +177,7 @@ func (a *app) status(ctx context.Context, c *client.Client, links, lanes bool) e
 		}
 		for _, shard := range shards {
 			a.printShard(shard)
+			a.printAwaited(shard)
 			if links {
 				a.printGrid(shard, "MS TO", "from", operatorView.link)
 			}
@@ -221,12 +224,35 @@ func (a *app) printShard(s shardView) {
 		a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	}
 	if s.Unproven > 0 {
-		a.printf("%d of the live have yet to be granted, and vouch for no lookup. Restart no other operator until then.", s.Unproven)
+		a.printf("%d of the live have yet to be granted, and answer for no lookup. Restart no other operator until then.", s.Unproven)
 	}
 	if s.Log == nil {
 		a.printf("Too few operators agree on a leader.")
 	} else {
 		a.printf("The leader is %s, in view %d of epoch %d.", oneLine(s.Operators[s.Log.Leader].Name), s.Log.View, s.Log.Epoch)
+	}
+}
+
+// printAwaited says which operators need a person, and what that person has to do.
+func (a *app) printAwaited(s shardView) {
+	for _, need := range []struct {
+		awaited wire.Awaited
+		advice  string
+	}{
+		{wire.AVouch, "Each administrator who knows that the machine has not been restored from a snapshot or a backup runs there:\n" +
+			"  ark operator vouch --config FILE"},
+		{wire.ATrueEnd, "Its administrator asks the outgoing party for the \"end\" in that operator's log, and starts it again with:\n" +
+			"  ark operator run --config FILE --true-end DIGEST"},
+	} {
+		var names []string
+		for _, o := range s.Operators {
+			if o.Awaits == need.awaited.String() {
+				names = append(names, oneLine(o.Name))
+			}
+		}
+		if len(names) > 0 {
+			a.printf("A PERSON IS NEEDED for shard %d at %s.\n%s", s.Shard, strings.Join(names, ", "), need.advice)
+		}
 	}
 }
 
@@ -279,6 +305,9 @@ func (o operatorView) notes(log *logView) string {
 	}
 	if o.State == "live" && o.Unproven {
 		notes = append(notes, "votes from its disk, not yet granted")
+	}
+	if o.Awaits != "" {
+		notes = append(notes, "awaits "+o.Awaits)
 	}
 	if o.PagesHave < o.PagesWant {
 		notes = append(notes, fmt.Sprintf("catching up: %d of %d pages (%.0f%%), %.1f MB fetched",

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -226,24 +227,28 @@ func initShard(path string, settings config.Operator) error {
 // excuseCopy lets a registry start that has been copied whole, as to a new laptop. Each operator would otherwise take its directory
 // for an old backup, and with all their memories lost none could ever rejoin.
 func (c *Cluster) excuseCopy() error {
-	var copies []custody.Paths
+	copies := map[custody.Paths]record.PublicKey{}
 	for _, s := range seats {
 		for shard := range c.Shards {
 			settings, err := config.ReadOperator(filepath.Join(c.Dir, s.name, shardName(shard)+".toml"))
 			if err != nil {
 				return err
 			}
+			key, err := keyfile.Read(settings.Key)
+			if err != nil {
+				return err
+			}
 			paths := custody.Locate(settings.Data, settings.Keep, c.Genesis.ID(), shard)
-			switch found, err := custody.Inspect(paths, record.PublicKey{}); {
+			switch found, err := custody.Inspect(paths, key.Public()); {
 			case err != nil || found.HasLog && found.Restored == "":
 				return err
 			case found.HasLog:
-				copies = append(copies, paths)
+				copies[paths] = key.Public()
 			}
 		}
 	}
-	for _, paths := range copies {
-		if err := custody.Excuse(paths); err != nil {
+	for paths, key := range copies {
+		if err := custody.Excuse(paths, key); err != nil {
 			return err
 		}
 	}
@@ -276,6 +281,14 @@ func (c *Cluster) Start(ctx context.Context, died func(error)) error {
 	path := filepath.Join(c.Dir, "dns")
 	gateway := &process{path: path, admin: admin, args: c.command("dns", admin, "--listen", c.DNS, "--dnssec-key", path+".key", "--anchor", c.AnchorPath())}
 
+	// All the operators share this machine, so no restore of it can leave some of them behind the others.
+	vouching, stopVouching := context.WithCancel(ctx)
+	var vouchers sync.WaitGroup
+	defer vouchers.Wait()
+	defer stopVouching()
+	for _, p := range operators {
+		vouchers.Go(func() { custody.Vouch(vouching, p.path) }) // If that fails and is needed, the operator is not ready, and its log says why.
+	}
 	for _, stage := range [][]*process{operators, mirrors, {gateway}} {
 		for _, p := range stage {
 			if err := p.start(died); err != nil {

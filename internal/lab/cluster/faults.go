@@ -101,7 +101,7 @@ func (c *Cluster) do(f workload.Fault) error {
 	case workload.Wipe:
 		running := slices.DeleteFunc(slices.Clone(f.Operators), c.dead)
 		c.crash(f.Operators, "wiped")
-		return errors.Join(each(processes, func(p *process) error { return empty(p.Server.Dir) }), c.restart(running))
+		return errors.Join(each(processes, wipe), c.restart(running))
 	case workload.Rollback:
 		c.crash(f.Operators, "rolled back")
 		return errors.Join(each(processes, rollBack), c.restart(f.Operators))
@@ -191,6 +191,10 @@ func (c *Cluster) snapshot(p *process) error {
 	return nil
 }
 
+func wipe(p *process) error {
+	return errors.Join(intactFile(IntactPath(p.Server.Dir)).remove(), empty(p.Server.Dir))
+}
+
 func rollBack(p *process) error {
 	if err := p.snapshotted(); err != nil {
 		return err
@@ -199,7 +203,7 @@ func rollBack(p *process) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(empty(p.Server.Dir), image.copyTo(p.Server.Dir))
+	return errors.Join(wipe(p), image.copyTo(p.Server.Dir))
 }
 
 // Mend ends what the faults left: it heals the network, resumes the paused and restarts the dead.

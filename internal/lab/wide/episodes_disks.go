@@ -150,7 +150,13 @@ func (s *script) damage() {
 // fiveOldDisks would fork the registry, though nobody lies. Four operators are down while the other nine save writes. Then five of
 // those nine are restored from backups, and the four that know better are down for a while. The five must count as having lost their
 // disks, so the registry has to wait, even once the four are back, until it is rescued.
-func (s *script) fiveOldDisks() {
+func (s *script) fiveOldDisks() { s.fiveGoBack("old disks", s.restore) }
+
+// fiveSnapshots is the same with whole machines, on which nothing shows that they have gone back. To the nine that then run, it looks
+// just like a power cut, and only the lack of anybody's word for those five keeps them from voting.
+func (s *script) fiveSnapshots() { s.fiveGoBack("been restored whole", s.rollBack) }
+
+func (s *script) fiveGoBack(how string, goBack func(...*node)) {
 	list := s.rng.Perm(seats)
 	behind, old, wise := s.ofSeats(list[:4]...), s.ofSeats(list[4:9]...), s.ofSeats(list[9:]...)
 	s.pause(s.allOperators()...)
@@ -160,9 +166,9 @@ func (s *script) fiveOldDisks() {
 	s.sleep(5 * time.Second)
 	s.kill(slices.Concat(wise, s.mirrors)...)
 	lostAt := s.rec.now()
-	s.restore(old...)
+	goBack(old...)
 	s.start(slices.Concat(behind, old)...)
-	s.note("%v were down for 5 s; now %v have old disks, and %v are down", list[:4], list[4:9], list[9:])
+	s.note("%v were down for 5 s; now %v have %s, and %v are down", list[:4], list[4:9], how, list[9:])
 	s.window(event{Kind: kindOutage}, func() {
 		s.sleep(15 * time.Second)
 		s.start(s.all()...)

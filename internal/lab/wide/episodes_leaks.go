@@ -75,6 +75,7 @@ func (s *script) ghostsOf(operators []*node) (ghosts []*node) {
 		ghost.mayExit.Store(true)
 		must(os.Rename(s.path("old-%s", n.name), s.path("old-%s", ghost.name)))
 		s.rollBack(ghost)
+		ghost.machine.rolledBack = false // The thief vouches for anything.
 		ghosts = append(ghosts, ghost)
 	}
 	return ghosts

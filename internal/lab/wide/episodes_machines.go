@@ -65,7 +65,7 @@ func (s *script) files() {
 		file := get(filepath.Glob(s.path("%s/%s", n.data(), []string{"ledger-pages", "ledger-checkpoint", "wal-0*"}[i%3])))[0]
 		future := inFutureFormat(get(os.ReadFile(file)))
 		must(os.WriteFile(file, future, 0o600))
-		code := s.runBrieflyOn(n.host, "operator", "run", "--config", s.configure(n))
+		code := s.runBrieflyOn(n, "operator", "run", "--config", s.configure(n))
 		after, _ := os.ReadFile(file)
 		s.rec.check(filesAreKept, code == exitUsage && bytes.Equal(future, after), 0, "with %s in a future format, %s exited with %d, and kept it: %t", file, n.name, code, bytes.Equal(future, after))
 	}
@@ -85,8 +85,8 @@ func inFutureFormat(file []byte) []byte {
 // runBriefly runs ark, and kills it if it goes on for long, as a server would. It returns the exit code.
 func (s *script) runBriefly(args ...string) int { return s.runOrKill(s.ark(args...)) }
 
-func (s *script) runBrieflyOn(host int, args ...string) int {
-	return s.runOrKill(s.command(slices.Concat(s.enter(host), []string{s.program(ark)}, args)...))
+func (s *script) runBrieflyOn(n *node, args ...string) int {
+	return s.runOrKill(s.at(n, s.command(slices.Concat(s.enter(n.host), []string{s.program(ark)}, args)...)))
 }
 
 func (s *script) runOrKill(cmd *exec.Cmd) int {

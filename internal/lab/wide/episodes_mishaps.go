@@ -64,6 +64,7 @@ func (s *script) wrongLogs() {
 		for _, n := range victims {
 			if n.shard == 0 {
 				s.kill(n)
+				s.doubt(n)
 				n.tampered = true
 				harms[0](n)
 				harms = append(harms[1:], harms[0])

@@ -39,6 +39,11 @@ func (s *script) powerCutSome() {
 	for _, count := range []int{s.spare(), 7} {
 		victims := s.ofSeats(s.honestSeats(count)...)
 		s.powerCut(victims...)
+		for _, n := range victims { // So few must return with no administrator.
+			n.machine.Lock()
+			n.machine.booted = count > s.spare()
+			n.machine.Unlock()
+		}
 		s.note("cut the power of %s", seatsOf(victims))
 		s.wait(2 * time.Second)
 		s.recover()

@@ -3,6 +3,7 @@ package wide
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 )
@@ -54,7 +55,10 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	}
 	e.GivenUp = s.givenUp(signed[0])
 	for _, n := range parties {
-		s.do(s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n)}, signed)...))
+		s.do(s.at(n, s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n)}, signed)...)))
+		if n.lab {
+			must(os.WriteFile(s.intactFile(n), nil, 0o644))
+		}
 	}
 	s.rec.add(e)
 	s.abandon(e.GivenUp)
@@ -67,7 +71,7 @@ func (s *script) halt(n *node, survey string) string {
 	var said struct {
 		Code string `json:"halt_code"`
 	}
-	must(json.Unmarshal(get(s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey, "--json").Output()), &said))
+	must(json.Unmarshal(get(s.at(n, s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey, "--json")).Output()), &said))
 	return said.Code
 }
 

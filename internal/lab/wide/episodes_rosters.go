@@ -15,10 +15,7 @@ import (
 func (s *script) changeRoster(draft func(*roster.Roster) (record.Content, error), meanwhile func()) bool {
 	present := s.observer.Verifier().Roster()
 	change := s.signOffline(get(draft(present)), present)
-	epochs := make([]uint64, s.shards)
-	for shard := range epochs {
-		epochs[shard] = s.epoch(shard)
-	}
+	epochs := s.epochs()
 	var err error
 	took, ok := s.until(stall, func() bool {
 		ctx, cancel := context.WithTimeout(s.ctx, writeLimit)

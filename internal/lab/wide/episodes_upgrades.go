@@ -99,3 +99,27 @@ func (s *script) upgradeInTurn() {
 		s.demandLive(upgradesLoseNothing, "after: "+s.latest, n)
 	}
 }
+
+// rollingRestart stops and starts every honest operator as an upgrade would, each as soon as the one before says that it is ready.
+// Every request is owed an answer meanwhile, and no epoch may end for it.
+func (s *script) rollingRestart() {
+	s.sleep(2 * time.Second) // An epoch that the last episode has brought about is over by then.
+	before := s.epochs()
+	s.note("every operator is restarted in turn")
+	s.window(event{Kind: kindServed}, func() {
+		for _, n := range honest(s.allOperators()) {
+			s.stop(n)
+			s.start(n)
+			s.demandLive(restartedOperatorsReturn, "while "+s.latest, n)
+		}
+	})
+	after := s.epochs()
+	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || slices.Equal(before, after), 0, "restarts have ended the epochs %v, and begun %v", before, after)
+}
+
+func (s *script) epochs() (byShard []uint64) {
+	for shard := range s.shards {
+		byShard = append(byShard, s.epoch(shard))
+	}
+	return byShard
+}

@@ -60,6 +60,7 @@ var suite = []namedPlan{
 	{"leaks", "--rate 60 --episodes retired-keys,kill-all"},
 	{"machines", "--rate 60 --episodes flood,files,wrong-clocks,outage,rekey,chaos"},
 	{"backups", "--rate 60 --mirrors 2 --episodes crash-loop,restore-in-turn,five-old-disks"},
+	{"restarts", "--rate 60 --mirrors 2 --episodes rolling-restart,power-cut,rolling-restart,five-snapshots"},
 	{"returns", "--rate 60 --liars 3,8 --episodes operators-old,wiped-alone,primary-old,wipes-and-kills"},
 	{"mishaps", "--rate 60 --shards 2 --mirrors 2 --episodes second-processes,disks-fail,wrong-logs,rot-everywhere,wrong-requests"},
 	{"years", "--rate 20 --mirrors 2 --episodes long-sleepers,rescue-in-change,many-changes"},

@@ -117,6 +117,7 @@ func (o options) runPlan(ctx context.Context, out io.Writer) error {
 
 func (o options) record(ctx context.Context, out io.Writer, path string) {
 	c := &cluster{network: get(newNetwork()), plan: o.plan, dir: o.dir, bin: o.bin, rec: newRecorder(path)}
+	c.memories = get(os.MkdirTemp("/dev/shm", "arkcheck-"))
 	defer c.close()
 	c.commands = c.program(ark)
 	c.found()

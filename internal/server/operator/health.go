@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
@@ -145,3 +146,9 @@ func (o *Operator) watchLinks() {
 		}
 	}
 }
+
+// Rosters returns the operator's verifier, which knows every roster that the operator does.
+func (o *Operator) Rosters() *cert.Verifier { return o.verifier }
+
+// Checkpoint returns the newest that the ledger holds, or nil. Unlike Status it is never a moment behind.
+func (o *Operator) Checkpoint() *cert.CertifiedCheckpoint { return o.ledger.Checkpoint() }

@@ -193,9 +193,15 @@ func (r *Rig) Pause(seats ...int) { child.Pause(r.running(seats...)...) }
 func (r *Rig) Wipe(seats ...int) {
 	r.Kill(seats...)
 	for _, seat := range seats {
-		r.try(os.RemoveAll(r.path("data-%d", seat)))
+		r.removeDisk(seat)
 		r.try(os.Mkdir(r.path("data-%d", seat), 0o700))
 	}
+}
+
+// removeDisk also removes the file by which arklab knows a disk to be intact, so that nothing speaks for the one that takes its place.
+func (r *Rig) removeDisk(seat int) {
+	r.try(os.RemoveAll(r.path("data-%d", seat)))
+	r.try(os.RemoveAll(r.path("data-%d.intact", seat)))
 }
 
 // Snapshot copies the seats' disks as they are at one moment.
@@ -211,7 +217,7 @@ func (r *Rig) Snapshot(seats ...int) {
 func (r *Rig) RollBack(seats ...int) {
 	r.Kill(seats...)
 	for _, seat := range seats {
-		r.try(os.RemoveAll(r.path("data-%d", seat)))
+		r.removeDisk(seat)
 		r.try(os.Rename(r.path("snapshot-%d", seat), r.path("data-%d", seat)))
 	}
 }

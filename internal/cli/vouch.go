@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/custody"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// vouchWait is how long "vouch" waits for a running operator, which answers within a moment unless its machine is starved.
+const vouchWait = 10 * time.Second
+
+func (a *app) vouchCommand() *cobra.Command {
+	return configured(&cobra.Command{
+		Use:   "vouch",
+		Short: "Tell a running operator that its machine has not been restored",
+		Long: `After its machine has booted, an operator cannot tell a power cut from a snapshot that has been put back. So
+it waits until nine others have let it in. When five or more are in that state or down, nobody can be let
+in, and "ark status" shows who awaits a vouch.
+
+If you know that nothing on this machine has been restored, copied or lost since the operator last ran, say
+so with this, for each shard. It then votes from its disk. If that is untrue, the operator counts among the
+four that may lie, so never run this from a script that starts the machine.`,
+		Example: "  ark operator vouch --config /etc/ark/0.toml",
+	}, a.vouch)
+}
+
+func (a *app) vouch(ctx context.Context, s *operatorSetup) error {
+	if found, err := custody.Inspect(s.paths(), s.key.Public()); err != nil {
+		return s.explainCustody(err)
+	} else if !found.HasLog || found.Restored != "" {
+		return fail(exitRefused, "%s is empty or has been put back from a copy, and no word can make up for that.\n"+
+			"Its operator rejoins once nine others are live. If five have lost their disks, see docs/recovery.md.", s.Data)
+	}
+	if err := s.checkLabel(disk.ReadOnly(s.Data)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, vouchWait)
+	defer cancel()
+	if err := custody.Vouch(ctx, s.Data); errors.Is(err, custody.ErrNotRunning) {
+		return fail(exitUnavailable, "%s: %w. Start it, and vouch then.", s.Data, err)
+	} else if err != nil {
+		return s.explainCustody(err)
+	}
+	a.report(map[string]any{"data": s.Data, "shard": s.Shard}, func() {
+		a.printf("Vouched for %s. The operator votes as soon as it is needed; see \"ark status\".", s.Data)
+	})
+	return nil
+}
+
+// mayVoteFromDisk reports whether something speaks for an operator's log, given the checkpoint that its ledger has reached.
+//
+// Whoever runs "init", or applies a rescue, declares that the key has signed nothing that the new log lacks. That is false if the
+// command is repeated after a disk has been lost with its keep. So the declaration only lets the key's first epoch begin, and lapses
+// once a checkpoint shows that the peers have begun it.
+func mayVoteFromDisk(trust custody.Trust, v *cert.Verifier, key record.PublicKey, k *cert.CertifiedCheckpoint) bool {
+	if trust != custody.Declared || k == nil || k.Certificate == nil || k.Number <= v.LastRestart(k.Shard) {
+		return trust != custody.Doubted
+	}
+	signers := v.RosterAt(k.Certificate.Members[0].Header.Roster)
+	if signers == nil {
+		return false
+	}
+	_, seated := signers.Seat(key)
+	return !seated
+}
+
+// noteProven returns an operator's Config.Proven. A note that cannot be changed would speak for too much, so that stops the operator.
+func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
+	return func(grant *node.Grant) {
+		if err := data.NoteProven((*custody.Grant)(grant)); err != nil {
+			s.tasks.Go(func() error { return err })
+		}
+	}
+}
+
+// readiness says why the next operator must not be stopped yet. One that votes but is unproven still counts among the four faults.
+func readiness(status wire.Status) error {
+	switch {
+	case status.Awaits != wire.Nothing:
+		return errors.New(status.State.String() + ", and awaits " + status.Awaits.String())
+	case status.State != wire.Live:
+		return errors.New(status.State.String())
+	case status.Unproven:
+		return errors.New("live, but not yet granted")
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/node"
+)
+
+// A lab's machine never really boots, and its rollbacks are meant to leave no trace. So a file beside an operator's directory stands
+// for both the machine's memory and an administrator who vouches at once. The disk is intact while that file exists, and whoever
+// wipes the disk or rolls it back must remove it. The file holds the operator's last grant, or is empty as after a power cut.
+type intactFile string
+
+// IntactPath returns where that file lies for a data directory.
+func IntactPath(dir string) string { return filepath.Clean(dir) + ".intact" }
+
+type datedGrant struct {
+	node.Grant
+	At time.Time
+}
+
+func (f intactFile) exists() bool {
+	_, err := os.Stat(string(f))
+	return err == nil
+}
+
+// vouch leaves the file there, without a grant.
+func (f intactFile) vouch() error { return os.WriteFile(string(f), nil, 0o644) }
+
+func (f intactFile) remove() error { return os.RemoveAll(string(f)) }
+
+func (f intactFile) grant() *node.Grant {
+	var last datedGrant
+	if text, err := os.ReadFile(string(f)); err != nil || json.Unmarshal(text, &last) != nil || time.Since(last.At) >= node.GrantLife {
+		return nil
+	}
+	return &last.Grant
+}
+
+// noteProven returns an operator's Config.Proven. It overwrites the file in place, which does not wait for a busy disk as a rename may.
+func (f intactFile) noteProven(log *slog.Logger) func(*node.Grant) {
+	const size = 512
+	return func(grant *node.Grant) {
+		var text []byte
+		if grant != nil {
+			text, _ = json.Marshal(datedGrant{*grant, time.Now()})
+		} else if !f.exists() {
+			return
+		}
+		file, err := os.OpenFile(string(f), os.O_WRONLY|os.O_CREATE, 0o644)
+		if err == nil {
+			_, err = fmt.Fprintf(file, "%-*s", size, text)
+			err = errors.Join(err, file.Close())
+		}
+		if err != nil {
+			log.Error("the grant cannot be noted", "err", err)
+		}
+	}
+}

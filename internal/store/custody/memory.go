@@ -1,0 +1,254 @@
+package custody
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// The keep can show that a directory is old, but never that it is not, since one snapshot may have taken both back. A note in the
+// machine's memory can: no snapshot of a disk holds it, and it is gone once the machine has booted. So a process that has merely been
+// killed finds its log intact, and one on a machine that may have been restored does not.
+//
+// The notes lie in a tmpfs that all users share, because root prepares a directory that another user then runs. So each command makes a
+// note of its own, under a name that nobody can take first, and reads only those of root, of its own user and of the data's owner.
+
+// MemoryVariable names a tmpfs to use in place of /dev/shm. Every command of one operator must see the same.
+const MemoryVariable = "ARK_RUNTIME_DIR"
+
+func memoryDir() string { return cmp.Or(os.Getenv(MemoryVariable), "/dev/shm") }
+
+var memoFormat = disk.Format{Kind: "memo", Version: 1}
+
+// A Trust is what speaks for a log. That a log is the one which the last run left is not enough, since that run may have begun on an
+// old one.
+type Trust uint64
+
+const (
+	// Doubted means that nothing does.
+	Doubted Trust = iota
+	// Declared means that a person began this log, or gave it to a new key, and so said that the key has signed nothing that it lacks.
+	// That is easily said twice, so it holds only until the key's peers are seen to have begun without it.
+	Declared
+	// Intact means that the log is the last that the key wrote here, and that a run on it was proven or vouched for.
+	Intact
+)
+
+// A Grant is a node.Grant.
+type Grant struct {
+	Roster record.Digest
+	Nonce  [16]byte
+}
+
+// A memo is the note in memory. It has a fixed size, so that one write replaces it and no kill can leave half of it.
+type memo struct {
+	boot record.Digest // keeps a note that somebody has saved from counting after a reboot
+	progress
+	// earlierRun is the same as run, except while the stamp is being replaced, when a kill may leave the old run in it or the new.
+	earlierRun uint64
+	trust      Trust
+	grant      Grant
+	grantedAt  uint64 // by sinceBoot, or 0 if there is no grant
+}
+
+func (m *memo) Code(c *codec.Codec) {
+	m.boot.Code(c)
+	m.progress.Code(c)
+	codeFixed(c, &m.earlierRun, (*uint64)(&m.trust), &m.grantedAt)
+	m.grant.Roster.Code(c)
+	c.Fixed(m.grant.Nonce[:])
+}
+
+// describes reports whether a note is of the directory as it is. The log may go further, by a frame that was written just before a kill.
+// Nobody has been told of that frame, since the note is written first.
+func (m memo) describes(r *records) bool {
+	ofThisRun := !r.unstamped() && (r.stamp.run == m.run || r.stamp.run == m.earlierRun)
+	return ofThisRun && !r.stampDamaged && m.segment+m.size > 0 && r.reaches(m.position) && !differ(m.born, r.segments[m.segment].born)
+}
+
+// accuses reports whether a note shows that the directory has been put back. One that only a person's declaration has left does not,
+// since a key may be prepared in several places.
+func (m memo) accuses(r *records) bool {
+	if m.trust == Declared || r.stampDamaged {
+		return false
+	}
+	return r.stamp.run < m.earlierRun || r.stamp.run == m.run && !r.reaches(m.position)
+}
+
+// A memoFile is where a note lies.
+type memoFile struct {
+	path, key string
+	serial    uint64 // is higher for each later note of the key
+}
+
+func keyInName(key record.PublicKey) string { return fmt.Sprintf("%.16x", key[:]) }
+
+// memoFiles lists the notes of every key that has run this shard here, newest first.
+func (p Paths) memoFiles() (files []memoFile) {
+	if p.Memory == "" || !inMemory(filepath.Dir(p.Memory)) {
+		return nil
+	}
+	entries, _ := os.ReadDir(filepath.Dir(p.Memory)) // Without notes an operator is only more careful.
+	for _, entry := range entries {
+		f := memoFile{path: filepath.Join(filepath.Dir(p.Memory), entry.Name())}
+		_, err := fmt.Sscanf(entry.Name(), filepath.Base(p.Memory)+"-%32s-%d-", &f.key, &f.serial)
+		if err == nil && isOurs(entry, p.Data) {
+			files = append(files, f)
+		}
+	}
+	slices.SortFunc(files, func(a, b memoFile) int { return cmp.Compare(b.serial, a.serial) })
+	return files
+}
+
+// read returns a blank note for one that is damaged, of another release, or of another boot.
+func (f memoFile) read() (m memo) {
+	file, err := os.Open(f.path)
+	if err != nil {
+		return memo{}
+	}
+	defer file.Close()
+	const tooLong = 4096
+	contents, err := io.ReadAll(io.LimitReader(file, tooLong))
+	if err != nil || memoFormat.Decode(contents, &m) != nil || m.boot != bootID() {
+		return memo{}
+	}
+	return m
+}
+
+// readMemos returns the newest note of each key, by keyInName.
+func (p Paths) readMemos() map[string]memo {
+	memos := map[string]memo{}
+	for _, f := range p.memoFiles() {
+		if _, seen := memos[f.key]; !seen {
+			memos[f.key] = f.read()
+		}
+	}
+	return memos
+}
+
+// chooseMemo returns a key's note. A key that has never run here may be taking over the directory of the key before it.
+func (r *records) chooseMemo(key record.PublicKey, memos map[string]memo) memo {
+	if own, found := memos[keyInName(key)]; found || r.keys.find(key).ranUnder > 0 {
+		return own
+	}
+	for _, m := range memos {
+		if m.trust == Intact && m.describes(r) {
+			return memo{progress: m.progress, earlierRun: m.earlierRun, trust: Declared}
+		}
+	}
+	return memo{}
+}
+
+// forgetMemos removes a key's notes but one, as far as this user may. A note that stays counts for nothing beside a newer one.
+func (p Paths) forgetMemos(key record.PublicKey, but string) {
+	for _, f := range p.memoFiles() {
+		if f.key == keyInName(key) && f.path != but {
+			os.Remove(f.path)
+		}
+	}
+}
+
+// createMemo makes a note that takes the place of all before it.
+func (p Paths) createMemo(key record.PublicKey, m memo) (*os.File, error) {
+	dir := filepath.Dir(p.Memory)
+	if p.Memory == "" || !inMemory(dir) || bootID() == (record.Digest{}) {
+		return nil, fmt.Errorf("%s is not a tmpfs of Linux", dir)
+	}
+	var serial uint64
+	if files := p.memoFiles(); len(files) > 0 {
+		serial = files[0].serial + 1
+	}
+	// The note gets its name only once it is whole, or a kill just now would cost the operator the one before.
+	file, err := os.CreateTemp(dir, ".ark-")
+	if err != nil {
+		return nil, err
+	}
+	path := fmt.Sprintf("%s-%s-%d-%s", p.Memory, keyInName(key), serial, rand.Text())
+	if err = errors.Join(m.writeTo(file), file.Chmod(0o644)); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	p.forgetMemos(key, path)
+	return file, nil
+}
+
+func (m memo) writeTo(file *os.File) error {
+	m.boot = bootID()
+	contents, err := memoFormat.Encode(&m)
+	if err == nil {
+		_, err = file.WriteAt(contents, 0)
+	}
+	return err
+}
+
+// beginMemo must come before a directory is stamped. If there is no room for a note, the operator does without.
+func (d *Dir) beginMemo(next progress) error {
+	if d.memoFile == nil {
+		if d.memoFile, d.NoMemory = d.records.createMemo(d.key, d.memo); d.NoMemory != nil {
+			d.records.forgetMemos(d.key, "")
+		}
+	}
+	return d.changeMemo(func(m *memo) { m.progress, m.earlierRun = next, d.records.stamp.run })
+}
+
+// changeMemo fails only if a note is left that says too much, so the operator must then stop.
+func (d *Dir) changeMemo(change func(*memo)) error {
+	d.memoLock.Lock()
+	defer d.memoLock.Unlock()
+	if change(&d.memo); d.memoFile == nil {
+		return nil
+	}
+	return d.memo.writeTo(d.memoFile)
+}
+
+func (m *memo) doubt() { m.trust, m.grantedAt = Doubted, 0 }
+
+// Trust returns what speaks for the log at present. Any goroutine may call it.
+func (d *Dir) Trust() Trust {
+	d.memoLock.Lock()
+	defer d.memoLock.Unlock()
+	return d.memo.trust
+}
+
+// Grant returns the grant by which a run on this very log was last proven, unless that is too long ago. The clock is one that
+// nobody can set, and that goes on while the machine sleeps.
+func (d *Dir) Grant(life time.Duration) *Grant {
+	d.memoLock.Lock()
+	defer d.memoLock.Unlock()
+	if age := sinceBoot() - time.Duration(d.memo.grantedAt); d.memo.grantedAt == 0 || age < 0 || age >= life {
+		return nil
+	}
+	return new(d.memo.grant)
+}
+
+// NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log stays the last that it wrote.
+func (d *Dir) NoteProven(grant *Grant) error {
+	return d.changeMemo(func(m *memo) {
+		if m.grantedAt = 0; grant != nil {
+			m.trust, m.grant, m.grantedAt = Intact, *grant, uint64(sinceBoot())
+		}
+	})
+}
+
+// Declare notes that the caller has just begun the log, for a key's first start or for a rescue. It must follow Prepare or Begin.
+func (d *Dir) Declare() (err error) {
+	r := d.records
+	if r.segments, err = readSegments(r.Data); err != nil {
+		return err
+	}
+	return d.changeMemo(func(m *memo) {
+		*m = memo{progress: progress{r.stamp.run, r.end()}, earlierRun: r.stamp.run, trust: Declared}
+	})
+}
