@@ -110,6 +110,7 @@ func (a *app) editCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.base.register(cmd)
 	return cmd
 }
 
