@@ -22,6 +22,8 @@ type Operator struct {
 	Keep    string `toml:"keep,omitempty"`
 	Shard   int    `toml:"shard"`
 	Listen  string `toml:"listen"`
+	// RevokedRelays are the public keys of this seat's mirrors whose warrants the operator ignores.
+	RevokedRelays []string `toml:"revoked_relays,omitempty"`
 	// Admin lets a monitor read the metrics and probes. It is off because that port asks for no credentials. Give every operator in
 	// production a private address for it. No gain was measured, and no journal entry discusses it.
 	Admin string `toml:"admin"`
