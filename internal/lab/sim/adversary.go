@@ -152,7 +152,7 @@ func kindOf(m wire.Message) int {
 		return batchKind
 	case *wire.Reports:
 		return reportKind
-	case *wire.Proposal:
+	case *wire.Proposal, *wire.Passed:
 		return proposalKind
 	case *wire.Bundle:
 		return bundleKind
@@ -194,6 +194,14 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 	case *wire.Copy:
 		if a.has(spoiling) {
 			return &wire.Copy{Key: m.Key, Bundle: a.contraband(from.seat, from.shard, 0)}, 0
+		}
+	case *wire.Progress:
+		if a.has(posing) { // To have heard everything brings the leader's deadlines forward.
+			posed := &wire.Progress{Epoch: m.Epoch, Wants: a.size.All()}
+			for seat := range posed.Heard {
+				posed.Heard[seat] = 1 << 40
+			}
+			return posed, 0
 		}
 	case *wire.Pulse:
 		if a.has(posing) {

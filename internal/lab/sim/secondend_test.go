@@ -93,14 +93,16 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 	t.Parallel()
-	forged := side(t, informed, func(w *world) {
-		for range claims {
-			w.claimed(w.coin(0))
-		}
-		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
-		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
-		w.pass(time.Second)
-	})
+	forge := func(claims int) *world {
+		return side(t, informed, func(w *world) {
+			for range claims {
+				w.claimed(w.coin(0))
+			}
+			w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
+			w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
+			w.pass(time.Second)
+		})
+	}
 	side(t, cutOff, func(w *world) {
 		w.claimed("a.ark")
 		saved := w.claimed("b.ark")
@@ -109,7 +111,11 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 		w.await(w.absent)
 		trueEnd := w.at(0).status().Epoch
 		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
-		w.assume(cmp.Compare(forged.at(7).status().Epoch, trueEnd) == order)
+		forged := forge(claims)
+		for tries := 0; cmp.Compare(forged.at(7).status().Epoch, trueEnd) != order; tries++ { // Each claim takes about one checkpoint.
+			w.assume(tries < 12)
+			forged = forge(tries)
+		}
 
 		for seat := range followers.With(outgoing).Seats() {
 			w.machines[seat].switchOff()
