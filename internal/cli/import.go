@@ -78,7 +78,8 @@ func (a *app) genesisImportCommand() *cobra.Command {
 		Short: "Start the registry with names that their owners have signed for",
 		Long: `Verify owners' claims, store them as each shard's checkpoint 0, and write the final genesis file,
 which commits to them and so has a new id. Each FILE holds lines from "ark genesis enrol", or one
-signed draft. The same files in the same order give the same id.
+signed draft. A line that begins with # is a comment. The same files in the same
+order give the same id.
 
 Give the --ledger directory to "ark operator init --import".`,
 		Example: "  ark genesis import claims.txt --genesis genesis.json --ledger imported --out final.json",
@@ -183,17 +184,38 @@ func (im *importer) read(ctx context.Context, path string) error {
 		return err
 	}
 	defer f.Close()
-	lines := bufio.NewScanner(f)
-	for number := 1; lines.Scan() && ctx.Err() == nil; number++ {
-		line := bytes.TrimSpace(lines.Bytes())
-		if number == 1 && bytes.HasPrefix(line, []byte("{")) {
+	lines := bufio.NewScanner(asText(f))
+	lines.Split(scanLines)
+	entries, number := 0, 1
+	for ; lines.Scan() && ctx.Err() == nil; number++ {
+		// Files that are joined into one keep their byte-order marks.
+		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
+		if len(line) == 0 || line[0] == '#' {
+			continue
+		}
+		if entries++; entries == 1 && bytes.HasPrefix(line, []byte("{")) {
 			return im.readDraft(path)
 		}
 		if err := im.addLine(line); err != nil {
 			return fmt.Errorf("%s, by line %d: %w", path, number, err)
 		}
 	}
-	return cmp.Or(lines.Err(), ctx.Err())
+	switch err := cmp.Or(lines.Err(), ctx.Err()); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return fail(exitInvalid, "%s, line %d: too long for a line from \"ark genesis enrol\"", path, number)
+	case err == nil && entries == 0: // An "enrol" that has failed leaves such a file, and a name that misses the import can go to anybody.
+		return fail(exitInvalid, "%s holds no claims: make it again with \"ark genesis enrol\", or leave it out", path)
+	default:
+		return err
+	}
+}
+
+// scanLines is bufio.ScanLines for lines that may also end in a lone "\r".
+func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if at := bytes.IndexAny(data, "\r\n"); at >= 0 && data[at] == '\r' && at+1 < len(data) && data[at+1] != '\n' {
+		return at + 1, data[:at], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 func (im *importer) readDraft(path string) error {
@@ -209,8 +231,8 @@ func (im *importer) readDraft(path string) error {
 }
 
 func (im *importer) addLine(line []byte) error {
-	if len(line) == 0 {
-		return nil
+	if bytes.IndexByte(line, 0) >= 0 {
+		return fail(exitInvalid, "this has zero bytes, so it is not text, or is UTF-16 with no byte-order mark: save it as UTF-8")
 	}
 	raw, decodeErr := base64.StdEncoding.AppendDecode(nil, line)
 	signed, err := record.Parse(raw)

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestAnImportLeavesPagesThatHaveLostTheirCheckpointAlone(t *testing.T) {
@@ -39,4 +41,34 @@ func (u *user) claimsFile(file string, names ...string) string {
 	}
 	must(0, os.WriteFile(u.file(file), []byte(lines.String()), 0o600))
 	return u.file(file)
+}
+
+func TestAnEnrolmentListIsReadAsEditorsSaveIt(t *testing.T) {
+	u := newUser(t)
+	one, two := u.want(exitOK, "genesis", "enrol", "one"), u.want(exitOK, "genesis", "enrol", "two")
+	imports := 0
+	importing := func(code exit, list string) string {
+		imports++
+		path := u.file(fmt.Sprint("list", imports))
+		must(0, os.WriteFile(path, []byte(list), 0o600))
+		if output := u.want(code, "genesis", "import", path, "--ledger", path+".ledger", "--out", path+".json"); code != exitOK {
+			return output
+		}
+		return string(must(os.ReadFile(path + ".json")))
+	}
+	want := importing(exitOK, one+two)
+	for about, list := range map[string]string{
+		"two files with marks, joined": "\ufeff" + one + "\ufeff" + two,
+		"lone returns and a comment":   strings.ReplaceAll("# ours\n"+one+"\n"+two, "\n", "\r"),
+		"UTF-16":                       must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(one + two)),
+	} {
+		if importing(exitOK, list) != want {
+			t.Errorf("%s: another genesis", about)
+		}
+	}
+	for list, cause := range map[string]string{"\n": "holds no claims", one + strings.Repeat("A", 1<<17): "line 2: too long", "A\x00B\x00": "UTF-16"} {
+		if output := importing(exitInvalid, list); !strings.Contains(output, cause) {
+			t.Errorf("%.20q: %s", list, output)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/aymanbagabas/go-udiff"
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
@@ -33,7 +35,7 @@ func (a *app) addCommand() *cobra.Command {
 		Short:   "Add DNS records to a name",
 		Long:    "Add DNS records, and leave the rest of the name's data as it is. Quote each, if there are several." + redoHelp,
 		Example: "  ark add example www A 192.0.2.1\n  ark add example '@ MX 10 mail' 'mail A 192.0.2.25'",
-	}, zone.Add)
+	}, a.addRecords)
 }
 
 func (a *app) removeCommand() *cobra.Command {
@@ -43,11 +45,39 @@ func (a *app) removeCommand() *cobra.Command {
 		Long: "Remove one DNS record, or all of one type, or all of one host. The rest of the name's data stays as it is.\n" +
 			"Quote each, if there are several." + redoHelp,
 		Example: "  ark remove example www A 192.0.2.1\n  ark remove example '@ MX' mail",
-	}, zone.Remove)
+	}, a.removeRecords)
 }
 
-// revisingCommand completes a command that applies revise to the name's data, once for each line that it is given.
-func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, line string) ([]byte, error)) *cobra.Command {
+func (a *app) addRecords(name string, data []byte, lines []string) ([]byte, error) {
+	lines, warnings, err := zone.MendLines(name, data, lines)
+	if a.warnOfRecords(warnings); err != nil {
+		return nil, err
+	}
+	for _, line := range lines {
+		if data, err = zone.Add(name, data, line); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// removeRecords takes a record that is absent for one that has been removed, so that a script can run twice.
+func (a *app) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
+	for _, pattern := range patterns {
+		switch rest, err := zone.Remove(name, data, pattern); {
+		case errors.Is(err, zone.ErrNoMatch):
+			a.notef("%v", err)
+		case err != nil:
+			return nil, err
+		default:
+			data = rest
+		}
+	}
+	return data, nil
+}
+
+// revisingCommand completes a command that applies revise to the name's data and the lines that it is given.
+func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, lines []string) ([]byte, error)) *cobra.Command {
 	var f writeFlags
 	f.register(cmd)
 	f.base.register(cmd)
@@ -62,15 +92,15 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 		}
 		lines := recordLines(args[1:])
 		ch := change{Verb: set, Name: name, Revision: append([]string{cmd.Name()}, lines...), redoable: true}
-		ch.revise = func(from *record.Record) (data []byte, err error) {
-			data = from.Data
-			for _, line := range lines {
-				data, err = revise(name, data, line)
-				if err != nil {
-					return nil, fail(exitUsage, "nothing was written: %w", err)
-				}
+		ch.revise = func(from *record.Record) ([]byte, error) {
+			data, err := revise(name, from.Data, lines)
+			if err != nil {
+				return nil, fail(exitUsage, "nothing was written: %w", err)
 			}
-			return data, a.checkData(name, from.Data, data)
+			if err := a.checkData(name, from.Data, data); err != nil {
+				return nil, err
+			}
+			return data, a.checkServers(cmd.Context(), name, from.Data, data)
 		}
 		return a.write(cmd.Context(), &f, ch)
 	}
@@ -86,10 +116,10 @@ func recordLines(args []string) []string {
 	words := slices.Clone(args)
 	takesText := false
 	for i, word := range words {
-		if takesText && strings.ContainsAny(word, " ;") && !strings.Contains(word, `"`) {
+		if takesText && strings.ContainsAny(word, " ;") && !strings.ContainsAny(word, `"“„`) {
 			words[i] = `"` + word + `"`
 		}
-		takesText = takesText || i > 0 && (strings.EqualFold(word, "TXT") || strings.EqualFold(word, "CAA"))
+		takesText = takesText || i > 0 && (slices.Contains([]string{"TXT", "CAA", "SPF", "URI", "HINFO", "NAPTR", "WALLET"}, strings.ToUpper(word)))
 	}
 	return []string{strings.Join(words, " ")}
 }
@@ -134,11 +164,17 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 		if err != nil {
 			return nil, err
 		}
-		if len(bytes.TrimSpace(data)) == 0 && !bytes.Equal(data, from.Data) {
+		if len(bytes.TrimSpace(data)) == 0 && len(bytes.TrimSpace(from.Data)) > 0 {
 			emptied = true
 			return nil, fail(exitRefused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --file /dev/null", name)
 		}
-		return data, a.checkData(name, from.Data, data)
+		if bytes.Equal(data, from.Data) {
+			return data, nil
+		}
+		if data, err = a.mendData(name, from.Data, data); err != nil {
+			return nil, err
+		}
+		return data, a.checkServers(ctx, name, from.Data, data)
 	}
 	err := a.write(ctx, f, ch)
 	if err != nil && path != "" && !emptied {
@@ -155,21 +191,7 @@ func runEditor(words []string, path string) ([]byte, error) {
 	if err := editor.Run(); err != nil {
 		return nil, fmt.Errorf("nothing was written, since the editor %s failed: %w", words[0], err)
 	}
-	return os.ReadFile(path)
-}
-
-// checkData fails unless data can be served, and warns of the likely slips that were not in the data before.
-func (a *app) checkData(name string, before, data []byte) error {
-	if err := zone.Check(name, data); err != nil {
-		return fail(exitUsage, "%w\nWrite zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", err)
-	}
-	old := zone.Slips(name, before)
-	for _, slip := range zone.Slips(name, data) {
-		if !slices.Contains(old, slip) {
-			a.notef("warning: %s", printable(slip))
-		}
-	}
-	return nil
+	return files.ReadText(path, files.MaxSmall)
 }
 
 // diff returns the lines that differ, with one line around them, marked as a unified diff marks them.

@@ -2,15 +2,22 @@
 package config
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
@@ -46,7 +53,7 @@ type Log struct {
 // Default holds the settings that a file may leave out.
 func Default() Operator { return Operator{Log: Log{Format: "text"}, Limits: admit.Default()} }
 
-// ReadOperator reads and checks an operator's file. Paths in it are relative to the file, and may use $VARIABLES.
+// ReadOperator reads and checks an operator's file. Paths in it are relative to the file, and may use $VARIABLES and begin with ~/.
 func ReadOperator(path string) (Operator, error) {
 	c := Default()
 	if err := decode(path, &c); err != nil {
@@ -55,10 +62,10 @@ func ReadOperator(path string) (Operator, error) {
 	p := problems{path: path}
 	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
 		p.require(*s.value != "", "%s is missing: give its path", s.name)
-		*s.value = resolve(*s.value, path)
+		*s.value = p.resolve(s.name, *s.value)
 	}
 	if c.Keep != "" {
-		c.Keep = resolve(c.Keep, path)
+		c.Keep = p.resolve("keep", c.Keep)
 	} else if data, err := filepath.Abs(c.Data); err == nil {
 		c.Keep = data + ".keep"
 	}
@@ -86,18 +93,17 @@ func ReadLimits(path string) (admit.Limits, error) {
 }
 
 func decode(path string, into any) error {
-	f, err := os.Open(path)
+	text, err := files.ReadText(path, files.MaxSmall)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	err = toml.NewDecoder(f).DisallowUnknownFields().Decode(into)
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return fmt.Errorf("%s: unknown setting\n%s", path, unknown.String())
 	}
 	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := wrong.Position()
-		return fmt.Errorf("%s:%d: cannot read this\n%s", path, line, wrong.String())
+		return fmt.Errorf("%s:%d: cannot read this%s\n%s", path, line, likelyCause(text, line), wrong.String())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -105,13 +111,47 @@ func decode(path string, into any) error {
 	return nil
 }
 
-// resolve expands a path that is named in a file.
-func resolve(path, file string) string {
-	if path = os.ExpandEnv(path); filepath.IsAbs(path) {
+// likelyCause names what an editor may have done to a line that TOML does not allow, or returns "".
+func likelyCause(text []byte, line int) string {
+	lines := strings.Split(string(text), "\n")
+	switch wrong := strings.TrimSuffix(lines[min(max(line, 1), len(lines))-1], "\r"); {
+	case strings.Contains(wrong, "\x00"), !utf8.ValidString(wrong):
+		return ", since it is not UTF-8: save the file as UTF-8"
+	case strings.Contains(wrong, "\r"):
+		return ", since its lines end in a lone CR: save the file with LF or CRLF"
+	case strings.ContainsAny(wrong, "“”„‘’\u00a0\u200b"):
+		return ", which has curly quotes or an unusual space: type those again as plain ones"
+	}
+	return ""
+}
+
+// resolve expands the path that a setting names. A variable that is not set would leave another path, such as /0 for $ARK_DATA/0, and an
+// operator that starts on an empty directory has lost its memory. So whatever cannot be expanded is a problem.
+func (p *problems) resolve(setting, written string) string {
+	p.require(written == strings.TrimSpace(written) && !strings.ContainsFunc(written, unicode.IsControl),
+		"%s is %q, with a space at one end or a control character: write a path that has backslashes in single quotes", setting, written)
+	p.require(!unexpandable.MatchString(written), "%s is %q, which would not be expanded: write $NAME, ${NAME} or ~/", setting, written)
+	path := written
+	if path == "~" || strings.HasPrefix(path, "~/") {
+		path = "${HOME}" + path[1:]
+	}
+	path = os.Expand(path, func(name string) string {
+		value, hint := os.Getenv(name), "set it, or write the path out"
+		if name == "CREDENTIALS_DIRECTORY" {
+			hint = "systemd sets it for the service; elsewhere, set it to the directory of the file, such as /etc/ark"
+		}
+		p.require(value != "", "%s is %q, but $%s is not set, or is empty: %s", setting, written, name, hint)
+		return cmp.Or(value, "$"+name)
+	})
+	p.require(!strings.HasPrefix(path, "~") || strings.HasPrefix(written, "~"), "%s is %q, which comes to %s: give the variable a whole path", setting, written, path)
+	if filepath.IsAbs(path) {
 		return path
 	}
-	return filepath.Join(filepath.Dir(file), path)
+	return filepath.Join(filepath.Dir(p.path), path)
 }
+
+// unexpandable matches what a shell or Windows would expand, and os.Expand would drop or leave as it is.
+var unexpandable = regexp.MustCompile(`^~[^/]|\$\{\}|\$\{[^}]*$|\$\(|%\w+%`)
 
 func within(path, dir string) bool {
 	path, _ = filepath.Abs(path)

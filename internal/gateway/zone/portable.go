@@ -30,6 +30,10 @@ const firstPrivateType, lastPrivateType = 65280, 65534
 // portable reports whether a record that Parse has kept is safe to give to another server.
 func portable(rr dns.RR) bool {
 	switch rr := rr.(type) {
+	case *dns.DS:
+		return slices.Contains([]uint8{dns.SHA1, dns.SHA256, dns.SHA384}, rr.DigestType)
+	case *dns.SSHFP:
+		return sshfpDigits[rr.Type] > 0
 	case *dns.HTTPS:
 		return !slices.ContainsFunc(rr.Value, unusualParameter)
 	case *dns.SVCB:
@@ -45,7 +49,7 @@ func portable(rr dns.RR) bool {
 		return true
 	}
 	rrtype := rr.Header().Rrtype
-	return slices.Contains(plainTypes, rrtype) || rrtype >= firstPrivateType && rrtype <= lastPrivateType
+	return slices.Contains(plainTypes, rrtype) || rrtype >= firstPrivateType && rrtype <= lastPrivateType && len(Rdata(rr)) > 0
 }
 
 func unusualParameter(p dns.SVCBKeyValue) bool {
@@ -53,18 +57,19 @@ func unusualParameter(p dns.SVCBKeyValue) bool {
 	case dns.SVCB_ALPN:
 		return !alpn.MatchString(p.String())
 	case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
-		return p.String() == ""
+		return p.String() == "" || isMappedHint(p)
 	}
 	return true
 }
 
 // line returns a record as a line of a zone file. Servers' parsers disagree about the text of the less common types, so
-// those are written as bytes, in the form of RFC 3597.
+// those are written as bytes, as are records with unusual names, in the form of RFC 3597.
 func line(rr dns.RR) string {
 	h := rr.Header()
-	if slices.Contains(plainTypes, h.Rrtype) {
+	unusual := func(name *string) bool { return *name != "." && !plain(*name) }
+	if slices.Contains(plainTypes, h.Rrtype) && !slices.ContainsFunc(append(namesIn(rr), &h.Name), unusual) {
 		return rr.String()
 	}
 	rdata := Rdata(rr)
-	return fmt.Sprintf("%s\t%d\tIN\tTYPE%d\t\\# %d %x", h.Name, h.Ttl, h.Rrtype, len(rdata), rdata)
+	return fmt.Sprintf("%s\t%d\tIN\tTYPE%d\t\\# %d %x", spell(h.Name), h.Ttl, h.Rrtype, len(rdata), rdata)
 }

@@ -38,17 +38,14 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 		return outdated
 	})
 	for _, rr := range added {
-		line, err := lineOf(name, rr)
-		if err != nil {
-			return nil, err
-		}
+		line := lineOf(name, rr)
 		for _, e := range entriesOf(rr) {
 			for _, comment := range e.comments {
 				line = fmt.Sprintf("%s %s", line, comment)
 			}
 		}
-		data, err = Add(name, data, line)
-		if err != nil {
+		var err error
+		if data, err = Add(name, data, line); err != nil {
 			return nil, err
 		}
 	}
@@ -76,16 +73,13 @@ func (rs Records) missingFrom(others Records) Records {
 
 // lineOf writes a record as a line of a name's data. Some records have no text that reads back the same, and those are
 // written as bytes (RFC 3597).
-func lineOf(name string, rr dns.RR) (string, error) {
+func lineOf(name string, rr dns.RR) string {
 	h, rdata := rr.Header(), Rdata(rr)
-	if !plain(h.Name) {
-		return "", fmt.Errorf("%q is not spelled in letters, digits, hyphens and underscores", h.Name)
-	}
-	start := fmt.Sprintf("%s %d %v ", relative(h.Name, name+"."), h.Ttl, dns.Type(h.Rrtype))
-	if text, ok := strings.CutPrefix(rr.String(), h.String()); ok && !strings.Contains(text, "\n") {
+	start := fmt.Sprintf("%s %d %s ", movedHost(spell(h.Name), name+".", name+"."), h.Ttl, typeName(h.Rrtype))
+	if text := valueOf(rr); !strings.Contains(text, "\n") {
 		if again, err := parseOne(name, start+text); err == nil && SameRecord(again, rr) {
-			return start + text, nil
+			return start + text
 		}
 	}
-	return fmt.Sprintf(`%s\# %d %x`, start, len(rdata), rdata), nil
+	return fmt.Sprintf(`%s\# %d %x`, start, len(rdata), rdata)
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -33,17 +33,21 @@ var (
 		dns.TypeSIG, dns.TypeNXT,
 	}
 
-	// Hexadecimal digits, by digest type.
-	dsDigits    = map[uint8]int{dns.SHA1: 40, dns.SHA256: 64, dns.SHA384: 96}
+	// Hexadecimal digits, by digest type. Types 3, 5 and 6 are those of RFC 5933, 9558 and 9563.
+	dsDigits    = map[uint8]int{dns.SHA1: 40, dns.SHA256: 64, 3: 64, dns.SHA384: 96, 5: 64, 6: 64}
 	sshfpDigits = map[uint8]int{1: 40, 2: 64}
 )
 
 // Normalize checks one record, and puts it in the form that DNSSEC signs.
 func Normalize(rr dns.RR) error {
-	plainTargets := lowerTargets(rr)
-	h, ok := rr.Header(), true
+	h, ok, validNames := rr.Header(), true, true
+	for _, name := range append(namesIn(rr), &h.Name) {
+		var valid bool
+		*name, valid = canonical(*name)
+		validNames = validNames && valid
+	}
 	if slices.Contains(ofZones, h.Rrtype) {
-		return fmt.Errorf("a %v record belongs to a zone's own servers: delegate the name with NS records to have one", dns.Type(h.Rrtype))
+		return fmt.Errorf("a %v record belongs to a zone's own servers: delegate the name with NS records to have one, or move a provider's file with --import", dns.Type(h.Rrtype))
 	}
 	switch rr := rr.(type) {
 	case *dns.A:
@@ -62,9 +66,9 @@ func Normalize(rr dns.RR) error {
 		rr.Tag = strings.ToLower(rr.Tag) // tags are compared without case, and NSD reads only this one
 		ok = caaTag.MatchString(rr.Tag) && caaValue.MatchString(rr.Value)
 	case *dns.DS:
-		ok = rr.Digest != "" && len(rr.Digest) == dsDigits[rr.DigestType]
+		ok = isDigest(rr.Digest, rr.DigestType, dsDigits)
 	case *dns.SSHFP:
-		ok = rr.FingerPrint != "" && len(rr.FingerPrint) == sshfpDigits[rr.Type]
+		ok = isDigest(rr.FingerPrint, rr.Type, sshfpDigits)
 	case *dns.HTTPS:
 		ok = lawfulParameters(&rr.SVCB)
 	case *dns.SVCB:
@@ -84,7 +88,7 @@ func Normalize(rr dns.RR) error {
 		return errors.New("the TTL is too large")
 	case h.Rrtype == 0 || h.Rrtype == dns.TypeOPT || h.Rrtype >= 128 && h.Rrtype <= dns.TypeANY:
 		return fmt.Errorf("%v is a part of DNS messages, and not a type of record", dns.Type(h.Rrtype))
-	case !ok || !plainTargets || !throughWire(rr):
+	case !ok || !validNames || !throughWire(rr):
 		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
 	case len(Rdata(rr)) > maxRdata:
 		return fmt.Errorf("a record can hold at most %d bytes", maxRdata)
@@ -95,6 +99,12 @@ func Normalize(rr dns.RR) error {
 		}
 	}
 	return nil
+}
+
+// isDigest reports whether a digest has the length of its type. Type 0 is reserved, and one that is assigned later may have any length.
+func isDigest(digest string, digestType uint8, digits map[uint8]int) bool {
+	want, known := digits[digestType]
+	return digest != "" && digestType != 0 && (!known || len(digest) == want)
 }
 
 // hosts returns the names in a record that BIND's check-names requires to be host names.
@@ -119,16 +129,25 @@ func hosts(rr dns.RR) []string {
 	return nil
 }
 
-// isHost reports whether a plain name, or the root, is a host name (RFC 1123, section 2.1).
+// isHost reports whether a canonical name, or the root, is a host name (RFC 1123, section 2.1).
 func isHost(name string) bool {
-	return !strings.ContainsAny(name, "_*") && !strings.Contains("."+name, ".-") && !strings.Contains(name, "-.")
+	return (name == "." || plain(name)) && !strings.ContainsAny(name, "_*") && !strings.Contains("."+name, ".-") && !strings.Contains(name, "-.")
 }
 
 // throughWire reports whether rr has data, which can be encoded, and decoded again to the same.
 func throughWire(rr dns.RR) bool {
+	if service := serviceOf(rr); service != nil && slices.ContainsFunc(service.Value, isMappedHint) {
+		rr = dns.Copy(rr) // The library cannot decode such a hint, so the rest of the record is checked without it.
+		for i, p := range service.Value {
+			if isMappedHint(p) {
+				serviceOf(rr).Value[i] = &dns.SVCBIPv6Hint{Hint: []net.IP{net.IPv6loopback}}
+			}
+		}
+	}
+	_, mayBeEmpty := rr.(*dns.RFC3597)
 	wire := make([]byte, dns.Len(rr)+1)
 	n, err := dns.PackRR(rr, wire, 0, nil, false)
-	if err != nil || rr.Header().Rdlength == 0 {
+	if err != nil || rr.Header().Rdlength == 0 && !mayBeEmpty {
 		return false
 	}
 	again, _, err := dns.UnpackRR(wire[:n], 0)
@@ -146,33 +165,4 @@ func lawfulParameters(rr *dns.SVCB) bool {
 		}
 	}
 	return rr.Priority > 0 || len(rr.Value) == 0
-}
-
-// lowerTargets puts the domain names in a record's data in lower case, and reports whether all are plain. The library marks
-// those fields, for every type that it knows.
-func lowerTargets(rr dns.RR) bool {
-	value := reflect.ValueOf(rr).Elem()
-	for _, field := range reflect.VisibleFields(value.Type()) {
-		name, isString := value.FieldByIndex(field.Index).Addr().Interface().(*string)
-		if !isString || !strings.HasSuffix(field.Tag.Get("dns"), "domain-name") {
-			continue
-		}
-		*name = strings.ToLower(*name)
-		if *name != "." && !plain(*name) {
-			return false
-		}
-	}
-	return true
-}
-
-// plain reports whether name is absolute, fits in a message, and has only characters that need no escape.
-func plain(name string) bool {
-	name, absolute := strings.CutSuffix(name, ".")
-	for label := range strings.SplitSeq(strings.TrimPrefix(name, "*."), ".") {
-		odd := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' && r != '_' }
-		if label == "" || len(label) > 63 || strings.ContainsFunc(label, odd) {
-			return false
-		}
-	}
-	return absolute && len(name) <= 253
 }

@@ -18,7 +18,7 @@ import (
 var (
 	oddNames = []string{
 		"@", "x", "_x", "x_y", "-x", "x-", "_x.y", "y._x", "*", "*.x", "*._x", "1", "_dns", "_853._dns", "xn--", ".", "1.2.3.4.",
-		"n1.ark.", "x.n2.ark.", "ark.", "localhost.", "gc._msdcs", strings.Repeat("x.", 118) + "x",
+		"n1.ark.", "x.n2.ark.", "ark.", "localhost.", "gc._msdcs", `a\032b`, `\036x.\@`, `a\.\\\"\;\(.\000\255`, `x.\042`, strings.Repeat("x.", 118) + "x",
 	}
 	hex32 = strings.Repeat("ab", 32)
 	// oddData is the type and data of records. NAME stands for each of oddNames.
@@ -38,6 +38,7 @@ var (
 		"SVCB 0 NAME", "SVCB 1 NAME", "SVCB 1 . alpn=h2", "SVCB 1 . mandatory=port,port port=1", "HTTPS 1 . no-default-alpn", "HTTPS 1 . dohpath=x",
 		`NAPTR 1 1 "" "" "" NAME`, `NAPTR 1 1 "!" "\000" "" .`, `NAPTR 1 1 "u" "" "!(!" .`, `URI 1 1 ""`, `URI 1 1 "\000 a"`, `HINFO "" ""`, `SPF ""`,
 		"OPENPGPKEY AA==", "SMIMEA 0 0 0 00", "SMIMEA 0 0 0", "RP NAME NAME", "AFSDB 1 NAME", `TYPE65280 \# 1 00`,
+		`TYPE65280 \# 0`, "WALLET a b", "HTTPS 1 . ipv6hint=::ffff:1.2.3.4", "NS x\n DS 0 0 6 " + hex32, "NS x\n DS 0 0 200 00", "SSHFP 1 3 00",
 	}
 )
 

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file turns what an owner gives into a name's data, and checks that.
+
+// readData returns the file's contents, and then the lines.
+func (a *app) readData(f *dataFlags, name string, lines []string) (data []byte, err error) {
+	switch {
+	case f.imported != "":
+		data, err = a.readImport(name, f)
+	case f.origin != "":
+		err = fail(exitUsage, "--origin is only for --import; the origin of other data is the name")
+	case f.file != "":
+		data, err = readInput(f.file, f.raw)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(lines) > 0 {
+		if len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+			data = append(data, '\n')
+		}
+		data = append(data, strings.Join(lines, "\n")+"\n"...)
+	}
+	switch {
+	case !f.raw && f.imported != "" && len(lines) == 0:
+		return data, a.checkData(name, nil, data)
+	case !f.raw:
+		return a.mendData(name, nil, data)
+	case len(data) > record.MaxData:
+		return nil, fail(exitUsage, "a name has room for %d bytes, and this is %d", record.MaxData, len(data))
+	}
+	return data, nil
+}
+
+// readInput reads a file, or standard input for "-". Unless the bytes are wanted raw, it reads them as text.
+func readInput(path string, raw bool) (data []byte, err error) {
+	switch {
+	case path == "-" && raw:
+		data, err = files.ReadFrom("standard input", os.Stdin, files.MaxSmall)
+	case path == "-":
+		data, err = files.ReadFrom("standard input", asText(os.Stdin), files.MaxSmall)
+	case raw:
+		data, err = files.Read(path, files.MaxSmall)
+	default:
+		data, err = files.ReadText(path, files.MaxSmall)
+	}
+	if _, ok := errors.AsType[*files.TooLargeError](err); ok {
+		return nil, fail(exitUsage, "%w\nA name has room for %d bytes; delegate a larger zone with NS records.", err, record.MaxData)
+	}
+	return data, err
+}
+
+// asText does for a stream what files.ReadText does for a file.
+func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+
+func (a *app) readImport(name string, f *dataFlags) ([]byte, error) {
+	path, origin := f.imported, f.origin
+	file, err := readInput(path, false)
+	if err != nil {
+		return nil, err
+	}
+	imported, err := zone.Import(name, file, origin)
+	if errors.Is(err, zone.ErrNoOrigin) {
+		return nil, fail(exitUsage, "%s cannot be read as the records of %s: %w. Name that with --origin.", path, cmp.Or(origin, name), err)
+	} else if err != nil {
+		return nil, fail(exitUsage, "%s: %s", path, printable(err.Error()))
+	}
+	for _, note := range imported.Notes {
+		a.notef("%s: %s", path, printable(note))
+	}
+	for _, omission := range imported.Omissions {
+		a.notef("%s: %s", path, printable(omission.String()))
+	}
+	if len(imported.Omissions) > 0 && !f.partial {
+		return nil, fail(exitUsage, "nothing was written, since %s of %s would be left out.\n"+
+			"Correct the file, or add --partial to import the rest.", counted(len(imported.Omissions), "record"), path)
+	}
+	return imported.Data, nil
+}
+
+// mendData returns what typed text is meant to be, and says what it has changed. It fails unless that can be served.
+func (a *app) mendData(name string, before, typed []byte) ([]byte, error) {
+	data, warnings, err := zone.Mend(name, before, typed)
+	a.warnOfRecords(warnings)
+	return data, explainRecords(err)
+}
+
+// checkData fails unless data can be served, and warns of the flaws that were not in the data before.
+func (a *app) checkData(name string, before, data []byte) error {
+	warnings, err := zone.Review(name, before, data)
+	a.warnOfRecords(warnings)
+	return explainRecords(err)
+}
+
+func (a *app) warnOfRecords(warnings []string) {
+	for _, warning := range warnings {
+		a.notef("warning: %s", printable(warning))
+	}
+}
+
+func explainRecords(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fail(exitUsage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", printable(err.Error()))
+}
+
+// serverPatience bounds the wait in checkServers, since a draft may be written on a machine that is offline.
+const serverPatience = 5 * time.Second
+
+// checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
+// this one. It looks up only the servers' names, which the data is about to make public.
+func (a *app) checkServers(ctx context.Context, name string, before, data []byte) error {
+	old := zone.ServersInOtherNames(name, before)
+	hosts := slices.DeleteFunc(zone.ServersInOtherNames(name, data), func(host string) bool { return slices.Contains(old, host) })
+	if len(hosts) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(a.timeout, serverPatience))
+	defer cancel()
+	var unowned error
+	err := a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		for _, host := range hosts {
+			other := zone.Registered(host)
+			if _, err := record.Readable(other); err != nil {
+				unowned = fmt.Errorf("the name server %s cannot exist: %w", host, err)
+				return nil
+			}
+			found, err := c.Lookup(ctx, other)
+			switch {
+			case err != nil:
+				return err
+			case found.Record == nil || found.Record.Owner.IsNobody():
+				unowned = fmt.Errorf("the name server %s is in %s, which has no owner. Whoever claims that would answer for %s.\n"+
+					"Correct the server's name, or claim %[2]s first, and soon: this lookup has shown it to the operators", host, other, name)
+				return nil
+			}
+			if err := zone.CheckServer(other, found.Record.Data, host); err != nil {
+				a.notef("warning: %v, so it cannot be asked until it has one", err)
+			}
+		}
+		return nil
+	})
+	if unowned != nil {
+		return fail(exitUsage, "nothing was written, since %w", unowned)
+	} else if err != nil {
+		a.notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s: %v", strings.Join(hosts, ", "), name, err)
+	}
+	return nil
+}

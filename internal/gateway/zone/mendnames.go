@@ -1,0 +1,262 @@
+package zone
+
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/idna"
+	"golang.org/x/net/publicsuffix"
+)
+
+// mendHosts mends each $ORIGIN and each record's host, and notes which hosts exist.
+func (m *mender) mendHosts() {
+	origin, host, shared := m.domain, m.domain, m.sharedDomain()
+	for _, e := range m.entries {
+		e.origin = origin
+		switch {
+		case len(e.words) == 2 && e.gaps[0] == "" && strings.EqualFold(e.words[0], "$ORIGIN"):
+			if !e.stored {
+				m.mendOrigin(e)
+			}
+			origin = fmt.Sprintf("%.*s", maxSpelled+1, absolute(e.words[1], origin))
+		case e.hostAt >= 0:
+			if !e.stored {
+				m.mendHost(e, shared)
+			}
+			host = absolute(e.words[e.hostAt], origin)
+		}
+		m.learnHost(host, e.rrtype)
+	}
+}
+
+func (m *mender) learnHost(host string, rrtype uint16) {
+	if len(host) > maxSpelled {
+		return
+	}
+	if parent, isWildcard := strings.CutPrefix(host, "*."); isWildcard || rrtype == dns.TypeNS || rrtype == dns.TypeDNAME {
+		m.open[parent] = true
+	}
+	for ; host != "" && !m.hosts[host]; host = Parent(host) {
+		m.hosts[host] = true
+	}
+}
+
+// learnHosts notes the hosts of other data of the same name.
+func (m *mender) learnHosts(data []byte) {
+	records, _ := Parse(strings.TrimSuffix(m.top, "."), data)
+	for _, rr := range records {
+		m.learnHost(rr.Header().Name, rr.Header().Rrtype)
+	}
+}
+
+// mayExist reports whether the text gives a name records, or may. A wildcard or delegation at the top says nothing, since it covers every name.
+func (m *mender) mayExist(name string) bool {
+	if m.hosts[name] {
+		return true
+	}
+	for ; name != "" && name != m.domain && len(name) <= maxSpelled; name = Parent(name) {
+		if m.open[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// dotless returns a word in lower case, and whether it is a name that its origin would be added to.
+func dotless(e *typedEntry, at int) (string, bool) {
+	word := strings.ToLower(e.words[at])
+	return word, word != "@" && !dns.IsFqdn(word) && e.origin != "."
+}
+
+func (m *mender) addDot(e *typedEntry, at int) {
+	word := e.words[at]
+	m.replace(e, at, word+".", "%.255s has no final dot, so by the letter it means %.255s", word, strings.TrimSuffix(absolute(word, e.origin), "."))
+}
+
+func (m *mender) refuseForeign(e *typedEntry, word string) {
+	m.foreign = true
+	m.refuse(e, "%.255s has no final dot, so it means %.255s, but it looks like another domain. Move another domain's records with --import. "+
+		"If you do mean that name, write it whole, with a final dot", word, strings.TrimSuffix(absolute(word, e.origin), "."))
+}
+
+func (m *mender) mendOrigin(e *typedEntry) {
+	m.mendSpelling(e, 1, false)
+	switch word, isRelative := dotless(e, 1); {
+	case !isRelative:
+	case Within(word+".", m.domain):
+		m.addDot(e, 1)
+	case !looksWhole(word):
+	case m.domain == m.top:
+		m.refuseForeign(e, word)
+	case looksForeign(word, m.top):
+		m.addDot(e, 1)
+	default:
+		m.warn(e, "%.255s has no final dot, so it means %.255s", word, absolute(word, e.origin))
+	}
+}
+
+func (m *mender) mendHost(e *typedEntry, sharedDomain bool) {
+	m.mendSpelling(e, e.hostAt, false)
+	switch word, isRelative := dotless(e, e.hostAt); {
+	case e.words[e.hostAt] == "IN" && e.typeAt == 1:
+		m.refuse(e, `IN stands where the host belongs. Begin the line with a host, such as @, or write a host of that name as "in"`)
+	case !isRelative:
+	case Within(word+".", m.domain):
+		m.addDot(e, e.hostAt)
+	case m.domain == m.top && (sharedDomain || looksForeign(word, m.top)):
+		m.refuseForeign(e, word)
+	}
+}
+
+// sharedDomain reports whether the text has several hosts, which all end in one domain of the Internet and lack a final dot.
+func (m *mender) sharedDomain() bool {
+	hosts, domains := map[string]bool{}, map[string]bool{}
+	for _, e := range m.entries {
+		if e.hostAt >= 0 {
+			host := strings.ToLower(e.words[e.hostAt])
+			domain, err := publicsuffix.EffectiveTLDPlusOne(host)
+			if err != nil || !looksWhole(host) || strings.HasPrefix(domain, "_") {
+				return false
+			}
+			hosts[host], domains[domain] = true, true
+		}
+	}
+	return len(hosts) > 1 && len(domains) == 1
+}
+
+// looksForeign reports whether a relative host is far more likely to be another domain than a subdomain. Many top-level domains are also
+// usual labels, as in www.eu and api.dev, so this asks for more than looksWhole does.
+func looksForeign(host, top string) bool {
+	domain, err := publicsuffix.EffectiveTLDPlusOne(host)
+	if err != nil || !looksWhole(host) {
+		return false
+	}
+	label, suffix, _ := strings.Cut(domain, ".")
+	_, ofICANN := publicsuffix.PublicSuffix(host)
+	return slices.Contains([]string{"com", "net", "org", "ark"}, suffix) || ofICANN && strings.Contains(suffix, ".") || label+"."+Apex == top
+}
+
+// privateDomains are top-level domains that are in use, and are not in the public root.
+var privateDomains = []string{"ark", "example", "invalid", "localhost", "local", "internal", "lan", "test"}
+
+// looksWhole reports whether a relative name has several labels, and ends in a top-level domain.
+func looksWhole(name string) bool {
+	suffix, ofICANN := publicsuffix.PublicSuffix(name)
+	return strings.Contains(name, ".") && (ofICANN || strings.Contains(suffix, ".") || slices.Contains(privateDomains, suffix))
+}
+
+// mendTarget mends a word of a record's value that is a name.
+func (m *mender) mendTarget(e *typedEntry, at int, isMailbox bool) {
+	if inner, ok := strings.CutPrefix(e.words[at], `"`); ok && len(inner) > 1 && strings.HasSuffix(inner, `"`) && !strings.ContainsAny(inner, " ;()") {
+		m.replace(e, at, strings.TrimSuffix(inner, `"`), "a name takes no quotes")
+	}
+	if _, err := netip.ParseAddr(strings.TrimSuffix(e.words[at], ".")); err == nil {
+		m.refuse(e, "%s takes the name of a host, not an address. Give a host an A or AAAA record, and name that host here", typeName(e.rrtype))
+		return
+	}
+	if strings.Contains(e.words[at], "://") {
+		m.refuse(e, "%s takes the name of a host, such as pages.example.net., not a URL", typeName(e.rrtype))
+		return
+	}
+	m.mendSpelling(e, at, isMailbox)
+	switch word, isRelative := dotless(e, at); {
+	case e.hostAt <= 0 && word != "@" && !spelled(word): // A name in $GENERATE has a "$".
+		m.refuse(e, "%v", misspelled(word))
+	case !isRelative, m.mayExist(absolute(word, e.origin)):
+	case Within(word+".", m.domain), looksWhole(word), word == "localhost":
+		m.addDot(e, at)
+	}
+}
+
+var (
+	fromRoute53   = regexp.MustCompile(`(?i)\.awsdns-\d+\.|; *AWS `)
+	numericEscape = regexp.MustCompile(`\\(\d{3}|.)`)
+	// serviceInstance matches a name of DNS-SD, whose first label is free text in UTF-8 (RFC 6763, section 4.1.1).
+	serviceInstance = regexp.MustCompile(`^(\\.|[^.\\_])(\\.|[^.\\])*\._[a-z0-9-]+\._(tcp|udp)(\.|$)`)
+	// withInnerSigns matches a name such as 0/25 or first+last._domainkey, which is unusual but no slip.
+	withInnerSigns = regexp.MustCompile(`^[\w-]+([+/=][\w-]+)+(\.[\w-]+)*\.?$`)
+)
+
+// mendSpelling mends the ways in which providers and people write a name, and which are not zone-file syntax.
+func (m *mender) mendSpelling(e *typedEntry, at int, isMailbox bool) {
+	if word, ok := strings.CutSuffix(e.words[at], ".@"); ok && word != "" {
+		e.words[at] = word // "@" is the origin, which is added to a relative name anyway.
+	}
+	if word, ok := m.fromOctal(e.words[at]); ok {
+		m.replace(e, at, word, "the escapes in %.255s are octal, as Route 53 writes them", e.words[at])
+	}
+	word := strings.ToLower(e.words[at])
+	switch isASCII := !strings.ContainsFunc(word, func(r rune) bool { return r > unicode.MaxASCII }); {
+	case word == "@" || spelled(word) || len(word) > maxSpelled || e.hostAt > 0:
+	case serviceInstance.MatchString(absolute(word, e.origin)), isMailbox && !strings.Contains(word, "@"), withInnerSigns.MatchString(word):
+		e.words[at] = spell(lowerASCII(e.words[at]))
+	case !isASCII && asciiName(word) != word:
+		m.replace(e, at, asciiName(word), "browsers and resolvers ask for %.255s in its ASCII form", e.words[at])
+	}
+}
+
+// lowerASCII lowers the letters that the DNS compares without case. It takes any others for different bytes (RFC 4343).
+func lowerASCII(name string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII {
+			return r
+		}
+		return unicode.ToLower(r)
+	}, name)
+}
+
+// asciiName returns an international name in the form that the DNS uses. A label that has no such form stays as it is.
+func asciiName(name string) string {
+	labels := strings.Split(name, ".")
+	for i, label := range labels {
+		if ascii, err := idna.Lookup.ToASCII(label); err == nil {
+			labels[i] = ascii
+		}
+	}
+	return strings.Join(labels, ".")
+}
+
+// fromOctal rewrites a name whose escapes are octal. RFC 1035 has them decimal, so \052 would be "4", and not "*". But no program escapes a
+// letter or a digit, so that reading gives an octal escape away, as does one above 255.
+func (m *mender) fromOctal(name string) (_ string, isOctal bool) {
+	needsEscape := func(b uint64) bool { return b > unicode.MaxASCII || isUnusual(unicode.ToLower(rune(b))) }
+	possible := true
+	name = numericEscape.ReplaceAllStringFunc(name, func(escape string) string {
+		decimal, err := strconv.ParseUint(escape[1:], 10, 16)
+		if err != nil {
+			return escape
+		}
+		octal, err := strconv.ParseUint(escape[1:], 8, 8)
+		possible = possible && err == nil && octal >= ' '
+		isOctal = isOctal || decimal > 255 || needsEscape(octal) && (m.octal || !needsEscape(decimal))
+		return fmt.Sprintf(`\%03d`, octal)
+	})
+	if rest, ok := strings.CutPrefix(name, `\042`); ok && (rest == "" || rest[0] == '.') {
+		name = "*" + rest
+	}
+	return name, isOctal && possible
+}
+
+// movedHost returns the way to write a host under top that it had under origin. It is relative, unless Mend would take that for a slip.
+func movedHost(name, origin, top string) string {
+	written := relative(name, origin)
+	if !dns.IsFqdn(written) && looksForeign(written, top) {
+		return written + "." + top
+	}
+	return written
+}
+
+// movedTarget is movedHost for a name in a record's value.
+func movedTarget(name, origin, top string) string {
+	written := relative(name, origin)
+	if _, err := netip.ParseAddr(written); !dns.IsFqdn(written) && (looksWhole(written) || written == "localhost" || err == nil) {
+		return written + "." + top
+	}
+	return written
+}

@@ -1,0 +1,130 @@
+package zone
+
+import (
+	"fmt"
+	"reflect"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/miekg/dns"
+)
+
+// A label may hold any byte (RFC 2181, section 11). In a record, a name has its canonical form: in lower case, and escaped as the library
+// escapes a name that it has decoded, so that it equals the name in a query. In a name's data every unusual byte must be escaped, since
+// otherwise a URL or a line of free text would pass for a name.
+
+// maxSpelled is the length of the longest name's text, when each of its bytes is escaped.
+const maxSpelled = 4 * 255
+
+// plain reports whether name is absolute, fits in a message, and has only characters that need no escape.
+func plain(name string) bool {
+	name, absolute := strings.CutSuffix(name, ".")
+	for label := range strings.SplitSeq(strings.TrimPrefix(name, "*."), ".") {
+		if label == "" || len(label) > 63 || strings.ContainsFunc(label, isUnusual) {
+			return false
+		}
+	}
+	return absolute && len(name) <= 253
+}
+
+func isUnusual(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' && r != '_'
+}
+
+var spelledName = regexp.MustCompile(`^(\*\.|\*$)?([a-z0-9_.-]|\\([01]\d\d|2[0-4]\d|25[0-5]|[ -/:-~]))*$`)
+
+// spelled reports whether each unusual byte of a name in lower case is escaped.
+func spelled(name string) bool {
+	return len(name) <= maxSpelled && (plain(name) || spelledName.MatchString(name))
+}
+
+func misspelled(name string) error {
+	return fmt.Errorf(`%.255q is not a valid name: a label has 1 to 63 letters, digits, hyphens and underscores, and any other byte is written as \DDD`, name)
+}
+
+// spell escapes each unusual byte of a name in lower case that is not escaped yet.
+func spell(name string) string {
+	rest := strings.TrimPrefix(name, "*.")
+	text := []byte(name[:len(name)-len(rest)])
+	for at := 0; at < len(rest); at++ {
+		switch b := rest[at]; {
+		case b == '\\' && at+1 < len(rest) && rest[at+1] == ' ':
+			text, at = append(text, `\032`...), at+1
+		case b == '\\' && at+1 < len(rest):
+			text, at = append(text, rest[at:at+2]...), at+1
+		case b != '.' && isUnusual(rune(b)):
+			text = fmt.Appendf(text, `\%03d`, b)
+		default:
+			text = append(text, b)
+		}
+	}
+	return string(text)
+}
+
+// canonical returns the canonical form of an absolute name, and whether the name is valid.
+func canonical(name string) (string, bool) {
+	if len(name) > maxSpelled {
+		return name, false
+	}
+	if name = strings.ToLower(name); name == "." || plain(name) {
+		return name, true
+	}
+	var wire [256]byte
+	end, err := dns.PackDomainName(name, wire[:], 0, nil, false)
+	if err != nil || end == 0 {
+		return name, false
+	}
+	decoded, _, err := dns.UnpackDomainName(wire[:end], 0)
+	if err != nil {
+		return name, false
+	}
+	return strings.ToLower(decoded), true
+}
+
+// absolute returns a name as it is written under an origin, whole and in lower case.
+func absolute(name, origin string) string {
+	name = strings.ToLower(name)
+	switch {
+	case name == "@":
+		return origin
+	case dns.IsFqdn(name):
+		return name
+	case origin == ".":
+		return name + "."
+	}
+	return name + "." + origin
+}
+
+// relative returns the shortest way to write an absolute name, under an origin.
+func relative(name, origin string) string {
+	switch {
+	case name == origin:
+		return "@"
+	case Within(name, origin):
+		return strings.TrimSuffix(name, "."+origin)
+	}
+	return name
+}
+
+// nameIndexes holds the indexes of the fields that namesIn returns, by the record's Go type. Finding them costs more than parsing a record.
+var nameIndexes sync.Map
+
+// namesIn returns the domain names in a record's data. The library marks those fields, for every type that it knows.
+func namesIn(rr dns.RR) (names []*string) {
+	value := reflect.ValueOf(rr).Elem()
+	indexes, known := nameIndexes.Load(value.Type())
+	if !known {
+		var found [][]int
+		for _, field := range reflect.VisibleFields(value.Type()) {
+			if field.Type.Kind() == reflect.String && strings.HasSuffix(field.Tag.Get("dns"), "domain-name") {
+				found = append(found, field.Index)
+			}
+		}
+		indexes, _ = nameIndexes.LoadOrStore(value.Type(), found)
+	}
+	for _, index := range indexes.([][]int) {
+		names = append(names, value.FieldByIndex(index).Addr().Interface().(*string))
+	}
+	return names
+}

@@ -1,0 +1,161 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// Review checks data that is to replace before. The error lists what would not be served, or could never work, and the warnings what may
+// not. A flaw that before has too is passed over, so that it does not block every other change.
+func Review(name string, before, data []byte) (warnings []string, err error) {
+	if len(data) > record.MaxData {
+		return nil, fmt.Errorf("a name has room for %d bytes, and this is %d: shorten its comments, or delegate a part of it with NS records", record.MaxData, len(data))
+	}
+	records, err := Parse(name, data)
+	if err != nil {
+		return nil, err
+	}
+	had, _ := Parse(name, before)
+	old := slices.Concat(had.flaws(name+"."), ignoredTTLs(name, before))
+	for _, f := range slices.Concat(records.flaws(name+"."), ignoredTTLs(name, data)) {
+		switch {
+		case slices.Contains(old, f):
+		case f.fatal:
+			err = errors.Join(err, errors.New(f.why))
+		default:
+			warnings = append(warnings, f.why)
+		}
+	}
+	return warnings, err
+}
+
+// A flaw is a fault in records that are each valid.
+type flaw struct {
+	why   string
+	fatal bool // they can never work
+}
+
+// flaws takes the records of the name top.
+func (rs Records) flaws(top string) (flaws []flaw) {
+	reachable := rs.reachableCuts(top)
+	for _, rr := range rs {
+		switch rr := rr.(type) {
+		case *dns.NS:
+			helpers := reachable
+			if Within(rr.Ns, rr.Hdr.Name) {
+				helpers = nil // A server under its own delegation needs glue (RFC 9471), even if another server knows its address.
+			}
+			if why := rs.whyUnreachable(rr.Ns, top, helpers); why != "" && reachable[rr.Hdr.Name] {
+				flaws = append(flaws, flaw{why: fmt.Sprintf("the name server %s of %s %s", rr.Ns, rr.Hdr.Name, why)})
+			} else if why != "" {
+				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its name server %s %s", rr.Hdr.Name, rr.Ns, why), true})
+			}
+		case *dns.CNAME:
+			if rs.loops(rr) {
+				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its CNAME record leads back to it", rr.Hdr.Name), true})
+			}
+		case *dns.MX:
+			if len(rs.Set(rr.Mx, dns.TypeCNAME)) > 0 {
+				flaws = append(flaws, flaw{why: fmt.Sprintf("the mail server %s is a CNAME, which some senders refuse (RFC 2181, section 10.3)", rr.Mx)})
+			}
+		}
+	}
+	return flaws
+}
+
+func (rs Records) loops(first *dns.CNAME) bool {
+	at := first
+	for range rs {
+		if at.Target == first.Hdr.Name {
+			return true
+		}
+		next := rs.Set(at.Target, dns.TypeCNAME)
+		if len(next) == 0 {
+			return false
+		}
+		at = next[0].(*dns.CNAME)
+	}
+	return false
+}
+
+// reachableCuts returns the delegations that have a server whose address can be found. One may depend on another, though not in a circle.
+func (rs Records) reachableCuts(top string) map[string]bool {
+	reachable := map[string]bool{}
+	waiting := map[string][]string{} // for each delegation, those that have a server under it
+	var reach func(cut string)
+	reach = func(cut string) {
+		if !reachable[cut] {
+			reachable[cut] = true
+			for _, other := range waiting[cut] {
+				reach(other)
+			}
+		}
+	}
+	for _, rr := range rs {
+		if ns, ok := rr.(*dns.NS); ok && rs.whyUnreachable(ns.Ns, top, reachable) == "" {
+			reach(ns.Hdr.Name)
+		} else if ok {
+			cut := rs.Cut(ns.Ns)
+			waiting[cut] = append(waiting[cut], ns.Hdr.Name)
+		}
+	}
+	return reachable
+}
+
+// whyUnreachable says why a resolver could not find the address of a name server, or returns "" if it may.
+func (rs Records) whyUnreachable(host, top string, reachable map[string]bool) string {
+	if !Within(host, top) || len(rs.Addresses(host)) > 0 {
+		return ""
+	}
+	encloser, missing := rs.Encloser(host, top)
+	switch cut := rs.Cut(host); {
+	case reachable[cut], cut == "" && missing != "" && len(rs.Addresses("*."+encloser)) > 0:
+		return ""
+	case len(rs.Set(host, dns.TypeCNAME)) > 0, rs.Redirect(host) != nil:
+		return "is an alias, which resolvers do not follow there (RFC 2181, section 10.3). Name the host that has the address"
+	}
+	return fmt.Sprintf("has no address. Give it one in the same change, as in '%s A 192.0.2.53'", relative(host, top))
+}
+
+// ignoredTTLs finds the lines that ask for another TTL than that of their RRset, which has only one (RFC 2181, section 5.2).
+func ignoredTTLs(name string, data []byte) (flaws []flaw) {
+	_, found := findEntries(name, data, maxEntries)
+	for _, e := range found {
+		if e.rr == nil || !entryWithTTL.MatchString(e.text) {
+			continue
+		}
+		first := found[slices.IndexFunc(found, func(other dataEntry) bool { return other.rr != nil && sameSet(other.rr, e.rr) })].rr.Header()
+		if first.Ttl != e.rr.Header().Ttl {
+			flaws = append(flaws, flaw{why: fmt.Sprintf("%s: the %s records of %s share the TTL of their first line, which is %d",
+				strings.Join(wordsOf(e.text), " "), typeName(first.Rrtype), first.Name, first.Ttl)})
+		}
+	}
+	return flaws
+}
+
+// ServersInOtherNames returns the name servers in a name's data that lie in other .ark names. Whoever owns such a name, or claims it,
+// decides what the delegation answers.
+func ServersInOtherNames(name string, data []byte) (hosts []string) {
+	records, _ := Parse(name, data)
+	for _, rr := range records {
+		if ns, ok := rr.(*dns.NS); ok && ns.Ns != Apex && Within(ns.Ns, Apex) && !Within(ns.Ns, name+".") && !slices.Contains(hosts, ns.Ns) {
+			hosts = append(hosts, ns.Ns)
+		}
+	}
+	return hosts
+}
+
+// CheckServer returns an error if a name's data gives no way to find the address of a name server inside that name.
+func CheckServer(name string, data []byte, host string) error {
+	records, _ := Parse(name, data)
+	if records.whyUnreachable(host, name+".", records.reachableCuts(name+".")) != "" {
+		return fmt.Errorf("%s gives the name server %s no address", name, host)
+	}
+	return nil
+}

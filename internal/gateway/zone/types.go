@@ -1,0 +1,215 @@
+package zone
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// This file reads and writes the text of one record. The library does nearly all of that, and the rest is what it lacks or gets wrong.
+
+const typeWALLET, typeCLA = 262, 263 // Both have the form of TXT.
+
+// otherTypes are the registered types that the library cannot parse. Each can be given as bytes (RFC 3597).
+var otherTypes = map[string]uint16{
+	"WKS": 11, "NSAP": 22, "ATMA": 34, "A6": 38, "SINK": 40, "DSYNC": 66, "HHIT": 67, "BRID": 68, "DOA": 259,
+	"WALLET": typeWALLET, "CLA": typeCLA, "IPN": 264,
+}
+
+// nameFields says which words of a record's value are domain names, by its type.
+var nameFields = map[uint16][]int{
+	dns.TypeNS: {0}, dns.TypeCNAME: {0}, dns.TypeDNAME: {0}, dns.TypePTR: {0}, dns.TypeMB: {0}, dns.TypeMG: {0}, dns.TypeMR: {0},
+	dns.TypeMX: {1}, dns.TypeAFSDB: {1}, dns.TypeKX: {1}, dns.TypeRT: {1}, dns.TypeLP: {1}, dns.TypeSVCB: {1}, dns.TypeHTTPS: {1},
+	dns.TypeRP: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypePX: {1, 2}, dns.TypeSRV: {3}, dns.TypeNAPTR: {5},
+}
+
+// isMailbox reports whether one of nameFields stands for an e-mail address, and not for a host.
+func isMailbox(rrtype uint16, field int) bool {
+	return rrtype == dns.TypeRP && field == 0 || rrtype == dns.TypeMINFO || rrtype == dns.TypeMG || rrtype == dns.TypeMR
+}
+
+// takesText reports whether the value of a type is a list of strings.
+func takesText(rrtype uint16) bool {
+	return slices.Contains([]uint16{dns.TypeTXT, dns.TypeSPF, dns.TypeAVC, dns.TypeNINFO, dns.TypeRESINFO, typeWALLET, typeCLA}, rrtype)
+}
+
+// typeNumber returns the type that a word names, or 0.
+func typeNumber(word string) uint16 {
+	word = strings.ToUpper(word)
+	if digits, ok := strings.CutPrefix(word, "TYPE"); ok {
+		if number, err := strconv.ParseUint(digits, 10, 16); err == nil {
+			return uint16(number)
+		}
+	}
+	return cmp.Or(dns.StringToType[word], otherTypes[word])
+}
+
+func typeName(rrtype uint16) string {
+	for name, number := range otherTypes {
+		if number == rrtype {
+			return name
+		}
+	}
+	return dns.Type(rrtype).String()
+}
+
+func beginsWithDigit(word string) bool { return word != "" && '0' <= word[0] && word[0] <= '9' }
+
+// typeIndex takes all the words of a record but its owner, and returns how many of them are a TTL or a class.
+func typeIndex(words []string) int {
+	for at, word := range words {
+		if word = strings.ToUpper(word); !beginsWithDigit(word) && dns.StringToClass[word] == 0 && !strings.HasPrefix(word, "CLASS") {
+			return at
+		}
+	}
+	return len(words)
+}
+
+// typeWord returns the word that stands where a record's type belongs, given all of the record but its owner.
+func typeWord(text string) string {
+	words := strings.Fields(text)
+	if at := typeIndex(words); at < len(words) {
+		return strings.ToUpper(words[at])
+	}
+	return ""
+}
+
+// scanRecord reads all of a record but its owner.
+func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
+	scan := func(text string) (dns.RR, error) {
+		scanner := dns.NewZoneParser(strings.NewReader("@ "+text+"\n"), origin, "")
+		scanner.SetDefaultTTL(ttl)
+		if rr, ok := scanner.Next(); ok {
+			return rr, nil
+		}
+		if err := scanner.Err(); err != nil {
+			return nil, withoutPosition(err)
+		}
+		return nil, errors.New("not a record")
+	}
+	rr, err := scan(withExactSeconds(text))
+	if err == nil {
+		return rr, nil
+	}
+	words := wordsOf(text)
+	at := typeIndex(words)
+	if at == len(words) {
+		return nil, err
+	}
+	scanAs := func(word string) (dns.RR, error) {
+		words[at] = word
+		return scan(strings.Join(words, " "))
+	}
+	rrtype := typeNumber(words[at])
+	switch _, isParsed := dns.TypeToRR[rrtype]; {
+	case rrtype == 0:
+		return nil, fmt.Errorf(`%.80q is not a known type; one that is new can be written by its number, as TYPE4000 \# 2 beef`, words[at])
+	case rrtype == dns.TypeHTTPS || rrtype == dns.TypeSVCB:
+		if hint, ok := takeMappedHint(words); ok {
+			if rr, err = scanAs(words[at]); err == nil {
+				parameters := serviceOf(rr).Value
+				if i := slices.IndexFunc(parameters, func(p dns.SVCBKeyValue) bool { return p.Key() == dns.SVCB_IPV6HINT }); i >= 0 {
+					parameters[i] = hint
+					return rr, nil
+				}
+				return nil, errors.New("ipv6hint stands where the target belongs")
+			}
+		}
+		if strings.HasPrefix(err.Error(), "bad SVCB key") {
+			return nil, fmt.Errorf(`%w; a parameter that is new can be written by its number, as key667="\001\002"`, err)
+		}
+		return nil, err
+	case isParsed:
+		return nil, err
+	case slices.Contains(words[at:], `\#`):
+		return scanAs(fmt.Sprint("TYPE", rrtype))
+	case takesText(rrtype):
+		if rr, err = scanAs("TXT"); err != nil || !throughWire(rr) {
+			return nil, fmt.Errorf("not a valid %s record", typeName(rrtype))
+		}
+		generic := &dns.RFC3597{Hdr: *rr.Header(), Rdata: hex.EncodeToString(Rdata(rr))}
+		generic.Hdr.Rrtype = rrtype
+		return generic, nil
+	}
+	return nil, fmt.Errorf(`a %s record can be given only as bytes: write TYPE%d \# LENGTH HEX (RFC 3597)`, typeName(rrtype), rrtype)
+}
+
+// valueOf returns the text that follows a record's type.
+func valueOf(rr dns.RR) string {
+	if generic, ok := rr.(*dns.RFC3597); ok && takesText(generic.Hdr.Rrtype) {
+		if txt, err := scanRecord(fmt.Sprintf(`TXT \# %d %s`, len(generic.Rdata)/2, generic.Rdata), ".", 0); err == nil {
+			rr = txt
+		}
+	}
+	// A record's text is its host, TTL, class and type, each followed by a tab, and then its value.
+	fields := strings.SplitN(rr.String(), "\t", 5)
+	return fields[len(fields)-1]
+}
+
+var fractionOfASecond = regexp.MustCompile(`(?i)\.\d{1,3} +[NSEW] `)
+
+// withExactSeconds takes all of a record but its owner, and adds half a thousandth to the seconds of a LOC record. The library rounds them
+// down from floating point, and would read 8.001 as 8.000.
+func withExactSeconds(text string) string {
+	if rrtype := typeWord(text); rrtype != "LOC" && rrtype != "TYPE29" {
+		return text
+	}
+	return fractionOfASecond.ReplaceAllStringFunc(text, func(found string) string {
+		fraction, direction, _ := strings.Cut(found, " ")
+		return (fraction + "00")[:len(".000")] + "5 " + direction
+	})
+}
+
+// withoutPosition takes the line and column out of the library's error. They are wrong, since it was given a single entry.
+func withoutPosition(err error) error {
+	why, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "dns: "), " at line: ")
+	return errors.New(why)
+}
+
+// serviceOf returns the fields of an SVCB or HTTPS record, or nil for any other.
+func serviceOf(rr dns.RR) *dns.SVCB {
+	if https, ok := rr.(*dns.HTTPS); ok {
+		return &https.SVCB
+	}
+	service, _ := rr.(*dns.SVCB)
+	return service
+}
+
+// A mappedHint is an ipv6hint with an IPv4-mapped address. RFC 9460 allows one, but the library's own type refuses it.
+type mappedHint struct {
+	*dns.SVCBLocal
+	text string
+}
+
+func (h mappedHint) String() string { return h.text }
+
+func isMappedHint(p dns.SVCBKeyValue) bool {
+	_, isLibrarys := p.(*dns.SVCBIPv6Hint)
+	return p.Key() == dns.SVCB_IPV6HINT && !isLibrarys
+}
+
+// takeMappedHint finds an ipv6hint that has an IPv4-mapped address, and puts one that the library can read in its place.
+func takeMappedHint(words []string) (_ mappedHint, found bool) {
+	at := slices.IndexFunc(words, func(word string) bool { return strings.HasPrefix(word, "ipv6hint=") })
+	if at < 0 {
+		return mappedHint{}, false
+	}
+	hint := mappedHint{&dns.SVCBLocal{KeyCode: dns.SVCB_IPV6HINT}, strings.Trim(words[at][len("ipv6hint="):], `"`)}
+	for text := range strings.SplitSeq(hint.text, ",") {
+		addr, err := netip.ParseAddr(text)
+		if err != nil || !addr.Is6() || addr.Zone() != "" {
+			return hint, false
+		}
+		hint.Data, found = append(hint.Data, addr.AsSlice()...), found || addr.Is4In6()
+	}
+	words[at] = "ipv6hint=::1"
+	return hint, found
+}
