@@ -23,10 +23,20 @@ var (
 // NewReader returns a Verifier for one who has to take servers' word for the changes of roster. Once it has been shown a fork it
 // verifies nothing more, since the branch that it holds may be the forged one.
 //
-// The changes that are handed to it are trusted as the genesis file is, so they must come from where that did. No branch that
-// leaves them is ever heeded.
+// It follows the changes that are in the genesis file, and then those that are handed to it. These are trusted as that file is, so they
+// must come from where it did. No branch that leaves them is ever heeded.
 func NewReader(genesis *roster.Genesis, handed ...*Certified) (*Verifier, error) {
-	v := NewVerifier(genesis)
+	v, inFile := NewOperatorVerifier(genesis), make([]*Certified, len(genesis.Changes))
+	for i, encoded := range genesis.Changes {
+		inFile[i] = new(Certified)
+		if err := inFile[i].UnmarshalBinary(encoded); err != nil {
+			return nil, fmt.Errorf("%w: the genesis file's change to roster %d: %w", ErrInvalid, i+2, err)
+		}
+	}
+	if err := v.Follow(inFile...); err != nil {
+		return nil, retiredIsInvalid(err)
+	}
+	v.handed = v.Roster().Version()
 	if err := v.Follow(handed...); err != nil {
 		return nil, err
 	}

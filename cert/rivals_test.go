@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestAReaderThatHasSeenAForkStaysStoppedInItsNextRun(t *testing.T) {
@@ -72,5 +73,46 @@ func TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther(t *testing.T) {
 	}
 	if err := informed.Follow(dropped); !errors.Is(err, ErrRivalRoster) || informed.Roster().Record != genuine.Record {
 		t.Error("it has gone over to the rival:", err)
+	}
+}
+
+// withChanges returns a genesis file that holds some changes of roster, as it is read back.
+func (w *world) withChanges(changes ...*Certified) *roster.Genesis {
+	genesis := *w.genesis
+	for _, change := range changes {
+		genesis.Changes = append(genesis.Changes, must(change.MarshalBinary()))
+	}
+	return must(roster.ParseGenesis(must(genesis.MarshalJSON())))
+}
+
+func TestTheChangesInAGenesisFileAreTrustedAsItIs(t *testing.T) {
+	w := newWorld()
+	genesis := w.withChanges(w.changes[:2]...)
+	v := must(NewReader(genesis))
+	if v.ID() != w.genesis.ID() || v.Handed() != 3 {
+		t.Errorf("it has the id %v, and takes roster %d on trust", v.ID(), v.Handed())
+	}
+	if err := v.Certified(w.certified(w.chain[0], 1)); !errors.Is(err, ErrRetired) {
+		t.Errorf("a certificate of the first roster gives %v", err)
+	}
+	if err := v.Follow(w.forgedBranch()...); !errors.Is(err, ErrRivalRoster) || v.Forked() != nil {
+		t.Errorf("a forged branch gives %v", err)
+	}
+	if _, err := NewReader(genesis, w.forgedBranch()...); !errors.Is(err, ErrRivalRoster) {
+		t.Errorf("a forged branch that is handed over beside the file gives %v", err)
+	}
+	if version := must(NewReader(genesis, w.changes[:4]...)).Handed(); version != 5 {
+		t.Errorf("with more changes beside the file, it takes roster %d on trust", version)
+	}
+}
+
+func TestTheChangesInAGenesisFileMustVerify(t *testing.T) {
+	w := newWorld()
+	cut := w.withChanges(w.changes[0])
+	cut.Changes[0] = cut.Changes[0][1:]
+	for name, genesis := range map[string]*roster.Genesis{"skips a version": w.withChanges(w.changes[1]), "is cut short": cut} {
+		if _, err := NewReader(genesis); err == nil {
+			t.Errorf("a change that %s is taken", name)
+		}
 	}
 }

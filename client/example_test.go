@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -28,7 +29,12 @@ func Example() {
 	defer stop()
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	c, err := client.Dial(ctx, client.Config{Genesis: genesis})
+	state, err := os.MkdirTemp("", "example") // A real program names a directory that outlasts it.
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(state)
+	c, err := client.Dial(ctx, client.Config{Genesis: genesis, Memory: state})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -23,17 +23,20 @@ const (
 // ErrBadGenesis is wrapped by the error for a genesis file that is damaged or has been edited.
 var ErrBadGenesis = errors.New("bad genesis file")
 
-// Genesis is all that a client has to take on trust. It is stored as JSON. Its id covers every field, so a change to any
-// of them makes another registry.
+// Genesis is all that a client has to take on trust. It is stored as JSON. Its id covers every field but Changes, so a change to
+// any other makes another registry.
 type Genesis struct {
 	Roster *Roster
 	// Imported holds the digest of each shard's checkpoint 0, if the registry started with names.
 	Imported []record.Digest
 	// Mirrors are addresses that clients may try. What a mirror says is trusted for nothing.
 	Mirrors []string
+	// Changes holds the certified changes of roster up to when the file was saved, each an encoded cert.Certified. Whoever knew only the
+	// first roster would trust keys that have left it since. Package cert verifies and follows them.
+	Changes [][]byte
 }
 
-// ID identifies the registry in everything that is signed. Two genesis files with one id say exactly the same.
+// ID identifies the registry in everything that is signed. Two genesis files with one id differ in nothing but their Changes.
 func (g *Genesis) ID() record.Digest {
 	return sha256.Sum256(codec.Append([]byte(genesisFormat+"\x00"), codec.Func(g.layout)))
 }
@@ -59,6 +62,7 @@ type genesisFile struct {
 	Operators []Operator      `json:"operators"`
 	Imported  []record.Digest `json:"imported"`
 	Mirrors   []string        `json:"mirrors"`
+	Changes   [][]byte        `json:"changes,omitempty"`
 }
 
 // MarshalJSON writes the genesis file.
@@ -66,7 +70,7 @@ func (g *Genesis) MarshalJSON() ([]byte, error) {
 	if g.Roster == nil {
 		return nil, fmt.Errorf("%w: it has no roster", ErrBadGenesis)
 	}
-	return json.Marshal(genesisFile{genesisFormat, g.ID(), g.Roster.Label, g.Roster.Rules, g.Roster.Operators, g.Imported, g.Mirrors})
+	return json.Marshal(genesisFile{genesisFormat, g.ID(), g.Roster.Label, g.Roster.Rules, g.Roster.Operators, g.Imported, g.Mirrors, g.Changes})
 }
 
 // UnmarshalJSON reads the genesis file, as ParseGenesis does.
@@ -107,7 +111,7 @@ func parseGenesis(text []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Genesis{first, file.Imported, file.Mirrors}
+	g := &Genesis{first, file.Imported, file.Mirrors, file.Changes}
 	if len(g.Imported) != 0 && len(g.Imported) != first.Shards() {
 		return nil, errors.New("it must list one imported checkpoint for each shard, or none")
 	}

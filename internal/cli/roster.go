@@ -3,12 +3,15 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -44,10 +47,13 @@ func (a *app) rosterShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show",
 		Short: "Show the newest roster",
-		Long: `Show the newest roster. With --out, also save the certified changes that lead to it. Hand that file out with
-the genesis file: every command that reads genesis.json follows the changes in a genesis.rosters beside it.
-Without them a newcomer trusts keys that have been retired, until an honest server tells it better.`,
-		Example: "  ark roster show --out genesis.rosters",
+		Long: `Show the newest roster. With --out, also save the certified changes that lead to it. Without them a
+newcomer trusts keys that have been retired, until an honest server tells it better.
+
+If the file's name ends in .json, it is the genesis file with those changes in it. Hand that out in place
+of the one before: it has the same id. Any other file has only the changes. Every command that reads
+genesis.json also follows those in a genesis.rosters beside it.`,
+		Example: "  ark roster show --out genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
@@ -69,7 +75,7 @@ Without them a newcomer trusts keys that have been retired, until an honest serv
 			})
 		},
 	}
-	cmd.Flags().StringVarP(&out, "out", "o", "", "save the changes of roster to this `file`")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "save the changes of roster to this `file`, with the genesis if it ends in .json")
 	return cmd
 }
 
@@ -80,7 +86,29 @@ func handOut(v *cert.Verifier, proven *roster.Roster, path string) error {
 		return fail(exitInvalid, "nothing was saved: the change to roster %d that is known here has other signatures than the registry's, so a retired key has leaked.\n"+
 			"Get the changes from an operator's own genesis.rosters, or try again with an empty --home.", proven.Version())
 	}
+	if strings.HasSuffix(path, ".json") {
+		return writeGenesis(v, path)
+	}
 	return writeCertFile(v, path, cert.File{})
+}
+
+// writeGenesis writes the genesis file with all the changes of roster that v knows. It replaces nothing but the same registry's file.
+func writeGenesis(v *cert.Verifier, path string) error {
+	genesis := *v.Genesis()
+	for _, change := range v.Changes(0) {
+		encoded, err := change.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		genesis.Changes = append(genesis.Changes, encoded)
+	}
+	update := func(path string, text []byte, perm os.FileMode) error {
+		return files.Update(path, text, perm, func(text []byte) bool {
+			old, err := roster.ParseGenesis(text)
+			return err == nil && old.ID() == v.ID()
+		})
+	}
+	return explainExists(files.WriteJSON(update, path, &genesis))
 }
 
 func (a *app) rosterProposeCommand() *cobra.Command {

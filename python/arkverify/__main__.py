@@ -1,4 +1,4 @@
-"""Looks a name up, or verifies a file, trusting only the genesis file and any genesis.rosters beside it. It writes JSON, and exits with 0 only if all is proven."""
+"""Looks a name up, or verifies a file, trusting only the genesis file and any changes of roster in it, or in a genesis.rosters beside it. It writes JSON, and exits with 0 only if all is proven."""
 
 import argparse
 import json

@@ -1,5 +1,6 @@
 """The genesis file (section 3)."""
 
+import base64
 import json
 import re
 
@@ -12,7 +13,7 @@ FORMAT = "ark/genesis/2"
 NUMBERS = ("claim_bytes_per_s", "update_bytes_per_s", "rejoin_checkpoints")
 SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(NUMBERS, int) | {"unicode": str},
          "operators": [{"name": str, "country": str, "key": str, "sealing_key": str, "offline_key": str, "addrs": [str], "relays": [str]}],
-         "imported": [str], "mirrors": [str]}
+         "imported": [str], "mirrors": [str], "changes": [str]}
 
 
 def read_genesis(data):
@@ -30,8 +31,8 @@ def read_genesis(data):
 def shaped(value, shape):
     """Holds a value to its shape. An object comes as a tuple of pairs, so that a repeated member shows."""
     if isinstance(shape, dict):
-        if isinstance(value, tuple) and not dict(value).get("relays"):  # An operator that has none must leave that member out.
-            shape = {name: part for name, part in shape.items() if name != "relays"}
+        if isinstance(value, tuple):  # These two members must be left out if they are empty.
+            shape = {name: part for name, part in shape.items() if name not in ("relays", "changes") or dict(value).get(name)}
         require(isinstance(value, tuple) and sorted(name for name, _ in value) == sorted(shape), f"expected the members {list(shape)}")
         return {name: shaped(member, shape[name]) for name, member in value}
     if isinstance(shape, list):
@@ -57,7 +58,11 @@ def found(file):
     require(len(imported) in (0, roster.shards), "the genesis file imports only some shards")
     registry_id, enrolment_id = (hash_for(FORMAT, record.digest + put_list(each) + texts(file["mirrors"])) for each in (imported, []))
     require(unhex(file["id"]) == registry_id, "the genesis file has the wrong id")
-    return Registry(registry_id, enrolment_id, imported, file["mirrors"], [roster])
+    registry = Registry(registry_id, enrolment_id, imported, file["mirrors"], [roster])
+    with as_invalid("retired", "rescued", "unknown-roster"):
+        registry.accept(*(decode(unbase64(change), Reader.certified) for change in file.get("changes", [])))
+    registry.handed = len(registry.rosters)
+    return registry
 
 
 def text(string):
@@ -71,3 +76,9 @@ def texts(strings):
 def unhex(string):
     require(re.fullmatch("[0-9a-f]{64}", string), "expected 32 bytes in lower-case hexadecimal")
     return bytes.fromhex(string)
+
+
+def unbase64(string):
+    data = base64.b64decode(string)
+    require(base64.b64encode(data).decode() == string, "expected base64, with its padding")
+    return data

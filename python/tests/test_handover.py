@@ -1,5 +1,6 @@
-"""Stale lookups in an outage that follows a change of key."""
+"""How a reader learns of a change of key, and what its stale lookups then do."""
 
+import base64
 import json
 import unittest
 from types import SimpleNamespace
@@ -7,6 +8,7 @@ from unittest.mock import patch
 
 from arkverify import live
 from arkverify.genesis import read_genesis
+from arkverify.verdicts import Rejected
 from arkverify.wire import Reader, decode
 from test_vectors import FILE
 
@@ -56,3 +58,18 @@ class Handover(unittest.TestCase):
         with patch.object(live, "addresses", lambda *_: ["a:1"]), patch.object(live, "request_answer", side_effect=[self.outgoing, current]) as asked:
             self.assertEqual(live.look_up_stale(self.registry, self.name, patience=3600).version, 2)
         self.assertEqual(asked.call_count, 2)
+
+
+class ChangesInTheGenesisFile(unittest.TestCase):
+    def read(self, changes):
+        return read_genesis(json.dumps(FILE["genesis"] | {"changes": changes}).encode())
+
+    def test_they_are_followed_and_trusted(self):
+        registry = self.read([base64.b64encode(bytes.fromhex(change)).decode() for change in FILE["changes"][:2]])
+        self.assertEqual((len(registry.rosters), registry.handed), (3, 3))
+
+    def test_they_must_verify(self):
+        first, second = (base64.b64encode(bytes.fromhex(change)).decode() for change in FILE["changes"][:2])
+        for changes in ([], None, [second], [first[4:]], [first + "\n"], ["?"]):
+            with self.subTest(changes=str(changes)[:20]), self.assertRaises(Rejected):
+                self.read(changes)
