@@ -192,7 +192,7 @@ func TestNsupdate(t *testing.T) {
 		{"all", "zone c.ark|del c.ark", "NOTAUTH"},
 		{"all", add + "|add a.ark 5 NS ns.example.org", "REFUSED"},
 		{"all", "add a.ark 5 SOA a. b. 9 9 9 9 9", "REFUSED"},
-		{"all", `add \$ORIGIN.a.ark 5 TXT hi`, "REFUSED"},
+		{"all", `add \$ORIGIN.a.ark 5 TXT hi`, base + `\036origin 5 TXT "hi"` + "\n"},
 		{"all", "add x.a.ark 5 TXT " + strings.Repeat(strings.Repeat("x", 250)+" ", 16), "REFUSED"},
 
 		{"acme", "add _acme-challenge.a.ark 5 TXT hi", base + "_acme-challenge 5 TXT \"hi\"\n"},
