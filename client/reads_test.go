@@ -215,6 +215,27 @@ func TestOneServerThatKeepsRefusingDoesNotEndALookup(t *testing.T) {
 	}
 }
 
+// The second server is slow, and the third has refused only another name.
+func TestALookupIsRefusedWithinASecondWhileTheOperatorsAreOverloaded(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 1, 1, 0, 0)
+	var ended error
+	r.asks[1].queries[0].first.done = func(_ *Result, err error) { ended = err }
+	r.refused(r.servers[0], &wire.Refusal{ID: 1, Reason: wire.Overloaded, RetryMS: 250})
+	r.step(0, 0, 1, 1, 0)
+	expire := func(age time.Duration) { r.locked(func(then *callbacks) { r.expire(r.now.Add(age), then) }) }
+	if expire(time.Second); ended != nil {
+		t.Fatal("one server was enough:", ended)
+	}
+	r.servers[2].standing.overloaded, r.servers[2].standing.busyUntil = true, r.now.Add(time.Millisecond)
+	if expire(time.Second / 2); ended != nil {
+		t.Fatal("the slow server was given no time:", ended)
+	}
+	if expire(time.Second); !errors.Is(ended, ErrOverloaded) {
+		t.Fatal("two servers of four were not enough:", ended)
+	}
+}
+
 func TestWhatWasAskedOnALostStripeIsAskedAgainAtOnce(t *testing.T) {
 	r, stripe := newRig(t, 3), new(sink)
 	r.servers[0].stripes.conns = []transport.Conn{stripe}
