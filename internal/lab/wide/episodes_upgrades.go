@@ -24,7 +24,7 @@ func (s *script) upgradeAtOnce() {
 	s.start(s.readers()...)
 	s.do(s.ark("roster", "amend", "--claim-bytes", "3000000", "--out", "change.json"))
 	for seat := range seats - tolerated {
-		s.do(s.ark("roster", "sign", "change.json", "--key", s.offlineKeyFile(seat)))
+		s.do(s.ark("roster", "sign", "change.json", "--yes", "--key", s.offlineKeyFile(seat)))
 	}
 	s.do(s.ark("roster", "submit", "change.json"))
 	all(make([]struct{}, 32), func(struct{}) bool {
