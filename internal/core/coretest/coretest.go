@@ -58,7 +58,7 @@ func New(t *testing.T, seat int) *Rig {
 	}
 	first, err := roster.New("test", operators)
 	r.check(err)
-	verifier, fs := cert.NewVerifier(&roster.Genesis{Roster: first}), faultfs.NewMemory()
+	verifier, fs := cert.NewOperatorVerifier(&roster.Genesis{Roster: first}), faultfs.NewMemory()
 	book, err := ledger.Open(fs, verifier, 0)
 	r.check(err)
 	w := &world.World{

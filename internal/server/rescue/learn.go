@@ -40,7 +40,7 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 	}
 	var agree, differ []string
 	for _, chain := range chains {
-		alone := cert.NewVerifier(v.Genesis())
+		alone := cert.NewOperatorVerifier(v.Genesis())
 		if err := alone.Follow(chain.Changes...); err != nil {
 			warnings = append(warnings, fmt.Sprintf("%s has a change to the roster that is false: %v", chain.Source, err))
 		}

@@ -139,7 +139,7 @@ func (s *Survey) Sign(registry record.Digest, key record.PrivateKey) {
 // Halt keeps the operator in fs from starting until a rescue is applied, and returns its survey. Of a damaged log it
 // has the frames that are sound. To repeat it while the operator is halted gives the same survey, unless the disk has changed.
 func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey) (*Survey, error) {
-	v := cert.NewVerifier(genesis)
+	v := cert.NewOperatorVerifier(genesis)
 	if err := members.LoadRosters(fs, v); err != nil {
 		return nil, err
 	}

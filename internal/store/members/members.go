@@ -60,7 +60,7 @@ func LoadRosters(fs disk.FS, v *cert.Verifier) error {
 
 // StoredChanges returns the changes of roster in a directory that may be anyone's, as far as they verify. It changes no file.
 func StoredChanges(dir disk.FS, genesis *roster.Genesis) ([]*cert.Certified, error) {
-	alone := cert.NewVerifier(genesis)
+	alone := cert.NewOperatorVerifier(genesis)
 	view, err := disk.Scratch(dir)
 	if err == nil {
 		err = LoadRosters(view, alone)

@@ -40,7 +40,7 @@ func New(t testing.TB, shards int) *Registry {
 	}
 	first, err := roster.New(t.Name(), operators)
 	g.Must(err)
-	g.Verifier = cert.NewVerifier(&roster.Genesis{Roster: first})
+	g.Verifier = cert.NewOperatorVerifier(&roster.Genesis{Roster: first})
 	return g
 }
 
@@ -103,7 +103,7 @@ func (g *Registry) Import(fs disk.FS, names int) {
 	}
 	k, err := im.Finish()
 	g.Must(err)
-	g.Verifier = cert.NewVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{k.Digest()}})
+	g.Verifier = cert.NewOperatorVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{k.Digest()}})
 }
 
 // Certify returns a certificate for k.
