@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +36,7 @@ func (c *Client) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcom
 	if r.Name == record.RosterName {
 		return c.saveRoster(ctx, r, false)
 	}
-	if err := c.permit(r); err != nil {
+	if err := c.permitCall(ctx, r); err != nil {
 		return nil, err
 	}
 	return c.submit(ctx, prev, r, true)
@@ -46,12 +45,22 @@ func (c *Client) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcom
 // Submit is Save for a caller that has its own way to deal with overload. It gives up as soon as more seats than can lie have
 // said that they are overloaded.
 func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error) {
-	return c.submit(ctx, nil, r, false)
+	return c.SubmitAfter(ctx, nil, r)
+}
+
+// SubmitAfter is Submit for a caller that has the record which r follows. See SaveAfter.
+func (c *Client) SubmitAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
+	return c.submit(ctx, prev, r, false)
 }
 
 // SubmitAsync is Submit without the wait. It calls done once, perhaps before it returns; done must not block.
 func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	if claim, known := isClaim(nil, r); known {
+	c.SubmitAfterAsync(nil, r, deadline, done)
+}
+
+// SubmitAfterAsync is SubmitAfter without the wait. See SubmitAsync.
+func (c *Client) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, done func(*Outcome, error)) {
+	if claim, known := isClaim(prev, r); known {
 		c.deliverAsync(r, claim, deadline, done)
 		return
 	}
@@ -109,12 +118,12 @@ func (c *Client) inBackground(deadline time.Time, done func(*Outcome, error), if
 // isClaim reports whether r is a claim, if that is known from r itself or from prev, which may be nil or any record at all.
 func isClaim(prev, r *record.Record) (claim, known bool) {
 	switch {
-	case r.Name == record.RosterName || r.Owner.IsNobody():
+	case r.Name == record.RosterName || r.Released():
 		return false, true
 	case r.Version == 1:
 		return true, true
 	case prev != nil && prev.Digest() == r.Prev:
-		return prev.Owner.IsNobody(), true
+		return prev.Free(), true
 	}
 	return false, false
 }
@@ -170,7 +179,7 @@ func (c *Client) decide(ctx context.Context, prev, r *record.Record, patient boo
 	case now.Record.Digest() != r.Prev:
 		return nil, &RefusedError{Reason: record.ErrWrongParent}
 	}
-	return c.deliver(ctx, r, now.Record.Owner.IsNobody(), patient)
+	return c.deliver(ctx, r, now.Record.Free(), patient)
 }
 
 // deliver hands a record to its shard's seats, and waits. A patient caller also waits for room among this Client's own writes.
@@ -209,17 +218,30 @@ func (c *Client) judge(ctx context.Context, r *record.Record, shown *cert.Certif
 	return verdict(r, certified)
 }
 
-// verdict compares r with the certified record of its slot. The signatures do not count, because those who share a name
-// may have sent the same content with another choice of keys.
+// verdict compares r with the certified record of its slot.
 func verdict(r *record.Record, certified *cert.Certified) (*Outcome, error) {
-	if won := certified.Record; won.Prev != r.Prev || !holds(won, r.Owner, r.Data) {
+	if !certified.Record.SameContent(&r.Content) {
 		return nil, &LostError{Certified: certified}
 	}
 	return &Outcome{Certified: certified}, nil
 }
 
-func holds(r *record.Record, owner record.Owner, data []byte) bool {
-	return r.Owner.Equal(owner) && bytes.Equal(r.Data, data)
+type beforeSendKey struct{}
+
+// WithBeforeSend returns a context under which each record of a name that Claim, Reclaim, Set, Transfer, Release, Save or SaveAfter
+// is about to send is first shown to store. It is Config.BeforeSend for one call, so that many writers can share a Client.
+func WithBeforeSend(ctx context.Context, store func(*record.Record) error) context.Context {
+	return context.WithValue(ctx, beforeSendKey{}, store)
+}
+
+// permitCall shows a record to the function of WithBeforeSend, and then to Config.BeforeSend.
+func (c *Client) permitCall(ctx context.Context, r *record.Record) error {
+	if store, ok := ctx.Value(beforeSendKey{}).(func(*record.Record) error); ok {
+		if err := store(r); err != nil {
+			return &RefusedError{Reason: err}
+		}
+	}
+	return c.permit(r)
 }
 
 // permit shows a record to Config.BeforeSend.

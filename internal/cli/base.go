@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,29 +57,32 @@ func (f *baseFlags) registerForce(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("from", "force")
 }
 
-// checkBase fails unless current is the version that a change was made from.
-func (w *writer) checkBase(ch change, current *record.Record) error {
-	f, base := w.flags.base, w.namedBase()
-	if base.version == 0 {
-		if ch.Verb != set || ch.revise != nil || f.force {
-			return nil
-		}
-		base = w.lastSeen(w.client.Verifier(), ch.Name)
-	}
-	switch {
-	case base.is(current.Version, current.Digest()):
+// checkSeen fails if a set would replace data that has not been seen here. Package owner checks a version that --from names.
+func (w *writer) checkSeen(ch change, current *record.Record) error {
+	if f := w.flags.base; ch.Verb != set || ch.revise != nil || f.force || f.version != 0 {
 		return nil
-	case base.version == 0 && len(current.Data) == 0:
-		return nil // there is nothing to lose
-	case f.version == current.Version:
-		return fail(exitLost, "nothing was written: version %d of %s is another record than the one that was seen here.\n"+
-			"Read it with \"ark lookup %[2]s\", and make your change to that.", current.Version, ch.Name)
-	case base.version == 0, base.version == current.Version:
+	}
+	switch seen := w.lastSeen(w.client.Verifier(), ch.Name); {
+	case seen.is(current.Version, current.Digest()):
+		return nil
+	case seen.version == 0 && len(current.Data) == 0:
+		return nil // There is nothing to lose.
+	case seen.version == 0, seen.version == current.Version:
 		return fail(exitLost, "nothing was written: %s has data that has not been seen here, at version %d.\n"+
 			"Read it with \"ark lookup %[1]s\" and run this again, or replace it unseen with --force.", ch.Name, current.Version)
+	default:
+		return stale(seen.version, current)
+	}
+}
+
+// stale is the error for a change that was made from another record than a name's newest.
+func stale(from uint64, current *record.Record) error {
+	if from == current.Version {
+		return fail(exitLost, "nothing was written: version %d of %s is another record than the one that was seen here.\n"+
+			"Read it with \"ark lookup %[2]s\", and make your change to that.", current.Version, current.Name)
 	}
 	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
-		"Read it with \"ark lookup %[2]s\", and make your change to that.", base.version, ch.Name, current.Version)
+		"Read it with \"ark lookup %[2]s\", and make your change to that.", from, current.Name, current.Version)
 }
 
 // namedBase returns the version that --from names. After a rescue that number may belong to another record than the one that was read,
@@ -93,15 +95,11 @@ func (w *writer) namedBase() sighting {
 }
 
 // outdatesSighting reports whether r, which is saved, was made with --from and has the number of the version that was last seen here.
-// A rescue may have given that one up. Unless r is noted in its place, checkBase would refuse a change from the home's own write.
+// A rescue may have given that one up. Unless r is noted in its place, --from would refuse a change from the home's own write.
 func (w *writer) outdatesSighting(r *record.Record) bool {
 	seen, _ := w.lastSeenEver(w.client.Verifier(), r.Name)
 	from := w.flags.base.version
 	return from > 0 && r.Version == from+1 && r.Version == seen.version
-}
-
-func changesNothing(next record.Content, current *record.Record) bool {
-	return next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data)
 }
 
 // A sighting is a version of a name whose data has been shown or written here. Retired keys may have made that version up, so its

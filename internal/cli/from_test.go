@@ -26,22 +26,23 @@ func TestEveryCommandThatTakesFromFindsItsEarlierRun(t *testing.T) {
 	buyer := record.GenerateKey()
 	for _, command := range []string{
 		"set shop --file /dev/null", "add shop mail A 192.0.2.3", "remove shop www", "revert shop", "revert shop 1",
-		"release shop --yes", "transfer shop --yes --to " + buyer.Public().Checksummed(),
+		"release shop --yes", "transfer shop --yes --unproven --to " + buyer.Public().Checksummed(),
 	} {
 		t.Run(fmt.Sprintf("%.13s", command), func(t *testing.T) {
 			u, args := newUser(t), strings.Fields(command+" --from 2")
 			u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
 			u.want(exitOK, "add", "shop", "www A 192.0.2.2")
-			u.want(exitOK, args...)
-			repeat := func(u *user, overtaken bool) {
+			u.leavePending(args...)
+			repeat := func(u *user, code exit, headline string, overtaken bool) {
 				t.Helper()
-				output := u.want(exitOK, args...)
-				if !strings.Contains(output, "Saved: shop.ark version 3") || strings.Contains(output, "have written") != overtaken {
+				output := u.want(code, args...)
+				if !strings.Contains(output, headline+": shop.ark version 3") || strings.Contains(output, "have written") != overtaken {
 					t.Errorf("it says:\n%s", output)
 				}
 				u.want(exitOK, "verify", must(filepath.Glob(u.file("*/shop.ark/3.cert")))[0])
 			}
-			repeat(u, false)
+			repeat(u, exitOK, "Saved", false)
+			repeat(u, exitDuplicate, "Made already", false)
 
 			c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
 			if third := must(c.Lookup(t.Context(), "shop")).Record; third.Owner.IsNobody() {
@@ -49,11 +50,29 @@ func TestEveryCommandThatTakesFromFindsItsEarlierRun(t *testing.T) {
 			} else {
 				must(c.Set(t.Context(), third, []byte("www A 192.0.2.4\n"), key, buyer))
 			}
-			repeat(u, true)
-			repeat(u.elsewhere(), true)
+			repeat(u, exitDuplicate, "Made already", true)
+			repeat(u.elsewhere(), exitDuplicate, "Made already", true)
 			u.wantVersion(c, 4)
 		})
 	}
+}
+
+// The second writer has read the name and signed by the time that the first runs, so the two records compete for one version.
+func TestOfTwoWritersOfOneChangeToOneVersionOnlyOneIsToldSaved(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	rival, lock := u.elsewhere(), []string{"set", "shop", "; locked", "--from", "1"}
+	output := &triggeredOutput{text: "+ ; locked", act: func() { rival.want(exitOK, lock...) }}
+	if err := u.run(t.Context(), output, lock...); exitCode(err) != exitDuplicate || strings.Contains(output.String(), "Saved:") {
+		t.Errorf("the second writer ends with %v:\n%s", err, output)
+	}
+
+	// So it is if the second's record was left pending, and the rival's took its place.
+	lock = []string{"set", "shop", "; locked again", "--from", "2"}
+	u.leavePending(lock...)
+	rival.want(exitOK, lock...)
+	u.want(exitDuplicate, lock...)
+	u.wantVersion(u.cluster.Client(), 3)
 }
 
 func TestAChangeFromAVersionThatAnotherCommandHasFinishedIsSaved(t *testing.T) {
@@ -106,7 +125,7 @@ func TestAChangeFromAVersionHasNoOutcomeWhileTheHistoryCannotBeRead(t *testing.T
 		t.Errorf("the exit code is %d:\n%s%v", exitCode(err), &output, err)
 	}
 	u.withholding.Store(nil)
-	u.want(exitOK, change...)
+	u.want(exitDuplicate, change...)
 }
 
 func TestARepeatedChangeFromAVersionIsNotCalledSavedIfARescueHasGivenItUp(t *testing.T) {

@@ -75,10 +75,13 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 			for _, data := range laterWrites {
 				u.setElsewhere(data)
 			}
-			if output := u.want(exitLost, "add", "shop", "www A 192.0.2.1"); strings.Contains(output, "is saved") || !strings.Contains(output, "given up") {
-				t.Errorf("it does not say what became of the first run:\n%s", output)
+			if len(laterWrites) > 0 {
+				u.want(exitLost, "add", "shop", "www A 192.0.2.1", "--from", "1")
 			}
 			u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+			if now := must(u.cluster.Client().Lookup(t.Context(), "shop")).Record; !strings.Contains(string(now.Data), "www") {
+				t.Errorf("the change is called saved, and the name has %q", now.Data)
+			}
 		})
 	}
 }
@@ -90,9 +93,10 @@ func TestARepeatedCommandIsNotAppliedAgainIfARescueHasKeptItsWrite(t *testing.T)
 	u.want(exitOK, "remove", "shop", "www")
 	u.awaitCheckpoint()
 	u.rescue()
-	if output := u.want(exitLost, "add", "shop", "www A 192.0.2.1"); !strings.Contains(output, "is saved, as version 2") {
+	if output := u.want(exitOK, "add", "shop", "www A 192.0.2.1", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
+	u.wantVersion(u.cluster.Client(), 3)
 }
 
 func TestARepeatedClaimThatWasGivenUpLosesToWhoeverHasTheNameNow(t *testing.T) {
@@ -147,13 +151,13 @@ func TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp(t *testing.T) {
 	u.want(exitOK, "renew")
 }
 
-func TestARepeatedClaimThatAnEditHasFinishedSucceedsThoughItsCertificateIsRetired(t *testing.T) {
+func TestARepeatedClaimThatAnotherCommandHasFinishedSucceedsThoughItsCertificateIsRetired(t *testing.T) {
 	u := newUser(t)
-	u.leavePending("claim", "shop")
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	u.leavePending("claim", "shop", "www A 192.0.2.1")
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1", "--propose", u.file("draft.json"))
 	u.awaitCheckpoint()
 	u.rescue()
-	if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") {
+	if output := u.want(exitOK, "claim", "shop", "www A 192.0.2.1"); !strings.Contains(output, "Saved: shop.ark version 1") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
 	u.want(exitOK, "verify", must(filepath.Glob(u.file("*/shop.ark/1.cert")))[0])
@@ -169,7 +173,7 @@ func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
 				u.want(exitOK, "add", "shop", "www A 192.0.2.1")
 				u.leavePending(args...)
 			})
-			if output := u.want(exitLost, args...); !strings.Contains(output, "follows a version which the registry does not have") {
+			if output := u.want(exitLost, append(args, "--from", "2")...); !strings.Contains(output, "follows a version which the registry does not have") {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}
 			u.wantVersion(u.cluster.Client(), 1)

@@ -72,17 +72,19 @@ func (u *user) want(code exit, args ...string) string {
 	return output
 }
 
-// leavePending runs a write that is lost on its way. It ends the command once the signed record has been sent.
-func (u *user) leavePending(args ...string) {
+// leavePending runs a write that is lost on its way. It ends the command once the signed record has been sent, and returns all that it says.
+func (u *user) leavePending(args ...string) (said string) {
 	u.Helper()
 	ctx, interrupt := context.WithCancel(u.Context())
 	defer interrupt()
 	u.dropping.Store(new(func() bool { interrupt(); return true }))
 	defer u.dropping.Store(nil)
 	var output strings.Builder
-	if err := u.run(ctx, &output, args...); exitCode(err) != exitUnknown {
+	err := u.run(ctx, &output, args...)
+	if exitCode(err) != exitUnknown {
 		u.Fatalf("ark %s should have had no outcome: %v\n%s", strings.Join(args, " "), err, &output)
 	}
+	return output.String() + err.Error()
 }
 
 // A usersConn is a server's end of a connection. A server may read a write after its command has ended, so what becomes of the

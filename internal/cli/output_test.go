@@ -62,7 +62,7 @@ func TestACommandFailsIfItsResultCannotBePrinted(t *testing.T) {
 	if err := u.run(u.Context(), fullOutput{}, "watch", "shop"); !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("a watch that cannot report a change: %v", err)
 	}
-	if output := u.want(exitOK, strings.Fields(add)...); !strings.Contains(output, "Saved: shop.ark version 2.") {
+	if output := u.want(exitOK, strings.Fields(add+" --from 1")...); !strings.Contains(output, "Saved: shop.ark version 2.") {
 		t.Errorf("the write that failed to report is not finished by its second run:\n%s", output)
 	}
 }

@@ -13,12 +13,12 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// overtakings are what the owner may write after a claim, as changes to a release, and how a new claim of the name then ends.
+// overtakings are what the owner may write after a claim, as changes to a release, and how a new run of the claim then ends.
 var overtakings = map[string]struct {
 	change   func(next *record.Content, owner record.Owner)
 	newClaim exit
 }{
-	"released":    {func(*record.Content, record.Owner) {}, exitOK},
+	"released":    {func(*record.Content, record.Owner) {}, exitLost},
 	"transferred": {func(next *record.Content, _ record.Owner) { next.Owner = record.Sole(record.GenerateKey().Public()) }, exitLost},
 	"edited": {func(next *record.Content, owner record.Owner) {
 		next.Owner, next.Data = owner, []byte("@ A 192.0.2.1\n")
@@ -28,27 +28,29 @@ var overtakings = map[string]struct {
 // The claim's record is saved, and the owner writes from another machine, before the command hears anything.
 func TestASlowClaimIsNeitherMadeTwiceNorCalledLost(t *testing.T) {
 	for name, test := range overtakings {
-		for _, run := range []string{"in its first run", "when it is run again"} {
-			t.Run(name+" "+run, func(t *testing.T) {
-				u := newUser(t)
-				if run == "when it is run again" {
-					u.leavePending("claim", "shop")
-				}
-				c := u.overtakeClaim(test.change)
-				if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
-					t.Errorf("it does not say what became of its record:\n%s", output)
-				}
-				u.wantVersion(c, 2)
-				if output := u.want(test.newClaim, "claim", "shop"); strings.Contains(output, "is saved") { // The owner has been told.
-					t.Errorf("it stops again:\n%s", output)
-				}
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			u := newUser(t)
+			c := u.overtakeClaim(test.change)
+			if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
+				t.Errorf("it does not say what became of its record:\n%s", output)
+			}
+			u.want(test.newClaim, "claim", "shop")
+			u.wantVersion(c, 2)
+		})
+		t.Run(name+", in a run that has ended", func(t *testing.T) {
+			u := newUser(t)
+			u.leavePending("claim", "shop")
+			c := u.overtakeClaim(test.change)
+			if output := u.want(test.newClaim, "claim", "shop"); !strings.Contains(output, "that write was saved") {
+				t.Errorf("it does not say what became of the first run's record:\n%s", output)
+			}
+			u.wantVersion(c, 2)
+		})
 	}
 }
 
 // Such a key signs a slow claim just as it signed an identical one long ago.
-func TestASlowClaimWithAKeyInAnAgentIsUnknownAndIsNotMadeTwice(t *testing.T) {
+func TestASlowClaimWithAKeyInAnAgentIsNotMadeTwice(t *testing.T) {
 	for name, test := range overtakings {
 		for _, run := range []string{"in its first run", "when it is run again"} {
 			t.Run(name+" "+run, func(t *testing.T) {
@@ -58,13 +60,12 @@ func TestASlowClaimWithAKeyInAnAgentIsUnknownAndIsNotMadeTwice(t *testing.T) {
 					u.leavePending("claim", "shop")
 				}
 				c := u.overtakeClaim(test.change)
-				for _, code := range []exit{exitUnknown, exitLost} { // A script repeats the first run, and not the second.
-					if output := u.want(code, "claim", "shop"); !strings.Contains(output, "is saved, as version 1") {
+				for range 3 {
+					if output := u.want(exitLost, "claim", "shop"); !strings.Contains(output, "is saved as version 1") {
 						t.Errorf("it does not say what became of its record:\n%s", output)
 					}
 				}
 				u.wantVersion(c, 2)
-				u.want(test.newClaim, "claim", "shop")
 			})
 		}
 	}
@@ -84,7 +85,7 @@ func (u *user) wantVersion(c *client.Client, version uint64) {
 
 // pendingRecord returns the record that a command has signed for shop.
 func (u *user) pendingRecord() *record.Record {
-	var left pending
+	var left struct{ Record []byte }
 	must(0, files.ReadJSON(must(filepath.Glob(u.file("*/shop.ark/pending")))[0], &left))
 	return must(record.Parse(left.Record))
 }
@@ -103,7 +104,7 @@ func (u *user) overtakeClaim(change func(next *record.Content, owner record.Owne
 	return c
 }
 
-func TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns(t *testing.T) {
+func TestAReleasedNameIsClaimedInOneRunIfThatCannotBeARepetition(t *testing.T) {
 	for _, place := range []string{"a file", "an agent"} {
 		t.Run("with a key in "+place, func(t *testing.T) {
 			u := newUser(t)
@@ -117,7 +118,10 @@ func TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns(t *test
 			key := must(keyfile.Read(u.file("owner.key")))
 			must(c.Save(t.Context(), must(must(client.DraftClaim("ours", nil, record.Sole(key.Public()), nil)).Sign(u.cluster.Genesis.ID(), nil, key))))
 			u.want(exitOK, "release", "ours", "--yes", "--from", "1")
-			u.want(exitOK, "claim", "ours")
+			u.want(exitLost, "claim", "ours")
+			u.want(exitOK, "claim", "ours", "--from", "2")
+			u.want(exitOK, "release", "ours", "--yes", "--from", "3")
+			u.want(exitOK, "claim", "ours", "; with other data")
 		})
 	}
 }
@@ -126,7 +130,11 @@ func TestANewHomeTakesAReleasedNameBackWithTheIdenticalClaim(t *testing.T) {
 	u := newUser(t)
 	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
 	must(c.Release(t.Context(), must(c.Claim(t.Context(), "shop", record.Sole(key.Public()), nil, key)).Certified.Record, key))
-	u.leavePending("claim", "shop")
-	u.want(exitOK, "claim", "shop")
+	u.want(exitLost, "claim", "shop", "--from", "1")
+	u.want(exitLost, "claim", "shop", "--from", "3")
+	u.want(exitNoOwner, "claim", "never", "--from", "2")
+	u.leavePending("claim", "shop", "--from", "2")
+	u.want(exitOK, "claim", "shop", "--from", "2")
+	u.want(exitRefused, "claim", "shop", "; other data", "--from", "3")
 	u.wantVersion(c, 3)
 }

@@ -1,25 +1,36 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/record"
 )
+
+const handoverHelp = `
+
+A retry must not give away a name that has come back. So if these keys have done this to the name
+before, --yes needs --from too.`
 
 func (a *app) transferCommand() *cobra.Command {
 	var f writeFlags
 	var to ownerFlags
 	var requests []string
+	var unproven bool
 	cmd := &cobra.Command{
 		Use:   "transfer NAME (--request FILE | --to KEY)",
 		Short: "Hand a name to a new owner, or change its keys",
 		Long: `Hand a name, with its data, to a new owner. Only the new owner can hand it back, so this shows what
-will happen, and asks. It is safest to have the recipient run "ark request", and to name the file
-with --request: that proves that their keys work.` + rerunHelp,
+will happen, and asks. The recipient runs "ark request", and you name that file with --request, which
+proves that their keys work. --to is for keys that are at hand: named with --key, in your SSH agent,
+or in a file beside their .pub file.` + handoverHelp + rerunHelp,
 		Example: "  ark transfer example --request example.request\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -31,7 +42,7 @@ with --request: that proves that their keys work.` + rerunHelp,
 			if ch.requested {
 				ch.Owner, err = a.requester(ch.Name, requests)
 			} else {
-				ch.Owner, err = to.owner(nil)
+				ch.Owner, ch.unproven, err = a.recipient(&f, &to, unproven)
 			}
 			if err != nil {
 				return err
@@ -43,10 +54,58 @@ with --request: that proves that their keys work.` + rerunHelp,
 	f.registerIrreversible(cmd)
 	to.register(cmd, "to", "the new owner")
 	cmd.Flags().StringArrayVar(&requests, "request", nil, "the recipient's `file` from \"ark request\"; repeat for copies signed by different keys")
+	// --unproven spares the recipient the step of "ark request". It is off because a name that goes to a key which nobody holds, such as
+	// one that has been lost, is gone for good. Give it for a cold key that you have tested yourself. No gain was measured;
+	// journal/durable-write.md has the reasoning.
+	cmd.Flags().BoolVar(&unproven, "unproven", false, "with --to: go on although nothing here shows that anybody holds the new owner's keys")
 	cmd.MarkFlagsOneRequired("to", "request")
 	cmd.MarkFlagsMutuallyExclusive("to", "request")
 	cmd.MarkFlagsMutuallyExclusive("threshold", "request")
 	return cmd
+}
+
+// recipient returns the owner that --to names, and whether too few of its keys are at hand to show that it can sign. That is an
+// error unless it is allowed.
+func (a *app) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ record.Owner, unproven bool, _ error) {
+	recipient, err := to.owner(nil)
+	if err != nil {
+		return recipient, false, err
+	}
+	signers, err := a.signers(f)
+	if err != nil {
+		return recipient, false, err
+	}
+	atHand := record.PublicKeys(signers)
+	for _, arg := range append(slices.Clone(to.keys), keyfile.PublicPath(a.defaultKey())) {
+		if key, err := keyfile.Public(arg); err == nil && isAtHand(key, arg) {
+			atHand = append(atHand, key)
+		}
+	}
+	if recipient.Threshold > len(recipient.Keys) || recipient.CanSign(atHand) { // The first is refused later, for a better reason.
+		return recipient, false, nil
+	}
+	if !allowUnproven {
+		return recipient, true, fail(exitUsage, "nothing was written, since nothing here shows that the new owner can sign, and a name that goes to a lost key is gone.\n"+
+			"Have the recipient run \"ark request\", and name that file with --request. If you have tested the keys yourself, add --unproven.")
+	}
+	return recipient, true, nil
+}
+
+var errLocked = errors.New("the key has a passphrase")
+
+// isAtHand reports whether the private half of a key, which was read from a path, is in that file, beside it, or in the SSH agent.
+// A file with a passphrase is not opened: it is taken for the key of the .pub file that was written with it.
+func isAtHand(key record.PublicKey, path string) bool {
+	stem := strings.TrimSuffix(path, ".pub")
+	return slices.ContainsFunc([]string{path, stem + ".key", stem}, func(candidate string) bool {
+		locked := false
+		signer, err := keyfile.Open(candidate, func(string) (string, error) { locked = true; return "", errLocked })
+		if locked {
+			public, err := keyfile.Public(candidate) // An SSH key shows its public half without the passphrase.
+			return err != nil || public == key
+		}
+		return err == nil && signer.Public() == key
+	})
 }
 
 func (a *app) releaseCommand() *cobra.Command {
@@ -54,7 +113,7 @@ func (a *app) releaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "release NAME",
 		Short: "Give a name up, for anyone to claim",
-		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it. This asks first." + rerunHelp,
+		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it. This asks first." + handoverHelp + rerunHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.ownedName(args[0])
@@ -88,7 +147,7 @@ func (a *app) confirmHandover(ch change, from *record.Record) error {
 	switch {
 	case ch.requested:
 		printField(a.stderr, "", "has signed a request. Check by another channel that it is from whom you think.")
-	case ch.Verb == transfer:
+	case ch.unproven:
 		printField(a.stderr, "", "has not shown that it can sign. \"ark request\" would.")
 	}
 	printField(a.stderr, "data", string(from.Data))
@@ -156,7 +215,7 @@ func (a *app) writeRequest(path string, request *record.TransferRequest, keys []
 	if err := files.WriteJSON(files.Create, path, file); err != nil {
 		return explainExists(err)
 	}
-	a.noteMine(v, request.Name, publicHalves(keys))
+	a.noteMine(v, request.Name, record.PublicKeys(keys))
 	have, need := len(request.Signatures), request.Owner.Threshold
 	a.report(map[string]any{"file": path, "name": request.Name, "owner": file.Owner, "signatures": have, "needed": need}, func() {
 		a.printf("Request for %s, in %s.", request.Name, path)

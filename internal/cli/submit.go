@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/owner"
+)
+
+func (a *app) submitCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "submit DRAFT...",
+		Short: "Send a draft that has enough signatures",
+		Long:  "Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.\nA claim is sealed now, as it is sent. The draft itself shows the name to whoever reads it.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  func(cmd *cobra.Command, args []string) error { return a.submitDrafts(cmd.Context(), args, out) },
+	}
+	cmd.Flags().StringVarP(&out, "out", "o", "", "also write the certificate to this `file`")
+	return cmd
+}
+
+func (a *app) submitDrafts(ctx context.Context, paths []string, out string) error {
+	genesis, err := a.genesis()
+	if err != nil {
+		return err
+	}
+	d, err := readDrafts(genesis.ID(), paths...)
+	if err != nil {
+		return err
+	}
+	signed, err := d.signed()
+	if err != nil {
+		return err
+	}
+	if before, after, err := d.rosters(); err == nil && before.Rules.Unicode != after.Rules.Unicode {
+		if err := checkUnicode(after.Rules.Unicode); err != nil {
+			return err
+		}
+	}
+	return a.writing(ctx, signed.Name, &writeFlags{out: out}, func(w *writer) error {
+		result, err := w.turn.Send(w.ctx, d.previous, signed)
+		switch {
+		case err != nil:
+			return err
+		case d.previous == nil:
+			return w.finishFirstClaim(d, result)
+		}
+		return w.finish(result)
+	})
+}
+
+// finishFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state. A draft is made without a
+// lookup, so the name may have been claimed long ago with the same owner and data, and have changed since. Only the signatures tell
+// such a record from the draft's own.
+func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
+	const again = "Run the same command again. That is safe."
+	mayBeOlder := result.Status != owner.Lost && !d.hasSignaturesOf(result.Certified.Record)
+	ctx, cancel := w.limit(w.ctx)
+	defer cancel()
+	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since version 1 is certified.
+	if err != nil && mayBeOlder {
+		return fail(exitUnknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
+	}
+	if err := w.client.Verifier().Certified(result.Certified); err != nil { // The lookup has brought news of a rescue, or of retired keys.
+		return fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\n%s", err, again)
+	}
+	if err == nil && current.Record != nil && !current.Record.SameState(&d.next.Content) {
+		switch now := current.Record; {
+		case now.Released():
+			w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
+		case result.Status == owner.Lost:
+		case now.Owner.Equal(d.next.Owner):
+			w.notef("warning: %s has been changed since version 1, and has other data now", w.target)
+		default:
+			w.notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
+		}
+		if mayBeOlder {
+			result.Status = owner.Lost
+		}
+	}
+	return w.finish(result)
+}

@@ -1,0 +1,180 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
+const maxRedos = 100
+
+// Make carries a change out. The caller passes the Result on, and then calls Reported.
+func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
+	for redos := 0; ; redos++ {
+		if err := t.begin(ctx); err != nil {
+			return nil, err
+		}
+		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
+		result, err := t.attempt(ctx, ch, mayRedo)
+		if err != nil {
+			return nil, err
+		}
+		version := result.Certified.Record.Version
+		if result.Status != Lost {
+			t.forget = func() error { return t.store.forgetAll(version) }
+			return result, nil
+		}
+		if t.forget = t.store.forget; !mayRedo {
+			return result, nil
+		}
+		t.w.notify(Redoing, t.name, version)
+	}
+}
+
+// Draft returns what Make would sign, and the version that it follows, for keys that are kept elsewhere. A claim is drafted as
+// version 1, with no lookup, unless it has a From or released is set.
+func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record.Content, from *record.Record, err error) {
+	if err := t.begin(ctx); err != nil {
+		return next, nil, err
+	}
+	reading, cancel := t.w.limit(ctx)
+	defer cancel()
+	current, err := t.newest(reading, &ch, released)
+	if err != nil {
+		return next, nil, err
+	}
+	from = current.Record
+	if ch.From != 0 && from != nil && !ch.isFrom(from) {
+		return next, nil, &StaleError{ch.From, from}
+	}
+	if err := ch.prepare(from, true); err != nil {
+		return next, nil, err
+	}
+	next, err = ch.contentAfter(from)
+	return next, from, err
+}
+
+// attempt makes a change to the newest version, once.
+func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, error) {
+	reading, cancel := t.w.limit(ctx)
+	defer cancel()
+	current, err := t.newest(reading, &ch, false)
+	if err != nil {
+		return nil, err
+	}
+	from := current.Record
+	switch {
+	case from == nil:
+	case ch.From == 0:
+		err = t.refuseRepeat(reading, &ch, from)
+	case ch.From < from.Version:
+		return t.findSuccessor(reading, ch, from)
+	case !ch.isFrom(from):
+		err = &StaleError{ch.From, from}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := ch.prepare(from, from != nil && ch.canSignFor(from.Owner)); err != nil {
+		return nil, err
+	}
+	result, err := t.signAndSend(ctx, &ch, from)
+	if err == nil && result.Status == Lost && !mayRedo && ch.isNeedlessAt(from) {
+		// Nothing was signed that could have lost, and the name was as asked during the request.
+		if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // There has been news of a rescue, or of retired keys.
+			return nil, &ReadError{Name: t.name, Cause: err}
+		}
+		return &Result{Status: Unchanged, Certified: current.Certified(), Overtaken: true, ReplacesData: ch.ReplacesData}, nil
+	}
+	return result, err
+}
+
+// newest looks up the version that a change is made from. The result has no record for a name that was never claimed.
+func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.Result, error) {
+	if ch.Verb == Claim && ch.From == 0 && !released {
+		return new(client.Result), nil // A lookup would tell the operators which name is wanted.
+	}
+	current, err := t.w.Registry.Lookup(ctx, t.name)
+	switch {
+	case err != nil:
+		return nil, &ReadError{Name: t.name, Cause: err}
+	case current.Record == nil && ch.Verb == Claim && ch.From != 0:
+		return nil, &client.RefusedError{Reason: client.ErrNotCertified}
+	}
+	return current, nil
+}
+
+// prepare completes the data of a change to a name that has an owner, and has it approved. Nobody is asked to edit or to confirm
+// what they cannot sign.
+func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
+	if ch.Verb == Claim || from.Free() {
+		return nil
+	}
+	if ch.Revise != nil {
+		if !canSign {
+			return &NotOwnerError{ch.Name, from.Owner}
+		}
+		if ch.Data, err = ch.Revise(from); err != nil {
+			return err
+		}
+	}
+	next, err := ch.contentAfter(from)
+	if err != nil || !canSign || from.SameState(&next) || ch.Approve == nil {
+		return nil // There is nothing to approve. The client meets the same case, and reports it.
+	}
+	return ch.Approve(from, &next)
+}
+
+// signAndSend stores each record that the client signs for a change before it leaves. A claim of a released name signs two.
+func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record) (*Result, error) {
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	var sent []record.Digest
+	version := ch.From + 1
+	if from != nil {
+		version = from.Version + 1
+	}
+	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
+		sent, version = append(sent, signed.Digest()), signed.Version
+		store := func() error { return t.remember(signed, ch.ReplacesData) }
+		if ch.Hold != nil {
+			return ch.Hold(ctx, store)
+		}
+		return store()
+	})
+	result, err := resultOf(ch.send(storing, t.w.Registry, from))
+	switch {
+	case errors.Is(err, client.ErrClaimedBefore):
+		return nil, errors.Join(ErrClaimedBefore, t.store.forget())
+	case errors.Is(err, record.ErrBadSignature) && len(sent) == 0:
+		next := record.Content{Owner: ch.Owner}
+		return nil, &NotOwnerError{ch.Name, next.Signer(from)}
+	case err != nil:
+		return nil, t.failed(version, err)
+	}
+	result.ReplacesData = ch.ReplacesData
+	if result.Status == Lost || slices.Contains(sent, result.Certified.Record.Digest()) {
+		return result, nil
+	}
+	return t.attribute(ch, result)
+}
+
+// attribute gives a status to a record that holds a change, and that this request has not signed.
+func (t *Turn) attribute(ch *Change, result *Result) (*Result, error) {
+	r := result.Certified.Record
+	switch untold, err := t.store.untold(r.Version); {
+	case err != nil:
+		return nil, &UnknownError{Name: t.name, Version: r.Version, Cause: err}
+	case untold != nil && untold.signed.Digest() == r.Digest():
+		result.Status = Saved
+	case ch.From != 0 && r.Version > ch.From:
+		result.Status = Duplicate
+	default:
+		result.Status = Unchanged
+	}
+	return result, nil
+}

@@ -1,0 +1,294 @@
+// Package owner carries out an owner's writes so that a crash or a retry loses none and applies none behind the owner's back. The
+// command line and the gateways translate their requests into a Change, and its Result or error into their own terms.
+//
+// Three rules hold for every write.
+//
+//   - A signed record is stored before it is sent, and stays stored until its outcome has been reported. The next write to the name
+//     settles that record first, so that it cannot take effect later.
+//   - Every Change is a new request, and is judged by the name as it then is. Only Change.From ties two requests together.
+//   - A change that would do harm if it were made twice needs Change.From, unless the name's history shows that it has not been made.
+package owner
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Registry reads and writes names. It is a *client.Client.
+type Registry interface {
+	Verifier() *cert.Verifier
+	Lookup(ctx context.Context, name string) (*client.Result, error)
+	History(ctx context.Context, name string) ([]*record.Record, error)
+	Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error)
+	Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*client.Outcome, error)
+	Reclaim(ctx context.Context, name string, released uint64, owner record.Owner, data []byte, keys ...record.Signer) (*client.Outcome, error)
+	Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*client.Outcome, error)
+	Transfer(ctx context.Context, from *record.Record, to record.Owner, keys ...record.Signer) (*client.Outcome, error)
+	Release(ctx context.Context, from *record.Record, keys ...record.Signer) (*client.Outcome, error)
+	SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error)
+}
+
+// A Writer makes changes to names. It is safe for concurrent use: writes to one name take turns, and all others run side by side.
+// Only Registry is required.
+type Writer struct {
+	Registry Registry
+	// Dir returns the directory that holds a name's signed records. Processes that share it take turns too. If Dir is nil nothing is
+	// stored, and a write whose outcome is unknown may take effect after the next has been asked for. That suits a gateway whose
+	// protocol already has its callers read before they retry.
+	Dir func(name string) string
+	// Limit bounds each wait for the registry. It is applied afresh after Change.Revise and Change.Approve, which may wait for a person.
+	Limit func(context.Context) (context.Context, context.CancelFunc)
+	// Notify is told why a write is taking longer than usual. The version is 0 for Waiting.
+	Notify func(event Event, name string, version uint64)
+
+	mu     sync.Mutex
+	queues map[string]*queue // of the names that have a Turn, or a caller that waits for one
+}
+
+// An Event is something that a person who waits for a write may want to hear of.
+type Event int
+
+const (
+	Waiting  Event = iota // another writer has the name's turn
+	Settling              // an earlier request's record is being sent again
+	Dropped               // that record can never be saved, and is forgotten
+	Redoing               // another record has taken the version, and the change is made again to that one
+)
+
+// Do settles whatever is pending for a name, and then makes a change. A caller that has to store or report the result before its
+// record is forgotten uses a Turn instead.
+func (w *Writer) Do(ctx context.Context, ch Change) (*Result, error) {
+	t, err := w.Take(ctx, ch.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Close()
+	result, err := t.Make(ctx, ch)
+	if err != nil {
+		return nil, err
+	}
+	return result, t.Reported()
+}
+
+// A Turn is the sole right to write to one name. It is for one goroutine.
+type Turn struct {
+	w       *Writer
+	name    string
+	store   store
+	leave   func()
+	settled bool         // no earlier request's record is pending
+	forget  func() error // what Reported has to do, or nil
+}
+
+// A queue is where the writers of one name in this process wait, so that only the first of them polls the directory's lock.
+type queue struct {
+	head    chan struct{} // holds a value while somebody has the turn
+	writers int
+}
+
+// Take waits for a name's turn, for as long as ctx lasts. The name must be canonical. The caller must Close the Turn.
+func (w *Writer) Take(ctx context.Context, name string) (*Turn, error) {
+	waiting := sync.OnceFunc(func() { w.notify(Waiting, name, 0) })
+	leave, err := w.enqueue(ctx, name, waiting)
+	if err != nil {
+		return nil, err
+	}
+	t := &Turn{w: w, name: name, store: noStore{}, leave: leave}
+	if w.Dir != nil {
+		if t.store, err = openDir(ctx, w.Dir(name), waiting); err != nil {
+			leave()
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+func (w *Writer) enqueue(ctx context.Context, name string, waiting func()) (leave func(), err error) {
+	w.mu.Lock()
+	if w.queues == nil {
+		w.queues = map[string]*queue{}
+	}
+	q := w.queues[name]
+	if q == nil {
+		q = &queue{head: make(chan struct{}, 1)}
+		w.queues[name] = q
+	}
+	q.writers++
+	contended := q.writers > 1
+	w.mu.Unlock()
+
+	dequeue := func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if q.writers--; q.writers == 0 {
+			delete(w.queues, name)
+		}
+	}
+	if contended {
+		waiting()
+	}
+	select {
+	case q.head <- struct{}{}:
+		return func() { <-q.head; dequeue() }, nil
+	case <-ctx.Done():
+		dequeue()
+		return nil, ctx.Err()
+	}
+}
+
+// Reported says that the caller has stored or passed on the last Result, so that its record can be forgotten. Until then a crash
+// leaves the record pending, and the next writer finds the outcome out again.
+func (t *Turn) Reported() error {
+	if t.forget == nil {
+		return nil
+	}
+	err := t.forget()
+	if err == nil {
+		t.forget, t.settled = nil, true
+	}
+	return err
+}
+
+// Close lets the name's next writer go on.
+func (t *Turn) Close() error {
+	defer t.leave()
+	return t.store.close()
+}
+
+// Settle sends the record that an earlier request left pending, and returns its outcome, which the caller passes on before it calls
+// Reported. The Result is nil if there is no such record, or if it can never be saved. Make, Draft and Send settle by themselves.
+func (t *Turn) Settle(ctx context.Context) (*Result, error) {
+	earlier, err := t.store.pending()
+	if err != nil || earlier == nil {
+		t.settled = err == nil
+		return nil, err
+	}
+	signed := earlier.signed
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	t.w.notify(Settling, t.name, signed.Version)
+	if t.followsNothing(ctx, signed) {
+		return nil, t.drop(signed)
+	}
+	result, err := resultOf(t.w.Registry.SaveAfter(ctx, nil, signed))
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !refused.Temporary() {
+		return nil, t.drop(signed)
+	}
+	if err != nil { // Even a refusal says nothing of the earlier attempt.
+		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
+	}
+	result.Old, result.ReplacesData, t.forget = true, earlier.ReplacesData, t.store.forget
+	switch {
+	case result.Status == Lost:
+	case result.Certified.Record.Digest() == signed.Digest():
+		t.forget = func() error { return t.store.keepUntold(signed.Version) }
+	default:
+		result.Status = Duplicate
+	}
+	return result, nil
+}
+
+func (t *Turn) drop(signed *record.Record) error {
+	t.w.notify(Dropped, t.name, signed.Version)
+	t.forget = t.store.forget
+	return t.Reported()
+}
+
+// followsNothing reports whether a fresh lookup shows that the version before a record does not exist. A rescue may have given it
+// up, or the author of a draft may have invented it. No outcome will come then, and the next version is free to be signed.
+func (t *Turn) followsNothing(ctx context.Context, signed *record.Record) bool {
+	if signed.Version == 1 { // A lookup would give away the name that is being claimed.
+		return false
+	}
+	now, err := t.w.Registry.Lookup(ctx, signed.Name)
+	if err == nil && now.Record == nil && signed.Name == record.RosterName {
+		return signed.Version > 2 // The first roster is in no ledger.
+	}
+	return err == nil && (now.Record == nil || now.Record.Version < signed.Version-1)
+}
+
+// begin makes sure that no stored record is replaced before its outcome is known.
+func (t *Turn) begin(ctx context.Context) error {
+	if !t.settled && t.forget == nil {
+		if _, err := t.Settle(ctx); err != nil {
+			return err
+		}
+	}
+	return t.Reported()
+}
+
+// Send saves a record that has been signed elsewhere. The record before it may be nil; otherwise it spares a lookup. The status is
+// Saved if that version of the name has the record's content, whichever of the owner's keys have signed it, and whenever.
+func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, error) {
+	if err := t.begin(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.remember(signed, false); err != nil {
+		return nil, err
+	}
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	result, err := resultOf(t.w.Registry.SaveAfter(ctx, prev, signed))
+	if err != nil {
+		return nil, t.failed(signed.Version, err)
+	}
+	t.forget = func() error { return t.store.forgetAll(signed.Version) }
+	return result, nil
+}
+
+func (t *Turn) remember(signed *record.Record, replacesData bool) error {
+	t.settled = false
+	if err := t.store.put(signed, replacesData); err != nil {
+		return &StoreError{err}
+	}
+	return nil
+}
+
+// failed returns the error for a write that has no certificate. A refused record has changed nothing, and must be forgotten, or the
+// next writer would send a record of which the owner was told that it had not been written.
+func (t *Turn) failed(version uint64, err error) error {
+	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return errors.Join(err, t.store.forget())
+	}
+	return &UnknownError{Name: t.name, Version: version, Cause: err}
+}
+
+func (w *Writer) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if w.Limit == nil {
+		return context.WithCancel(ctx)
+	}
+	return w.Limit(ctx)
+}
+
+func (w *Writer) notify(event Event, name string, version uint64) {
+	if w.Notify != nil {
+		w.Notify(event, name, version)
+	}
+}
+
+// patiently repeats a read of history for as long as ctx lasts and trying again could be of use. Servers have history only as far as
+// their checkpoint, which can be slow to come while operators restart.
+func patiently[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	for {
+		value, err := read()
+		if client.RetryAfter(err) == 0 || !pause(ctx, client.RetryAfter(err)) {
+			return value, err
+		}
+	}
+}
+
+// pause reports whether ctx has outlasted a wait.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

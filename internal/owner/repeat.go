@@ -1,0 +1,85 @@
+package owner
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// A caller may die after its record has been forgotten, or retry from another machine. Nothing that it has stored then shows that a
+// request is a repetition, but the registry does: the earlier request's record is in the name's history.
+
+// findSuccessor ends a request whose From names an older version than current. Its change can only be the version after that one.
+func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Record) (*Result, error) {
+	unknown := func(cause error) error { return &UnknownError{Name: t.name, Version: ch.From + 1, Cause: cause} }
+	certified, err := patiently(ctx, func() (*cert.Certified, error) { return t.w.Registry.Certificate(ctx, t.name, ch.From) })
+	if err != nil {
+		return nil, unknown(err)
+	}
+	if len(certified.Later) == 0 { // A rescue has given the later versions up since they were looked up.
+		return nil, unknown(client.ErrNotCertified)
+	}
+	base, successor := certified.Record, *certified
+	successor.Record, successor.Later = certified.Later[0], certified.Later[1:]
+
+	stale := &StaleError{ch.From, current}
+	if !ch.isFrom(base) {
+		return nil, stale
+	}
+	if ch.Revise != nil && base.Held() {
+		switch ch.Data, err = ch.Revise(base); {
+		case errors.Is(err, ErrInapplicable):
+			return nil, stale
+		case err != nil:
+			return nil, unknown(err)
+		}
+	}
+	next, err := ch.contentAfter(base)
+	switch {
+	case err != nil || !successor.Record.SameContent(&next):
+		return nil, stale
+	case !ch.canSignFor(next.Signer(base)): // A stranger is not told that somebody else's write could be theirs.
+		return nil, &NotOwnerError{ch.Name, next.Signer(base)}
+	}
+	return t.attribute(&ch, &Result{Certified: &successor, Overtaken: len(successor.Later) > 0, Old: true, ReplacesData: ch.ReplacesData})
+}
+
+// refuseRepeat stops a change without From that would do harm if it were made twice, unless the history shows that it has not been
+// made once. A blind retry of a transfer or a release would otherwise give away a name that has come back.
+func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Record) error {
+	needless := ch.Verb != Set && ch.isNeedlessAt(current)
+	harmless := ch.Verb == Claim || ch.Verb == Set && (ch.Resembles == nil || !ch.canSignFor(current.Owner))
+	if harmless || ch.Confirmed || current.Version == 1 || needless && ch.canSignFor(current.Owner) {
+		return nil
+	}
+	history, err := patiently(ctx, func() ([]*record.Record, error) { return t.w.Registry.History(ctx, t.name) })
+	if err != nil {
+		return &ReadError{Name: t.name, History: true, Cause: err}
+	}
+	for n := len(history); n > 1; n-- {
+		if !ch.couldHaveMade(history[:n]) {
+			continue
+		}
+		if made := history[n-1].Version; !needless || made != current.Version {
+			return &RepeatError{t.name, made, max(made, current.Version)}
+		}
+		break // Nothing has happened since, so the client finds that there is nothing to do.
+	}
+	return nil
+}
+
+// couldHaveMade reports whether an earlier request for the change could have signed the last version of a history.
+func (ch *Change) couldHaveMade(history []*record.Record) bool {
+	before, after := history[len(history)-2], history[len(history)-1]
+	switch {
+	case !ch.canSignFor(before.Owner) || after.SameState(&before.Content):
+		return false
+	case ch.Verb == Set:
+		return after.Owner.Equal(before.Owner) && ch.Resembles(history)
+	}
+	next, err := ch.contentAfter(before)
+	return err == nil && after.SameContent(&next)
+}

@@ -1,0 +1,129 @@
+package owner
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Status says how a write that has a certificate has ended.
+type Status string
+
+const (
+	// Saved means that the request's own record is certified. So does a record that an earlier request left pending, if it is just
+	// what this one asks for and nobody has been told of it.
+	Saved Status = "saved"
+	// Unchanged means that the name was as asked during the request, without a record of its own.
+	Unchanged Status = "unchanged"
+	// Duplicate means that the version after Change.From is just this change, but is another request's record. That may have been a
+	// rival's, or an earlier one of the same caller's. Of all the requests that make one change to one version, only one is Saved.
+	Duplicate Status = "duplicate"
+	// Lost means that another record holds the version, or for a claim the name. If that record is a release, a claim can name it
+	// in Change.From.
+	Lost Status = "lost"
+)
+
+// A Result is the outcome of a write.
+type Result struct {
+	Status    Status
+	Certified *cert.Certified // the record that holds the change, or else the winner's
+	// Overtaken is set if the name is known to have versions after that record.
+	Overtaken bool
+	// Old is set if the record was signed before this request began, so that it may be far from the newest.
+	Old bool
+	// ReplacesData is Change.ReplacesData of the request that signed the record.
+	ReplacesData bool
+}
+
+// resultOf makes a result of the client's outcome, or of its error if that has a certificate.
+func resultOf(outcome *client.Outcome, err error) (*Result, error) {
+	if lost, ok := errors.AsType[*client.LostError](err); ok {
+		return &Result{Status: Lost, Certified: lost.Certified}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Status: Saved, Certified: outcome.Certified, Overtaken: len(outcome.Certified.Later) > 0}
+	if outcome.Unchanged {
+		result.Status = Unchanged
+	}
+	return result, nil
+}
+
+// Besides the errors below, a write can end with a *client.RefusedError, with ErrClaimedBefore, or with an error of the caller's own
+// Revise or Approve. After any error but an *UnknownError or ErrClaimedBefore, the request has changed nothing and never will.
+
+// ErrClaimedBefore means that the very record of a claim is saved and that the name has moved on, and that its keys cannot tell
+// whether this request saved it or one of long ago. Unlike the client's error, it does not invite a retry.
+var ErrClaimedBefore = errors.New("this claim, or an identical one, is saved, and the name has changed since")
+
+// An UnknownError means that a version of a name may hold the change, or may yet. It matches client.ErrOutcomeUnknown. The same
+// Change with From set to the version before finds out, and makes the change once at most.
+type UnknownError struct {
+	Name    string
+	Version uint64
+	Earlier bool // it is an earlier request's record that has no outcome, and this request has signed nothing
+	Cause   error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("outcome unknown: %s version %d may be saved, or may be yet (%v)", e.Name, e.Version, e.Cause)
+}
+
+// Unwrap leaves the cause out, since a refusal among the reasons could pass for the refusal of the write.
+func (e *UnknownError) Unwrap() error { return client.ErrOutcomeUnknown }
+
+// A ReadError means that the name, or the history that the change depends on, could not be read.
+type ReadError struct {
+	Name    string
+	History bool
+	Cause   error
+}
+
+func (e *ReadError) Error() string {
+	if e.History {
+		return fmt.Sprintf("the history of %s cannot be read: %v", e.Name, e.Cause)
+	}
+	return fmt.Sprintf("%s cannot be read: %v", e.Name, e.Cause)
+}
+
+func (e *ReadError) Unwrap() error { return e.Cause }
+
+// A StoreError means that a signed record was not sent, because it could not be stored.
+type StoreError struct{ Cause error }
+
+func (e *StoreError) Error() string { return "the signed record cannot be stored: " + e.Cause.Error() }
+func (e *StoreError) Unwrap() error { return e.Cause }
+
+// A StaleError means that the name is not at the version which Change.From names, and that the change is not the one after it.
+type StaleError struct {
+	From    uint64
+	Current *record.Record
+}
+
+func (e *StaleError) Error() string {
+	return fmt.Sprintf("the change was made from another record (version %d) than version %d of %s", e.From, e.Current.Version, e.Current.Name)
+}
+
+// A RepeatError means that a change without From was not made, because an earlier request may have made it already. A caller that
+// means to make it once more sets From to Current.
+type RepeatError struct {
+	Name          string
+	Made, Current uint64 // versions
+}
+
+func (e *RepeatError) Error() string {
+	return fmt.Sprintf("version %d of %s may be this very change, and the name is at version %d", e.Made, e.Name, e.Current)
+}
+
+// A NotOwnerError means that the change's keys cannot sign it. It matches record.ErrBadSignature.
+type NotOwnerError struct {
+	Name   string
+	Signer record.Owner // who can
+}
+
+func (e *NotOwnerError) Error() string { return "these keys cannot sign for " + e.Name }
+func (e *NotOwnerError) Unwrap() error { return record.ErrBadSignature }
