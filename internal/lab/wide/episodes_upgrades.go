@@ -41,6 +41,7 @@ func (s *script) upgradeAtOnce() {
 	s.do(s.ark("lookup", s.dynamicNames[0], "--out", "older.cert"))
 
 	s.stop(s.all()...)
+	s.boot(s.allOperators()...) // The older release has left no note in memory, so its administrators have to vouch.
 	s.commands = s.program(ark)
 	for _, n := range s.all() {
 		n.program = s.program(ark)

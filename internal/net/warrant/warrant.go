@@ -20,7 +20,8 @@ var (
 
 const maxAddress = 255
 
-// A Warrant certifies one mirror's key. It holds for as long as its signer has a seat, until it expires.
+// A Warrant certifies one mirror's key. It holds for as long as its signer has a seat, until it expires. The signer's own
+// operator can also be told to ignore it, and the mirror then has nowhere to pass writes on to.
 type Warrant struct {
 	Operator, Mirror record.PublicKey
 	Expires          uint64 // in seconds since 1970

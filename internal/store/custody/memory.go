@@ -82,7 +82,7 @@ func (m memo) accuses(r *records) bool {
 	if m.trust == Declared || r.stampDamaged {
 		return false
 	}
-	return r.stamp.run < m.earlierRun || r.stamp.run == m.run && !r.reaches(m.position)
+	return r.isOlderThan(m.earlierRun) || r.stamp.run == m.run && !r.reaches(m.position)
 }
 
 // A memoFile is where a note lies.

@@ -130,6 +130,7 @@ func TestWhatLeavesNothingToSpeakForALog(t *testing.T) {
 			m.run(1)
 			m.Memory = host
 		},
+		"a backup from a release that had no stamp": func(m *machine) { m.stop(); m.check(os.Remove(filepath.Join(m.Data, "stamp"))) },
 		"a lost disk":               func(m *machine) { m.stop(); m.check(os.RemoveAll(m.Data)) },
 		"a move that is called off": func(m *machine) { m.stop(); m.check(errors.Join(m.do((*Dir).MoveOut), m.do((*Dir).MoveIn))) },
 		"a log that is begun afresh": func(m *machine) {
