@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,7 +46,8 @@ to limit them, so certify only machines that you run, near your operator. It get
 Clients look for such mirrors at your seat's relay addresses in the roster: see "ark operator seat".
 Browsers use the URL only if its host is one that the roster gives for your seat, or a name under one.
 
-A warrant cannot be taken back. It ends when it expires, or when your seat's key is replaced.`,
+A warrant ends when it expires, or when your seat's key is replaced. To end it sooner, list the mirror's key under
+revoked_relays in each shard's configuration, and restart your operator.`,
 		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
     --addr m1.example.no:7300 --url https://m1.relays.example.no --out m1.warrant`,
 	}, func(_ context.Context, s *operatorSetup) error { return a.certify(s, f) })
@@ -84,6 +86,9 @@ func (a *app) certify(s *operatorSetup, f certifyFlags) error {
 	}
 	if key == s.key.Public() {
 		return fail(exitUsage, "that is the operator's own key. Make the mirror one of its own, with \"ark keygen\".")
+	}
+	if slices.Contains(s.RevokedRelays, key) {
+		return fail(exitUsage, "that key is listed under revoked_relays. Make the mirror a new one, with \"ark keygen\".")
 	}
 	expiry := time.Now().AddDate(0, 0, f.days)
 	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.genesis.ID(), s.key)

@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// One operator of four is down, so another that restarts is needed. When it keeps restarting, the rules make it wait for its grant.
+// One operator of four is down, so another whose machine boots is needed. When it keeps booting, the rules make it wait for its grant.
 func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rules := roster.DefaultRules()
@@ -26,6 +26,8 @@ func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 		}
 		cluster.Stop(3)
 		for range 6 {
+			cluster.Unplug(2)
+			cluster.Vouch(2)
 			cluster.Restart(2)
 			time.Sleep(4 * time.Second)
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // vouchWait is how long "vouch" waits for a running operator, which answers within a moment unless its machine is starved.
@@ -82,8 +84,18 @@ func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
 	}
 }
 
-// readiness says why the next operator must not be stopped yet. One that votes but is unproven still counts among the four faults.
-func readiness(status wire.Status) error {
+// A readiness says why the next operator must not be stopped yet, which is what ordinary tools take /readyz to mean.
+type readiness struct {
+	size        roster.Size
+	hasMetPeers atomic.Bool
+}
+
+// check refuses an operator that votes but is unproven, since that still counts among the four faults. It also refuses one that has
+// only been restarted, and so is live at once, until it has heard from a quorum.
+func (r *readiness) check(status wire.Status) error {
+	if status.Present.Len() >= r.size.Quorum() {
+		r.hasMetPeers.Store(true)
+	}
 	switch {
 	case status.Awaits != wire.Nothing:
 		return errors.New(status.State.String() + ", and awaits " + status.Awaits.String())
@@ -91,6 +103,8 @@ func readiness(status wire.Status) error {
 		return errors.New(status.State.String())
 	case status.Unproven:
 		return errors.New("live, but not yet granted")
+	case !r.hasMetPeers.Load():
+		return errors.New("starting, and has heard from too few peers")
 	}
 	return nil
 }

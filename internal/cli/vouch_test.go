@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A second "init", after a disk was lost with its keep, must not let an empty log vote in a registry that is under way.
@@ -39,16 +40,20 @@ func TestADeclarationLapsesOnceThePeersHaveBegun(t *testing.T) {
 }
 
 func TestAnOperatorIsReadyOnlyOnceItIsProven(t *testing.T) {
+	ready := readiness{size: 4}
 	for want, status := range map[string]wire.Status{
 		"starting":                   {State: wire.Starting, Unproven: true},
 		"starting, and awaits vouch": {State: wire.Starting, Unproven: true, Awaits: wire.AVouch},
-		"live, but not yet granted":  {State: wire.Live, Unproven: true},
+		"starting, and has heard from too few peers": {State: wire.Live, Present: 0b11},
+		"live, but not yet granted":                  {State: wire.Live, Unproven: true},
 	} {
-		if err := readiness(status); err == nil || err.Error() != want {
+		if err := ready.check(status); err == nil || err.Error() != want {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
-	if err := readiness(wire.Status{State: wire.Live}); err != nil {
-		t.Error(err)
+	for _, present := range []roster.Set{0b111, 0b1} { // An outage later on is no fault of this operator's.
+		if err := ready.check(wire.Status{State: wire.Live, Present: present}); err != nil {
+			t.Error(err)
+		}
 	}
 }
