@@ -87,7 +87,7 @@ func (a *app) certify(s *operatorSetup, f certifyFlags) error {
 	if key == s.key.Public() {
 		return fail(exitUsage, "that is the operator's own key. Make the mirror one of its own, with \"ark keygen\".")
 	}
-	if slices.Contains(s.RevokedRelays, key) {
+	if slices.Contains(s.revoked, key) {
 		return fail(exitUsage, "that key is listed under revoked_relays. Make the mirror a new one, with \"ark keygen\".")
 	}
 	expiry := time.Now().AddDate(0, 0, f.days)
