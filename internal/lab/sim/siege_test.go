@@ -125,7 +125,9 @@ func TestAttackOnAChangeOfRoster(t *testing.T) {
 // The log stands still, so nothing lapses, while the lying leader sends all that an operator might keep for later. This test weighs
 // the whole heap, so it does not run beside the others.
 func TestFloodsLeaveMemoryBounded(t *testing.T) {
-	perform(t, usual(4, setOf(0)), func(w *world) {
+	s := usual(4, setOf(0))
+	s.rules.UpdateBytes = 500_000 // A lane's queue is a span of its time, so the bounds below are for this rate.
+	perform(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)
 		w.network.split(setOf(1), false)
