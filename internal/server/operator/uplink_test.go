@@ -1,6 +1,8 @@
 package operator_test
 
 import (
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,38 +10,89 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-// smallRules returns a cluster with the rules of the siege on one machine.
-func smallRules(t *testing.T) *inproc.Cluster {
-	const scale = 0.03
-	limits, rules := admit.Default(), roster.DefaultRules()
-	rules.ClaimBytes, rules.UpdateBytes = int(scale*float64(rules.ClaimBytes)), int(scale*float64(rules.UpdateBytes))
-	return inproc.StartSimulated(t, inproc.Options{Limits: &limits, Rules: &rules})
+// smallRules returns a cluster with the rules of the siege on one machine. Seat 0 has a link of so many bytes a second.
+func smallRules(t *testing.T, link, replyBytes float64) (c *inproc.Cluster, queue func() time.Duration) {
+	limits, rules, network := admit.Default(), roster.DefaultRules(), new(wan.Memory)
+	limits.ReplyBytes, rules.ClaimBytes, rules.UpdateBytes = replyBytes, 120_000, 15_000
+	dial := func(c *inproc.Cluster, s inproc.Server) transport.DialFunc { return c.DialFrom(byte(200 + s.Seat)) }
+	c = inproc.StartSimulated(t, inproc.Options{Limits: &limits, Rules: &rules, Network: network, Dial: dial})
+	addr := c.Genesis.Roster.Operators[0].Addrs[0]
+	network.Narrow(link, addr, netip.MustParseAddr("127.0.1.200"))
+	return c, func() time.Duration { return network.Queue(addr) }
 }
 
-// The rules and the link are those of the siege on one machine, in docs/benchmark.md. Beside four silent liars every write waits for this
-// operator's votes, and those wait behind whatever it sends to strangers.
+const (
+	wideLink = 1e9
+	// smallReplyBytes is what strangers may draw at first under those rules.
+	smallReplyBytes = 1<<20 + 3*135_000
+)
+
+// mobOf has eight strangers pester seat 0 for some seconds. It returns the bytes that they draw in a second, and the queue that nine
+// in ten of the seat's votes stay within. Both leave out the first seconds.
+func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request wire.Message) (drawn float64, delay time.Duration) {
+	const settling, seconds = 2 * time.Second, 2
+	var mob sync.WaitGroup
+	var bytes atomic.Int64
+	for host := range byte(8) {
+		mob.Go(func() {
+			pester(lasting(t, settling), c, 10+host, request)
+			for _, reply := range pester(lasting(t, seconds*time.Second), c, 10+host, request) {
+				bytes.Add(int64(len(must(wire.Append(nil, reply)))))
+			}
+		})
+	}
+	time.Sleep(settling)
+	delays := make([]time.Duration, 100)
+	for i := range delays {
+		time.Sleep(seconds * time.Second / 100)
+		delays[i] = queue()
+	}
+	mob.Wait()
+	slices.Sort(delays)
+	return float64(bytes.Load()) / seconds, delays[90]
+}
+
+// Beside four silent liars every write waits for this operator's votes, and those wait behind whatever it sends to strangers. The first link is
+// that of the siege on one machine, in docs/benchmark.md. The second is narrower than the rules lead the operator to expect.
 func TestStrangersCannotFillALinkThatSuitsTheRules(t *testing.T) {
+	for _, link := range []float64{7_300_000, 500_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c, queue := smallRules(t, link, 0)
+			writeHistory(t, c, "popular", 1, 1000)
+			if drawn, delay := mobOf(t, c, queue, askFor("popular.ark", 10)); delay > 50*time.Millisecond || drawn < link/4 {
+				t.Errorf("of %.0f bytes a second, eight strangers drew %.0f, and votes waited for %v", link, drawn, delay)
+			}
+		})
+	}
+}
+
+// Pages are never refused, so they are held back.
+func TestStrangersCannotFillANarrowLinkWithPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const link, seconds = 7_300_000, 2
-		c := smallRules(t)
-		writeHistory(t, c, "popular", 1, 1000)
-		var mob sync.WaitGroup
-		var drawn atomic.Int64
-		for host := range byte(8) {
-			mob.Go(func() {
-				for _, reply := range pester(lasting(t, seconds*time.Second), c, 10+host, askFor("popular.ark", 50)) {
-					drawn.Add(int64(len(must(wire.Append(nil, reply)))))
-				}
-			})
+		const link = 800_000
+		c, queue := smallRules(t, link, 0)
+		writeHistory(t, c, "long", 20, record.MaxData)
+		pages := c.Client().Status(t.Context())[0].Checkpoint.Pages
+		if drawn, delay := mobOf(t, c, queue, &wire.GetPages{Count: pages, Size: pages}); delay > 50*time.Millisecond || drawn == 0 {
+			t.Errorf("eight strangers drew %.0f bytes a second, and votes waited for %v", drawn, delay)
 		}
-		if mob.Wait(); drawn.Load() > seconds*link {
-			t.Errorf("eight strangers drew %.0f MB a second, which is more than the link carries", float64(drawn.Load())/seconds/1e6)
+	})
+}
+
+func TestStrangersGetMoreOfALinkThatHasItToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, queue := smallRules(t, wideLink, 0)
+		writeHistory(t, c, "popular", 1, 1000)
+		if drawn, _ := mobOf(t, c, queue, askFor("popular.ark", 10)); drawn < 2*smallReplyBytes {
+			t.Errorf("eight strangers drew only %.0f bytes a second", drawn)
 		}
 	})
 }
@@ -48,7 +101,7 @@ func TestStrangersCannotFillALinkThatSuitsTheRules(t *testing.T) {
 func TestStrangersCannotFillTheLinkWithOutcomesEither(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const allowed, seconds = 1<<20 + 12*135_000, 2
-		c := smallRules(t)
+		c, _ := smallRules(t, wideLink, allowed)
 		writeHistory(t, c, "popular", 1, record.MaxData)
 		var mob sync.WaitGroup
 		var drawn atomic.Int64
@@ -67,10 +120,10 @@ func TestStrangersCannotFillTheLinkWithOutcomesEither(t *testing.T) {
 }
 
 // Each name that is taken on goes to every peer, however small its answer is.
-func TestAMobsLookupsFollowTheRulesAndLeaveRoomForAModestReader(t *testing.T) {
+func TestAMobsLookupsFollowTheConfiguredLimitAndLeaveRoomForAModestReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const perSecond, savedUp, seconds, names = 1303, 4100, 3, 100
-		c := smallRules(t)
+		const perSecond, savedUp, seconds, names = 710, 180, 3, 100
+		c, _ := smallRules(t, wideLink, smallReplyBytes)
 		writeHistory(t, c, "popular", 1, 8)
 		var mob sync.WaitGroup
 		var asks atomic.Int64

@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// A seat lists relays to keep its operator's link for the votes. But clients come to the operator whenever a relay is slow, which is just
+// when that link is needed most, and a mob goes there at once. So while a relay is connected, the operator takes only a few writes and
+// lookups from all strangers together, for those who cannot reach the relay. It sends the rest away. See journal/votes-go-first.md.
+//
+// Independent mirrors are strangers too. Only the operator can answer their questions, so those are not counted. Nor are histories and pages,
+// which have budgets of their own.
+
+const (
+	// strayRequests is how many writes and names that is in a second.
+	strayRequests = 200
+	// strayRetry is how long a stranger who is sent away is to stay away.
+	strayRetry = time.Second
+)
+
+var errSentAway = errors.New("this seat's relays serve its clients")
+
+// leavesToRelays reports whether a stranger's request is one too many of those that the seat's relays would serve.
+func (d *door) leavesToRelays(m wire.Message) bool {
+	var cost int
+	switch m := m.(type) {
+	case *wire.Submit:
+		cost = len(m.Envelopes) + len(m.Updates)
+	case *wire.Ask:
+		cost = len(m.Names)
+	default:
+		return false
+	}
+	return d.hasRelays() && !d.strays.Take(max(cost, 1)) && len(d.mirrors.warrants()) > 0
+}
+
+// sendAway ends a stranger's session. Refusing each request would cost as many packets as answering it, and so would a stranger who
+// called again at once. So the source is also fined all its requests of that time, and the gate closes its calls before any handshake.
+func sendAway(s *session) error {
+	const lastWord = 100 * time.Millisecond // Hanging up at once would lose the message.
+	s.Send(&wire.Full{RetryMS: int(strayRetry.Milliseconds())})
+	s.Requests.Charge(s.Requests.Left())
+	s.Requests.Charge(math.MaxInt)
+	time.Sleep(lastWord)
+	return errSentAway
+}
