@@ -69,7 +69,11 @@ With --upstream it needs none: make it the machine's only name server.`,
 	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
 	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
 	// your own resolvers and machines. No gain was measured.
-	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream, and have no rate limit")
+	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` that may use --upstream, and have no rate limit; loopback is one at a listener on loopback")
+	// --proxied keeps a proxy on this machine from making the gateway an open resolver with no limits. It is off because the gateway cannot
+	// tell a proxy of UDP or TCP from the machine's own resolver, which a listener on loopback is for. Give it behind dnsdist, HAProxy or
+	// the like. No gain was measured; see journal/bugs/local-proxy.md.
+	flags.BoolVar(&f.Proxied, "proxied", false, "a proxy on this machine passes on strangers' queries, so do not trust loopback")
 	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")
 	// --dot and --doh hide queries, and keep answers from being altered, on the way to a client that does not validate. They are off
 	// because they need a certificate. Turn them on for clients across a network that you do not trust. They gain no speed: one run over

@@ -17,3 +17,14 @@
 **A second reader** weighed taking the trust from the other two listeners. That would put all of a proxy's callers in one budget, which any of them could spend, and would limit the machine's own programs. [No server can tell apart callers whose addresses it does not see](../../docs/threat-model.md#what-a-request-costs), so this is a limit.
 
 **What is left.** The mirror's own port still trusts its machine, and a DNS gateway trusts loopback, since programs on that machine are their usual clients. The documents say that a proxy there must do the limiting.
+
+## The DNS gateway
+
+A gateway with `--upstream` trusted loopback at every listener, so a proxy on its machine made an open resolver with no limits. A warning in the manual was all that stood in the way.
+
+Loopback is now a client only at a listener that is itself on loopback. A public listener is what a container's port forwarder reaches, and some of those connect from 127.0.0.1. A request over HTTPS with `Forwarded`, `Via`,
+`X-Forwarded-For` or `X-Real-IP` is a stranger's, and `--proxied` declares any other proxy. `--clients 127.0.0.0/8` gives the trust back. The test is `TestAProxyOnLoopbackMakesNoOpenResolver`.
+
+**Rejected.** Never trusting loopback would break the recipe for a laptop, which is safe as it is typed. Believing the address in a header would let any caller name a client's.
+
+**What is left.** An undeclared proxy of UDP or TCP in front of a listener on loopback sends the same bytes as dnsmasq on a laptop.

@@ -19,6 +19,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -425,4 +426,8 @@ func verify(key *Key, section []dns.RR) error {
 		}
 	}
 	return nil
+}
+
+func TestUnusedEDNSOptionsAreIgnored(t *testing.T) {
+	dnstest.ExpectEDNSIsRead(t, start(t, Config{Client: new(fake)}), "other.ark.", dns.TypeA, "", "")
 }

@@ -100,7 +100,7 @@ func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a DNS query", http.StatusBadRequest)
 		return
 	}
-	from, unread := origin{overHTTPS, addrOf(r.RemoteAddr)}, r.Context().Value(backlogKey{}).(*backlog)
+	from, unread := s.originOf(r), r.Context().Value(backlogKey{}).(*backlog)
 	reply, err := s.exchange(r.Context(), packet, from)
 	if err != nil {
 		return // the client has gone

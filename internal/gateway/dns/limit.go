@@ -118,7 +118,7 @@ const (
 func (s *server) limit(q *query) (within bool) {
 	now := time.Now()
 	switch {
-	case q.from.transport == overNothing || s.isClient(q.from.addr):
+	case q.from.transport == overNothing || s.isClient(q.from):
 		q.standing = ownClient
 	case q.from.transport != overUDP || s.cookies.valid(q.cookie, q.from.addr, now):
 		q.standing = realAddress

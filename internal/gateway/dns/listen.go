@@ -103,7 +103,7 @@ type backlog struct{ bytes atomic.Int64 }
 
 // keep counts a reply until it is given to release, and reports whether there is room for it.
 func (s *server) keep(b *backlog, to origin, reply []byte) bool {
-	return b.bytes.Add(int64(len(reply))) <= maxUnread || s.isClient(to.addr)
+	return b.bytes.Add(int64(len(reply))) <= maxUnread || s.isClient(to)
 }
 
 func (b *backlog) release(reply []byte) { b.bytes.Add(-int64(len(reply))) }

@@ -9,14 +9,14 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/gateway/edns"
 	"github.com/ark-registry/ark/internal/gateway/pointers"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
 const (
 	headerSize = 12
-	// maxUDP avoids fragments on nearly every path.
-	maxUDP = 1232
+	maxUDP     = edns.MaxUDP
 	// maxQuery is far more than any honest query needs.
 	maxQuery = 4096
 	// paddingBlock is what encrypted replies are padded to a multiple of (RFC 8467).
@@ -86,9 +86,10 @@ func (q *query) open(offerRecursion bool) bool {
 	if !wellFormed {
 		q.reply.Question, request.Extra = nil, nil
 	}
+	badOPT := edns.Unmask(&request)
 	opt := request.IsEdns0()
 	if opt != nil {
-		wellFormed = q.readOptions(opt)
+		wellFormed = q.readOptions(opt) && badOPT == nil
 	}
 	if q.from.transport != overUDP {
 		q.room = dns.MaxMsgSize
@@ -96,11 +97,9 @@ func (q *query) open(offerRecursion bool) bool {
 	switch {
 	case request.Opcode != dns.OpcodeQuery:
 		q.reply.Rcode = dns.RcodeNotImplemented
-	case !wellFormed:
-		q.reply.Rcode = dns.RcodeFormatError
-	case opt != nil && opt.Version() != 0:
+	case opt != nil && opt.Version() != 0: // A later version may have other rules for its options.
 		q.reply.Rcode = dns.RcodeBadVers
-	case len(request.Question) != 1:
+	case !wellFormed || len(request.Question) != 1:
 		q.reply.Rcode = dns.RcodeFormatError
 	default:
 		q.admit(request.Question[0])
@@ -129,24 +128,18 @@ func (q *query) readOptions(opt *dns.OPT) bool {
 	return true
 }
 
-// unpack is stricter than Msg.Unpack, which forgives a message that ends early. It always fills in the header.
+// unpack is stricter than Msg.Unpack, which forgives a message that ends early. It always fills in the header. The OPT record is
+// left masked.
 func unpack(m *dns.Msg, packet []byte) bool {
 	count := func(section int) int { return int(binary.BigEndian.Uint16(packet[4+2*section:])) }
 	if len(packet) > maxQuery || count(0) > 1 || count(1) > 0 || count(2) > 1 || count(3) > 2 {
 		m.Unpack(packet[:headerSize])
 		return false
 	}
+	packet = bytes.Clone(packet)
+	edns.Mask(packet)
 	if err := pointers.Unpack(m, packet); err != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
 		return false
-	}
-	opts := 0
-	for _, rr := range m.Extra {
-		if h := rr.Header(); h.Rrtype == dns.TypeOPT {
-			opts++
-			if opts > 1 || h.Name != "." {
-				return false
-			}
-		}
 	}
 	return len(m.Question) == 0 || m.Question[0].Qclass != 0
 }

@@ -3,8 +3,6 @@ package dns
 import (
 	"context"
 	"errors"
-	"net/netip"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,14 +14,9 @@ import (
 const (
 	// maxResolving bounds the queries that wait for other servers, each of which holds a goroutine and some sockets.
 	maxResolving = 1024
-	// resolveTimeout is less than the 5 s after which glibc asks again.
-	resolveTimeout = 4 * time.Second
+	// resolveTimeout is as long as glibc waits for a resolver, over its two tries. With less, a slow name would fail only through the gateway.
+	resolveTimeout = 10 * time.Second
 )
-
-// isClient reports whether the gateway is run for this address.
-func (s *server) isClient(addr netip.Addr) bool {
-	return addr.IsLoopback() || slices.ContainsFunc(s.Clients, func(p netip.Prefix) bool { return p.Contains(addr) })
-}
 
 // recurse finishes a query whose answer lies with another server, and then replies. It does not block.
 func (s *server) recurse(ctx context.Context, q *query) {

@@ -2,6 +2,7 @@ package dnstest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -61,8 +62,9 @@ func exchangeRaw(t *testing.T, network, addr string, packet []byte) *dns.Msg {
 	if _, err := conn.Write(packet); err != nil {
 		t.Fatal(err)
 	}
-	reply, err := conn.ReadMsg()
-	if err != nil {
+	packet, err = conn.ReadMsgHeader(nil) // ReadMsg would want the key of a signed reply.
+	reply := new(dns.Msg)
+	if err := cmp.Or(err, reply.Unpack(packet)); err != nil {
 		t.Fatal(err)
 	}
 	return reply
