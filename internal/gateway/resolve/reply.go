@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/miekg/dns"
@@ -51,8 +52,8 @@ func headerOf(packet []byte) *dns.Msg {
 	return m
 }
 
-// unpackVerbatim reads a reply whose records are to be passed on. The library loses the backslashes in CAA and URI records, and the relay
-// in an AMTRELAY record with the D bit, so the data of those types is kept as bytes. It returns the header even beside an error.
+// unpackVerbatim reads a reply whose records are to be passed on. The library refuses some lawful data and alters other, so it parses
+// only what has to be parsed, and the rest is kept as bytes (RFC 3597). It returns the header even beside an error.
 func unpackVerbatim(packet []byte) (*dns.Msg, error) {
 	m := headerOf(packet)
 	if len(packet) < headerSize {
@@ -70,10 +71,13 @@ func unpackVerbatim(packet []byte) (*dns.Msg, error) {
 	for i, section := range []*[]dns.RR{&m.Answer, &m.Ns, &m.Extra} {
 		for left := uint16At(packet, 6+2*i); left > 0 && at < len(packet); left-- {
 			rr, end, err := unpackRecord(packet, at)
-			if err != nil {
+			switch {
+			case err == nil:
+				*section = append(*section, rr)
+			case end == 0 || section == &m.Answer: // The answer does not depend on a bad record in another section.
 				return m, err
 			}
-			*section, at = append(*section, rr), end
+			at = end
 		}
 	}
 	if opt := m.IsEdns0(); opt != nil {
@@ -82,7 +86,7 @@ func unpackVerbatim(packet []byte) (*dns.Msg, error) {
 	return m, nil
 }
 
-// unpackRecord returns the record at an offset, and the offset after it.
+// unpackRecord returns the record at an offset, and the offset after it. It gives that offset beside an error too, if it is known.
 func unpackRecord(packet []byte, at int) (_ dns.RR, end int, err error) {
 	name, tail, err := dns.UnpackDomainName(packet, at)
 	start := tail + 10
@@ -96,11 +100,33 @@ func unpackRecord(packet []byte, at int) (_ dns.RR, end int, err error) {
 	if end = start + int(header.Rdlength); end > len(packet) {
 		return nil, 0, errCutShort
 	}
+	data := packet[start:end]
 	switch header.Rrtype {
-	case dns.TypeCAA, dns.TypeURI, dns.TypeAMTRELAY:
-		return &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(packet[start:end])}, end, nil
+	case dns.TypeOPT: // No option is used.
+		return &dns.OPT{Hdr: header}, end, nil
+	case dns.TypeA, dns.TypeAAAA, dns.TypeRRSIG,
+		// The names in these may be compressed (RFC 3597, section 4), and a pointer would mean something else in another message.
+		dns.TypeNS, dns.TypeMD, dns.TypeMF, dns.TypeCNAME, dns.TypeSOA, dns.TypeMB, dns.TypeMG, dns.TypeMR, dns.TypePTR, dns.TypeMINFO, dns.TypeMX,
+		dns.TypeRP, dns.TypeAFSDB, dns.TypeRT, dns.TypeSIG, dns.TypePX, dns.TypeNXT, dns.TypeNAPTR, dns.TypeSRV, dns.TypeDNAME, dns.TypeKX:
+		rr, _, err := dns.UnpackRRWithHeader(header, packet[:end], start)
+		return rr, end, err
+	case dns.TypeSVCB, dns.TypeHTTPS: // The name in these must not be compressed, but some servers do.
+		data, err = withWholeName(packet[:end], start, start+2)
+	case dns.TypeNSEC:
+		data, err = withWholeName(packet[:end], start, start)
 	}
-	return dns.UnpackRRWithHeader(header, packet[:end], start)
+	return &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(data)}, end, err
+}
+
+// withWholeName returns the packet from start on, with no compression in the name at an offset.
+func withWholeName(packet []byte, start, at int) ([]byte, error) {
+	name, rest, err := dns.UnpackDomainName(packet, at)
+	if err != nil {
+		return nil, err
+	}
+	whole := make([]byte, len(name)+1)
+	size, err := dns.PackDomainName(name, whole, 0, nil, false)
+	return slices.Concat(packet[start:at], whole[:size], packet[rest:]), err
 }
 
 func uint16At(packet []byte, at int) uint16 { return binary.BigEndian.Uint16(packet[at:]) }

@@ -109,6 +109,11 @@ func TestARecordIsPassedOnAsItCame(t *testing.T) {
 		dns.TypeURI:      "\x00\x0a\x00\x01" + `a\b`,
 		dns.TypeCAA:      "\x00\x05issue" + `a\b` + strings.Repeat("c", 2000),
 		dns.TypeAMTRELAY: "\x0a\x81\xcb\x00\x71\x0f",
+		dns.TypeHTTPS:    "\x00\x01\x00\x00\x06\x00\x10" + strings.Repeat("\x00", 10) + "\xff\xff\xc0\x00\x02\x01", // ipv6hint=::ffff:192.0.2.1
+		dns.TypeSVCB:     "\x00\x01\x01a\x00\x00\x03\x00\x01x\x00\x01\x00\x00",                                     // a short port, and keys out of order
+		dns.TypeAPL:      "\x00\x09\x08\x01\x0a",                                                                   // a family that the library lacks
+		dns.TypeTXT:      "\x20cut short",
+		dns.TypeNSEC:     "\x00\x00\x00", // an empty window
 	} {
 		r := resolverBehind(t, func(name string, reply *dns.Msg) {
 			reply.Answer = []dns.RR{&dns.RFC3597{Hdr: header(name, rrtype), Rdata: fmt.Sprintf("%x", data)}}
@@ -143,4 +148,17 @@ func FuzzUnpackVerbatim(f *testing.F) {
 			t.Errorf("it reads %s, and the library %s", outline(got), outline(&want))
 		}
 	})
+}
+
+func TestACompressedTargetIsPassedOnWhole(t *testing.T) {
+	r := resolverBehind(t, func(name string, reply *dns.Msg) {
+		reply.Answer = []dns.RR{&dns.RFC3597{Hdr: header(name, dns.TypeHTTPS), Rdata: "0000" + "0161" + "c00c"}}
+	})
+	whole, err := r.Resolve(t.Context(), Question{Name: "org.", Type: dns.TypeHTTPS}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if packet, err := whole.Pack(); !bytes.HasSuffix(packet, []byte("\x00\x00\x01a\x03org\x00")) {
+		t.Errorf("it is passed on as %q, with the error %v", packet, err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/miekg/dns"
 
@@ -51,21 +52,22 @@ type Question struct {
 // Resolve returns a message whose code, answer and authority sections are the whole answer to q. If the caller has the
 // gateway's reply to q already, it passes that as first, which saves a lookup.
 func (r *Resolver) Resolve(ctx context.Context, q Question, first *dns.Msg) (*dns.Msg, error) {
+	ctx, cancel := context.WithCancel(ctx) // It ends the lookups of servers that were not needed after all.
+	defer cancel()
 	t := task{Resolver: r, ctx: ctx}
 	return t.resolve(q, first)
 }
 
-// A task is the work for one query. Its lookups of name servers share its steps and its budget.
+// A task is the work for one query. Its lookups of name servers share its steps and its budget, and may run at once.
 type task struct {
 	*Resolver
 	ctx    context.Context
-	steps  int
+	steps  atomic.Int32
 	budget budget
 }
 
 func (t *task) step() error {
-	t.steps++
-	if t.steps > maxSteps {
+	if t.steps.Add(1) > maxSteps {
 		return errTooLong
 	}
 	return t.ctx.Err()
@@ -178,17 +180,7 @@ func referral(reply *dns.Msg, cut, name string) string {
 func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dns.Msg, error) {
 	useful := func(reply *dns.Msg) bool { return reply.Authoritative || referral(reply, cut, q.Name) != "" }
 	glue, unglued := serversOf(referring, parent, cut)
-	reply, err := t.exchange(q.message(false), glue, useful)
-	for _, host := range unglued {
-		for _, family := range []uint16{dns.TypeA, dns.TypeAAAA} {
-			if err == nil {
-				return reply, nil
-			}
-			if found, failed := t.resolve(Question{Name: host, Type: family}, nil); failed == nil {
-				reply, err = t.exchange(q.message(false), servers(found.Answer), useful)
-			}
-		}
-	}
+	reply, err := t.exchange(q.message(false), glue, unglued, useful)
 	if err != nil {
 		return nil, fmt.Errorf("the servers of %s: %w", cut, err)
 	}
@@ -261,7 +253,7 @@ func (t *task) askUpstream(q Question) (*dns.Msg, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply, err := t.exchange(q.message(true), addrs, func(*dns.Msg) bool { return true })
+	reply, err := t.exchange(q.message(true), addrs, nil, func(*dns.Msg) bool { return true })
 	if err != nil {
 		return nil, fmt.Errorf("the upstream resolver: %w", err)
 	}
