@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/updates"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
@@ -28,14 +29,16 @@ func (a *app) updatesCommand() *cobra.Command {
 		Long: `Take dynamic updates (RFC 2136), sign them with the owner's key, and answer once they are saved.
 The tools hold only a TSIG secret, which cannot transfer or release a name.
 
-The --tsig file holds secrets as tsig-keygen writes them. Each may change every record, unless the
-file limits them with lines like these. docs/dns.md has a recipe.
+The --tsig file holds secrets as tsig-keygen writes them. Each may change only what the file grants
+it, in lines like these. docs/dns.md has a recipe.
 
   grant web name _acme-challenge.example.ark TXT;
-  grant dhcp subdomain lan.example.ark A AAAA;`,
-		Example: "  (umask 077; tsig-keygen web > tsig.conf)\n  ark updates example --listen 127.0.0.1:5302 --tsig tsig.conf",
-		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(cmd *cobra.Command, names []string) error { return a.updates(cmd.Context(), f, names) },
+  grant dhcp subdomain lan.example.ark A AAAA;
+  grant admin subdomain example.ark ANY;`,
+		Example: "  (umask 077; tsig-keygen web > tsig.conf)\n  echo 'grant web name www.example.ark A AAAA;' >> tsig.conf\n" +
+			"  ark updates example --listen 127.0.0.1:5302 --tsig tsig.conf",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) error { return a.updates(cmd.Context(), f, names) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:5302", "`address` for UDP and TCP")
@@ -109,7 +112,7 @@ func (a *app) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error
 
 // readSecrets holds a file of secrets to the rule for an owner's key: other users must not be able to read or change it.
 func readSecrets(path string) (updates.Secrets, error) {
-	text, err := os.ReadFile(path)
+	text, err := files.ReadText(path, files.MaxSmall)
 	if err != nil {
 		return nil, fail(exitUsage, "%w", err)
 	}

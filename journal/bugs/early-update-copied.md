@@ -12,3 +12,5 @@ would lock the secret out after a restart. If there is no room for one, or the d
 **The tests.** `TestACopyOfAnUpdateThatWasFarTooEarlyIsRefusedWhenItsTimeComes` and `TestAnEarlyUpdateThatCannotBeRememberedIsNotCalledRefused` fail without it. In the tester's script all six copies now get BADTIME.
 
 **The cost.** There is a new file in `--dir`, `early-updates`, which is written for each such update. It has room for 1,024, of all secrets together. Beyond that a tool whose clock is far ahead gets SERVFAIL in place of BADTIME, and a copy can still be applied.
+
+**Since then** every early update gets SERVFAIL, because the file can be lost: see [update-replays.md](../update-replays.md).

@@ -13,3 +13,5 @@ The tool's repeated datagram was applied again, and undid the second update. Wit
 The other whole cure was to refuse every update for five minutes after each start.
 
 **What no server can tell.** If it has lost the file *and* its clock has been set back, it has nothing to go by. And if it has lost the file, an update that it refused as too early can be applied once, should somebody send a copy when its time has come.
+
+**Since then** the second gap has been closed, and the first narrowed: see [update-replays.md](../update-replays.md).

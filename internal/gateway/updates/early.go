@@ -6,13 +6,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 var earlyFormat = disk.Format{Kind: "early-updates", Version: 1}
 
-// earlyUpdates are the well-signed updates that were refused because their time of signing was too far ahead, as when a tool has the wrong
-// time zone. Their senders have been told that nothing changed, so whoever overheard one must not get it applied when its time comes.
+// earlyUpdates are the well-signed updates that were not applied because their time of signing was too far ahead, as when a tool has the
+// wrong time zone. Whoever overheard one should not get it applied hours later, when its time comes. The file may be lost, so their senders
+// are promised nothing: see mayYetApply.
 //
 // The replayGuard cannot be given them. After a restart it refuses all that was signed before the newest update that it has seen, which
 // would lock the secret out for hours.
@@ -36,8 +38,7 @@ func (e *earlyUpdates) has(mac string) bool {
 	return known
 }
 
-// add remembers an update until it is too old to be accepted anyway. After an error a copy may yet be applied, so its sender must not be
-// told that it is refused.
+// add remembers an update until it is too old to be accepted anyway.
 func (e *earlyUpdates) add(mac string, signed uint64) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -45,7 +46,7 @@ func (e *earlyUpdates) add(mac string, signed uint64) error {
 		return nil
 	}
 	kept, now := maps.Clone(e.signed), uint64(time.Now().Unix())
-	maps.DeleteFunc(kept, func(_ string, signed uint64) bool { return signed+maxSkew < now })
+	maps.DeleteFunc(kept, func(_ string, signed uint64) bool { return signed+authority.MaxSkew < now })
 	if len(kept) >= maxEarly {
 		return errors.New("the time of signing is far ahead of this machine's, as it was in too many updates before")
 	}

@@ -16,8 +16,9 @@ import (
 )
 
 // Each update that waits for its time of signing keeps its unpacked message in memory.
-func TestAnUpdateThatIsHeldBackNeedsItsGrantsAndAPlace(t *testing.T) {
-	for host, want := range map[string]int{"_acme-challenge.a.ark.": maxWaiting, "forbidden.a.ark.": 0} {
+func TestAnUpdateThatIsHeldBackNeedsAPlace(t *testing.T) {
+	const want = maxWaiting
+	for _, host := range []string{"_acme-challenge.a.ark.", "forbidden.a.ark."} {
 		synctest.Test(t, func(t *testing.T) {
 			secrets := must(ParseSecrets(testSecrets))
 			s := must(New(Config{Names: []string{"a.ark"}, Secrets: secrets, Dir: faultfs.NewMemory(), Metrics: prometheus.NewRegistry()}))
@@ -37,7 +38,7 @@ func TestAnUpdateThatIsHeldBackNeedsItsGrantsAndAPlace(t *testing.T) {
 			if got := int(held.Load()); got != want {
 				t.Errorf("%d updates of %s are held, want %d", got, host, want)
 			}
-			if !s.turns["a.ark"].TryAcquire(1) {
+			if !s.names["a.ark"].turn.TryAcquire(1) || !s.waiting[secrets["all."]].TryAcquire(maxWaiting) {
 				t.Error("they keep other secrets' updates from the name")
 			}
 			cancel()

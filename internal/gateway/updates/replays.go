@@ -19,7 +19,7 @@ var timesFormat = disk.Format{Kind: "update-times", Version: 1}
 // The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it has
 // forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before its time of
 // signing has come, and the guard refuses all that were signed before it was opened. The clock may have been set back meanwhile, so
-// the newest time of signing is also on disk before an update is let through.
+// the newest time of signing is also on disk before an update is let through. If the disk is lost as well, the stamps remain.
 type replayGuard struct {
 	dir    disk.FS
 	opened uint64 // in seconds since 1970
@@ -49,8 +49,8 @@ type arrival struct {
 	signed uint64
 	sender string // its UDP address, or "" over TCP
 
-	answered chan struct{} // closed once rcode is set
-	rcode    int
+	answered chan struct{} // closed once outcome is set
+	outcome  error
 }
 
 func openReplayGuard(dir disk.FS, now time.Time) (*replayGuard, error) {

@@ -1,11 +1,13 @@
 package updates
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"os/exec"
@@ -19,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -68,9 +71,12 @@ func (w *world) newest() *record.Record { return must(w.client.Lookup(w.Context(
 
 func (w *world) set(data string) { must(w.client.Set(w.Context(), w.newest(), []byte(data), w.owner)) }
 
+// data returns what a.ark holds besides the stamp.
+func (w *world) data() string { return string(stampLine.ReplaceAll(w.newest().Data, nil)) }
+
 func (w *world) expectData(want string) {
 	w.Helper()
-	if got := string(w.newest().Data); got != want {
+	if got := w.data(); got != want {
 		w.Errorf("the data is\n%s\nwant\n%s", got, want)
 	}
 }
@@ -87,7 +93,7 @@ func (w *world) serve(cfg Config) (addr string, stop func()) {
 		cfg.Timeout = patience
 	}
 	cfg.Names, cfg.Keys, cfg.Secrets = []string{"a.ark", "b.ark"}, []record.Signer{w.owner}, must(ParseSecrets(testSecrets))
-	cfg.Log, cfg.Metrics = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), prometheus.NewRegistry()
+	cfg.Log, cfg.Metrics = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or[prometheus.Registerer](cfg.Metrics, prometheus.NewRegistry())
 	ctx, cancel := context.WithCancel(w.Context())
 	listening, ended := make(chan string), make(chan error, 1)
 	go func() { ended <- must(New(cfg)).Serve(ctx, "127.0.0.1:0", func(addr string) { listening <- addr }) }()
@@ -191,8 +197,10 @@ func TestNsupdate(t *testing.T) {
 		{"all", "zone www.a.ark|del www.a.ark", "NOTAUTH"},
 		{"all", "zone c.ark|del c.ark", "NOTAUTH"},
 		{"all", add + "|add a.ark 5 NS ns.example.org", "REFUSED"},
-		{"all", "add a.ark 5 SOA a. b. 9 9 9 9 9", "REFUSED"},
 		{"all", `add \$ORIGIN.a.ark 5 TXT hi`, base + `\036origin 5 TXT "hi"` + "\n"},
+		{"all", "add a.ark 5 SOA a. b. 9999 9 9 9 9", "REFUSED"},
+		{"all", "add a.ark 5 SOA a. b. 1 9 9 9 9|add www.a.ark 5 SOA a. b. 9999 9 9 9 9|" + add, added},
+		{"all", "prereq yxrrset a.ark NS|prereq yxrrset a.ark NS localhost.|" + add, added},
 		{"all", "add x.a.ark 5 TXT " + strings.Repeat(strings.Repeat("x", 250)+" ", 16), "REFUSED"},
 
 		{"acme", "add _acme-challenge.a.ark 5 TXT hi", base + "_acme-challenge 5 TXT \"hi\"\n"},
@@ -212,9 +220,9 @@ func TestNsupdate(t *testing.T) {
 		}
 		cmd.Stdin = strings.NewReader("server " + strings.Replace(addr, ":", " ", 1) + "\n" + strings.ReplaceAll(c.commands, "|", "\n") + "\nsend\n")
 		out, err := cmd.CombinedOutput()
-		data := string(w.newest().Data)
+		data := w.data()
 		saved := err == nil && len(out) == 0 && data == c.want
-		refused := err != nil && strings.Contains(string(out), "update failed: "+c.want+"\n") && data == base
+		refused := string(w.newest().Data) == base && err != nil && strings.Contains(string(out), "update failed: "+c.want+"\n")
 		if !saved && !refused {
 			t.Errorf("%.200s: %v\n%s\nthe data is\n%s\nwant\n%s", c.commands, err, out, data, c.want)
 		}
@@ -240,7 +248,7 @@ func TestForgedAndMalformedUpdatesChangeNothing(t *testing.T) {
 	impostor := func() []byte {
 		m, now := update(), time.Now().Unix()
 		m.SetTsig("acme.", dns.HmacSHA256, 300, now)
-		wire, _, err := dns.TsigGenerateWithProvider(m, twoRecordSigner{must(ParseSecrets(testSecrets))}, "", false)
+		wire, _, err := dns.TsigGenerateWithProvider(m, twoRecordSigner{must(ParseSecrets(testSecrets)).keys()}, "", false)
 		must(0, m.Unpack(must(wire, err)))
 		return must(m.SetTsig("all.", dns.HmacSHA256, 300, now).Pack())
 	}
@@ -249,10 +257,12 @@ func TestForgedAndMalformedUpdatesChangeNothing(t *testing.T) {
 		want string
 	}{
 		"a changed record": {tampered(func(m *dns.Msg) { m.Ns[0].Header().Ttl++ }), "NOTAUTH BADSIG"},
-		"a shortened MAC":  {tampered(func(m *dns.Msg) { t := m.IsTsig(); t.MAC, t.MACSize = t.MAC[:32], 16 }), "NOTAUTH BADSIG"},
+		"a shortened MAC":  {tampered(func(m *dns.Msg) { t := m.IsTsig(); t.MAC, t.MACSize = t.MAC[:32], 16 }), "NOTAUTH BADTRUNC"},
+		"a stub of a MAC":  {tampered(func(m *dns.Msg) { t := m.IsTsig(); t.MAC, t.MACSize = t.MAC[:2], 1 }), "FORMERR"},
+		"no MAC":           {tampered(func(m *dns.Msg) { t := m.IsTsig(); t.MAC, t.MACSize = "", 0 }), "FORMERR"},
 		"a weaker hash":    {tampered(func(m *dns.Msg) { m.IsTsig().Algorithm = dns.HmacSHA1 }), "NOTAUTH BADKEY"},
 		"an old signature": {signedAt(update(), "all", time.Now().Add(-30*time.Minute)), "NOTAUTH BADTIME"},
-		"an early one":     {signedAt(update(), "all", time.Now().Add(30*time.Minute)), "NOTAUTH BADTIME"},
+		"an early one":     {signedAt(update(), "all", time.Now().Add(30*time.Minute)), "SERVFAIL BADTIME"},
 		"two signatures":   {impostor(), "FORMERR"},
 		"half a message":   {signed(update(), "all")[:30], "FORMERR"},
 		"only a header":    {signed(update(), "all")[:12], "FORMERR"},
@@ -273,11 +283,11 @@ func TestForgedAndMalformedUpdatesChangeNothing(t *testing.T) {
 }
 
 // twoRecordSigner signs a message as if it had one more additional record.
-type twoRecordSigner struct{ Secrets }
+type twoRecordSigner struct{ authority.Keys }
 
 func (s twoRecordSigner) Generate(message []byte, t *dns.TSIG) ([]byte, error) {
 	binary.BigEndian.PutUint16(message[10:], 1)
-	return s.Secrets.Generate(message, t)
+	return s.Keys.Generate(message, t)
 }
 
 // hooked is a registry that calls beforeSet ahead of each write.
@@ -450,7 +460,7 @@ func TestQueriesAndTransfers(t *testing.T) {
 		"a.ark AXFR" + key:   soa + " www.a.ark. 300 IN A 192.0.2.1 a.ark. 0 IN NS localhost. " + soa,
 		"a.ark IXFR=1" + key: soa + " www.a.ark.",
 		"a.ark AXFR":         "Transfer failed",
-		"www.a.ark A":        "REFUSED",
+		"www.a.ark A":        "ANSWER SECTION: www.a.ark. 300 IN A 192.0.2.1",
 		"c.ark SOA":          "REFUSED",
 		". SOA":              "REFUSED",
 	} {
@@ -555,7 +565,8 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 		keyOf("a") + "grant a name a.ark TEXT;":            "not a type",
 		keyOf("a") + "/*\n*/ grant a name a.ark;":          "line 6: expected",
 		keyOf("a") + "grant a name a.ark A":                "line 5: expected",
-		testSecrets + "\n" + keyOf("b"):                    "b. needs one",
+		testSecrets + "\n" + keyOf("b"):                    "b has no grant",
+		keyOf("a"):                                         "a has no grant",
 		strings.Replace(keyOf("a"), "sha256", "md5", 1):    "not supported",
 		`key a { algorithm hmac-sha256; secret "AAAA"; };`: "at least 16 bytes",
 	} {
@@ -563,8 +574,9 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 			t.Errorf("%s\ngot %v, want %s", text, err, want)
 		}
 	}
-	slashes := must(ParseSecrets(`key a { algorithm hmac-sha512; secret "` + strings.Repeat("/", 24) + `"; }; // no grants`))["a."]
-	if hex.EncodeToString(slashes.value) != strings.Repeat("ff", 18) || !slashes.allows("x.a.ark.", dns.TypeANY) {
+	slashes := must(ParseSecrets(`key a { algorithm hmac-sha512; secret "` + strings.Repeat("/", 24) + `"; }; // all
+		grant a subdomain ark ANY;`))["a."]
+	if want := hmac.New(sha512.New, bytes.Repeat([]byte{0xff}, 18)); !hmac.Equal(slashes.MAC(nil), want.Sum(nil)) || !slashes.allows("x.a.ark.", dns.TypeANY) {
 		t.Errorf("%+v", slashes)
 	}
 }
@@ -602,4 +614,52 @@ type logLines chan string
 func (l logLines) Write(line []byte) (int, error) {
 	l <- string(line)
 	return len(line), nil
+}
+
+func TestACNAMEClashIsLoggedAndCounted(t *testing.T) {
+	w, logged, metrics := newWorld(t), make(logLines, 3), prometheus.NewRegistry()
+	w.set("www A 192.0.2.1\nftp CNAME www\n")
+	addr, _ := w.serve(Config{Log: slog.New(slog.NewTextHandler(logged, nil)), Metrics: metrics})
+	w.expect(dial(t, "tcp", addr), signed(adding("www.a.ark. 5 CNAME b.ark.", "ftp.a.ark. 5 TXT hi"), "all"), "NOERROR")
+	if len(logged) != 2 || !strings.Contains(<-logged, "www.a.ark") || !strings.Contains(<-logged, "ftp.a.ark") {
+		t.Error("the log does not name both records")
+	}
+	counted := 0.0
+	for _, family := range must(metrics.Gather()) {
+		if family.GetName() == "ark_updates_cname_clashes_total" {
+			counted = family.Metric[0].Counter.GetValue()
+		}
+	}
+	if counted != 2 {
+		t.Errorf("%v are counted", counted)
+	}
+}
+
+// A clock that has been set back makes a server take its start for earlier than updates that it has applied.
+func TestAnUpdateIsNotAppliedAgainThoughTheDirectoryIsLostAndTheClockSetBack(t *testing.T) {
+	w := newWorld(t)
+	addr, stop := w.serve(Config{})
+	at := time.Now()
+	w.expect(dial(t, "tcp", addr), signedAt(adding("x.a.ark. 5 TXT older"), "all", at), "NOERROR")
+	older, wire := w.newest().Data, signedAt(adding("x.a.ark. 5 TXT hi"), "all", at.Add(time.Second))
+	w.expect(dial(t, "tcp", addr), wire, "NOERROR")
+	stop()
+	if data := string(w.newest().Data); strings.Count(data, "; dynamic update") != 1 || strings.Contains(data, "all") {
+		t.Errorf("there should be one stamp, which does not name the secret:\n%s", data)
+	}
+	setBack := func() *offlineServer {
+		o := startOffline(faultfs.NewMemory())
+		o.server.cfg.Registry, o.server.cfg.Keys, o.server.replays.opened = w.client, []record.Signer{w.owner}, 0
+		return o
+	}
+	for _, since := range []string{"; replaced\n", string(older)} {
+		w.set(since)
+		setBack().expect(t, wire, "SERVFAIL NOERROR")
+		if got := string(w.newest().Data); got != since {
+			t.Errorf("the copy has made the data\n%s", got)
+		}
+	}
+	o := setBack()
+	o.expect(t, signedAt(adding("lan.a.ark. 5 A 192.0.2.1"), "acme", at), "NOERROR NOERROR")
+	o.expect(t, signed(adding("y.a.ark. 5 TXT later"), "all"), "NOERROR NOERROR")
 }
