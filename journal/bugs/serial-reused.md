@@ -17,3 +17,5 @@ For that case, each edition has a random tag in a TXT record at the apex, and ea
 
 **What is left**, only if the disk is lost and the clock set back. A secondary keeps its old zone until an edition has a higher serial than its own. NSD applies the increment that does not fit, and then starts the full transfer, so it may serve a mixture until that ends.
 A server that ignores the deletion of a record which it lacks would not notice at all.
+
+**Since then** the serial comes from the ledger, and the clock plays no part: see [zone-serials.md](../zone-serials.md).

@@ -25,7 +25,7 @@ func TestAPrimaryWithdrawsAZoneThatRetiredKeysHaveForged(t *testing.T) {
 	}
 	v := cert.NewVerifier(cluster.Genesis)
 	p := New(Config{Verifier: v})
-	p.dir, p.followers = faultfs.NewMemory(), []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}
+	p.followers = []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}
 	defer p.followers[0].Close()
 	advance := func() {
 		if err := p.advance(t.Context()); err != nil && !errors.Is(err, audit.ErrUnreachable) {
@@ -34,7 +34,7 @@ func TestAPrimaryWithdrawsAZoneThatRetiredKeysHaveForged(t *testing.T) {
 	}
 	serves := func(wanted *record.Record) bool {
 		return slices.ContainsFunc(p.published(), func(e edition) bool {
-			for r, err := range p.followers[0].Newest(0, e.pages(0)) {
+			for r, err := range p.followers[0].Newest(0, e.pages[0]) {
 				if err == nil && r.Digest() == wanted.Digest() {
 					return true
 				}
@@ -46,6 +46,8 @@ func TestAPrimaryWithdrawsAZoneThatRetiredKeysHaveForged(t *testing.T) {
 	for stolen := claim(); !serves(stolen); time.Sleep(10 * time.Millisecond) {
 		advance()
 	}
+
+	forged := newest(p).serial
 
 	for seat := range 4 {
 		cluster.Wipe(seat)
@@ -67,7 +69,7 @@ func TestAPrimaryWithdrawsAZoneThatRetiredKeysHaveForged(t *testing.T) {
 	for ; len(p.published()) == 0; time.Sleep(10 * time.Millisecond) {
 		advance()
 	}
-	if !serves(truth) || len(p.published()) != 1 {
+	if !serves(truth) || len(p.published()) != 1 || int32(newest(p).serial-forged) <= 0 {
 		t.Errorf("the true zone should have replaced all others: %+v", p.published())
 	}
 }

@@ -1,41 +1,34 @@
 package primary
 
 import (
-	"encoding/base64"
 	"errors"
+	"fmt"
 	"strings"
-	"time"
 
-	"github.com/miekg/dns"
+	"github.com/ark-registry/ark/internal/gateway/authority"
 )
 
-// tsigFudge is how many seconds the clocks of primary and secondary may differ by.
-const tsigFudge = 300
-
-// A Key is a TSIG key (RFC 8945). A nil Key signs nothing.
-type Key struct{ name, secret string }
-
-// ParseKey reads a key in the form that dig -y takes: "hmac-sha256:NAME:SECRET".
-func ParseKey(text string) (*Key, error) {
-	rest, known := strings.CutPrefix(strings.TrimSpace(text), "hmac-sha256:")
-	name, secret, _ := strings.Cut(rest, ":")
-	decoded, err := base64.StdEncoding.DecodeString(secret)
-	if _, named := dns.IsDomainName(name); !known || !named || err != nil || len(decoded) < 16 {
-		return nil, errors.New("a TSIG key is written hmac-sha256:NAME:SECRET, with a secret of at least 16 bytes in base64")
+// ParseKeys reads TSIG keys in the form that dig -y takes, "hmac-sha256:NAME:SECRET", one to a line. Its errors do not quote a line.
+func ParseKeys(text string) (keys authority.Keys, _ error) {
+	for number, line := range strings.Split(text, "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		parts := strings.Split(line, ":")
+		if len(parts) != 3 {
+			return nil, fmt.Errorf("line %d: a TSIG key is written hmac-sha256:NAME:SECRET", number+1)
+		}
+		key, err := authority.NewKey(parts[1], parts[0], parts[2])
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number+1, err)
+		}
+		if keys.Named(key.Name) != nil {
+			return nil, fmt.Errorf("line %d: each key needs a name of its own, since a request finds its key by the name", number+1)
+		}
+		keys = append(keys, key)
 	}
-	return &Key{dns.CanonicalName(name), secret}, nil
-}
-
-func (k *Key) secrets() map[string]string {
-	if k == nil {
-		return nil
+	if len(keys) == 0 {
+		return nil, errors.New("there is no key: write one as hmac-sha256:NAME:SECRET")
 	}
-	return map[string]string{k.name: k.secret}
-}
-
-// sign marks a message to be signed as it is sent.
-func (k *Key) sign(m *dns.Msg) {
-	if k != nil {
-		m.SetTsig(k.name, dns.HmacSHA256, tsigFudge, time.Now().Unix())
-	}
+	return keys, nil
 }

@@ -17,7 +17,7 @@ func TestARescueEndsTheEarlierEditions(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{})
 	v, owner := cert.NewVerifier(cluster.Genesis), record.GenerateKey()
 	p := New(Config{Verifier: v})
-	p.dir, p.followers = faultfs.NewMemory(), []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}
+	p.followers = []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}
 	defer p.followers[0].Close()
 	advanceUntil := func(done func() bool) {
 		for ; !done(); time.Sleep(10 * time.Millisecond) {
@@ -27,15 +27,15 @@ func TestARescueEndsTheEarlierEditions(t *testing.T) {
 		}
 	}
 	reached := func() uint64 {
-		if editions := p.published(); len(editions) > 0 {
-			return editions[len(editions)-1].checkpoints[0].Number
+		if s := p.standing(); s != nil {
+			return s.checkpoints[0].Number
 		}
 		return 0
 	}
 	cluster.Stop(0)
 	must(cluster.Client().Claim(t.Context(), "lost", record.Sole(owner.Public()), nil, owner))
 	advanceUntil(func() bool { return reached() > 0 })
-	before := p.last
+	before := newest(p).serial
 
 	cluster.Wipe(1)
 	cluster.Wipe(2)

@@ -1,0 +1,135 @@
+package primary
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// A serial is firstSerial, plus the pages in all the shards' logs, plus a leap for each change of roster and each rescue. It depends on no
+// primary's clock or disk, so all primaries give one zone the same serial, and a secondary can move between them.
+const (
+	// firstSerial is above a serial that counts the seconds since 1970, until 2033, and less than 2^31 above the small serial of the zone's
+	// file. So a secondary that holds either follows (RFC 1982).
+	firstSerial = 2_000_000_000
+	// rosterLeap makes up for pages that a change of roster may show to be forged by retired keys. The true zone can be the shorter.
+	rosterLeap = 1 << 20
+	// rescueLeap makes up for the pages and the changes of roster that a rescue gives up.
+	rescueLeap = 1 << 27
+)
+
+// With several shards a serial does not say how many pages are each shard's, and two primaries may see different splits of one sum. A
+// secondary sends its SOA record with an IXFR request, so that record names, in place of a host, the last digits of each shard's count.
+const (
+	countDigits = 3
+	countBase   = 32
+	countRange  = countBase * countBase * countBase
+	// maxLag is how many pages of a shard an edition can be from this primary's and still be recognised. It is far less than a leap.
+	maxLag      = countRange / 2
+	countSuffix = "edition.invalid."
+)
+
+// An edition is the zone under one serial.
+type edition struct {
+	serial uint32
+	pages  []uint64 // by shard
+}
+
+func editionOf(v *cert.Verifier, checkpoints []*cert.CertifiedCheckpoint) edition {
+	e := edition{serial: firstSerial + uint32(v.Roster().Version())*rosterLeap + uint32(len(v.Rescues()))*rescueLeap}
+	for _, k := range checkpoints {
+		e.serial, e.pages = e.serial+uint32(k.Pages), append(e.pages, k.Pages)
+	}
+	return e
+}
+
+func (e edition) equal(other edition) bool {
+	return e.serial == other.serial && slices.Equal(e.pages, other.pages)
+}
+
+// covers reports whether e has every page of another edition.
+func (e edition) covers(other edition) bool {
+	for shard, pages := range other.pages {
+		if pages > e.pages[shard] {
+			return false
+		}
+	}
+	return true
+}
+
+// counts returns the host in the SOA record of a registry with several shards.
+func (e edition) counts() string {
+	const countsInLabel = 16
+	var name strings.Builder
+	for label := range slices.Chunk(e.pages, countsInLabel) {
+		for _, pages := range label {
+			name.WriteString(strconv.FormatUint(countRange+pages%countRange, countBase)[1:])
+		}
+		name.WriteByte('.')
+	}
+	return name.String() + countSuffix
+}
+
+// near returns the edition that an SOA record belongs to, if that is within maxLag of e and of the same roster. Any primary may have made it.
+func (e edition) near(soa *dns.SOA) (_ edition, found bool) {
+	other, ahead := edition{soa.Serial, slices.Clone(e.pages)}, int64(int32(soa.Serial-e.serial))
+	if len(e.pages) == 1 {
+		other.pages[0] += uint64(ahead)
+		return other, max(ahead, -ahead) < maxLag && int64(other.pages[0]) >= 0
+	}
+	digits, hasCounts := strings.CutSuffix(strings.ToLower(soa.Ns), countSuffix)
+	if digits = strings.ReplaceAll(digits, ".", ""); !hasCounts || len(digits) != countDigits*len(e.pages) {
+		return edition{}, false
+	}
+	for shard, pages := range e.pages {
+		last, err := strconv.ParseUint(digits[countDigits*shard:][:countDigits], countBase, 64)
+		more := int64((last-pages+maxLag)%countRange) - maxLag
+		if err != nil || int64(pages)+more < 0 {
+			return edition{}, false
+		}
+		other.pages[shard], ahead = pages+uint64(more), ahead-more
+	}
+	return other, ahead == 0
+}
+
+// heldBy returns the edition that a secondary has, by the SOA record in its request. The editions are this primary's, oldest first.
+func heldBy(soa *dns.SOA, editions []edition) (_ edition, found bool) {
+	hasCounts := strings.HasSuffix(strings.ToLower(soa.Ns), countSuffix) // Some programs send only the serial.
+	for _, e := range editions {
+		if e.serial == soa.Serial && (!hasCounts || strings.EqualFold(soa.Ns, e.counts())) {
+			return e, true
+		}
+	}
+	return editions[len(editions)-1].near(soa)
+}
+
+// apex returns an edition's SOA record, and then its NS records.
+func (p *Primary) apex(e edition) zone.Records {
+	records := p.cfg.Top.Records(e.serial, zone.DefaultTTL)
+	soa := records[0].(*dns.SOA)
+	soa.Expire = uint32(p.cfg.Expire.Seconds())
+	soa.Refresh, soa.Retry = min(soa.Refresh, soa.Expire/2), min(soa.Retry, soa.Expire/4)
+	if len(e.pages) > 1 {
+		soa.Ns = e.counts()
+	}
+	return records
+}
+
+func (p *Primary) soa(e edition) dns.RR { return p.apex(e)[0] }
+
+// tag returns the record at the apex that only this zone has. A primary with other name servers, or a release with other rules for owners'
+// data, makes another zone of the same pages. Every increment therefore begins by deleting the tag of the zone that it starts from. A
+// secondary that does not have that record rejects the increment, and asks for the whole zone.
+func (p *Primary) tag(e edition) dns.RR {
+	sum := sha256.Sum256(fmt.Append(nil, buildinfo.Version(), p.apex(e), e.pages))
+	header := dns.RR_Header{Name: zone.Apex, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: zone.DefaultTTL}
+	return &dns.TXT{Hdr: header, Txt: []string{fmt.Sprintf("edition %x", sum[:16])}}
+}
