@@ -21,13 +21,13 @@ export class NoResult extends Error {
  * honest from ever being heard.
  *
  * routes() returns the routes in order, each with an `id`, and is called again after refresh() has run between two tries. The first
- * route has patienceMS to itself. hopeless(failures) ends it all early.
+ * route has patienceMS to itself. hopeless(failures) ends it all early, and limitMS at the latest.
  */
-export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false }, ask) {
+export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS }, ask) {
   const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
   const failures = [];
   const stop = new AbortController();
-  const limit = setTimeout(() => stop.abort(), LIMIT_MS);
+  const limit = setTimeout(() => stop.abort(), limitMS);
   const ended = new Promise((end) => stop.signal.addEventListener('abort', end));
   let outcome = null;
   let next = 0;
@@ -84,7 +84,7 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
     if (tries > 0 && !stop.signal.aborted) await wait(TRY_MS, refresh());
     await tryOnce(routes(), tries === 0 ? patienceMS : FIRST_PAUSE_MS);
   }
-  await wait(LIMIT_MS, Promise.all(open.values()));
+  await wait(limitMS, Promise.all(open.values()));
   clearTimeout(limit);
   stop.abort();
   if (!outcome) throw new NoResult(failures);

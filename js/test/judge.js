@@ -51,11 +51,7 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
       verifier.certified(then);
       return verifier.roster.version;
     },
-    answer(bytes, vector) {
-      const verifier = vector.handed ? handedOver(vector) : shared(vector);
-      if (vector.previous) verifier.checkpoint(unhex(vector.previous));
-      return verifier.answer(unhex(vector.ask), bytes).record?.version;
-    },
+    answer: (bytes, vector) => shared(vector).answer(unhex(vector.ask), bytes).record?.version,
     history(bytes, vector) {
       const records = decode(bytes, (r) => r.list(2 ** 20, () => parseRecord(r.bytes(65536))));
       shared(vector).history(records);

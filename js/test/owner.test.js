@@ -6,7 +6,7 @@ import { test } from 'node:test';
 import { x25519 } from '@noble/curves/ed25519.js';
 import { base64 } from '@scure/base';
 
-import { ClaimedBeforeError, Client, LostError, newKeyFile, readKeyFile, RefusedError, soleOwner, UnknownError } from '../owner/index.js';
+import { ClaimedBeforeError, Client, LostError, newKeyFile, readKeyFile, RefusedError, ReleasedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
 import { signRecord } from '../owner/sign.js';
 import { concat, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
@@ -80,7 +80,9 @@ function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine
     return ended;
   }
   const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway' });
-  return { client, calls, finish, claim: (key = owner) => finish(client.claim('coveted', me, utf8(''), [key])) };
+  const claim = (key = owner) => finish(client.claim('coveted', me, utf8(''), [key]));
+  const reclaim = (key = owner, options = {}) => finish(client.reclaim('coveted', release.version, me, utf8(''), [key], options));
+  return { client, calls, finish, claim, reclaim };
 }
 
 const warrants = operators.map((key, seat) => warrant(key, `https://seat${seat}`));
@@ -178,25 +180,50 @@ test('the mirror of a key that has left the roster has no say in a refusal', asy
 });
 
 test('a released name is claimed again in an envelope, and never as an update', async (t) => {
-  const { client, claim, calls, finish } = simulate(t, (_, { length }) => proof(length < 3 ? release : mineAgain));
-  assert.equal((await claim()).record.digest, mineAgain.digest);
+  const { client, claim, reclaim, calls, finish } = simulate(t, (_, { length }) => proof(length < 4 ? release : mineAgain));
+  assert.equal((await claim()).record.digest, release.digest);
+  assert.equal((await reclaim()).record.digest, mineAgain.digest);
   assert.ok((await finish(client.transfer(release, me, [owner]))) instanceof RefusedError);
-  assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names', 'claims']);
+  assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names', 'names', 'claims']);
 });
 
 const releasedAgain = await sign('coveted.ark', release.owner, mineAgain);
 const releasedThrice = await sign('coveted.ark', release.owner, await sign('coveted.ark', me, releasedAgain));
 
+test('a claim that is called again after a release signs only version 1', async (t) => {
+  const { client, finish } = simulate(t, () => proof(release));
+  const versions = [];
+  const beforeSend = (bytes) => versions.push(parseRecord(bytes).version);
+  for (const key of [owner, { publicKey: owner.publicKey, sign: owner.sign }]) {
+    assert.ok((await finish(client.claim('coveted', me, utf8(''), [key], { beforeSend }))) instanceof ReleasedError);
+  }
+  assert.deepEqual(versions, [1, 1]);
+});
+
+test('a reclaim that is called again does not undo a later release', async (t) => {
+  const { reclaim, calls } = simulate(t, () => proof(releasedAgain));
+  const ended = await reclaim();
+  assert.ok(ended instanceof ReleasedError && ended instanceof LostError);
+  assert.equal(ended.record.digest, releasedAgain.digest);
+  assert.deepEqual(to('claims', calls), []);
+});
+
+test('a reclaim that names no release is refused', async (t) => {
+  const { client, finish, calls } = simulate(t, () => proof(release));
+  assert.match((await finish(client.reclaim('coveted', me, utf8(''), [owner]))).message, /version in which the name was released/);
+  assert.deepEqual(calls, []);
+});
+
 test('a claim of a released name does not undo the release that has followed it', async (t) => {
-  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedAgain) : silence()), { history: [mineAgain] });
-  assert.equal((await claim()).record?.digest, mineAgain.digest);
-  assert.equal(to('claims', calls).length, 2);
+  const { reclaim, calls } = simulate(t, (_, { length }) => (length < 4 ? proof(length < 2 ? release : releasedAgain) : silence()), { history: [mineAgain] });
+  assert.equal((await reclaim()).record?.digest, mineAgain.digest);
+  assert.equal(to('claims', calls).length, 1);
 });
 
 test('a claim of a released name is not made again if it may have been saved', async (t) => {
-  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedThrice) : silence()));
-  assert.ok((await claim()) instanceof UnknownError);
-  assert.equal(to('claims', calls).length, 2);
+  const { reclaim, calls } = simulate(t, (_, { length }) => (length < 4 ? proof(length < 2 ? release : releasedThrice) : silence()));
+  assert.ok((await reclaim()) instanceof UnknownError);
+  assert.equal(to('claims', calls).length, 1);
 });
 
 const nobody = release.owner;
@@ -234,12 +261,16 @@ test('a forged history does not make a slow claim look like an old one', async (
 const token = { publicKey: owner.publicKey, sign: owner.sign };
 
 test('a slow claim with a key that always signs alike says that it cannot tell', async (t) => {
-  assert.ok((await claimSlowly(t, token, [nobody])).ended instanceof ClaimedBeforeError);
+  assert.ok((await claimSlowly(t, token, [theirs.owner])).ended instanceof ClaimedBeforeError);
+});
+
+test('a slow claim with such a key, of a name that is released meanwhile, says that it is released', async (t) => {
+  assert.ok((await claimSlowly(t, token, [nobody])).ended instanceof ReleasedError);
 });
 
 test('such a key takes a released name back with reclaim, which sends no version 1', async (t) => {
   const { client, calls, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
-  assert.equal((await finish(client.reclaim('coveted', me, utf8(''), [token]))).record.digest, mineAgain.digest);
+  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token]))).record.digest, mineAgain.digest);
   assert.deepEqual(calls.map(({ path }) => path), ['names', 'claims']);
 });
 
@@ -249,8 +280,8 @@ for (const [what, newest] of Object.entries({ release: releasedAgain, transfer: 
   for (const [who, key] of Object.entries({ 'is saved': owner, 'cannot tell, with a key that always signs alike,': token })) {
     test(`a reclaim that is repeated after a ${what} ${who} and sends nothing`, async (t) => {
       const { client, calls, finish } = simulate(t, ({ path }) => (path === 'names' ? proof(newest) : silence()));
-      const ended = await finish(client.reclaim('coveted', me, utf8(''), [key], { earlier: [mineAgain.bytes] }));
-      if (key === token) assert.ok(ended instanceof ClaimedBeforeError, ended);
+      const ended = await finish(client.reclaim('coveted', release.version, me, utf8(''), [key], { earlier: [mineAgain.bytes] }));
+      if (key === token) assert.ok(ended instanceof (newest === givenAway ? ClaimedBeforeError : ReleasedError), ended);
       else assert.deepEqual([ended.record?.digest, ended.newest?.digest], [mineAgain.digest, newest.digest]);
       assert.equal(to('claims', calls).length, 0);
     });
@@ -259,7 +290,7 @@ for (const [what, newest] of Object.entries({ release: releasedAgain, transfer: 
 
 test('reclaim is the way on from an old version 1, even if that is among the earlier records', async (t) => {
   const { client, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
-  assert.equal((await finish(client.reclaim('coveted', me, utf8(''), [token], { earlier: [mine.bytes] }))).record?.digest, mineAgain.digest);
+  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token], { earlier: [mine.bytes] }))).record?.digest, mineAgain.digest);
 });
 
 test('unique signatures differ, and another library accepts them', () => {
@@ -294,16 +325,45 @@ test('a claim that has left is not called refused because its key then fails to 
 });
 
 test('a release that retired keys showed does not make an old claim of one’s own a new one', async (t) => {
-  const replies = [proof(release), proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];
-  const { claim } = simulate(t, (_, { length }) => replies[length - 1], { history: [release, mineAgain] });
-  assert.ok((await claim()) instanceof LostError);
+  const replies = [proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];
+  const { reclaim } = simulate(t, (_, { length }) => replies[length - 1], { history: [release, mineAgain] });
+  assert.ok((await reclaim()) instanceof LostError);
 });
 
 test('a release that retired keys showed is forgotten with them', async (t) => {
-  const replies = [proof(release), proof(release), proof(await sign('coveted.ark', me, mineAgain)), proof(mine, { roster_changes: ['AA=='] })];
-  const { claim, calls } = simulate(t, (_, { length }) => replies[length - 1] ?? proof(mine));
-  assert.equal((await claim()).record.digest, mine.digest);
-  assert.equal(calls.length, 6);
+  const replies = [proof(release), proof(await sign('coveted.ark', me, mineAgain)), proof(mine, { roster_changes: ['AA=='] })];
+  const { reclaim, calls } = simulate(t, (_, { length }) => replies[length - 1] ?? proof(mine));
+  assert.equal((await reclaim()).record.digest, mine.digest);
+  assert.equal(calls.length, 5);
+});
+
+test('a change of roster in the middle of a reclaim does not let it follow a later release', async (t) => {
+  const replies = [proof(release), proof(mineAgain, { roster_changes: ['AA=='] })];
+  const { reclaim, calls } = simulate(t, (_, { length }) => replies[length - 1] ?? proof(releasedAgain), { history: [release] });
+  assert.ok((await reclaim()) instanceof ReleasedError);
+  assert.equal(to('claims', calls).length, 1);
+});
+
+test('a read turns to a seat’s mirror when the gateway hangs, and the next begins there', async (t) => {
+  const { client, calls, finish } = simulate(t, ({ host }) => (host === 'gateway' ? silence() : Response.json({ host })));
+  client.learnMirrors(warrants);
+  const read = () => finish(client.read('status', (reply) => reply.host, { limitMS: 10_000 }));
+  const [first, second] = [await read(), await read()];
+  assert.deepEqual(calls.map(({ host }) => host), ['gateway', first, second]);
+  near(pauses(calls), [2000, 0]);
+  t.mock.timers.tick(30_000);
+  await read();
+  assert.equal(calls[3].host, 'gateway');
+});
+
+test('a read outlasts a busy server, and ends when its only server has failed, or at its limit', async (t) => {
+  const replies = [refusal(503), Response.json({}), refusal(404)];
+  const { client, calls, finish } = simulate(t, (_, { length }) => replies[length - 1] ?? silence());
+  const read = () => finish(client.read('status', (reply) => reply, { limitMS: 10_000 }));
+  assert.equal((await read()).status, 200);
+  assert.equal((await read()).failures[0].error.status, 404);
+  assert.match((await read()).message, /no reply in time/);
+  near([calls[3].at - calls[2].at, Date.now() - calls[3].at], [0, 10_000]);
 });
 
 test('the lookup after a claim outlasts a registry that is busy for a while', async (t) => {
@@ -338,7 +398,7 @@ for (const [how, spell] of Object.entries(spellings)) {
   for (const method of ['claim', 'reclaim']) {
     test(`a ${method} that is saved is not called lost for ${how}`, async (t) => {
       const { client, finish } = simulate(t, () => proof(mine));
-      assert.ifError((await finish(client[method]('coveted', spell(owner.publicKey), utf8(''), [owner]))).message);
+      assert.ifError((await finish(client[method]('coveted', ...(method === 'reclaim' ? [release.version] : []), spell(owner.publicKey), utf8(''), [owner]))).message);
     });
   }
 }

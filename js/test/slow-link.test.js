@@ -13,8 +13,10 @@ const [owner, stranger] = await Promise.all(Array.from({ length: 2 }, async () =
 const sign = (key, data, prev) => signRecord(ZERO, { name: 'shop.ark', owner: soleOwner(key.publicKey), data: utf8(data) }, prev, [key]);
 const first = await sign(owner, 'first', null);
 const second = await sign(owner, 'second', first);
-const newest = await sign(owner, 'newest', second);
-const earlier = await sign(stranger, '', null);
+const third = await sign(owner, 'third', second);
+const fourth = await sign(owner, 'fourth', third);
+const newest = await sign(owner, 'newest', fourth);
+const earlier = await sign(stranger, '', await signRecord(ZERO, { name: 'shop.ark', owner: { threshold: 0, keys: [] }, data: utf8('') }, first, [owner]));
 
 /** Returns a reply whose body comes in so many parts, one a second. */
 function slowly(value, parts, signal) {
@@ -34,13 +36,13 @@ function slowly(value, parts, signal) {
 async function claimWithAPageOf(t, seconds) {
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
   t.mock.method(globalThis, 'fetch', async (url, { signal }) => {
-    if (url.includes('/history/')) return slowly({ records: [{ encoded: base64.encode(second.bytes) }] }, seconds, signal);
+    if (url.includes('/history/')) return slowly({ records: [{ encoded: base64.encode(fourth.bytes) }] }, seconds, signal);
     return Response.json({ mirrors: [], answer: base64.encode(newest.bytes) });
   });
   const verifier = { id: ZERO, seats: 13, liars: 4, quorum: 9, shards: 1, roster: { version: 1, operators: [] }, answer: (_, bytes) => ({ record: parseRecord(bytes) }) };
   const client = new Client({ verifier, gateway: 'https://gateway' });
   let ended;
-  client.reclaim('shop.ark', earlier.owner, earlier.data, [stranger], { earlier: [earlier.bytes] }).catch((error) => (ended = error));
+  client.reclaim('shop.ark', 2, earlier.owner, earlier.data, [stranger], { earlier: [earlier.bytes] }).catch((error) => (ended = error));
   for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);
   return ended;
 }

@@ -15,7 +15,7 @@ function claim(name) {
 }
 
 test('a claim of a name with an emoji, a symbol or punctuation is refused before it is sent', async () => {
-  for (const name of ['😀', 'xn--e28h.ark', 'i♥you', '5€', 'l’eau']) await assert.rejects(claim(name), RefusedError, name);
+  for (const name of ['😀', 'xn--e28h.ark', 'i♥you', '5€', 'l’eau', 'a·b', 'a・b', 'بـب', '\u0301a', '٠']) await assert.rejects(claim(name), RefusedError, name);
 });
 
 test('the few signs that IDNA2008 allows are left to the operators', async () => {

@@ -1,0 +1,94 @@
+// Which names can be registered, and why the others cannot.
+//
+// A browser maps a typed name by UTS #46, which lets in emoji and other symbols. The operators apply IDNA2008 (RFC 5892), which does
+// not. Without these rules a page would call such a name free, and its claim would then get no outcome.
+
+import { toASCII, toUnicode } from 'punycode/punycode.es6.js';
+
+import { canonical } from '../src/index.js';
+
+const MAX_LABEL = 63;
+
+// A character that this browser's Unicode tables lack is left to the operators, whose tables may be newer.
+const LETTER_OR_DIGIT = /[-\p{Ll}\p{Lu}\p{Lo}\p{Lm}\p{Mn}\p{Mc}\p{Nd}\p{Cn}\u06fd\u06fe\u0f0b\u3007]/u;
+
+/** The letters and marks that sections 2.4, 2.6 and 2.9 of the RFC exclude, as ranges of code points. */
+const EXCLUDED = [
+  [0x0640, 0x0640], [0x07fa, 0x07fa], [0x1100, 0x11ff], [0x20d0, 0x20ff], [0x302e, 0x302f], [0x3031, 0x3035], [0x303b, 0x303b],
+  [0xa960, 0xa97f], [0xd7b0, 0xd7ff], [0x1d100, 0x1d24f],
+];
+
+/** @type {(before: string) => boolean} */
+const followsHebrew = (before) => /\p{Script=Hebrew}$/u.test(before);
+
+/**
+ * The signs that may stand only in certain places (appendix A of the RFC). The browser has already judged the two joiners.
+ * @type {Record<string, (before: string, after: string) => boolean>}
+ */
+const IN_CONTEXT = {
+  '\u00b7': (before, after) => before.endsWith('l') && after.startsWith('l'),
+  '\u0375': (_, after) => /^\p{Script=Greek}/u.test(after),
+  '\u05f3': followsHebrew,
+  '\u05f4': followsHebrew,
+  '\u200c': () => true,
+  '\u200d': () => true,
+  '\u30fb': (before, after) => /[\p{Script=Hiragana}\p{Script=Katakana}\p{Script=Han}]/u.test(before + after),
+};
+
+const GENERAL_RULE = 'use letters, digits and inner hyphens, as in example.ark';
+
+/**
+ * Says why what a person has typed cannot be registered, or returns '' if it can. The text has no capital and no full stop.
+ * @param {string} typed
+ * @returns {string}
+ */
+export function nameProblem(typed) {
+  const name = canonical(typed);
+  if (!name) return spellingProblem(typed.replace(/\.$/, '').replace(/\.ark$/i, ''));
+  try {
+    return letterProblem(toUnicode(name).replace(/\.ark$/, ''));
+  } catch {
+    return 'what follows “xn--” is not the code of an international name';
+  }
+}
+
+/** @type {(character: string) => string} */
+const spelled = (character) => (/\s/.test(character) ? 'a space' : /\p{C}/u.test(character) ? 'an invisible character' : `“${character}”`);
+
+/** @type {(label: string) => string} */
+function letterProblem(label) {
+  const letters = [...label];
+  const bad = letters.find((letter, i) => {
+    const point = letter.codePointAt(0) ?? 0;
+    if (letter in IN_CONTEXT) return !IN_CONTEXT[letter](letters.slice(0, i).join(''), letters.slice(i + 1).join(''));
+    return !LETTER_OR_DIGIT.test(letter) || EXCLUDED.some(([first, last]) => first <= point && point <= last);
+  });
+  if (bad) return `${spelled(bad)} cannot stand ${bad in IN_CONTEXT ? 'there' : 'in a name'}: ${GENERAL_RULE}`;
+  if (/^\p{M}|^[\u0660-\u0669]/u.test(label)) return 'a name cannot begin with an accent or an Arabic-Indic digit';
+  if (/[\u0660-\u0669]/.test(label) && /[\u06f0-\u06f9]/.test(label)) return 'a name cannot mix the two kinds of Arabic-Indic digits';
+  return hyphenProblem(label);
+}
+
+/** @type {(label: string) => string} */
+function hyphenProblem(label) {
+  if (/^-|-$/.test(label)) return 'a name cannot begin or end with a hyphen';
+  // The operators count the places in bytes of UTF-8.
+  const [third, fourth] = new TextEncoder().encode(label).subarray(2);
+  return String.fromCharCode(third, fourth) === '--' ? 'a name cannot have hyphens in both its third and fourth places, which mark the code of an international name' : '';
+}
+
+/**
+ * Finds the cause for a label that has no canonical form.
+ * @type {(label: string) => string}
+ */
+function spellingProblem(label) {
+  const stray = label.match(/[^-.\p{L}\p{M}\p{N}\p{C}]/u)?.[0];
+  if (label === '') return 'type a name, such as example.ark';
+  if (stray) return `${spelled(stray)} cannot stand in a name: ${GENERAL_RULE}`;
+  if (label.includes('.')) return 'a name has one part before .ark, as example.ark has; hosts such as www are among its records';
+  if (label.includes('\u1e9e')) return 'write “ß” or “ss” in place of “ẞ”, which may mean either';
+  if (/^xn--/i.test(label) && label.length <= MAX_LABEL) return 'what follows “xn--” is not the code of an international name';
+  const { length } = toASCII(label.toLowerCase());
+  if (length > MAX_LABEL) return `a name has at most ${MAX_LABEL} characters before .ark, and this ${length === label.length ? 'has' : 'is stored as'} ${length}`;
+  return hyphenProblem(label) || `these characters do not make a valid international name: ${GENERAL_RULE}`;
+}
