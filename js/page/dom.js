@@ -17,8 +17,8 @@ export function update(element, children) {
   if (!unchanged) element.replaceChildren(...children);
 }
 
-/** A tone is good, warn, bad or idle. */
-export const mark = (tone) => h('span.mark', { good: '✓', warn: '!', bad: '✕' }[tone]);
+/** A tone is good, info, warn, bad or idle. */
+export const mark = (tone) => h('span.mark', { good: '✓', info: 'i', warn: '!', bad: '✕' }[tone]);
 
 export const seat = (operator, tone) => Object.assign(h(`span.seat.${tone}`, operator.country), { title: operator.name });
 

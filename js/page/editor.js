@@ -1,18 +1,58 @@
 // The editor of a name's records. It shows them either as a form or as zone text, and what is typed in one carries over to the other.
 
+import { showUnserved } from './advice.js';
 import { $, button, h } from './dom.js';
+import { rowProblem } from './fields.js';
 import { visible } from './text.js';
-import { EXAMPLES, HOST, toRows, toText } from './zone.js';
+import { EXAMPLES, toRows, toText } from './zone.js';
 
 let domain;
 let rows = null; // what the form holds, or null while the zone text is shown
 let prefersText = false;
+let advised = null; // {text, unserved}: what the mirror last said that DNS would leave out
+const items = new WeakMap(); // the element of each record's row
 
 export const editedText = () => (rows ? toText(rows, domain) : $('data').value);
 
 export function startEditing(name, text) {
-  domain = name;
+  [domain, advised] = [name, null];
   show(text);
+}
+
+/** Says what is wrong beside each row that has been changed, and returns whether all are sound. The focus goes to the first that is not. */
+export function checkRows() {
+  const wrong = (rows ?? []).filter((row) => row.type).map(checkRow).filter(Boolean);
+  wrong[0]?.focus();
+  return wrong.length === 0;
+}
+
+/** Returns the field that is wrong, if there is one. A row that has not been touched must not keep an owner from changing another. */
+function checkRow(row) {
+  const isTouched = ['name', 'type', 'value'].some((field) => row[field] !== row.read?.[field]);
+  const problem = isTouched && rowProblem(row);
+  if (!problem) return null;
+  noteRow(row, problem.words, problem.field);
+  return items.get(row).querySelector(`.${problem.field}`);
+}
+
+function noteRow(row, words, field) {
+  const item = items.get(row);
+  item.querySelector('.problem').textContent = words;
+  for (const input of item.querySelectorAll('input')) input.ariaInvalid = String(input.classList.contains(field));
+}
+
+/** Marks the records of some text that DNS would leave out, if that text is still the one being edited. */
+export function markUnserved(name, text, unserved) {
+  if (name !== domain) return;
+  advised = { text, unserved };
+  showAdvice();
+}
+
+function showAdvice() {
+  const unserved = advised && advised.text.trimEnd() === editedText().trimEnd() ? advised.unserved : [];
+  const lines = (rows ?? []).filter((row) => !row.type || row.name.trim() || row.value.trim());
+  for (const { line, words } of unserved) if (lines[line]?.type) noteRow(lines[line], `Not served by DNS: ${words}`, 'value');
+  $('unserved').replaceChildren(...unserved.filter(({ line }) => !lines[line]?.type).map(showUnserved));
 }
 
 function show(text) {
@@ -25,6 +65,7 @@ function show(text) {
   $('as-text').hidden = Boolean(rows);
   $('text-only').hidden = Boolean(parsed);
   $('switch-view').textContent = rows ? 'Edit as zone text' : 'Edit in a form';
+  showAdvice();
 }
 
 const blankRow = () => ({ name: '', type: 'A', value: '' });
@@ -32,7 +73,7 @@ const blankRow = () => ({ name: '', type: 'A', value: '' });
 function showRow(row) {
   if (!row.type) return h('li.kept', h('code', visible(row.read.line)));
   const input = (selector, properties) => Object.assign(h(selector), { autocomplete: 'off', autocapitalize: 'off', spellcheck: false }, properties);
-  const name = input('input.name', { ariaLabel: 'Name', value: row.name, placeholder: '@', pattern: ` *${HOST} *`, title: 'One name, such as www, or @' });
+  const name = input('input.name', { ariaLabel: 'Name', value: row.name, placeholder: '@' });
   const value = input('input.value', { ariaLabel: 'Value', value: row.value });
   const types = [...new Set([...Object.keys(EXAMPLES), row.type])];
   const type = Object.assign(h('select.type', types.map((each) => h('option', each))), { ariaLabel: 'Type', value: row.type });
@@ -44,17 +85,16 @@ function showRow(row) {
   remove.ariaLabel = remove.title = 'Remove this record';
   const ttl = row.read?.ttlAndClass.match(/\d\w*/);
   const aside = [ttl && `TTL ${ttl}`, row.read?.comment].filter(Boolean).join(' ');
-  const item = h('li.record', name, type, value, remove, aside && h('small', visible(aside)));
+  const item = h('li.record', name, type, value, remove, aside && h('small', visible(aside)), Object.assign(h('small.problem'), { role: 'status' }));
+  items.set(row, item);
 
-  function advise() {
-    value.placeholder = EXAMPLES[row.type] ?? '';
-    value.required = row.name.trim() !== '';
-  }
+  const showExample = () => (value.placeholder = EXAMPLES[row.type] ?? '');
   item.oninput = () => {
     Object.assign(row, { name: name.value, type: type.value, value: value.value });
-    advise();
+    noteRow(row, '');
+    showExample();
   };
-  advise();
+  showExample();
   return item;
 }
 
@@ -63,6 +103,8 @@ $('add-row').onclick = () => {
   $('rows').append(showRow(rows.at(-1)));
   $('rows').lastChild.firstChild.focus();
 };
+
+$('edit-form').oninput = () => $('unserved').replaceChildren();
 
 $('switch-view').onclick = () => {
   prefersText = Boolean(rows);

@@ -2,6 +2,7 @@
 // cannot sign until the owner has shown, by opening it, that it is saved and that they know its passphrase.
 
 import { checksummed, isEncrypted, newKeyFile, readKeyFile } from '../owner/index.js';
+import { ask } from './dialog.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
 
 export const keys = [];
@@ -9,7 +10,9 @@ export const keys = [];
 /** Sends the event `change` when a key has been opened. */
 export const keyring = new EventTarget();
 
-const say = (...what) => $('key-status').replaceChildren(verdict(...what));
+let made = null; // the notice of a key that has been made, and that has not been opened yet
+
+const say = (...what) => $('key-status').replaceChildren(verdict(...what), made ?? '');
 
 /** Stretching a passphrase stops the page for seconds, so it says so first. */
 function announceWait() {
@@ -17,19 +20,37 @@ function announceWait() {
   return new Promise((wake) => setTimeout(wake, 50));
 }
 
+// A second press would download a second key, and without the passphrase. An owner could then keep one file and claim with the other.
 $('make-key').onclick = async () => {
   const passphrase = $('passphrase').value;
+  $('make-key').disabled = true;
   if (passphrase) await announceWait();
   const { publicKey, text } = await newKeyFile(passphrase);
   $('passphrase').value = '';
   const file = `${checksummed(publicKey).slice(0, 12)}.key`;
-  const next = `Put ${file} somewhere safe, and make a copy. Then ${passphrase ? 'type its passphrase again and ' : ''}open it here, to show that it is saved.`;
-  const link = download('Save the key', file, text);
-  say('warn', 'Save it first', next, link);
+  const protection = passphrase ? 'It is locked with your passphrase.' : 'It has no passphrase, so whoever has the file has its names.';
+  const next = `Put ${file} somewhere safe, and make a copy. ${protection} Then ${passphrase ? 'type its passphrase again and ' : ''}open it here, to show that it is saved.`;
+  const link = download('Save it again', file, text);
+  made = verdict('warn', 'Save it first', next, h('p.actions', link, button('button', 'Start again', () => startAgain(file))));
+  $('key-status').replaceChildren(made);
   link.click();
+  $('open-key').focus();
 };
 
+async function startAgain(file) {
+  if (!(await ask('Make a different key?', [h('p', `${file} holds no name yet. Delete it, so that you do not take it for the new one.`)], 'Start again', 'warn'))) return;
+  forgetMade();
+  $('key-status').replaceChildren();
+  $('passphrase').focus();
+}
+
+function forgetMade() {
+  made = null;
+  $('make-key').disabled = false;
+}
+
 $('open-key').onchange = async ({ target }) => {
+  if (target.files.length === 0) return;
   try {
     const text = await target.files[0].text();
     const passphrase = $('passphrase').value;
@@ -38,6 +59,7 @@ $('open-key').onchange = async ({ target }) => {
     const key = await readKeyFile(text, passphrase);
     if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push(key);
     $('passphrase').value = '';
+    forgetMade();
     show();
   } catch (error) {
     say('bad', 'Not opened', `The file was not used: ${error.message}.`);
@@ -49,6 +71,7 @@ function show() {
   const another = button('button', 'Use another key too', () => {
     $('key-help').hidden = false;
     $('key-status').replaceChildren();
+    $('open-key').focus();
   });
   $('keys').replaceChildren(...keys.map(({ publicKey }) => h('li.good', mark('good'), h('code', checksummed(publicKey)))));
   $('key-help').hidden = true;

@@ -1,23 +1,26 @@
 // The live view of the operators, and of the evidence against them.
 
-import { getWithChanges } from '../owner/chain.js';
 import { encodeFile } from '../src/index.js';
 import { $, download, h, seat, update } from './dom.js';
-import { get, unbase64 } from './registry.js';
+import { unbase64 } from './registry.js';
 import { count, country, short } from './text.js';
 
 const POLL_MS = 2000;
+const LIMIT_MS = 10_000;
 // Operators are asked at slightly different moments, so a checkpoint or two between them means nothing.
 const IN_STEP = 2;
 
-export async function watch(registry) {
+export function watch(registry) {
   const convictions = new Map(); // by key, and kept: a mirror cannot take evidence back
+  poll(registry, 'evidence', (evidence) => showEvidence(registry, evidence?.cases, convictions));
+  poll(registry, 'status', (status) => showOperators(registry.verifier, status?.operators, convictions));
+}
+
+/** Keeps calling show with a path's reply, or with null if no mirror gives one. */
+async function poll(registry, path, show) {
   for (; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
     if (document.hidden || document.body.classList.contains('owning')) continue; // checking signatures must not hold an owner up
-    const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => getWithChanges(registry.verifier, path, get).catch(() => null)));
-    attempt(() => registry.follow(status.roster_changes));
-    showEvidence(registry, evidence?.cases, convictions);
-    showOperators(registry.verifier, status?.operators, convictions);
+    show(await registry.read(path, (reply) => reply, { limitMS: LIMIT_MS }).catch(() => null));
   }
 }
 
@@ -78,7 +81,7 @@ function showOperators(verifier, statuses, convictions) {
   if (checkpoints.some((a) => checkpoints.some((b) => a.shard === b.shard && a.number === b.number && a.digest !== b.digest))) {
     say('agreement', 'bad', `Two different checkpoints are certified under one number: more than ${verifier.liars} operators have lied.`);
   } else if (!statuses) {
-    say('agreement', 'warn', 'The mirror is not answering.');
+    say('agreement', 'warn', 'No mirror is answering, so this page cannot tell which operators are up.');
   } else {
     const where = verifier.shards > 1 ? `in ${verifier.shards} shards` : `at checkpoint ${newest[0].number}`;
     say('agreement', agreeing < verifier.quorum ? 'warn' : '', `${agreeing} of ${verifier.seats} in step${checkpoints.length > 0 ? `, on ${names} ${where}` : ''}.${rescued(verifier)}`);
@@ -104,7 +107,8 @@ function standing(report, newest) {
   if (['starting', 'recovering', 'retired'].includes(report?.state)) return ['warn', report.state];
   if (['retired', 'rescued'].includes(report?.verdict)) return ['warn', 'on an old roster'];
   if (report?.verdict || (report?.verified && report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
-  if (report?.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
+  if (!report) return ['idle', 'not known'];
+  if (report.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
   const { number, root } = report.verified;
-  return newest.number - number > IN_STEP ? ['warn', `${count(newest.number - number, 'checkpoint')} behind`] : ['good', `#${number} · root ${root.slice(0, 6)}`];
+  return newest.number - number > IN_STEP ? ['warn', `up · ${count(newest.number - number, 'checkpoint')} behind`] : ['good', `up · #${number} · ${root.slice(0, 6)}`];
 }

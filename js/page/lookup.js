@@ -1,11 +1,20 @@
 // One lookup. Of the mirror's reply only the proof is read; everything shown comes out of the verifier.
 
-import { getWithChanges } from '../owner/chain.js';
+import { nameProblem } from '../owner/index.js';
 import { canonical, newAsk } from '../src/index.js';
-import { $, h, mark, seat, verdict } from './dom.js';
-import { showData, showHistory, showOwner } from './record.js';
-import { get, unbase64 } from './registry.js';
-import { count, country, lookalike, short, unicode } from './text.js';
+import { advise, showUnserved } from './advice.js';
+import { $, button, h, mark, seat, verdict } from './dom.js';
+import { showHistory } from './history.js';
+import { keys } from './keyring.js';
+import { showData, showOwner } from './record.js';
+import { gateway, signs, unbase64 } from './registry.js';
+import { standing } from './standing.js';
+import { clock, count, country, lookalike, sentence, short, unicode } from './text.js';
+import { diagnosis, SLOW_MS } from './waiting.js';
+
+const LIMIT_MS = 15_000;
+const OLD_MS = 30_000; // after which an answer is shown as history
+const MOST_UNSERVED = 5; // data that is not zone text has a complaint for each line
 
 const STEPS = {
   roster: [
@@ -29,81 +38,145 @@ const STEPS = {
 };
 
 let latest = 0; // a slow reply must not replace that of a later lookup
+let ageing = null; // the lookup that is shown as verified, until it is old
+
+/** Sends the event `own`, whose detail is a name, when the reader wants to claim or to edit that. */
+export const nextStep = new EventTarget();
+
+/** Takes the answer off the page, for a caller that is about to make it untrue, or may have. */
+export function clearLookup() {
+  latest++;
+  showResult();
+}
 
 export async function lookUp(registry, typed) {
   const turn = ++latest;
+  const problem = nameProblem(typed);
+  if (problem) return showResult(verdict('warn', 'Not a name', sentence(problem)));
   const name = canonical(typed);
-  if (!name) return showProblem('Not a name', 'Use one label of letters, digits and inner hyphens, such as example.ark.');
-  $('result').replaceChildren(verdict('idle', 'Asking', `Waiting for the operators’ word on ${name}.`));
-  const ask = newAsk(name);
-  const getAnswer = (query) => getWithChanges(registry.verifier, `names/${name}?${query}`, get);
-  try {
-    const reply = await getAnswer(`nonce=${ask.nonce}`).catch(() => getAnswer('stale=true'));
-    if (turn === latest) show(check(registry, name, ask, reply));
-  } catch (error) {
-    if (turn === latest) showProblem('No answer', `Try again, or try another mirror: ${error.message}.`);
+  showResult(verdict('idle', 'Asking', `Waiting for the operators’ word on ${unicode(name)}.`));
+  const [ask, askedAt] = [newAsk(name), Date.now()];
+  const lookupOf = (reply, url) => ({ registry, verifier: registry.verifier, name, ask, askedAt, reply, url });
+
+  /** Returns the first lookup that is good enough, or else the least bad one, or null if no mirror has answered. */
+  function attempt(query, isEnough) {
+    function accept(reply, url) {
+      const lookup = check(lookupOf(reply, url));
+      if (!isEnough(lookup)) throw Object.assign(new Error(lookup.error.message), { lookup });
+      return lookup;
+    }
+    return registry.read(`names/${name}?${query}`, accept, { limitMS: LIMIT_MS }).catch(({ failures }) => {
+      // A reply whose changes of roster are refused does not reach accept.
+      const refused = failures.map(({ error }) => error.lookup ?? (error.verdict && { ...lookupOf(), found: {}, error, tone: toneOf(error) })).filter(Boolean);
+      return refused.find(({ tone }) => tone === 'warn') ?? refused[0] ?? null;
+    });
   }
+
+  // If no fresh answer comes soon, the page says why, and shows what was last true while it goes on asking.
+  let [isOver, fallback, why] = [false, null, null];
+  const isWanted = () => turn === latest && !isOver;
+  function fallBack() {
+    why ??= diagnosis(registry);
+    return (fallback ??= attempt('stale=true', ({ error }) => error?.verdict === 'not-fresh'));
+  }
+  const timer = setTimeout(async () => {
+    if (!isWanted()) return;
+    const asking = fallBack();
+    showResult(verdict('idle', 'Asking', [`No answer yet about ${unicode(name)}. `, why]));
+    const old = await asking;
+    if (old?.tone === 'warn' && isWanted()) show({ ...old, note: h('span', 'Still asking. ', why) });
+  }, SLOW_MS);
+
+  const lookup = (await attempt(`nonce=${ask.nonce}`, ({ error }) => !error)) ?? (await fallBack());
+  clearTimeout(timer);
+  isOver = true;
+  if (turn !== latest) return;
+  if (lookup) show({ ...lookup, note: why });
+  else showResult(verdict('warn', 'No answer', [`Nothing could be learnt about ${unicode(name)}. `, why], again(lookupOf())));
 }
 
-function showProblem(title, detail) {
-  $('result').replaceChildren(verdict('warn', title, detail));
-}
+const toneOf = (error) => (['not-fresh', 'retired', 'rescued'].includes(error.verdict) ? 'warn' : 'bad');
 
-function check(registry, name, ask, reply) {
-  const lookup = { registry, verifier: registry.verifier, name, ask, reply, found: {}, tone: 'good' };
+const again = ({ registry, name }) => button('button', 'Look up again', () => lookUp(registry, name));
+
+function check(unchecked) {
+  const lookup = { ...unchecked, found: {}, tone: 'good' };
   const began = performance.now();
   try {
-    registry.follow(reply.roster_changes);
     lookup.found.roster = lookup.verifier.roster;
-    lookup.verifier.answer(ask.bytes, unbase64(reply.answer), (step, findings) => (lookup.found[step] = findings));
+    lookup.verifier.answer(lookup.ask.bytes, unbase64(lookup.reply.answer), (step, findings) => (lookup.found[step] = findings));
   } catch (error) {
-    Object.assign(lookup, { error, tone: ['not-fresh', 'retired', 'rescued'].includes(error.verdict) ? 'warn' : 'bad' });
+    Object.assign(lookup, { error, tone: toneOf(error) });
   }
   return { ...lookup, ms: Math.ceil(performance.now() - began) };
 }
 
-function show(lookup) {
-  $('result').replaceChildren(summary(lookup), h('div.columns', facts(lookup), proof(lookup)));
+function showResult(...children) {
+  ageing = null;
+  $('result').replaceChildren(...children);
 }
 
+function show(lookup) {
+  showResult(summary(lookup), h('div.columns', facts(lookup), proof(lookup)));
+  if (lookup.tone === 'good') ageing = lookup;
+  age();
+}
+
+// A timer does not run while a device sleeps, so the age is read from the clock.
+function age() {
+  if (!ageing || Math.abs(Date.now() - ageing.askedAt) < OLD_MS) return;
+  const when = new Date(ageing.askedAt).toLocaleString();
+  $('result').firstChild.replaceWith(verdict('idle', 'An earlier answer', `This was verified on ${when}, and may have changed since.`, again(ageing)));
+  $('result').querySelector('.columns').classList.add('old');
+  ageing = null;
+}
+setInterval(age, 1000);
+addEventListener('visibilitychange', age);
+
 function summary(lookup) {
-  const { tone, error, found, verifier, ms, tampered } = lookup;
+  const { tone, error, found, verifier, name, askedAt, tampered, note } = lookup;
   if (error?.verdict === 'rescued') return verdict(tone, 'Out of date', 'The proof is from before the registry was rescued. Try again in a moment.');
   if (error?.verdict === 'retired') return verdict(tone, 'Out of date', 'The proof relies on an operator that has been replaced. Try again in a moment.');
   if (error?.verdict === 'forked') return verdict(tone, 'Two chains of rosters', `Nothing can be proven: ${error.message}, and pin both files.`);
-  if (tone === 'warn') return verdict(tone, 'Not proven fresh', 'This was true once, but too few operators vouch that it still is.');
+  if (tone === 'warn') return verdict(tone, 'Not proven fresh', ['This was true once, but too few operators vouch that it still is. ', note], again(lookup));
   if (tone === 'bad') {
     return verdict(tone, 'Forged', `${tampered ? 'With one bit changed, the' : 'The mirror’s'} answer does not verify: ${error.message}.`);
   }
-  const forge = Object.assign(h('button', 'Try forging it'), { id: 'forge', onclick: () => show(tamper(lookup)) });
-  return verdict(tone, 'Verified', `${found.fresh.length} of ${verifier.seats} operators vouched for this answer just now. Checked in your browser in ${ms} ms.`, forge);
+  const { title, tone: standingTone, words } = standing(found.record.record, keys);
+  const label = { Free: 'Claim it', Taken: signs && keys.length === 0 && 'Open it with your key', Shared: 'Open another key' }[title] ?? 'Edit or transfer it';
+  const next = label && button(title === 'Taken' ? 'button.next' : 'button.next.primary', label, () => nextStep.dispatchEvent(new CustomEvent('own', { detail: { name, title } })));
+  const proven = `Verified: ${found.fresh.length} of ${verifier.seats} operators vouched for this at ${clock(askedAt)}.`;
+  return verdict(standingTone, title, [h('bdi', unicode(name)), ` ${words} ${proven}`], next);
 }
 
 /** Checks the same answer again with one bit changed: in the record if there is one, or else in the checkpoint. */
-function tamper({ registry, name, ask, reply, found }) {
+function tamper(lookup) {
+  const { reply, found } = lookup;
   const { raw } = found.record.record ?? found.checkpoint; // a view into the whole answer
   const bytes = unbase64(reply.answer);
   bytes[raw.byteOffset + raw.length - 2] ^= 1;
   const answer = btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(''));
-  return { ...check(registry, name, ask, { ...reply, answer }), tampered: true };
+  return { ...check({ ...lookup, reply: { answer } }), tampered: true };
 }
 
-function facts({ verifier, name, tone, found }) {
+function facts({ registry, name, tone, found }) {
   const warning = lookalike(name);
   const title = [h('h2', h('bdi', unicode(name))), unicode(name) !== name && h('code', name), warning && h('p.lookalike.warn', warning)];
   if (tone === 'bad' || !found.record) return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
   const { record } = found.record;
   if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. The mirror and the operators now know that you asked, so claim it soon if you want it.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
   const history = Object.assign(h('div'), { id: 'history' });
-  showHistory(history, verifier, record);
+  showHistory(history, registry, record);
+  const unserved = h('div');
+  if (record.data.length > 0) advise(registry, name, new TextDecoder().decode(record.data)).then((advice) => unserved.append(...(advice?.unserved ?? []).slice(0, MOST_UNSERVED).map(showUnserved)));
   const contents = record.owner.keys.length > 0
-    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record)]
+    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved]
     : h('p', `Its owner released this name in version ${record.version}.`);
   return h('div.facts', title, contents, h('h3', 'History'), history);
 }
 
 function proof(lookup) {
-  const { verifier, found, error, tone } = lookup;
+  const { verifier, found, error, tone, url, ms } = lookup;
   const failed = Object.keys(STEPS).find((step) => !(step in found));
   const steps = Object.entries(STEPS).map(([step, [title, describe]]) => {
     const [stepTone, detail] = step in found ? ['good', describe(found[step], lookup)] : step === failed ? [tone, error.message] : ['idle', 'not reached'];
@@ -117,11 +190,14 @@ function proof(lookup) {
     return element;
   });
   const countries = new Intl.ListFormat('en').format(new Set(operators.filter((_, i) => vouchers.includes(i)).map(country)));
+  const source = url && url !== gateway.href ? `This answer came from ${new URL(url).host}, since ${gateway.host} had not given a good one. ` : '';
+  const forge = Object.assign(button('button', 'Try forging it', () => show(tamper(lookup))), { id: 'forge' });
   return h(
     'div.proof',
     h('h3', 'The proof, step by step'),
     h('ol.steps', steps),
     h(`div.ring.${tone}`, seats, h('b', `${vouchers.length}/${operators.length}`), h('small', `vouch; ${verifier.quorum} needed`)),
     countries && h('p.note', `Operators in ${countries} vouched. A mirror need not wait for the rest.`),
+    tone === 'good' && h('p.actions.note', h('span', `${source}Checked in your browser in ${ms} ms.`), forge),
   );
 }

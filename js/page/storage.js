@@ -39,7 +39,6 @@ export function merge(prefix, weigh, summary) {
     }
   }
   const outlastsPage = store(`${prefix}/${crypto.getRandomValues(new Uint32Array(4)).join('-')}`, summary());
-  read.delete(prefix); // A saved page of an earlier build has its text under the prefix itself, and reads no other.
   for (const key of read) if (!unsaved.delete(key) && outlastsPage) localStorage.removeItem(key);
 }
 

@@ -45,6 +45,10 @@ export const country = (operator) => (/^[A-Za-z]{2}$/.test(operator.country) ? r
 
 export const count = (n, noun) => `${n.toLocaleString('en')} ${noun}${n === 1 ? '' : 's'}`;
 
+export const sentence = (words) => `${words.replace(/^./, (c) => c.toUpperCase())}.`;
+
+export const clock = (ms) => new Date(ms).toLocaleTimeString();
+
 export const short = (digest) => `${digest.slice(0, 10)}…`;
 
 /** Returns the lines of two texts as [sign, line], where the sign is '-', '+' or ' ', by their longest common subsequence. */

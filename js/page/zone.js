@@ -1,6 +1,8 @@
 // Zone text as the rows of a form, and back. A line that the owner has not touched is written back exactly as it was read, so
 // that using the form never disturbs a comment, a TTL or the layout. Whether a record is valid is not judged here.
 
+import { canonical } from '../src/index.js';
+
 /** The types that the form offers, each with an example of its value. Any other can be written in the zone text. */
 export const EXAMPLES = {
   A: '192.0.2.1',
@@ -23,7 +25,7 @@ const QUOTED_OR_ESCAPED = /"(?:[^"\\]|\\.)*"?|\\./g;
 const RECORD = new RegExp(String.raw`^(${HOST})((?:\s+(?:IN|\d\w*))*)\s+(?!IN\b)([A-Z][A-Z0-9-]*)(?:\s+(.*))?$`, 'i');
 
 /** Returns a line with its quoted and escaped parts blanked out, so that only the punctuation which counts is left. */
-const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.repeat(part.length));
+export const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.repeat(part.length));
 
 /**
  * Returns a row for each line. A record's row is {name, type, value, read}, where `read` tells how its line was written. Any
@@ -71,8 +73,13 @@ export function toText(rows, domain) {
   return text;
 }
 
+/** DNS carries an international host as ASCII, and so does every browser that asks for it. A part that has no such form stays as it is. */
+export const asciiHost = (host) =>
+  host.split(/[.。．｡]/).map((label) => (/\P{ASCII}/u.test(label) && canonical(label)?.replace(/\.ark$/, '')) || label).join('.');
+
 /** People type a host's whole name, which zone text would put under the domain a second time. */
-function relative(name, domain) {
+function relative(typed, domain) {
+  const name = asciiHost(typed);
   const whole = name.toLowerCase().replace(/\.$/, '');
   if (name === '' || whole === domain) return '@';
   return whole.endsWith(`.${domain}`) ? whole.slice(0, -domain.length - 1) : name;
@@ -81,7 +88,9 @@ function relative(name, domain) {
 /** Adds what people leave out, since DNS providers' forms add it for them: the quotes of a text, and the final dot of a host. */
 function spelled(type, value) {
   if (type === 'TXT' && value && !value.startsWith('"')) return quoted(value);
-  return ENDS_IN_A_HOST.includes(type) && /\.[a-z][a-z0-9-]*$/i.test(value) ? `${value}.` : value;
+  if (!ENDS_IN_A_HOST.includes(type)) return value;
+  const end = masked(value).split(';')[0].trimEnd().length; // before a comment
+  return value.slice(0, end).replace(/\S+$/, asciiHost).replace(/\.[a-z][a-z0-9-]*$/i, '$&.') + value.slice(end);
 }
 
 const unquoted = (written) => written.match(/^"(?!\s)([^"\\]+)(?<!\s)"$/)?.[1] ?? written;

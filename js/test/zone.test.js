@@ -56,6 +56,10 @@ test('what is typed means what it would in a DNS provider’s form', () => {
     ['a', 'TXT', 'k=v; say "hi" \\', 'a TXT "k=v; say \\"hi\\" \\\\"\n'],
     ['a', 'TXT', '"one" "two"', 'a TXT "one" "two"\n'],
     ['a', 'TXT', 'é'.repeat(130), `a TXT "${'é'.repeat(127)}" "ééé"\n`],
+    ['a', 'CNAME', 'example.net ; see example.org', 'a CNAME example.net. ; see example.org\n'],
+    ['_sip._tcp.Bücher', 'SRV', '1 1 5060 sip.café.example', '_sip._tcp.xn--bcher-kva SRV 1 1 5060 sip.xn--caf-dma.example.\n'],
+    ['*.例え。ｓｈｏｐ。ark', 'CNAME', 'пример.рф', '*.xn--r8jz45g CNAME xn--e1afmkfd.xn--p1ai.\n'],
+    ['a', 'TXT', 'café.ark', 'a TXT "café.ark"\n'],
     ['', 'A', '', ''],
   ]) {
     assert.equal(toText([{ name, type, value }], 'shop.ark'), line);

@@ -1,21 +1,17 @@
 package web_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -56,18 +52,18 @@ func TestPage(t *testing.T) {
 	first.Owner = record.Sole(bob.Public())
 	forged := must(first.Content.Sign(cluster.Genesis.ID(), nil, bob))
 
-	b.run(chromedp.Navigate(server.URL))
+	b.navigate(server.URL)
 	b.expect("#trusting", "Page and genesis file from "+server.Listener.Addr().String())
 	b.expect("#fingerprint", cluster.Genesis.ID().String())
 
 	t.Log("honest answers")
-	b.lookUp("Alice", ".verdict.good", "Verified")
+	b.lookUp("Alice", ".verdict.info", "Verified")
 	b.expect(".facts", bob.Public().Checksummed())
 	b.expect(".facts pre", hostile)
 	b.match("#history", "(?s)v3.*Transferred.*v2.*Updated.*v1.*Claimed.*Every hash link")
 	b.match(".ring", "(9|1[0-3])/13")
 	b.holds(`document.querySelectorAll('.ring .seat.good').length >= 9 && !document.querySelector('#result img, #result script')`)
-	b.run(chromedp.Click(chromedp.ID("forge")))
+	b.tap("#forge")
 	b.expect(".verdict.bad", "With one bit changed")
 	b.lookUp("p\u0430ypal", ".verdict.good", "Verified")
 	b.expect(".facts", "Nobody has ever claimed")
@@ -95,7 +91,7 @@ func TestPage(t *testing.T) {
 		b.lookUp("alice.ark", ".verdict."+lie.tone, lie.reason)
 		b.holds(fmt.Sprintf(`!document.querySelector('.ring .seat.good') && !!document.querySelector('.facts pre') == %v`, lie.tone == "warn"))
 	}
-	m.lie("names/alice.ark/history", func(reply body) { reply["records"] = quote([]any{map[string]any{"encoded": forged.Bytes()}}) })
+	m.lie("names/alice.ark/history/.*", func(reply body) { reply["records"] = quote([]any{map[string]any{"encoded": forged.Bytes()}}) })
 	b.lookUp("alice.ark", "#history .bad", "history is forged")
 	m.lie("evidence", func(reply body) { reply["cases"] = quote([]any{map[string]any{"evidence": forged.Bytes(), "seat": 0}}) })
 	b.expect("#convictions.bad", "did not verify")
@@ -108,7 +104,7 @@ func TestPage(t *testing.T) {
 	b.lookUp("alice.ark", ".verdict.bad", "bad signature")
 	b.pin(cluster.Genesis)
 	b.expect("#trusting", "your pinned genesis file")
-	b.lookUp("alice.ark", ".verdict.good", "Verified")
+	b.lookUp("alice.ark", ".verdict.info", "Verified")
 
 	t.Log("a change to the roster, which the page remembers when the mirror hides it")
 	current := cluster.Genesis.Roster
@@ -121,7 +117,7 @@ func TestPage(t *testing.T) {
 	b.expect("#operators", "newcomer")
 	dnstest.Eventually(t, "a checkpoint has no retired key", func() bool { return m.ask("/v1/names/alice.ark")["answer"] != nil })
 	m.lie(".*", func(reply body) { delete(reply, "roster_changes") })
-	b.run(chromedp.Reload())
+	b.reload()
 	b.expect(".steps", "version 2, with 13 operators")
 
 	t.Log("too few operators")
@@ -270,78 +266,8 @@ func inAnswer(edit func(*cert.Answer)) func(body) {
 	}
 }
 
-type browser struct {
-	t        *testing.T
-	ctx      context.Context
-	patience time.Duration // for the page to show something
-}
-
-// openBrowser fails the test on any uncaught exception, and on any breach of the page's security policy.
-func openBrowser(t *testing.T) *browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("needs chromium")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Getuid() == 0), chromedp.WindowSize(1280, 900))
-	options = append(options, chromedp.IgnoreCertErrors)                // the mirrors' certificates are the test's own
-	options = append(options, chromedp.WSURLReadTimeout(3*time.Minute)) // Chromium is slow to start from a cold disk
-	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	var listening sync.WaitGroup
-	t.Cleanup(func() { cancel(); listening.Wait() })
-	messages := chromedp.Console(ctx)
-	listening.Go(func() {
-		for m, err := range messages {
-			if err == nil && (m.Type == chromedp.ConsoleException || m.Source == "security") {
-				t.Error(m.Text)
-			}
-		}
-	})
-	return &browser{t, ctx, 30 * time.Second}
-}
-
-func (b *browser) run(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	if err := chromedp.Do(b.ctx, actions...); err != nil {
-		b.t.Fatal(err)
-	}
-}
-
-// expect waits for the first element that selector finds to hold some text.
-func (b *browser) expect(selector, text string) {
-	b.t.Helper()
-	b.match(selector, regexp.QuoteMeta(text))
-}
-
-func (b *browser) match(selector, pattern string) {
-	b.t.Helper()
-	for deadline := time.Now().Add(b.patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).textContent`, selector)))
-		if err == nil && regexp.MustCompile(pattern).MatchString(text) {
-			return
-		}
-	}
-	text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.body.innerText`))
-	b.t.Fatalf("%s never matched %q. The page says:\n%s", selector, pattern, text)
-}
-
-func (b *browser) holds(condition string) {
-	b.t.Helper()
-	if holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](condition)); !holds {
-		b.t.Fatal("false:", condition, err)
-	}
-}
-
-func (b *browser) lookUp(name, selector, text string) {
-	b.t.Helper()
-	b.run(chromedp.Evaluate[chromedp.Void](`document.getElementById('result').replaceChildren(); document.getElementById('name').value = ''`),
-		chromedp.SendKeys(chromedp.ID("name"), name+"\r"))
-	b.expect(selector, text)
-}
-
 func (b *browser) pin(genesis *roster.Genesis) {
 	path := filepath.Join(b.t.TempDir(), "genesis.json")
 	must(0, os.WriteFile(path, quote(genesis), 0o600))
-	b.run(chromedp.SetUploadFiles(chromedp.ID("pin"), []string{path}))
+	b.upload("#pin", path)
 }

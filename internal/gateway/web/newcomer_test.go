@@ -1,16 +1,12 @@
 package web_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
@@ -20,9 +16,10 @@ import (
 )
 
 // TestNewcomerOnAPhone uses the page with taps and keystrokes, on a narrow screen, against an honest registry and one ordinary mirror.
-func TestNewcomerOnAPhone(t *testing.T) {
-	b, dir := openBrowser(t), t.TempDir()
-	b.patience = 3 * time.Minute // as in TestOwning
+func TestNewcomerOnAPhone(t *testing.T) { inEachBrowser(t, newcomerOnAPhone) }
+
+func newcomerOnAPhone(t *testing.T, b *browser) {
+	dir := t.TempDir()
 	r := openHonestRegistry(t)
 	other := r.Client()
 	alicesFile, bobsFile := filepath.Join(dir, "alice"), filepath.Join(dir, "bob")
@@ -32,7 +29,8 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	saved(t)(other.Claim(t.Context(), "harbour.ark", record.Sole(alice.Public()), []byte(written), alice))
 
 	t.Log("the page warns before a lookup, and carries the name over to the claim")
-	b.run(chromedp.EmulateViewport(360, 740), chromedp.Navigate(r.gateway))
+	b.resize(360, 740)
+	b.navigate(r.gateway)
 	b.expect("#lookup-warning", "shows the name to the mirror and the operators")
 	b.typeIn("#name", "hasty")
 	b.tap("#claim-instead")
@@ -40,7 +38,8 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.holds(`wanted.value == 'hasty'`)
 
 	t.Log("Enter sends nothing, and neither does a lookup that is declined")
-	b.run(chromedp.SendKeys(chromedp.ID("wanted"), "\r\r"))
+	b.tap("#wanted")
+	b.press("\r\r")
 	b.expect("#choose:not([hidden])", "Nothing has been sent")
 	b.tap("#open-name")
 	b.expect("#review[open]", "shows the name to the mirror and the operators")
@@ -86,7 +85,8 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.outcome("Yours")
 	b.typeIn("#rows .value", "192.0.2.2")
 	b.tap("#switch-view")
-	b.run(chromedp.SendKeys(chromedp.ID("data"), "www CNAME @"))
+	b.eval(`data.focus(), data.setSelectionRange(data.value.length, data.value.length)`)
+	b.press("www CNAME @")
 	b.tap("#switch-view")
 	b.holds(`[...document.querySelectorAll('#rows .name')].map(input => input.value).join() == '@,@,www'`)
 	b.agree("#review-edit", `- @   60 A  192.0.2.1\+ @ 60 A 192.0.2.2`)
@@ -103,7 +103,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 
 	t.Log("on a later visit each key has its own names, and a name that has gone leaves the list once it is opened")
 	saved(t)(other.Transfer(t.Context(), newest("harbour.ark"), record.Sole(record.GenerateKey().Public()), alice))
-	b.run(chromedp.Reload())
+	b.reload()
 	b.openKey(bobsFile, "#keys", bob.Public().Checksummed())
 	b.match("#names", "^$")
 	b.tap("#key-status button")
@@ -113,7 +113,9 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.outcome("Not yours")
 	b.match("#names", "^lighthouse.arkversion 2Forget$")
 	b.tap("#names .forget")
-	b.match("#names", "^$")
+	b.expect("#names", "Forgotten")
+	b.reload()
+	b.openKey(alicesFile, "#none-listed:not([hidden])", "knows of none")
 
 	if _, asked := r.paths.Load("/v1/names/hasty.ark"); asked || newest("hasty.ark") != nil {
 		t.Fatal("a name was looked up or claimed without the press of its button")
@@ -140,30 +142,4 @@ func openHonestRegistry(t *testing.T) *honestRegistry {
 	t.Cleanup(server.Close)
 	r.gateway = server.URL
 	return r
-}
-
-// tap presses an element where it is on the screen, so unlike click it misses one that is hidden or covered.
-func (b *browser) tap(selector string) {
-	b.t.Helper()
-	b.expect(selector+":not(:disabled)", "")
-	b.holds(fmt.Sprintf(`document.querySelector(%q).checkVisibility()`, selector))
-	b.run(chromedp.Click(chromedp.CSS(selector)))
-}
-
-// typeIn replaces what a field holds, key by key.
-func (b *browser) typeIn(selector, text string) {
-	b.t.Helper()
-	b.tap(selector)
-	b.run(chromedp.Evaluate[chromedp.Void](`document.activeElement.select()`), chromedp.KeyEvent(text))
-}
-
-func (b *browser) addRecord(name, kind, value string) {
-	b.t.Helper()
-	b.tap("#add-row")
-	b.run(chromedp.KeyEvent(name + "\t" + kind + "\t" + value))
-}
-
-func (b *browser) fitsTheScreen() {
-	b.t.Helper()
-	b.holds(`document.documentElement.scrollWidth <= document.documentElement.clientWidth`)
 }

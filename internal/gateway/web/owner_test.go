@@ -2,15 +2,9 @@ package web_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
-	"time"
-
-	downloads "github.com/chromedp/cdproto/browser"
-	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -23,10 +17,8 @@ import (
 // TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
 func TestOwning(t *testing.T) {
 	b, dir := openBrowser(t), t.TempDir()
-	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim, and on the lookup after it, for a minute each
 	d := openDen(t)
-	b.run(chromedp.Navigate(d.gateway + "/#own"))
-	must(chromedp.Call(b.ctx, downloads.SetDownloadBehavior, downloads.SetDownloadBehaviorParams{Behavior: downloads.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir}))
+	b.navigate(d.gateway + "/#own")
 
 	t.Log("a new key is of no use until it has been saved, and the command line can read its file")
 	b.expect("#owner:enabled", "")
@@ -36,7 +28,7 @@ func TestOwning(t *testing.T) {
 	b.expect("#key-status", "Save it first")
 	b.holds(`document.getElementById('claim').matches(':disabled')`)
 	b.photograph("key")
-	path := b.downloaded(dir, "*.key")
+	path := b.downloaded("*.key")
 	must(0, os.Chmod(path, 0o600))
 	alice := must(keyfile.Open(path, func(string) (string, error) { return "correct horse", nil }))
 	b.openKey(path, "#key-status", "type the key’s passphrase first")
@@ -68,7 +60,7 @@ func TestOwning(t *testing.T) {
 	b.photograph("claimed")
 	b.click("#outcome a")
 	var file cert.File
-	must(0, file.UnmarshalText(must(os.ReadFile(b.downloaded(dir, "lighthouse.ark.1.cert")))))
+	must(0, file.UnmarshalText(must(os.ReadFile(b.downloaded("lighthouse.ark.1.cert")))))
 	if err := cert.NewVerifier(d.Genesis).File(&file); err != nil || file.Certificates[0].Record.Digest() != first.Digest() {
 		t.Fatal("the saved certificate is not good:", err)
 	}
@@ -88,7 +80,7 @@ func TestOwning(t *testing.T) {
 	b.fill("data", edited)
 	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME.*has no final dot`)
 	b.outcome("Nothing was written.*moved on to version 2")
-	b.agree("#review-edit", `  @ A 192.0.2.1- mail A 192.0.2.25\+ blog CNAME`)
+	b.agree("#review-edit", `  @ A 192.0.2.1  mail A 192.0.2.25\+ blog CNAME`)
 	b.outcome("Saved.*version 3")
 
 	t.Log("a transfer needs a sound key, and a yes")
@@ -108,17 +100,15 @@ func TestOwning(t *testing.T) {
 	b.click("#review[open] .cancel")
 	b.fill("recipient", bob.Checksummed())
 	b.agree("#review-transfer", "From"+alice.Public().Checksummed()+"To"+bob.Checksummed()+"(?s:.*)Nobody can undo")
-	b.outcome("Saved.*version 4")
+	b.outcome("Transferred to" + bob.Checksummed() + ".*version 4")
 	b.holds(`document.getElementById('mine').hidden`)
-	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != edited {
+	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != "@ A 192.0.2.1\nmail A 192.0.2.25\nblog CNAME pages.example.net\n" {
 		t.Fatalf("the name is %+v", last.Content)
 	}
 
 	t.Log("the page as a file, with a key of the command line's, and a gateway that hides the honest mirror")
 	d.hidesHonest.Store(true)
-	page := filepath.Join(dir, "ark.html")
-	must(0, os.WriteFile(page, web.File(web.Settings{Gateway: d.gateway, Genesis: string(quote(d.Genesis))}), 0o600))
-	b.run(chromedp.Navigate("file://" + page + "#own"))
+	b.navigate(pageFile(t, web.Settings{Gateway: d.gateway, Genesis: string(quote(d.Genesis))}) + "#own")
 	b.expect("#trusting", "Your own copy")
 	b.openKey(bobsFile, "#keys", bob.Checksummed())
 	b.fill("wanted", "lighthouse")
@@ -139,72 +129,5 @@ func TestOwning(t *testing.T) {
 	b.outcome("Saved.*harbour.ark version 1")
 	if owner := d.newest("harbour.ark").Owner; !owner.Equal(record.Sole(bob)) {
 		t.Fatal("the owner is", owner)
-	}
-}
-
-func (b *browser) fill(id, text string) {
-	b.t.Helper()
-	b.expect("#"+id+":enabled", "")
-	b.run(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`document.getElementById(%q).value = %q`, id, text)))
-}
-
-func (b *browser) click(selector string) {
-	b.t.Helper()
-	b.expect(selector+":not(:disabled)", "")
-	b.run(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`document.querySelector(%q).click()`, selector)))
-}
-
-func (b *browser) openKey(path, selector, text string) {
-	b.t.Helper()
-	b.expect("#open-key:enabled", "")
-	b.run(chromedp.SetUploadFiles(chromedp.ID("open-key"), []string{path}))
-	b.expect(selector, text)
-}
-
-// agree presses a button, demands that the page shows what will happen, and says yes.
-func (b *browser) agree(button, pattern string) {
-	b.t.Helper()
-	b.click(button)
-	b.match("#review[open]", pattern)
-	b.photograph(strings.Fields(button)[0][1:])
-	b.click("#review[open] .primary")
-}
-
-// outcome waits for an action to end, and demands that it ends as the pattern says.
-func (b *browser) outcome(pattern string) {
-	b.t.Helper()
-	b.expect("#owner:enabled #outcome .verdict", "")
-	b.match("#outcome", pattern)
-}
-
-func (b *browser) downloaded(dir, pattern string) (path string) {
-	b.t.Helper()
-	await(b.t, "the download of "+pattern, func() bool {
-		path = strings.Join(must(filepath.Glob(filepath.Join(dir, pattern))), "")
-		info, err := os.Stat(path)
-		return err == nil && info.Size() > 0
-	})
-	return path
-}
-
-func await(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
-
-func (b *browser) photograph(name string) {
-	// ARK_SCREENSHOTS names a directory for pictures of the page. It is off because no test judges them; set it to look at a change of
-	// layout. No gain was measured, and no journal entry discusses it.
-	dir := os.Getenv("ARK_SCREENSHOTS")
-	if dir == "" {
-		return
-	}
-	for device, size := range map[string][2]int64{"phone": {390, 844}, "desktop": {1180, 900}} {
-		b.run(chromedp.EmulateViewport(size[0], size[1]), chromedp.Evaluate[chromedp.Void](`scrollTo(0, 0); if (outcome.textContent) outcome.scrollIntoView({block: 'nearest'})`))
-		must(0, os.WriteFile(filepath.Join(dir, name+"-"+device+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
-	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
@@ -18,7 +15,6 @@ import (
 // The owner edits and releases the name from another machine, while the page's lookup after its claim is on its way.
 func TestASlowClaimInThePageDoesNotUndoARelease(t *testing.T) {
 	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
-	b.patience = 3 * time.Minute
 	path := filepath.Join(t.TempDir(), "owner")
 	ctx, owner, other := t.Context(), must(keyfile.Generate(path)), cluster.Client()
 	overtake := sync.OnceFunc(func() {
@@ -34,11 +30,21 @@ func TestASlowClaimInThePageDoesNotUndoARelease(t *testing.T) {
 	}))
 	defer server.Close()
 
-	b.run(chromedp.Navigate(server.URL + "/#own"))
+	b.navigate(server.URL + "/#own")
 	b.openKey(path, "#keys", owner.Public().Checksummed())
-	for _, version := range []string{"1", "4"} { // The second claim is identical, and comes after the release.
-		b.fill("wanted", "shop")
-		b.click("#claim")
-		b.outcome("Saved.*shop.ark version " + version + " is certified")
+	b.fill("wanted", "shop")
+	b.click("#claim")
+	b.outcome("Saved.*shop.ark version 1 is certified")
+
+	t.Log("a second claim is identical and comes after the release, so only its owner can say that it is a new one")
+	b.fill("wanted", "shop")
+	b.click("#claim")
+	b.expect("#review[open]", "released it in version 3")
+	b.click("#review[open] .cancel")
+	b.outcome("Free")
+	if version := must(other.Lookup(ctx, "shop")).Record.Version; version != 3 {
+		t.Fatal("the release is undone: the name is at version", version)
 	}
+	b.agree("#claim", "released it in version 3")
+	b.outcome("Saved.*shop.ark version 4 is certified")
 }

@@ -180,7 +180,7 @@ func (d *den) openCrookedMirror(seat int) {
 	operator := d.Genesis.Roster.Operators[seat]
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		if d.mindLookup(r); r.Method != http.MethodPost {
+		if d.mindLookup(r); r.Method != http.MethodPost || r.URL.Path == "/v1/advice" {
 			http.NotFound(w, r)
 			return
 		}

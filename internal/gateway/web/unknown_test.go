@@ -8,9 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
@@ -30,7 +27,6 @@ type pageOwner struct {
 // newPageOwner serves the page through a gateway that gives each request for one path to meddle.
 func newPageOwner(t *testing.T, path string, meddle func(api http.Handler, w http.ResponseWriter, r *http.Request)) *pageOwner {
 	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
-	b.patience = 3 * time.Minute
 	api, gateway := httpapi.New(cluster.Client(), nil), http.NewServeMux()
 	gateway.Handle("/", api)
 	gateway.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { meddle(api, w, r) })
@@ -40,7 +36,7 @@ func newPageOwner(t *testing.T, path string, meddle func(api http.Handler, w htt
 	o := &pageOwner{browser: b, keyPath: filepath.Join(t.TempDir(), "owner"), elsewhere: cluster.Client()}
 	o.key = must(keyfile.Generate(o.keyPath))
 	o.publicKey = o.key.Public().Checksummed()
-	b.run(chromedp.Navigate(server.URL + "/#own"))
+	b.navigate(server.URL + "/#own")
 	b.openKey(o.keyPath, "#keys", o.publicKey)
 	return o
 }
@@ -54,7 +50,7 @@ func TestAClaimIsListedThoughThePageIsReloadedBeforeItsOutcome(t *testing.T) {
 	o.fill("wanted", "shop")
 	o.click("#claim")
 	<-sent.Done()
-	o.run(chromedp.Reload())
+	o.reload()
 	o.openKey(o.keyPath, "#keys", o.publicKey)
 	o.holds(`names.textContent.includes('shop.arkclaim not confirmed')`)
 }
@@ -76,7 +72,7 @@ func TestAClaimThatThePageSendsAgainDoesNotUndoARelease(t *testing.T) {
 	o.fill("wanted", "shop")
 	o.click("#claim")
 	<-saved.Done()
-	o.run(chromedp.Reload())
+	o.reload()
 	repliesAreLost.Store(false)
 	must(o.elsewhere.Release(t.Context(), must(o.elsewhere.Lookup(t.Context(), "shop")).Record, o.key))
 
@@ -155,10 +151,12 @@ func TestAClaimOfANameThatIsListedAlreadyIsListedAsNotConfirmed(t *testing.T) {
 	o.fill("wanted", "shop")
 	o.click("#claim")
 	<-sent.Done()
-	o.run(chromedp.Reload())
+	o.reload()
 	isCutOff.Store(false)
 	o.openKey(o.keyPath, "#keys", o.publicKey)
 	o.holds(`names.textContent.includes('shop.arkclaim not confirmed')`)
 	o.agree("#names .choose", "Send the claim of shop.ark again")
+	o.expect("#review[open]", "released it in version 2")
+	o.click("#review[open] .primary")
 	o.outcome("Saved.*version 3")
 }

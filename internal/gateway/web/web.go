@@ -1,4 +1,5 @@
 // Package web holds the page on which a browser checks the registry's proofs for itself, and an owner claims, edits and transfers.
+// The page takes a key only if it is a file, or comes from the loopback interface: see docs/page.md.
 //
 // static/app.js is built from js/ by `npm run build`, and committed so that building ark needs only Go.
 package web

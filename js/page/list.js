@@ -1,0 +1,74 @@
+// The list of an owner's names.
+
+import { button, h, update } from './dom.js';
+import { canChange } from './standing.js';
+import { unicode } from './text.js';
+
+/** @typedef {{name: string, version: number, owner: {threshold: number, keys: string[]}, claims?: string[]}} Held */
+
+export class NameList {
+  /**
+   * The browser's list may be the only one that an owner has. So a name that is forgotten keeps its row, with a way back, while the page is open.
+   * @type {Map<string, Held>}
+   */
+  #forgotten = new Map();
+
+  /**
+   * @param {HTMLElement} element
+   * @param {import('./holdings.js').Holdings} holdings
+   * @param {{publicKey: string}[]} keys
+   * @param {(name: string) => void} choose
+   */
+  constructor(element, holdings, keys, choose) {
+    this.element = element;
+    this.holdings = holdings;
+    this.keys = keys;
+    this.choose = choose;
+    /** @type {string | undefined} the name that is being worked on */
+    this.current = undefined;
+  }
+
+  /** Brings the element up to date, and returns how many rows it has. */
+  show() {
+    /** @type {Held[]} */
+    const listed = this.holdings.of(this.keys);
+    for (const { name } of listed) this.#forgotten.delete(name);
+    const all = [...listed, ...this.#forgotten.values()].sort((a, b) => a.name.localeCompare(b.name));
+    update(this.element, all.map((held) => (this.#forgotten.has(held.name) ? this.#forgottenRow(held) : this.#row(held))));
+    return all.length;
+  }
+
+  /** @param {Held} held */
+  #row(held) {
+    const { name, version, owner } = held;
+    const state = version === 0 ? 'claim not confirmed' : canChange(held, this.keys) ? `version ${version}` : `needs ${owner.threshold} keys`;
+    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', state)], () => this.choose(name));
+    choose.ariaCurrent = String(name === this.current);
+    const forget = button('button.forget', 'Forget', () => {
+      // The row may be older than the entry, whose claims must come back whole.
+      this.#forgotten.set(name, this.holdings.of(this.keys).find((/** @type {Held} */ entry) => entry.name === name) ?? held);
+      this.holdings.forget(name);
+      this.#showAndFocus(name);
+    });
+    forget.title = 'Take it off this list. The name itself is not affected.';
+    return Object.assign(h('li', choose, forget), { title: name });
+  }
+
+  /**
+   * Where Forget was there is no button, so that a second tap does nothing.
+   * @param {Held} held
+   */
+  #forgottenRow(held) {
+    const undo = button('button.choose.undo', [h('s', h('bdi', unicode(held.name))), h('small', 'Put it back')], () => {
+      this.holdings.remember({ claims: undefined, ...held });
+      this.#showAndFocus(held.name);
+    });
+    return Object.assign(h('li', undo, h('small.forget', 'Forgotten')), { title: held.name });
+  }
+
+  /** @param {string} name */
+  #showAndFocus(name) {
+    this.show();
+    /** @type {HTMLElement | null} */ (this.element.querySelector(`[title="${CSS.escape(name)}"] .choose`))?.focus();
+  }
+}
