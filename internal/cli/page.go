@@ -15,10 +15,11 @@ func (a *app) pageCommand() *cobra.Command {
 	var gateway, out string
 	cmd := &cobra.Command{
 		Use:   "page --gateway URL --out FILE",
-		Short: "Write the web page as a file that no server can change",
-		Long: `Write the web page as one file, with your genesis file inside. Whoever serves a page chooses its code, and
-could send one that steals your key. This copy takes no code from anywhere, and checks all that its
-gateway says, so any mirror will do for that.`,
+		Short: "Write the web page as a file, which signs and which no server can change",
+		Long: `Write the web page as one file, with your genesis file inside. Open it in a browser to claim, edit and
+transfer names. A page from somebody else's server only reads, since whoever serves a page chooses its
+code, and could send one that steals your key. This copy takes no code from anywhere, and checks all
+that its gateway says, so any mirror will do for that.`,
 		Example: "  ark page --gateway https://m1.example.no --out ark.html",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return a.writePage(gateway, out) },
