@@ -13,4 +13,5 @@
 
 **The cost.** One more small file is synced at each start. A start that fails can close the way back. `check` also fails on a backup from before the upgrade, where it only said so.
 
-**What is left.** The second way rests on a person. A directory that d98578b has begun afresh looks just like a backup from before the upgrade, which must not be believed.
+**A simpler cure for the second way.** A directory that d98578b has begun afresh looks just like a backup from before the upgrade, so the keep accused both, and a person had to delete its note. Since [no disk is believed unless something speaks for it](../note-in-memory.md), neither needs accusing.
+The keep now says nothing of a directory without a stamp, and the step and the failure of `check` are gone. Such a backup waits for nine others, where it used to be set aside.

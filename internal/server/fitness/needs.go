@@ -42,7 +42,7 @@ type Ledger struct {
 	Bytes uint64 `json:"bytes"`
 }
 
-// NeedsOf is the one place that turns a roster's rules into what a machine must have. The sizing in docs/operating.md should
+// NeedsOf is the one place that turns a roster's rules into what a machine must have. The figures in docs/sizing.md should
 // agree with it.
 func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 	const (
