@@ -26,6 +26,20 @@ func stamped(data []byte, signer *secret, signed uint64) []byte {
 	return append(fmt.Appendf(nil, "; dynamic update %s %d\n", signer.stampName(), signed), stampLine.ReplaceAll(data, nil)...)
 }
 
+// checkStamps returns an error if an update may have been applied before the server started. The caller has the name's turn.
+func (s *Server) checkStamps(ctx context.Context, u *update, newest *record.Record) (err error) {
+	name := s.names[u.name]
+	if name.stamps == nil {
+		if name.stamps, err = readStamps(ctx, s.cfg.Registry, newest); err != nil {
+			return err
+		}
+	}
+	if u.signed <= name.stamps[u.signer.stampName()] {
+		return fmt.Errorf("%w: the history of %s has an update that this secret signed no earlier", errForgotten, u.name)
+	}
+	return nil
+}
+
 // readStamps returns the newest time of signing in a version of a name and those before it, by stampName.
 func readStamps(ctx context.Context, registry Registry, newest *record.Record) (signingTimes, error) {
 	times := signingTimes{}

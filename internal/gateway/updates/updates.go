@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -20,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
@@ -41,9 +41,8 @@ const (
 
 // A Registry reads and writes names. It is a *client.Client.
 type Registry interface {
-	Lookup(ctx context.Context, name string) (*client.Result, error)
+	owner.Registry
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
-	Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*client.Outcome, error)
 }
 
 // Config describes a server.
@@ -64,6 +63,7 @@ type Server struct {
 	replays  *replayGuard
 	early    *earlyUpdates
 	waiting  map[*secret]*semaphore.Weighted // under nil for unsigned queries
+	writer   owner.Writer
 	names    map[string]*servedName
 	answered *prometheus.CounterVec
 	clashes  prometheus.Counter
@@ -72,9 +72,8 @@ type Server struct {
 }
 
 type servedName struct {
-	// turn has the name's updates go one at a time, since all but one of them would lose anyway. It guards stamps.
-	turn *semaphore.Weighted
-	// stamps are those that the name's history had after the start. They are nil until they have been read.
+	// stamps are those that the name's history had after the start. They are nil until they have been read, and only the writer that has
+	// the name's turn uses them.
 	stamps signingTimes
 }
 
@@ -89,7 +88,8 @@ func New(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		cfg: cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
+		writer: owner.Writer{Registry: cfg.Registry},
+		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
 		names:   map[string]*servedName{},
 		answered: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -103,7 +103,7 @@ func New(cfg Config) (*Server, error) {
 		s.waiting[secret] = semaphore.NewWeighted(maxWaiting)
 	}
 	for _, name := range cfg.Names {
-		s.names[name] = &servedName{turn: semaphore.NewWeighted(1)}
+		s.names[name] = new(servedName)
 	}
 	return s, errors.Join(cfg.Metrics.Register(s.answered), cfg.Metrics.Register(s.clashes))
 }
@@ -240,44 +240,38 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 	if err != nil {
 		return err
 	}
-	name := s.names[u.name]
-	if name == nil {
+	if s.names[u.name] == nil {
 		return authority.Refuse(dns.RcodeNotAuth, "%s is not one of this server's names", u.name)
 	}
-	if err := name.turn.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("waiting behind other updates of %s: %w", u.name, err)
-	}
-	defer name.turn.Release(1)
-	for ctx.Err() == nil {
-		// If another writer was first, the prerequisites may have ceased to hold, so the update is judged again from the start.
-		if err := s.attempt(ctx, name, u); !errors.Is(err, client.ErrLost) {
-			return err
-		}
-	}
-	return ctx.Err()
+	return s.save(ctx, u)
 }
 
-// attempt applies an update to the newest version of its name, whose turn the caller has.
-func (s *Server) attempt(ctx context.Context, name *servedName, u *update) error {
-	from, err := s.newest(ctx, u.name)
-	if err == nil && name.stamps == nil {
-		name.stamps, err = readStamps(ctx, s.cfg.Registry, from)
-	}
-	if err != nil {
-		return err
-	}
-	if u.signed <= name.stamps[u.signer.stampName()] {
-		return fmt.Errorf("%w: the history of %s has an update that this secret signed no earlier", errForgotten, u.name)
-	}
-	data, clashing, err := u.apply(from)
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(data, from.Data) {
-		if _, err := s.cfg.Registry.Set(ctx, from, data, s.cfg.Keys...); err != nil {
-			return err
+// errNoChange ends an update that has nothing to write. The lookup that it was judged by is fresh, so it needs no other.
+var errNoChange = errors.New("the update changes nothing")
+
+// save applies an update to the newest version of its name. If another writer is first, the prerequisites may have ceased to hold, so the
+// update is judged again from the start.
+func (s *Server) save(ctx context.Context, u *update) error {
+	var clashing []dns.RR
+	revise := func(from *record.Record) (data []byte, err error) {
+		if err := s.checkStamps(ctx, u, from); err != nil {
+			return nil, err
 		}
-		s.cfg.Log.Info("saved", "name", u.name, "version", from.Version+1, "secret", u.signer.Name)
+		if data, clashing, err = u.apply(from); err == nil && bytes.Equal(data, from.Data) {
+			return nil, errNoChange
+		}
+		return data, err
+	}
+	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: u.name, Keys: s.cfg.Keys, Revise: revise, Redo: true}); {
+	case errors.Is(err, errNoChange):
+	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
+		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", u.name, err)
+	case err != nil:
+		return err
+	case result.Status == owner.Lost:
+		return fmt.Errorf("other writers of %s were first every time", u.name)
+	default:
+		s.cfg.Log.Info("saved", "name", u.name, "version", result.Certified.Record.Version, "secret", u.signer.Name)
 	}
 	for _, rr := range clashing {
 		s.clashes.Inc()
@@ -294,16 +288,10 @@ func (s *Server) newest(ctx context.Context, name string) (*record.Record, error
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
 	}
-	if found.Record == nil || found.Record.Owner.IsNobody() {
+	if found.Record.Free() {
 		return nil, authority.Refuse(dns.RcodeNotAuth, "%s has no owner", name)
 	}
-	held, owner := 0, found.Record.Owner
-	for _, public := range owner.Keys {
-		if slices.ContainsFunc(s.cfg.Keys, func(key record.Signer) bool { return key.Public() == public }) {
-			held++
-		}
-	}
-	if held < owner.Threshold {
+	if !found.Record.Owner.CanSign(record.PublicKeys(s.cfg.Keys)) {
 		return nil, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s", name)
 	}
 	return found.Record, nil

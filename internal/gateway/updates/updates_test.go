@@ -278,6 +278,8 @@ func TestForgedAndMalformedUpdatesChangeNothing(t *testing.T) {
 	}
 	w.expectData("")
 
+	must(w.client.Release(t.Context(), must(w.client.Lookup(t.Context(), "b")).Record, w.owner))
+	w.expect(dial(t, "udp", addr), signed(new(dns.Msg).SetUpdate("b.ark."), "all"), "NOTAUTH")
 	must(w.client.Transfer(t.Context(), w.newest(), record.Sole(record.GenerateKey().Public()), w.owner))
 	w.expect(dial(t, "udp", addr), signed(update(), "all"), "NOTAUTH")
 }
@@ -649,6 +651,7 @@ func TestAnUpdateIsNotAppliedAgainThoughTheDirectoryIsLostAndTheClockSetBack(t *
 	}
 	setBack := func() *offlineServer {
 		o := startOffline(faultfs.NewMemory())
+		o.server.writer.Registry = w.client
 		o.server.cfg.Registry, o.server.cfg.Keys, o.server.replays.opened = w.client, []record.Signer{w.owner}, 0
 		return o
 	}
