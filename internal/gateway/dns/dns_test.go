@@ -431,3 +431,13 @@ func verify(key *Key, section []dns.RR) error {
 func TestUnusedEDNSOptionsAreIgnored(t *testing.T) {
 	dnstest.ExpectEDNSIsRead(t, start(t, Config{Client: new(fake)}), "other.ark.", dns.TypeA, "", "")
 }
+
+// The library can write this record, and cannot read it.
+func TestTheResolverTakesTheGatewaysOwnRecordsAsTheyAre(t *testing.T) {
+	s := must(newServer(Config{Client: &fake{more: map[string]string{"odd.ark": "@ HTTPS 1 . ipv6hint=::ffff:192.0.2.1"}}, Key: newKey(t), MaxTTL: time.Minute}))
+	go s.runWorker(t.Context())
+	reply, err := s.askSelf(t.Context(), request("odd.ark.", dns.TypeHTTPS))
+	if err != nil || len(reply.Answer) != 1 || shortestTTL(must(reply.Pack())) != 60 {
+		t.Errorf("got %v, %v", reply, err)
+	}
+}

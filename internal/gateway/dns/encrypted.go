@@ -15,6 +15,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
@@ -117,8 +118,7 @@ func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
 
 // shortestTTL returns how long a cache may keep a reply: no time at all, if it has no records.
 func shortestTTL(reply []byte) uint32 {
-	var m dns.Msg
-	m.Unpack(reply)
+	m, _ := resolve.UnpackVerbatim(reply)
 	var ttls []uint32
 	for _, rr := range slices.Concat(m.Answer, m.Ns) {
 		ttls = append(ttls, rr.Header().Ttl)

@@ -60,8 +60,8 @@ func (s *server) askSelf(ctx context.Context, m *dns.Msg) (*dns.Msg, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := new(dns.Msg)
-	if err := reply.Unpack(packet); err != nil {
+	reply, err := resolve.UnpackVerbatim(packet)
+	if err != nil {
 		return nil, err
 	}
 	if reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {

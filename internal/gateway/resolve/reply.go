@@ -43,7 +43,7 @@ func (b *budget) unpack(packet []byte) (*dns.Msg, error) {
 	if err != nil {
 		return headerOf(packet), err
 	}
-	return unpackVerbatim(packet)
+	return UnpackVerbatim(packet)
 }
 
 func headerOf(packet []byte) *dns.Msg {
@@ -52,9 +52,9 @@ func headerOf(packet []byte) *dns.Msg {
 	return m
 }
 
-// unpackVerbatim reads a reply whose records are to be passed on. The library refuses some lawful data and alters other, so it parses
+// UnpackVerbatim reads a reply whose records are to be passed on. The library refuses some lawful data and alters other, so it parses
 // only what has to be parsed, and the rest is kept as bytes (RFC 3597). It returns the header even beside an error.
-func unpackVerbatim(packet []byte) (*dns.Msg, error) {
+func UnpackVerbatim(packet []byte) (*dns.Msg, error) {
 	m := headerOf(packet)
 	if len(packet) < headerSize {
 		return m, errCutShort

@@ -144,7 +144,7 @@ func FuzzUnpackVerbatim(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var want dns.Msg
-		if got, err := unpackVerbatim(packet); err == nil && want.Unpack(packet) == nil && outline(got) != outline(&want) {
+		if got, err := UnpackVerbatim(packet); err == nil && want.Unpack(packet) == nil && outline(got) != outline(&want) {
 			t.Errorf("it reads %s, and the library %s", outline(got), outline(&want))
 		}
 	})
