@@ -28,7 +28,7 @@ func TestAServerThatRunsAsRootDoesNotLockTheHomesOwnerOut(t *testing.T) {
 	} {
 		t.Run(strings.Fields(command)[0], func(t *testing.T) {
 			u := newUser(t)
-			must(0, os.WriteFile(u.file("tsig.conf"), []byte(`key "web" { algorithm hmac-sha256; secret "`+strings.Repeat("A", 44)+`"; };`), 0o600))
+			must(0, os.WriteFile(u.file("tsig.conf"), []byte(`key "web" { algorithm hmac-sha256; secret "`+strings.Repeat("A", 44)+`"; }; grant web name shop.ark A;`), 0o600))
 			u.giveHomeAway()
 			args := strings.Fields(strings.Replace(command, "tsig.conf", u.file("tsig.conf"), 1) + " --listen 127.0.0.1:0")
 

@@ -195,9 +195,10 @@ func (l *load) transfer() bool {
 	if err != nil || len(records) == 1 {
 		return err == nil
 	}
-	before := l.secondary.tokens
+	before, held := l.secondary.tokens, l.secondary.serial
 	err = l.secondary.apply(records)
 	l.rec.check(trueZone, err == nil, 0, "a transfer: %v", err)
+	l.rec.check(trueZone, held == 0 || int32(l.secondary.serial-held) > 0, 0, "a transfer takes the serial from %d to %d", held, l.secondary.serial)
 	for _, name := range l.names() {
 		if token := l.secondary.tokens[name]; token != before[name] {
 			l.rec.add(event{Kind: kindStale, Via: viaTransfer, Name: name, Token: token, Start: began, Outcome: answered})

@@ -17,7 +17,7 @@ import (
 // the mirrors' by weeks, and the gateways' by nearly as much as DNSSEC allows.
 func (s *script) wrongClocks() {
 	const day = 24 * time.Hour
-	most := map[role]time.Duration{operator: 10 * 365 * day, mirror: 60 * day, gateway: 19 * time.Minute}
+	most := map[role]time.Duration{operator: 10 * 365 * day, mirror: 60 * day, gateway: 110 * time.Second} // A gateway may be two minutes behind a validator.
 	s.note("the clocks of all operators, mirrors and DNS gateways jump back and forth")
 	for _, n := range honest(slices.Concat(s.allOperators(), s.mirrors, s.gateways)) {
 		s.kill(n)
