@@ -21,11 +21,13 @@ import (
 const (
 	exitOK, exitUsage, exitLost, exitNoOwner, exitRefused = 0, 2, 3, 4, 5
 	exitUnavailable, exitUnknown                          = 6, 7
+	exitDuplicate                                         = 11
 	killed                                                = -1
 )
 
 var outcomeOfExit = map[int]outcome{
 	exitOK: saved, exitLost: lost, exitNoOwner: refused, exitRefused: refused, exitUnavailable: refused, exitUnknown: unknown, killed: unknown,
+	exitDuplicate: saved,
 }
 
 func exitCode(err error) int {
@@ -93,18 +95,17 @@ func (l *load) cliLookup(name string) {
 	l.rec.add(e)
 }
 
-// cliWrite runs the command again if it was killed or its outcome is unknown, as its help says to.
+// cliWrite runs the command again if it was killed or its outcome is unknown. That is safe for a claim, and for a change with --from.
 func (l *load) cliWrite(verb, name, token string, args ...string) {
-	home, printed := l.newHome(), false
+	home := l.newHome()
 	defer os.RemoveAll(home)
-	for range 3 {
-		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token, AfterResult: printed}
-		code, out := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
+	for run := range 3 {
+		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token, Rerun: run > 0}
+		code, _ := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
 		e.Outcome = cmp.Or(outcomeOfExit[code], undocumented)
 		if l.rec.add(e); e.Outcome != unknown {
 			return
 		}
-		printed = printed || code == killed && len(out) > 0
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *script) retiredKeys() {
 	s.keepFrom(append(leaked, dupe.host), genuine)
 	s.start(append(ghosts, dupe)...)
 	s.note("the retired keys of %v run a registry of their own, which %s follows", leaked, dupe.name)
-	forged := s.forge(ghosts, oldChanges, rival)
+	forged := s.forge(ghosts, oldChanges, claimed, rival)
 	s.rec.check(retiredKeysCountForNothing, errors.Is(s.observer.Verifier().Certified(forged), cert.ErrRetired), 0, "a client that knows of the changes does not call the thief's certificate retired")
 
 	reader := s.dialThrough(viaGo, addrsOf(append(ghosts, dupe)), dialFrom(s.newSource()))
@@ -82,13 +82,13 @@ func (s *script) ghostsOf(operators []*node) (ghosts []*node) {
 }
 
 // forge has the thief's registry certify a record. It is not recorded, since the thief is no client of the true one.
-func (s *script) forge(ghosts []*node, changes []*cert.Certified, r *record.Record) *cert.Certified {
+func (s *script) forge(ghosts []*node, changes []*cert.Certified, prev, r *record.Record) *cert.Certified {
 	thief := get(client.Dial(s.ctx, client.Config{Genesis: s.genesis, RosterChanges: changes, Dial: dialAmong(addrsOf(ghosts), 0)}))
 	defer thief.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, stall)
 	defer cancel()
-	outcome, err := thief.Update(ctx, r)
-	for ; err != nil; outcome, err = thief.Update(ctx, r) {
+	outcome, err := thief.SubmitAfter(ctx, prev, r)
+	for ; err != nil; outcome, err = thief.SubmitAfter(ctx, prev, r) {
 		if ctx.Err() != nil {
 			must(fmt.Errorf("the attack could not be staged, since the retired keys certify nothing: %w", err))
 		}

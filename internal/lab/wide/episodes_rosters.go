@@ -155,7 +155,7 @@ func (s *script) amend() {
 func (s *script) demandNoChange(otherwise string, change *record.Record) {
 	ctx, cancel := context.WithTimeout(s.ctx, lookupLimit)
 	defer cancel()
-	_, refusal := s.observer.Update(ctx, change)
+	_, refusal := s.observer.Submit(ctx, change)
 	var newest *client.Result
 	s.until(stall, func() bool {
 		newest, _ = s.observer.Lookup(s.ctx, record.RosterName)

@@ -160,15 +160,13 @@ func (j *judge) onlyWhatWasSent(h *history) {
 			continue
 		}
 		again := slices.ContainsFunc(h.versions[:n], func(earlier version) bool { return earlier.token == v.token })
-		reclaimed := before.unowned() && slices.ContainsFunc(h.events, func(e *event) bool { return e.Token == v.token && e.isNewClaim() })
-		j.require(appliedOnce, !again || reclaimed, "%s version %d repeats the change %s", v.Name, n, v.token)
+		j.require(appliedOnce, !again, "%s version %d repeats the change %s", v.Name, n, v.token)
 	}
 }
 
-// isNewClaim reports whether a write is a run of "ark claim" that need not know of an earlier run with the same token. It may then take
-// back a name that has been released since, or lose one that has moved on. A second call of the library's Claim would be a new claim
-// too, but the load never repeats one.
-func (e *event) isNewClaim() bool { return e.AfterResult && strings.HasPrefix(e.Call, "claim") }
+// isNewClaim reports whether a write is a later run of "ark claim". Each run is a new request, so it loses a name that has moved on
+// since an earlier run was saved. It must never take that name back.
+func (e *event) isNewClaim() bool { return e.Rerun && strings.HasPrefix(e.Call, "claim") }
 
 // answer checks that a lookup shows something that the name was, and nothing older than it has to.
 func (j *judge) answer(h *history, e *event) {

@@ -17,8 +17,7 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a mirror that is alone says how old it is": aloneOnAnOldDisk(seconds(70)),
 		"a rescue lists the write that it loses":    func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
 
-		"a claim that has printed its result is run again, and takes the name back": undoesARelease(claimAfterResult),
-		"a claim that has printed its result is run again, and loses":               savedAndCalledLost(claimAfterResult),
+		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 	} {
 		s := newStory()
 		change(s)
@@ -65,9 +64,9 @@ func aloneOnAnOldDisk(asOf time.Duration) func(*story) {
 
 // These are the ways in which the load has a claim made for it. Only the last may be a new claim with an old token.
 var (
-	claimByLibrary   = event{Via: viaGo, Call: "Claim"}
-	claimByCommand   = event{Via: viaCLI, Call: "claim"}
-	claimAfterResult = event{Via: viaCLI, Call: "claim, paused", AfterResult: true}
+	claimByLibrary = event{Via: viaGo, Call: "Claim"}
+	claimByCommand = event{Via: viaCLI, Call: "claim"}
+	claimRunAgain  = event{Via: viaCLI, Call: "claim, paused", Rerun: true}
 )
 
 // undoesARelease has Bob's claim take the name a second time, after he has released it.
@@ -116,6 +115,7 @@ var lies = []lie{
 	}},
 	{"one call of Claim undoes a release", promises(appliedOnce), undoesARelease(claimByLibrary)},
 	{"a command's claim undoes a release", promises(appliedOnce), undoesARelease(claimByCommand)},
+	{"a claim that is run again undoes a release", promises(appliedOnce), undoesARelease(claimRunAgain)},
 
 	{"a lookup is old", promises(freshLookups), outdated(viaGo)},
 	{"the command's lookup is old", promises(trueExitCodes), outdated(viaCLI)},
@@ -157,7 +157,7 @@ var lies = []lie{
 	{"the winner is told that it lost", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["set"].Outcome = lost }},
 	{"a call of Claim is saved, and called lost", promises(lostIsLost), savedAndCalledLost(claimByLibrary)},
 	{"a command's claim is saved, and called lost", promises(trueExitCodes), savedAndCalledLost(claimByCommand)},
-	{"an edit that has printed its result is called lost", promises(trueExitCodes), savedAndCalledLost(event{Via: viaCLI, Call: "set", AfterResult: true})},
+	{"an edit that is run again is called lost", promises(trueExitCodes), savedAndCalledLost(event{Via: viaCLI, Call: "set", Rerun: true})},
 	{"Claim loses to its own record", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["claim again"].Token = "token-2" }},
 	{"a command exits with 0 to no effect", promises(trueExitCodes), withoutEffect(viaCLI)},
 	{"a dynamic update is saved to no effect", promises(trueDynamicUpdates), withoutEffect(viaUpdate)},

@@ -309,7 +309,7 @@ func (l *load) cheat(prev *record.Record) {
 		shares[1].Signature = shares[0].Signature
 	}
 	if r, err := next.With(shares); err == nil {
-		l.write(c, event{Call: "Update", Name: r.Name, Sent: r.Bytes(), Wrong: wrong}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Update(ctx, r) })
+		l.write(c, event{Call: "SubmitAfter", Name: r.Name, Sent: r.Bytes(), Wrong: wrong}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.SubmitAfter(ctx, prev, r) })
 	}
 }
 

@@ -25,8 +25,8 @@ type event struct {
 	Token string `json:",omitempty"` // in the data of such a write, or in a DNS answer. No two writes have the same.
 	Wrong string `json:",omitempty"` // why a write must never be certified
 
-	// AfterResult says that an earlier run of a command printed its result, and was killed only then. It may have left nothing pending.
-	AfterResult bool `json:",omitempty"`
+	// Rerun says that a command has been run before with the same words, and had no outcome.
+	Rerun bool `json:",omitempty"`
 
 	Got     [][]byte `json:",omitempty"` // oldest first
 	Earlier [][]byte `json:",omitempty"` // in the answer of History, the versions before that one, oldest first

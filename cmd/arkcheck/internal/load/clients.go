@@ -46,8 +46,8 @@ type Load struct {
 	rng     *rand.Rand
 	serial  int
 	hot     [hotNames]string
-	newest  map[string]*record.Record // of every name used; nil until it is known to be claimed
-	updates map[record.Digest]bool    // the records that we have signed after one with an owner
+	newest  map[string]*record.Record        // of every name used; nil until it is known to be claimed
+	updates map[record.Digest]*record.Record // for each record that we have signed after one with an owner, that one
 }
 
 // New returns a Load that adds to h, through rec.
@@ -57,7 +57,7 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		return nil, err
 	}
 	l := &Load{rec: rec, liars: h.Liars, id: genesis.ID(), prefix: fmt.Sprintf("check-%08x", rand.Uint32()),
-		rng: rand.New(rand.NewPCG(h.Seed, 1)), newest: map[string]*record.Record{}, updates: map[record.Digest]bool{}}
+		rng: rand.New(rand.NewPCG(h.Seed, 1)), newest: map[string]*record.Record{}, updates: map[record.Digest]*record.Record{}}
 	for range 8 {
 		l.keys = append(l.keys, record.GenerateKey())
 	}
@@ -162,12 +162,13 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 // send avoids Submit for an update. Submit would look the name up first, and so keep forks, replays and late rivals from the
 // operators, who are the ones on trial.
 func (l *Load) send(ctx context.Context, c *client.Client, r *record.Record) (outcome *client.Outcome, err error) {
-	if !l.isUpdate(r) {
+	prev := l.updated(r)
+	if prev == nil {
 		return c.Submit(ctx, r)
 	}
 	deadline, _ := ctx.Deadline()
 	done := make(chan struct{})
-	c.UpdateAsync(r, deadline, func(o *client.Outcome, e error) {
+	c.SubmitAfterAsync(prev, r, deadline, func(o *client.Outcome, e error) {
 		outcome, err = o, e
 		close(done)
 	})

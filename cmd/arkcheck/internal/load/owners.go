@@ -107,12 +107,13 @@ func (l *Load) drafted(r, prev *record.Record) *record.Record {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if prev != nil && !prev.Owner.IsNobody() {
-		l.updates[r.Digest()] = true
+		l.updates[r.Digest()] = prev
 	}
 	return r
 }
 
-func (l *Load) isUpdate(r *record.Record) bool {
+// updated returns the record that r follows, or nil if r is not an update.
+func (l *Load) updated(r *record.Record) *record.Record {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.updates[r.Digest()]
