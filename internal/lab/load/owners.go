@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,13 +19,16 @@ const draws = 8
 type owner struct {
 	name    string
 	version uint64 // 0 until it is first needed, for a preloaded name
-	digest  record.Digest
+	newest  []byte // that version, encoded, which takes a third of the memory of a record
 	holder  uint64
 	unsure  bool // it must look its name up before it writes
 
 	busy bool
 	next *change // waits for the write in flight to settle
 }
+
+// follow makes r the version that the next write follows. It copies r, which may keep a whole message alive.
+func (o *owner) follow(r *record.Record) { o.version, o.newest = r.Version, bytes.Clone(r.Bytes()) }
 
 // A change is an update or a transfer that has been drawn.
 type change struct {
@@ -151,23 +155,24 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 		return
 	}
 	if o.version == 0 {
-		o.version, o.digest = 1, l.Workload.Claim(l.Genesis.EnrolmentID(), o.name, 0).Digest()
+		o.follow(l.Workload.Claim(l.Genesis.EnrolmentID(), o.name, 0))
 	}
 	key := l.Workload.Key(o.name, o.holder)
 	heir := key
 	if c.transfer {
 		heir = l.Workload.Key(o.name, o.holder+1)
 	}
-	content := record.Content{Name: o.name, Version: o.version + 1, Prev: o.digest, Owner: record.Sole(heir.Public())}
+	prev, _ := record.Parse(o.newest) // It has been parsed before.
+	content := record.Content{Name: o.name, Version: o.version + 1, Prev: prev.Digest(), Owner: record.Sole(heir.Public())}
 	content.Data = l.Workload.AppendData(nil, o.name, content.Version)
-	w := &write{Load: l, caller: c.caller, manner: c.manner, record: workload.Sign(l.id, content, key), ticket: ticket}
+	w := &write{Load: l, caller: c.caller, manner: c.manner, prev: prev, record: workload.Sign(l.id, content, key), ticket: ticket}
 	if c.manner == doubleSigning {
 		w.twin = l.twinOf(content, key)
 	}
 	w.settled = func(won *record.Record) {
 		switch {
 		case won != nil && won.Owner.Equal(content.Owner):
-			o.version, o.digest = won.Version, won.Digest()
+			o.follow(won)
 			if c.transfer {
 				o.holder++
 			}
@@ -183,7 +188,8 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 func (l *Load) adopt(o *owner, r *record.Record) bool {
 	for holder := o.holder; r.Version >= o.version && holder <= o.holder+r.Version-o.version; holder++ {
 		if r.Owner.Equal(record.Sole(l.Workload.Key(o.name, holder).Public())) {
-			o.version, o.digest, o.holder, o.unsure = r.Version, r.Digest(), holder, false
+			o.follow(r)
+			o.holder, o.unsure = holder, false
 			return true
 		}
 	}
