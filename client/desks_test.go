@@ -282,10 +282,10 @@ func (d *desks) stream(c *client.Client, every, length time.Duration) []time.Dur
 	took := make([]time.Duration, length/every)
 	var writes sync.WaitGroup
 	for i := range took {
-		content := record.Content{Name: fmt.Sprintf("n%d.ark", time.Now().UnixNano()), Version: 2, Prev: record.Digest{1}, Owner: sole(alice)}
+		first := must(record.Content{Name: fmt.Sprintf("n%d.ark", time.Now().UnixNano()), Version: 1, Owner: sole(alice)}.With(nil))
 		began := time.Now()
 		writes.Add(1)
-		c.UpdateAsync(must(content.With(nil)), began.Add(time.Minute), func(_ *client.Outcome, err error) {
+		c.SubmitAfterAsync(first, must(first.Next().With(nil)), began.Add(time.Minute), func(_ *client.Outcome, err error) {
 			defer writes.Done()
 			took[i] = time.Since(began)
 			if err != nil {

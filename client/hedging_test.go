@@ -89,7 +89,7 @@ func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
 		second := must(first.Next().Sign(d.genesis.ID(), first, alice))
 		ctx, cancel := context.WithTimeout(t.Context(), wire.WriteLife)
 		defer cancel()
-		if _, err := d.connected().Update(ctx, second); !errors.Is(err, client.ErrOutcomeUnknown) {
+		if _, err := d.connected().SubmitAfter(ctx, first, second); !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Fatal(err)
 		}
 		offers := d.seen()

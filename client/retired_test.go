@@ -249,7 +249,7 @@ func TestARetiredKeysRefusalIsNotCounted(t *testing.T) {
 		}, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		if _, err := c.Update(ctx, must(first.Next().Sign(d.genesis.ID(), first, alice))); !errors.Is(err, client.ErrOutcomeUnknown) {
+		if _, err := c.SubmitAfter(ctx, first, must(first.Next().Sign(d.genesis.ID(), first, alice))); !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Fatal("four liars and a retired key were believed:", err)
 		}
 	})
@@ -322,7 +322,7 @@ func TestOneCurrentAddressOrTheChangesAreEnoughWhenEveryAddressHasChanged(t *tes
 				_, err = cluster.ClientWith(cfg).Save(ctx, claim(cluster, "b.ark", alice))
 				try("a claim", err)
 				next := must(last.Next().Sign(cluster.Genesis.ID(), last, alice))
-				if _, err = cluster.ClientWith(cfg).Update(ctx, next); err == nil {
+				if _, err = cluster.ClientWith(cfg).SubmitAfter(ctx, last, next); err == nil {
 					last = next
 				}
 				try("an update", err)

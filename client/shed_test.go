@@ -17,10 +17,11 @@ func TestFourLiarsAndOneFullSeatDoNotShedEveryRetry(t *testing.T) {
 		d.direct(func(o *offer) { o.conn.Send(&wire.Refusal{Record: o.digest, Reason: wire.Overloaded, RetryMS: 60_000}) }, 0, 1, 2, 3)
 		d.direct(refusing(wire.Overloaded), 4)
 		c := d.connected()
-		update := must(record.Content{Name: "a.ark", Version: 2, Prev: record.Digest{1}, Owner: sole(alice)}.With(nil))
+		first := must(record.Content{Name: "a.ark", Version: 1, Owner: sole(alice)}.With(nil))
+		update := must(first.Next().With(nil))
 		var err error
 		for range 3 {
-			if _, err = c.Update(t.Context(), update); err == nil {
+			if _, err = c.SubmitAfter(t.Context(), first, update); err == nil {
 				return
 			}
 			time.Sleep(time.Second)
