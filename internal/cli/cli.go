@@ -29,13 +29,12 @@ type app struct {
 	timeout           time.Duration
 	json              bool
 
-	interrupted  <-chan struct{}            // closed by Ctrl-C
-	opened       map[string]record.Signer   // keys, by file
-	beforeSend   func(*record.Record) error // client.Config.BeforeSend for the command's write, if it makes one
-	onProgress   func(client.Progress)      // the same, for its progress
-	claimAt      time.Time                  // when to send the command's claim; zero for at once
-	lastProgress client.Progress            // the last that was shown
-	handover     bool                       // the write is a change of roster whose new key takes over the old key's directory
+	interrupted  <-chan struct{}          // closed by Ctrl-C
+	opened       map[string]record.Signer // keys, by file
+	onProgress   func(client.Progress)    // client.Config.Progress for the command's write, if it makes one
+	claimAt      time.Time                // when to send the command's claim; zero for at once
+	lastProgress client.Progress          // the last that was shown
+	handover     bool                     // the write is a change of roster whose new key takes over the old key's directory
 
 	stdout, stderr io.Writer
 	spools         []*spool.Writer // the same two, once the command has turned out to be a server

@@ -36,6 +36,7 @@ func (a *app) readData(f *dataFlags, name string, lines []string) (data []byte, 
 	if err != nil {
 		return nil, err
 	}
+	f.inFile = bytes.Clone(data)
 	if len(lines) > 0 {
 		if len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
 			data = append(data, '\n')

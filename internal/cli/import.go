@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -55,7 +56,7 @@ func (a *app) enrol(f *claimFlags, args []string) error {
 	if len(v.Genesis().Imported) > 0 {
 		return fail(exitUsage, "this genesis file already has its import; use \"ark claim\", or the file from \"ark genesis create\"")
 	}
-	first, err := ch.draft(nil)
+	first, err := client.DraftClaim(ch.Name, nil, ch.Owner, ch.Data)
 	if err != nil {
 		return err
 	}
@@ -63,8 +64,10 @@ func (a *app) enrol(f *claimFlags, args []string) error {
 		return a.propose(v, f.propose, first, nil, keys)
 	}
 	signed, err := first.SignWith(v.ID(), nil, keys...)
-	if err != nil {
-		return cmp.Or(ch.explain(nil, err), err)
+	if errors.Is(err, record.ErrBadSignature) {
+		return notOwner(ch.Name, ch.Owner)
+	} else if err != nil {
+		return err
 	}
 	line := base64.StdEncoding.EncodeToString(signed.Bytes())
 	a.report(map[string]any{"record": viewRecord(signed), "line": line}, func() { a.printf("%s", line) })

@@ -91,7 +91,7 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 			return err
 		}
 		lines := recordLines(args[1:])
-		ch := change{Verb: set, Name: name, Revision: append([]string{cmd.Name()}, lines...), redoable: true}
+		ch := change{Verb: set, Name: name, redoable: true}
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			data, err := revise(name, from.Data, lines)
 			if err != nil {
@@ -129,7 +129,7 @@ func (a *app) editCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edit NAME",
 		Short: "Change a name's DNS records and text in your editor",
-		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept.\nTo give up, leave the file empty." + revisionHelp,
+		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept.\nTo give up, leave the file empty.\nA script's editor would make its change twice in a retry, so without a terminal give --from." + revisionHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.ownedName(args[0])
@@ -147,9 +147,8 @@ func (a *app) editCommand() *cobra.Command {
 func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	var emptied bool
-	// A script's change is in its editor, so an edit with another is not the same command run again.
 	editor := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
-	ch := change{Verb: set, Name: name, Revision: append([]string{"edit"}, editor...), showsData: true}
+	ch := change{Verb: set, Name: name, showsData: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		file, err := os.CreateTemp("", fileName(name)+".*.zone")
 		if err != nil {
@@ -166,7 +165,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 		}
 		if len(bytes.TrimSpace(data)) == 0 && len(bytes.TrimSpace(from.Data)) > 0 {
 			emptied = true
-			return nil, fail(exitRefused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --file /dev/null", name)
+			return nil, fail(exitRefused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --empty", name)
 		}
 		if bytes.Equal(data, from.Data) {
 			return data, nil
