@@ -25,7 +25,7 @@ func TestAttackByAddingAWipedOperatorToEarlierLaggards(t *testing.T) {
 			t.Parallel()
 			side(t, cutOff, func(w *world) {
 				saved := w.claimed("a.ark")
-				w.changeRoster(first, true)
+				w.changeRosterAndCall(first)
 				w.until(func() bool { return w.at(wiped).node.Stats().TakenUp == 2 })
 				w.pass(5 * time.Second)
 				keep := w.at(wiped).kept
@@ -77,7 +77,7 @@ func TestAttackByAddingAWipedOperatorToEarlierLaggards(t *testing.T) {
 
 					// One of the four returns, and the true side replaces the second key.
 					w.awaitReturn([]*machine{w.bringOver(f.machines[returns])}, saved)
-					w.changeRoster(second, true)
+					w.changeRosterAndCall(second)
 					w.until(func() bool { return w.at(0).node.Stats().TakenUp == 3 })
 					w.pass(5 * time.Second)
 					w.claimed("b.ark")

@@ -270,7 +270,7 @@ func TestAttackWithRetiredKeys(t *testing.T) {
 	play(t, usual(4, setOf(3)), func(w *world) {
 		w.adversary.silence()
 		for seat := range 2 {
-			w.changeRoster(seat, true)
+			w.changeRosterAndCall(seat)
 			w.await(w.unanswered)
 			w.await(w.absent)
 		}

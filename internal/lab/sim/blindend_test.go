@@ -75,7 +75,7 @@ func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
 				w.drop(func(from, to *machine, m wire.Message) bool {
 					return to == victim && from.inForce == 2 && (says(m, cert.KindCheckpoint) || is[*wire.Checkpoint](m) || is[*wire.Snapshot](m))
 				})
-				w.changeRoster(1, true)
+				w.changeRosterAndCall(1)
 				w.until(func() bool { end = w.at(2).status().Epoch; return end > 0 && w.at(2).checkpoint > end })
 				w.assume(victim.checkpoint == end && victim.inForce == 2)
 			})
@@ -100,7 +100,7 @@ func TestAttackByASecondEndAtTheNumberOfALaterEpoch(t *testing.T) {
 			var end uint64
 			genuine := side(t, setOf(7, 8, 10, 11), func(w *world) {
 				w.claimed("a.ark")
-				w.changeRoster(1, true)
+				w.changeRosterAndCall(1)
 				w.until(func() bool { return w.at(2).node.Stats().TakenUp == 2 })
 				for range 5 {
 					w.claimed(w.coin(0))
@@ -128,7 +128,7 @@ func TestAttackByASecondEndWithTheStateOfTheTrueOne(t *testing.T) {
 			handsOver := func(f *signer.Frame) bool { return fold.RosterOf(f.Snapshot) == 2 }
 			return to == victim && (says(m, cert.KindCheckpoint) && slices.ContainsFunc(from.stored(), handsOver) || is[*wire.Checkpoint](m) || is[*wire.Snapshot](m))
 		})
-		w.changeRoster(1, true)
+		w.changeRosterAndCall(1)
 		w.until(func() bool { end = w.at(2).status().Epoch; return end > 0 })
 		w.assume(victim.checkpoint == end-1)
 	})

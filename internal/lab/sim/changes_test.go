@@ -64,7 +64,7 @@ func TestASlipInTheVersionOfUnicodeCanBeTakenBack(t *testing.T) {
 func TestAnOperatorReturnsWhenItsSeatIsGivenBack(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		first := w.at(1)
-		w.changeRoster(1, true)
+		w.changeRosterAndCall(1)
 		w.await(w.unanswered)
 		w.await(w.absent)
 		w.until(func() bool { return first.status().State == wire.Retired })
@@ -222,7 +222,7 @@ func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
 func TestARetiredOperatorWhoseKeyIsGivenAnotherSeatStopsForARestart(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		first := w.at(1)
-		w.changeRoster(1, true)
+		w.changeRosterAndCall(1)
 		w.await(w.unanswered)
 		w.await(w.absent)
 		w.until(func() bool { return first.status().State == wire.Retired })

@@ -38,14 +38,20 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 		second := cert.Header{Roster: 2, Epoch: genuine.Epoch - 1}
 		closing := epoch.Epoch{Number: second.Epoch, Roster: 2, FirstLeader: 3, Changing: w.size.All(), Done: setOf(0, 2, 4, 5, 6, 7, 8, 9)}
 		closing.Rejoins[victim.seat] = epoch.Rejoin{Nonce: w.adversary.requests[victim].Nonce, Granted: 1}
-		s := &wire.Snapshot{Fold: codec.Append(nil, &fold.State{Epoch: closing, Ended: closing.Number})}
-		s.Checkpoint = &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: closing.Number, Fold: fold.Hash(s.Fold)}}
-		s.Checkpoint.Certificate = w.adversary.certify(cert.Header{Roster: 1}, s.Checkpoint.Entry())
-		w.referee.noteForgery(s)
-		for victim.ledger.Checkpoint().Number == 0 {
-			w.adversary.tell(victim, 3, s)
-			w.pass(100 * ms)
+		leadTo := func(e epoch.Epoch) *wire.Snapshot {
+			s := &wire.Snapshot{Fold: codec.Append(nil, &fold.State{Epoch: e, Ended: e.Number})}
+			s.Checkpoint = &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: e.Number, Fold: fold.Hash(s.Fold)}}
+			s.Checkpoint.Certificate = w.adversary.certify(cert.Header{Roster: 1}, s.Checkpoint.Entry())
+			w.referee.noteForgery(s)
+			for victim.ledger.Checkpoint().Number < e.Number {
+				w.adversary.tell(victim, 3, s)
+				w.pass(100 * ms)
+			}
+			return s
 		}
+		leadTo(epoch.Epoch{Number: 1, Roster: 1, Rejoins: closing.Rejoins}) // It would take no grant from the end of a roster.
+		w.until(func() bool { return !victim.status().Unproven })
+		s := leadTo(closing)
 		w.adversary.tell(victim, 3, &wire.Rosters{Changes: changes[:1]})
 		w.pass(100 * ms)
 		for seat := range w.adversary.seatsIn(w.referee.rosters[1]).Seats() {

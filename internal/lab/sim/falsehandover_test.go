@@ -29,7 +29,7 @@ func TestLaggardsReturnFromAHandoverUnderARival(t *testing.T) {
 			informed, cutOff, five := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11), followers.With(outgoing)
 			t.Parallel()
 			side(t, cutOff, func(w *world) {
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.await(w.unanswered)
 				w.await(w.absent)
 				saved := w.claimed("a.ark")

@@ -49,7 +49,7 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 					}
 				}
 				write()
-				w.changeRoster(outgoing.seat, true)
+				w.changeRosterAndCall(outgoing.seat)
 				w.until(func() bool {
 					k := liar.ledger.Checkpoint()
 					return k.Certificate.Members[0].Header.Roster == 2
@@ -91,7 +91,7 @@ func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing
 				}
 				w.amendRules()
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
-				w.changeRoster(5, true)
+				w.changeRosterAndCall(5)
 				w.until(func() bool { return w.at(0).verifier.Roster().Version() == 3 })
 				w.adversary.silence()
 				w.pass(time.Second)
@@ -119,7 +119,7 @@ func TestLaggardsTakeACheckpointOfARosterThatTheyHaveYetToTakeUp(t *testing.T) {
 					w.network.isolate(seat)
 				}
 				outgoing := w.at(5)
-				w.changeRoster(outgoing.seat, true)
+				w.changeRosterAndCall(outgoing.seat)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 && outgoing.status().State == wire.Retired })
 				outgoing.switchOff()
 				w.adversary.silence()

@@ -28,7 +28,7 @@ func TestAttackByFramingLaggardsWithOneRetiredKey(t *testing.T) {
 	forgedEpoch := forged.at(victim).status().Epoch
 
 	side(t, cutOff, func(w *world) {
-		w.changeRoster(outgoing, true)
+		w.changeRosterAndCall(outgoing)
 		w.await(w.unanswered)
 		w.await(w.absent)
 		w.machines[outgoing].switchOff()

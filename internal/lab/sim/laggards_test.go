@@ -13,7 +13,7 @@ import (
 
 // oust gives a liar's seat to an honest newcomer, and waits until every operator that is running has reached the new epoch.
 func (w *world) oust(seat int) {
-	w.changeRoster(seat, true)
+	w.changeRosterAndCall(seat)
 	w.await(w.unanswered)
 	w.await(func() string {
 		for _, m := range w.serving() {
@@ -116,7 +116,7 @@ func TestHonestOperatorsChangeKeysAmongFourSilentLiars(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		stop := keepWriting(w)
 		for _, old := range []*machine{w.at(0), w.at(1)} {
-			w.changeRoster(old.seat, true)
+			w.changeRosterAndCall(old.seat)
 			heir := w.machines[len(w.machines)-1]
 			heir.crash(time.Hour)
 			w.await(func() string {
@@ -143,7 +143,7 @@ func TestAttackByHandingOverAnOldCopy(t *testing.T) {
 		claim, old := w.claimed("a.ark"), w.at(1)
 		copied := old.backUp()
 		w.mustWin(w.insist(w.sign(claim.Name, claim)))
-		w.changeRoster(old.seat, true)
+		w.changeRosterAndCall(old.seat)
 		heir := w.machines[len(w.machines)-1]
 		heir.disk = copied
 		for end := w.now + 5*time.Second; w.now < end; w.pass(10 * ms) {

@@ -74,7 +74,7 @@ func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
 				for seat := range cutOff.Seats() {
 					w.at(seat).switchOff()
 				}
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				w.pass(10 * time.Second)
 				reader, saved = must(cert.NewReader(w.cast.genesis, w.at(0).verifier.Changes(0)...)), w.proof("a.ark")

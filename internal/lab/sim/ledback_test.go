@@ -22,7 +22,7 @@ func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
 				genuine := w.at(0).snapshot()
 				w.assume(w.at(0).status().Epoch == 0)
 				saved := w.claimed("a.ark")
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				w.pass(10 * time.Second)
 				for seat := range followers.With(outgoing).Seats() {
@@ -81,7 +81,7 @@ func TestLaggardsThatLeaveARivalAreNotLedBackToTheStart(t *testing.T) {
 			informed, cutOff, five := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11), followers.With(outgoing)
 			t.Parallel()
 			side(t, cutOff, func(w *world) {
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				saved := w.claimed("a.ark")
 				w.pass(10 * time.Second)
@@ -142,7 +142,7 @@ func TestALaggardThatLosesItsLedgerIsNotLedBackToAnEarlierRoster(t *testing.T) {
 				w.amendRules()
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				first, proof, began := w.at(0).verifier.Changes(0), w.at(0).ledger.Checkpoint(), w.at(0).status().Epoch
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 3 })
 				saved := w.claimed("a.ark")
 				w.pass(10 * time.Second)

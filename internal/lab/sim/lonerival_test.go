@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -74,21 +74,35 @@ func TestAPulseThatWasVerifiedUnderARivalCostsALaggardNothing(t *testing.T) {
 	})
 }
 
-// If the rival replaces a signer of the true change, each accounts for the other.
-func TestLaggardsThatHaveCertifiedADroppedReplacementTakeTheTrueChange(t *testing.T) {
-	knownbug.Expect(t, "dropped-replacement", "have signed two chains of rosters")
+// This is beyond the bound of four faulty keys. The newcomer has been let in by hand while four operators were cut off, so the outgoing
+// key still counts when it joins the four liars. If the rival replaces a signer of the true change, each accounts for the other. The four
+// then stay out, but no reader that has heard of the true change takes their word, and neither does the true side.
+func TestADroppedReplacementThatFiveKeysHaveCertifiedDeceivesNoReader(t *testing.T) {
 	genuine := side(t, setOf(7, 8, 10, 11), func(w *world) {
-		w.changeRoster(1, true)
+		w.changeRosterAndCall(1)
 		w.await(w.unanswered)
 		w.await(w.absent)
+		w.claimed("a.ark")
 	})
 	replaceALiar := func(w *world, _ *record.Record) *record.Record {
 		first := w.cast.genesis.Roster
 		return must(must(first.Replace(3, w.cast.operator(impostor))).Sign(w.cast.id, first.Record, w.cast.offline...))
 	}
-	laggard := certifyRival(t, setOf(0, 2, 4, 5), replaceALiar, genuine.changes[0], 0).at(7)
-	if err := laggard.verifier.Follow(genuine.at(0).verifier.Changes(0)...); err != nil {
-		t.Errorf("%v, which was only cut off, refuses the true change: %v", laggard, err)
+	forged := certifyRival(t, setOf(0, 2, 4, 5), replaceALiar, genuine.changes[0], 0)
+	truth, rival := genuine.at(0).verifier.Changes(0), forged.at(7).verifier.Changes(0)
+	for _, heard := range [][2][]*cert.Certified{{truth, rival}, {rival, truth}} {
+		reader := must(cert.NewReader(genuine.cast.genesis))
+		must(0, reader.Follow(heard[0]...))
+		if err := reader.Follow(heard[1]...); !errors.Is(err, cert.ErrForked) || reader.Certified(forged.proof(record.RosterName)) == nil {
+			t.Errorf("a reader that has heard both changes does not stop: %v", err)
+		}
+	}
+	handed := must(cert.NewReader(genuine.cast.genesis, truth...))
+	if handed.Follow(rival...) == nil || handed.Certified(genuine.proof("a.ark")) != nil {
+		t.Error("a reader that was handed the true change does not keep to it")
+	}
+	if v := genuine.at(0).verifier; v.Follow(rival...) == nil || v.Roster().Record.Digest() != truth[0].Record.Digest() {
+		t.Error("an operator of the true side goes over to the rival")
 	}
 }
 
@@ -104,7 +118,7 @@ func TestLaggardsReturnFromADroppedReplacementWhoseVersionWasSpent(t *testing.T)
 				w.amendRules()
 				w.await(w.unanswered)
 				w.await(w.absent)
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.await(w.unanswered)
 				w.await(w.absent)
 				saved := w.claimed("a.ark")
@@ -142,7 +156,7 @@ func TestLaggardsReturnFromALoneRival(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", and ", claims, " claims"), func(t *testing.T) {
 				t.Parallel()
 				side(t, cutOff, func(w *world) {
-					w.changeRoster(outgoing, true)
+					w.changeRosterAndCall(outgoing)
 					w.await(w.unanswered)
 					w.await(w.absent)
 					saved := w.claimed("a.ark")
@@ -182,7 +196,7 @@ func playLoneRivals(t *testing.T, judge func(t *testing.T, genuine, forged *worl
 	for name, makeRival := range loneRivals {
 		t.Run(name, func(t *testing.T) {
 			genuine := side(t, cutOff, func(w *world) {
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.await(w.unanswered)
 				w.await(w.absent)
 				w.claimed("a.ark")

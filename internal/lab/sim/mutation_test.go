@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -49,7 +50,7 @@ var verdict = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 
 // Without -mutate this only checks that each mutation still fits the code.
 func TestMutationsAreCaught(t *testing.T) {
-	for _, m := range append(safety, progress...) {
+	for _, m := range slices.Concat(safety, progress, handovers) {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := m.overlay(t)
 			if !*mutate {

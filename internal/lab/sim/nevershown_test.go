@@ -30,7 +30,7 @@ func TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo(t *testing.T) {
 			side(t, cutOff, func(w *world) {
 				w.claimed("a.ark")
 				saved := w.claimed("b.ark")
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.await(w.unanswered)
 				w.await(w.absent)
 				five, liar, epoch := informed.With(outgoing), w.at(3), w.at(0).status().Epoch

@@ -302,6 +302,7 @@ func (a *adversary) forgeRescue(old, current *roster.Roster) *cert.Certified {
 // liars are fewer than four, an operator may be away for all that time.
 func (w *world) age() {
 	w.note("registries that have aged")
+	w.outgoingCalls = true // The operator that is away may leave too few of those who stay.
 	var away []*machine
 	if absentee := w.anyone(); w.canSpare(absentee.seat) && w.chance(0.5) {
 		w.pass(w.upTo(2 * time.Second))

@@ -36,7 +36,7 @@ func TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain(t *testing.T) 
 	play(t, usual(13, followers), func(w *world) {
 		w.await(w.absent)
 		first := w.at(1)
-		w.changeRoster(1, true)
+		w.changeRosterAndCall(1)
 		w.await(w.unanswered)
 		w.await(w.absent)
 		w.until(func() bool { return first.status().State == wire.Retired })

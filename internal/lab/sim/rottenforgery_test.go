@@ -36,7 +36,7 @@ func TestAMisledLaggardReturnsThoughItsLedgerIsDamaged(t *testing.T) {
 			})
 			side(t, cutOff, func(w *world) {
 				saved := w.claimed("a.ark")
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				for seat := range followers.With(outgoing).Seats() {
 					w.machines[seat].switchOff()

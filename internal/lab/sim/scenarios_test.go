@@ -37,7 +37,7 @@ func TestASeatChangesHandsInTwoShardsBesideFourSilentLiars(t *testing.T) {
 		stop, old := keepWriting(w), w.at(1)
 		w.pass(2 * time.Second)
 		w.inTime(10*time.Second, "the change", func() {
-			w.changeRoster(1, true)
+			w.changeRosterAndCall(1)
 			w.until(func() bool { return !old.seated() })
 			w.await(w.absent)
 		})
@@ -130,7 +130,7 @@ func restartAt(w *world, seat, step int) (steps int) {
 	before := disk.Steps()
 	disk.FailStep(step, faultfs.Failure(step%3 == 0))
 	w.mustWin(w.insist(claim))
-	w.changeRoster(1, true)
+	w.changeRosterAndCall(1)
 	w.mustWin(w.insist(w.sign(claim.Name, claim)))
 	for range 2 {
 		w.await(w.unanswered)
@@ -151,7 +151,7 @@ func TestAnOperatorOutlastsAllItsPeers(t *testing.T) {
 		sleeper.switchOff()
 		for seat := range 3 {
 			old := w.at(seat)
-			w.changeRoster(seat, true)
+			w.changeRosterAndCall(seat)
 			w.await(w.unanswered)
 			w.await(w.absent)
 			old.switchOff()

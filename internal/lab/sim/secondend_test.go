@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -106,7 +105,7 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 	side(t, cutOff, func(w *world) {
 		w.claimed("a.ark")
 		saved := w.claimed("b.ark")
-		w.changeRoster(outgoing, true)
+		w.changeRosterAndCall(outgoing)
 		w.await(w.unanswered)
 		w.await(w.absent)
 		trueEnd := w.at(0).status().Epoch
@@ -130,12 +129,12 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 
 // The new roster certifies its first checkpoint, and a reader verifies that, but the liars keep the certificate from the five honest signers.
 // The outgoing key leaks only then. It and the liars lead four laggards beyond the true end, and fall silent.
+//
+// The newcomer has been let in by hand, so that key still counts, and is the fifth. The shard then stands still until a liar relents. But
+// the five keep the saved claim, the four say nothing under the new roster, and they return as soon as one liar shows them its checkpoint.
 func TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate(t *testing.T) {
 	for name, withheld := range map[string]bool{"withheld": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
-			if withheld {
-				knownbug.Expect(t, "two-ends", "no progress")
-			}
 			const outgoing = 1
 			informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 			t.Parallel()
@@ -146,7 +145,7 @@ func TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate(t *testing.T
 					return withheld && followers.Has(from.seat) && !followers.Has(to.seat) &&
 						(isBatch && b.Header.Roster == 2 && says(m, cert.KindCheckpoint) || is[*wire.Checkpoint](m) || is[*wire.Snapshot](m))
 				})
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				liar := w.at(3)
 				w.until(func() bool { return liar.inForce == 2 && liar.checkpoint > liar.status().Epoch })
 				w.pass(20 * time.Second)
@@ -163,6 +162,21 @@ func TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate(t *testing.T
 				var laggards []*machine
 				for seat := range cutOff.Seats() {
 					laggards = append(laggards, w.bringOver(forged.at(seat)))
+				}
+				if withheld {
+					w.pass(time.Minute)
+					for _, m := range laggards {
+						if k := m.ledger.Checkpoint(); !m.holds(saved.Slot()) && (m.stored()[len(m.stored())-1].Roster == 2 || reader.Checkpoint(k, 0) == nil) {
+							w.violate("%v has gone on to the new roster with a forged ledger", m)
+						}
+					}
+					for _, m := range w.serving() {
+						if !m.holds(saved.Slot()) {
+							w.violate("%v has given up a saved claim", m)
+						}
+					}
+					liar.off = false
+					liar.crash(0)
 				}
 				w.awaitReturn(laggards, saved)
 				w.claimed("b.ark")

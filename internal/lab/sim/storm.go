@@ -279,7 +279,7 @@ func segmentsOf(disk *faultfs.Memory) []string {
 // calm ends the storm, and demands progress.
 func (w *world) calm() {
 	w.note("calms")
-	w.stormy = false
+	w.stormy, w.outgoingCalls = false, true // The liars may fall silent in the middle of a handover.
 	w.network.heal()
 	w.network.spikes, w.network.latency = 0, min(w.network.latency, 40*ms)
 	for _, m := range w.machines {

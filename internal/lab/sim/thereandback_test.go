@@ -49,7 +49,7 @@ func TestAttackByLeadingAnOperatorToARivalAndBack(t *testing.T) {
 				w.until(func() bool { return liar.checkpoint > k+1 })
 				unsigned, epoch := liar.snapshot(), liar.status().Epoch // The victim's own signature would remind it.
 				for _, seat := range []int{1, 2} {
-					w.changeRoster(seat, true)
+					w.changeRosterAndCall(seat)
 					version := uint64(len(w.changes) + 1)
 					w.until(func() bool { return w.at(0).node.Stats().TakenUp == version })
 				}

@@ -49,7 +49,7 @@ func TestAttackByShowingLaggardsTwoChainsOfOneEpoch(t *testing.T) {
 				trueLog := w.recordLog()
 				w.until(func() bool { return w.at(0).checkpoint > 0 })
 				saved := w.claimed("a.ark")
-				w.changeRoster(outgoing, true)
+				w.changeRosterAndCall(outgoing)
 				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
 				w.pass(10 * time.Second)
 				reader := must(cert.NewReader(w.cast.genesis, w.at(0).verifier.Changes(0)...))

@@ -96,6 +96,7 @@ func endAnEpochUnseen(w *world) (old *record.Record, behind []*machine, deaf *bo
 		return slices.Contains(behind, to) && !slices.Contains(behind, from) && (!from.lies || news || *deaf)
 	})
 	w.replaceBy(w.cast.operator(13))
+	w.outgoingCalls = true
 	w.install(outgoing, w.cast.keys[13], true)
 	w.until(func() bool { return w.at(outgoing).inForce == 2 && w.at(8).inForce == 2 })
 

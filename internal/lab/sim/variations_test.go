@@ -61,6 +61,7 @@ func TestAttackByAHandoverInAnotherShard(t *testing.T) {
 		decider.turn(0, func() { decider.node.Submit(courier, nil, []*record.Record{w.referee.meet(change, true)}) })
 		w.until(func() bool { return informed.status().Epoch > 0 })
 		last := informed.ledger.Checkpoint()
+		w.outgoingCalls = true
 		w.install(1, w.cast.keys[4], true)
 		w.mustWin(w.insistAt(w.sign(claim.Name, claim), setOf(0)))
 

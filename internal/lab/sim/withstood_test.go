@@ -49,7 +49,7 @@ func TestARetiredOperatorHandsOnTheCheckpointThatOnlyItHas(t *testing.T) {
 			}
 			return done.Len() >= w.size.Quorum() && to != outgoing && (says(m, cert.KindCheckpoint) || is[*wire.Checkpoint](m) || is[*wire.Snapshot](m))
 		})
-		w.changeRoster(outgoing.seat, true)
+		w.changeRosterAndCall(outgoing.seat)
 		w.until(func() bool { return outgoing.status().State == wire.Retired })
 		w.assume(staying.checkpoint < outgoing.checkpoint)
 		w.adversary.silence()

@@ -57,7 +57,7 @@ func TestAnOperatorIsNotRetiredWhileOnlyItHasItsLastCheckpoint(t *testing.T) {
 		const outgoing = 1
 		var ending, mended atomic.Bool
 		mended.Store(true)
-		c := inproc.StartSimulated(t, inproc.Options{Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		c := inproc.StartSimulated(t, inproc.Options{OutgoingCalls: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			if s.Seat != outgoing {
 				return nil
 			}
@@ -100,7 +100,7 @@ func TestAnOperatorRetiresOnTheLastCheckpointThatItHasSigned(t *testing.T) {
 		const outgoing = 1
 		var ending, mended atomic.Bool
 		mended.Store(true)
-		c := inproc.StartSimulated(t, inproc.Options{Wrap: func(c *inproc.Cluster, _ inproc.Server) func(transport.Conn) transport.Conn {
+		c := inproc.StartSimulated(t, inproc.Options{OutgoingCalls: true, Wrap: func(c *inproc.Cluster, _ inproc.Server) func(transport.Conn) transport.Conn {
 			return func(conn transport.Conn) transport.Conn {
 				if conn.Remote().Key != c.Genesis.Roster.Operators[outgoing].Key {
 					return conn

@@ -26,7 +26,7 @@ type ceremony struct {
 }
 
 func newCeremony(t *testing.T, shards int) *ceremony {
-	cluster := inproc.Start(t, inproc.Options{Shards: shards})
+	cluster := inproc.Start(t, inproc.Options{OutgoingCalls: true, Shards: shards})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	return &ceremony{cluster, t, ctx, slices.Clone(cluster.OfflineKeys)}
