@@ -50,20 +50,12 @@ func Unpack(m *dns.Msg, packet []byte) error {
 	return m.Unpack(packet)
 }
 
-// Guard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack it passes on the header alone, so the handler
-// gets a request with no question, and the sender an error.
-func Guard(r dns.Reader) dns.Reader { return guard{r, check} }
+// StrictGuard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack, or that the library cannot read, it passes on
+// the header alone, so the handler gets a request with no question. The library would answer the latter by itself, and as if it had been
+// a query. The price is that each message is unpacked twice.
+func StrictGuard(r dns.Reader) dns.Reader { return guard{r} }
 
-// StrictGuard is Guard, and does the same to a message that the library cannot read. The library would answer that by itself, and as if
-// it had been a query. The price is that each message is unpacked twice.
-func StrictGuard(r dns.Reader) dns.Reader {
-	return guard{r, func(packet []byte) error { return Unpack(new(dns.Msg), packet) }}
-}
-
-type guard struct {
-	inner dns.Reader
-	check func(packet []byte) error
-}
+type guard struct{ inner dns.Reader }
 
 func (g guard) ReadTCP(conn net.Conn, timeout time.Duration) ([]byte, error) {
 	packet, err := g.inner.ReadTCP(conn, timeout)
@@ -76,7 +68,7 @@ func (g guard) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.S
 }
 
 func (g guard) safePartOf(packet []byte) []byte {
-	if g.check(packet) != nil {
+	if Unpack(new(dns.Msg), packet) != nil {
 		return headerOf(packet)
 	}
 	return packet
