@@ -29,10 +29,10 @@ func NewClerk(t *world.Term, e *Epoch, frames []*signer.Frame) *Clerk {
 // said so in blocks that it has yet to fold again.
 func (c *Clerk) Done() bool { return c.done }
 
-// Rejoin takes a peer's request, after so many checkpoints.
-func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
+// Rejoin takes a peer's request.
+func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch) {
 	t := c.term
-	if r.Seat == from && !c.passedOn.Has(from) && e.Admits(r, checkpoints, t.Roster) {
+	if r.Seat == from && !c.passedOn.Has(from) && e.Admits(r, t.Size) {
 		if c.passedOn = c.passedOn.With(from); Signed(r, t.Verifier, t.Shard, t.Roster) {
 			c.rejoins = append(c.rejoins, r)
 		}

@@ -123,19 +123,23 @@ func TestTheNinthDoneEndsAnEpochThatIsClosing(t *testing.T) {
 	if next.Number != 1 || next.Roster != 1 || !next.Grants(0, request.Nonce) || next.Grants(0, forged.Nonce) || len(l.tallies) > 0 {
 		t.Fatalf("the next epoch is %+v, with %d tallies", next, len(l.tallies))
 	}
-	if next.Admits(request, 1000, l.Roster) {
+	if next.Admits(request, l.Size) {
 		t.Fatal("a seat should rejoin again only with a new request")
 	}
 }
 
+// These reports have no clocks, as those that protocol 3 has stored have none.
 func TestASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules(t *testing.T) {
 	l := newLog(t)
 	gap := uint64(l.Roster.Rules.RejoinCheckpoints)
 	for nonce, earliest := range []uint64{0, 0, 0, 1 + gap, 1 + 2*gap, 1 + 3*gap} {
 		e := &l.State.Epoch
 		request := l.Signer.Rejoin(e.Number, [16]byte{byte(nonce)})
-		if earliest > 0 && e.Admits(request, earliest-1, l.Roster) {
-			t.Fatalf("request %d is admitted before checkpoint %d", nonce+1, earliest)
+		if earliest > 0 {
+			l.State.Ended = earliest - 1
+			if l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}}); e.Rejoining != 0 {
+				t.Fatalf("request %d is admitted before checkpoint %d", nonce+1, earliest)
+			}
 		}
 		l.State.Ended = max(l.State.Ended, earliest)
 		if l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}}); e.Grants(0, request.Nonce) {

@@ -98,7 +98,9 @@ func TestARollingUpgradeHoldsNoClaimUp(t *testing.T) {
 		w.claimed("a.ark")
 		for seat := range 13 {
 			m := w.at(seat)
-			w.assume(m.status().Leader == seat)
+			if leader := m.status().Leader; leader != seat {
+				w.violate("seat %d leads when %d is to be stopped", leader, seat)
+			}
 			m.stop(time.Second)
 			for end := w.now + 2*time.Second; w.now < end; {
 				c := w.insistAt(w.sign(w.coin(0), nil), setOf((seat+6)%13))

@@ -117,7 +117,7 @@ func TestAttackByKeepingTheLeadersPrepareFromTheOneWhoIsContent(t *testing.T) {
 // Those who are sent no block at all must go on asking for them, however well their peers supply them.
 func TestAttackByShunningForMinutes(t *testing.T) {
 	race(t, leaders, blocksTo(setOf(7, 8, 10, 11), never), func(r *rush) {
-		r.rate = landrush / 50
+		r.rate = landrush / 250
 		r.pass(4 * time.Second)
 		var fetched time.Duration
 		eavesdrop := r.adversary.eavesdrop
@@ -126,7 +126,7 @@ func TestAttackByShunningForMinutes(t *testing.T) {
 				fetched = r.now
 			}
 		}
-		if r.pass(time.Minute); fetched != 0 {
+		if r.pass(3 * time.Minute); fetched != 0 {
 			r.violate("an operator had to fetch a decided block at %v", fetched)
 		}
 	})

@@ -51,7 +51,7 @@ func TestARestDelaysNothing(t *testing.T) {
 	})
 }
 
-// The pause between a seat's rejoinings is counted in checkpoints, and must be no longer at rest.
+// The end of an idle epoch holds nobody up, so a seat need not wait for it.
 func TestASeatRejoinsAgainAndAgainAtRest(t *testing.T) {
 	s := usual(4, 0)
 	s.rules.RejoinCheckpoints = 10
@@ -65,7 +65,7 @@ func TestASeatRejoinsAgainAndAgainAtRest(t *testing.T) {
 	})
 }
 
-// A seat earns its turns to rejoin back by checkpoints, so those must come at the usual pace even if it has turns left.
+// A seat's wait to rejoin is counted from the beginning of the epoch, so its first checkpoints must come at the usual pace.
 func TestAShardDoesNotRestBeforeASeatHasEarnedItsTurnBack(t *testing.T) {
 	s := usual(4, 0)
 	s.rules.RejoinCheckpoints = 10

@@ -1,0 +1,73 @@
+package epoch
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Ration is how often one seat has lately had an epoch ended for it.
+//
+// The end of an epoch holds up everybody's writes for a moment, and a liar can always say that it has lost its memory. An honest
+// operator needs a rejoin only after a reboot or a lost disk, which is rare. So a seat's first two requests are granted at once, and
+// each later one only when the epoch has lasted twice as long as for the one before.
+type Ration struct {
+	Used uint8  // rejoins since the seat last had a quiet day
+	Last uint64 // the agreed time of the last of those
+}
+
+const (
+	// rejoinsAtOnce is two, since an operator may be killed again as it comes back.
+	rejoinsAtOnce = 2
+	// mostUsed is where the count stops. The longest wait has been reached by then, whatever the rules say.
+	mostUsed = rejoinsAtOnce + 10
+	quietDay = uint64(24 * time.Hour / time.Millisecond)
+)
+
+// CodeRations is the layout at the end of the fold's state.
+func (e *Epoch) CodeRations(c *codec.Codec) {
+	c.Bool(&e.Due)
+	for seat := range e.Rations {
+		codec.Uint(c, &e.Rations[seat].Used, mostUsed)
+		c.Uint64(&e.Rations[seat].Last)
+	}
+}
+
+func (r Ration) usedBy(now Moment) uint8 {
+	if now.Time > r.Last+quietDay {
+		return 0
+	}
+	return r.Used
+}
+
+// wait returns how many checkpoints an epoch must have had, before it ends for a seat with this ration.
+func (r Ration) wait(now Moment, rules roster.Rules) uint64 {
+	used := r.usedBy(now)
+	if used < rejoinsAtOnce {
+		return 0
+	}
+	return min(uint64(rules.RejoinCheckpoints)<<(used-rejoinsAtOnce), roster.MostRejoinCheckpoints)
+}
+
+// isDue reports whether the epoch should end for the seats that are rejoining. All are let in together, so it takes only one whose wait
+// is over. Nobody waits while the end would hold no write up, or when five seats ask, since one of those is honest.
+func (e *Epoch) isDue(now Moment, current *roster.Roster) bool {
+	for seat := range e.Rejoining.Seats() {
+		if !now.Timed || now.Idle || now.Checkpoints >= e.Number+e.Rations[seat].wait(now, current.Rules) {
+			return true
+		}
+	}
+	return e.Rejoining.Len() >= current.Size().OneHonest()
+}
+
+// rationsAfter charges the seats for which the epoch has ended, unless they are five. That is a power cut, and nobody's doing.
+func (e *Epoch) rationsAfter(now Moment, size roster.Size) [roster.MaxSeats]Ration {
+	rations := e.Rations
+	for seat := range e.Rejoining.Seats() {
+		if e.Rejoining.Len() < size.OneHonest() {
+			rations[seat] = Ration{min(rations[seat].usedBy(now)+1, mostUsed), now.Time}
+		}
+	}
+	return rations
+}

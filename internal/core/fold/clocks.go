@@ -1,0 +1,44 @@
+package fold
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Clocks are how the operators agree on the time, although the fold reads no clock. Each report carries its author's, and at each
+// checkpoint the time is the median of all seats' newest. Four liars cannot move that past the honest operators' clocks.
+// No rule of safety rests on it.
+type Clocks struct {
+	// Time is that of the last checkpoint, in milliseconds since 1970. It is 0 until most seats have been heard.
+	Time  uint64
+	Seats [roster.MaxSeats]uint64 // the clock in each seat's newest report that has one, or 0. They outlast the epochs.
+}
+
+// started reports whether any report has had a clock. Protocol 3 could not even decode such a report, so the first marks the point in
+// the log from which the fold's newer rules hold. Every operator finds the same point, whenever it was upgraded.
+func (k *Clocks) started() bool { return k.Seats != [roster.MaxSeats]uint64{} }
+
+func (k *Clocks) hear(r *wire.Report) {
+	if r.Clock != 0 {
+		k.Seats[r.Seat()] = r.Clock
+	}
+}
+
+// strike sets the time of a checkpoint. That goes back only where the roster changes. With three wrong clocks the liars could
+// otherwise put it far ahead, for good.
+func (k *Clocks) strike(size roster.Size, mayGoBack bool) {
+	if mayGoBack {
+		k.Time = 0
+	}
+	k.Time = max(k.Time, slices.Sorted(slices.Values(k.Seats[:size]))[(size-1)/2])
+}
+
+func (k *Clocks) code(c *codec.Codec) {
+	c.Uint64(&k.Time)
+	for seat := range k.Seats {
+		c.Uint64(&k.Seats[seat])
+	}
+}
