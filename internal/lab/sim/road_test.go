@@ -41,7 +41,7 @@ func TestAttackByChargingCopiesToTheRoad(t *testing.T) {
 		w.liarsReport(w.honest(), saved)
 		w.pass(500 * ms)
 		w.assume(w.at(7).node.Stats().Fetches > 50)
-		w.inTime(500*ms, "an update", func() { w.mustWin(w.insist(w.sign(a.Name, a))) })
+		w.inTime(500*ms, "an update", func() { w.mustWin(w.insistAt(w.sign(a.Name, a), w.honest())) })
 	})
 }
 

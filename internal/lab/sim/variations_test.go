@@ -89,7 +89,8 @@ func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
 				w.await(w.absent)
 				victim, rotten := w.at(1), before(w, w.claimed("a.ark"))
 				w.insistAt(rotten, setOf(0))
-				w.until(func() bool { return victim.holds(rotten.Slot()) })
+				// A tick that is already on its way would take the turns back from the script, and blame the operator for stopping.
+				w.until(func() bool { return victim.holds(rotten.Slot()) && !victim.poked })
 				at := strings.Index(victim.disk.Contents()["ledger-pages"], string(rotten.Bytes()))
 				w.assume(at > 0 && victim.disk.Flip("ledger-pages", int64(at)+20))
 
