@@ -33,6 +33,9 @@ func Mend(name string, before, typed []byte) (data []byte, warnings []string, er
 
 // MendLines is Mend for records that are to be added to a name's data. It does not check that they can be served.
 func MendLines(name string, data []byte, lines []string) (mended, warnings []string, err error) {
+	if len(lines) > maxEntries {
+		return nil, nil, errTooMany
+	}
 	mended = make([]string, len(lines))
 	for i, line := range lines {
 		m, err := newMender(name, nil, []byte(strings.TrimSpace(line)), maxEntries)

@@ -25,6 +25,7 @@ var mended = []struct {
 	{typed: `@ NAPTR 1 1 "s" "SIP+D2U" "" _sip._udp.example.net`, want: `@ NAPTR 1 1 "s" "SIP+D2U" "" _sip._udp.example.net.`},
 	{typed: "A.ark A 192.0.2.1\nwww.a.ark CNAME a.ark", want: "A.ark. A 192.0.2.1\nwww.a.ark. CNAME a.ark."},
 	{typed: "$ORIGIN a.ark\n@ A 192.0.2.1\n$origin eu.a.ark\nwww A 192.0.2.1", want: "$ORIGIN a.ark.\n@ A 192.0.2.1\n$origin eu.a.ark.\nwww A 192.0.2.1"},
+	{typed: "$ORIGIN .\na.ark A 192.0.2.1\n$ORIGIN ark\nw.a A 192.0.2.1", want: "$ORIGIN .\na.ark. A 192.0.2.1\n$ORIGIN ark.\nw.a A 192.0.2.1", silent: true},
 	// Text.
 	{typed: "@ TXT v=spf1 mx -all", want: `@ TXT "v=spf1 mx -all"`},
 	{typed: "@ TXT v=spf1 mx -all; ours", want: `@ TXT "v=spf1 mx -all"; ours`},
@@ -48,9 +49,11 @@ var mended = []struct {
 	{typed: `\052.x A 192.0.2.1`, want: "*.x A 192.0.2.1"},
 	{typed: "_s._tls.@ SRV 1 1 1 sip.@\npc [AGE:37] 60 A 192.0.2.1\n [AGE:37] AAAA ::1", want: "_s._tls SRV 1 1 1 sip\npc 60 A 192.0.2.1\n AAAA ::1", silent: true},
 	{typed: "CafÉ._ipp._tcp TXT a\n0/25 PTR x", want: "caf\\195\\137._ipp._tcp TXT a\n0\\04725 PTR x", silent: true},
+	{typed: `\w\065.a.ark. TXT a`, want: "wa.a.ark. TXT a", silent: true},
 	// What the library cannot read.
 	{typed: `@ NAPTR 100 10 S SIP+D2U "" _sip._udp`, want: `@ NAPTR 100 10 "S" "SIP+D2U" "" _sip._udp`, silent: true},
 	{typed: "@ HTTPS 1 . mandatory=tls-supported-groups tls-supported-groups=29,4588", want: `@ HTTPS 1 . mandatory=key9 key9="\000\029\017\236"`},
+	{typed: "@ L64 1 2001:db8:1:0\n@ X25 \"3110\"", want: "@ L64 1 2001:0db8:0001:0000\n@ X25 3110", silent: true},
 	{typed: `@ HTTPS 1 . key3=\001\187 mandatory=key3`, want: `@ HTTPS 1 . port="443" mandatory=port`, silent: true},
 }
 
@@ -66,7 +69,7 @@ func TestSlipsAreMendedAndTheOwnerIsTold(t *testing.T) {
 func TestSoundTextIsLeftAsItIs(t *testing.T) {
 	for _, typed := range []string{
 		"www CNAME web.de\nweb.de A 192.0.2.1", "www CNAME app.dev\n*.dev A 192.0.2.1", "www CNAME one.internal-farm", "www.eu A 192.0.2.1",
-		"www.net.a.ark. A 192.0.2.1", "$ORIGIN eu\nwww A 192.0.2.1", "$ORIGIN .\na.ark A 192.0.2.1", "example.com._report._dmarc TXT v=DMARC1",
+		"www.net.a.ark. A 192.0.2.1", "$ORIGIN eu\nwww A 192.0.2.1", "example.com._report._dmarc TXT v=DMARC1",
 		"x._ipp._tcp TXT txtvers=1 rp=queue \"note=Front Desk\"", "k TXT ( p=AAAA\n BBBB )", "@ TXT word ; a comment", `@ TXT "a" "b"; c=d`,
 		"@ TXT \"“Bienvenue”\u00a0– l’équipe\" ; caf\xe9", "@ WALLET BTC bc1q", "@ HINFO a b", "404 1h30m IN A 192.0.2.1", "in A 192.0.2.1",
 		"@ NS ns1\nns1 AAAA ::1", "x NS ns.y\ny NS ns.example.net.", "x NS ns\n* A 192.0.2.1", `x TYPE1 \# 4 c0000201`, `Front\032Desk._ipp._tcp TXT a`,
@@ -106,6 +109,8 @@ var unclear = map[string]string{
 	"@ HTTPS 1 . alpn=":                  "alpn",
 	"@ SVCB 1 . mandatory=mandatory":     "each once",
 	"@ HTTPS 1 . docpath=x":              "key667",
+	"@ HTTPS 0 b. port=1":                "priority 0",
+	"@ SVCB 1 . alpn=h2 dohpath=/q":      "the variable dns",
 	"@ DSYNC CDS 1 53 x":                 "TYPE66",
 	"@ NEWTYPE x":                        "TYPE4000",
 	"@ NS ns1\n@ NS ns2":                 "'ns1 A 192.0.2.53'",
@@ -114,6 +119,7 @@ var unclear = map[string]string{
 	"x NS ns\nns CNAME ns.example.net.":  "is an alias",
 	"x CNAME y\ny CNAME x":               "leads back",
 
+	"@ URI 1 1 " + strings.Repeat("x", 256):    "at most 255 bytes",
 	"; " + strings.Repeat("x", record.MaxData): "room for 4096 bytes, and this is 4098",
 	strings.Repeat("@ TXT a\n", maxEntries+1):  "room for 100 records",
 }
@@ -151,6 +157,14 @@ func TestStoredSlipsKeepTheirMeaningAndBlockNoEdit(t *testing.T) {
 	}
 }
 
+func TestStoredLinesThatWereLeftOutHideNothing(t *testing.T) {
+	for _, start := range []string{"$ORIGIN .\na.ark NS ns.example.net.\n$ORIGIN a.ark.\n", `\119ww NS ns.example.net.` + "\n"} {
+		if records, err := Parse("a.ark", []byte(start+"www A 192.0.2.1")); err == nil || text(records) != "www.a.ark. 300 A 192.0.2.1" {
+			t.Errorf("%q: served as %q, %v", start, text(records), err)
+		}
+	}
+}
+
 func TestAddedLinesAreMendedInTheLightOfTheData(t *testing.T) {
 	got, _, err := MendLines("a.ark", []byte("web.de A 192.0.2.1"), []string{"a CNAME web.de", "b CNAME web.fr", "c CNAME web.it", "web.it A 192.0.2.1"})
 	if want := "a CNAME web.de|b CNAME web.fr.|c CNAME web.it|web.it A 192.0.2.1"; err != nil || strings.Join(got, "|") != want {
@@ -172,16 +186,17 @@ func TestTheWordsThatAddedARecordRemoveIt(t *testing.T) {
 func TestLawfulNamesAndRecordsAreServed(t *testing.T) {
 	digest := strings.Repeat("ab", 32)
 	for data, want := range map[string]string{
-		`_ipp._tcp PTR Front\032Desk._ipp._tcp`:     "_ipp._tcp.a.ark. 12 0a66726f6e74206465736b045f697070045f74637001610361726b00",
-		`Fr\079nt\ Desk TXT a`:                      `front\ desk.a.ark. 16 0161`,
-		`x\. TXT a`:                                 `x\..a.ark. 16 0161`,
-		`@ RP first\.last.b. .`:                     "a.ark. 17 0a66697273742e6c61737401620000",
-		`@ WALLET "BTC" bc1q`:                       "a.ark. 262 034254430462633171",
-		`@ DSYNC \# 1 00`:                           "a.ark. 66 00",
-		`@ TYPE65280 \# 0`:                          "a.ark. 65280 ",
-		`@ HTTPS 1 . ipv6hint="::ffff:192.0.2.1"`:   "a.ark. 65 0001000006001000000000000000000000ffffc0000201",
-		"x NS b.\nx DS 1 17 6 " + digest:            "x.a.ark. 43 00011106" + digest,
-		"$ORIGIN .\n$ORIGIN ark\nwww.a A 192.0.2.1": "www.a.ark. 1 c0000201",
+		`_ipp._tcp PTR Front\032Desk._ipp._tcp`:   "_ipp._tcp.a.ark. 12 0a66726f6e74206465736b045f697070045f74637001610361726b00",
+		`Fr\079nt\ Desk TXT a`:                    `front\ desk.a.ark. 16 0161`,
+		`x\. TXT a`:                               `x\..a.ark. 16 0161`,
+		`@ RP first\.last.b. .`:                   "a.ark. 17 0a66697273742e6c61737401620000",
+		`@ WALLET "BTC" bc1q`:                     "a.ark. 262 034254430462633171",
+		`@ NULL \# 1 0a`:                          "a.ark. 10 0a",
+		`@ CSYNC 1 0 NS A`:                        "a.ark. 62 000000010000000160",
+		`@ DSYNC \# 1 00`:                         "a.ark. 66 00",
+		`@ TYPE65280 \# 0`:                        "a.ark. 65280 ",
+		`@ HTTPS 1 . ipv6hint="::ffff:192.0.2.1"`: "a.ark. 65 0001000006001000000000000000000000ffffc0000201",
+		"x NS b.\nx DS 1 17 6 " + digest:          "x.a.ark. 43 00011106" + digest,
 	} {
 		records, err := Parse("a.ark", []byte(data))
 		if err != nil {

@@ -68,10 +68,14 @@ func (m *mender) mayExist(name string) bool {
 	return false
 }
 
-// dotless returns a word in lower case, and whether it is a name that its origin would be added to.
+// dotless returns a word in lower case, and whether it is a name that an origin other than the root would be added to.
 func dotless(e *typedEntry, at int) (string, bool) {
 	word := strings.ToLower(e.words[at])
-	return word, word != "@" && !dns.IsFqdn(word) && e.origin != "."
+	if word != "@" && !dns.IsFqdn(word) && e.origin == "." {
+		e.words[at] += "." // That means the same, and Parse wants it.
+		return word, false
+	}
+	return word, word != "@" && !dns.IsFqdn(word)
 }
 
 func (m *mender) addDot(e *typedEntry, at int) {
@@ -179,8 +183,8 @@ var (
 	numericEscape = regexp.MustCompile(`\\(\d{3}|.)`)
 	// serviceInstance matches a name of DNS-SD, whose first label is free text in UTF-8 (RFC 6763, section 4.1.1).
 	serviceInstance = regexp.MustCompile(`^(\\.|[^.\\_])(\\.|[^.\\])*\._[a-z0-9-]+\._(tcp|udp)(\.|$)`)
-	// withInnerSigns matches a name such as 0/25 or first+last._domainkey, which is unusual but no slip.
-	withInnerSigns = regexp.MustCompile(`^[\w-]+([+/=][\w-]+)+(\.[\w-]+)*\.?$`)
+	// withInnerSigns matches a name such as first+last.example, or 0/25 of RFC 2317, which is unusual but no slip.
+	withInnerSigns = regexp.MustCompile(`^([\w-]+\.)*[\w-]+([+=][\w-]+)+(\.[\w-]+)*\.?$|^(\d+\.)?\d+/\d+(\.[\w-]+)*\.?$`)
 )
 
 // mendSpelling mends the ways in which providers and people write a name, and which are not zone-file syntax.
@@ -192,6 +196,11 @@ func (m *mender) mendSpelling(e *typedEntry, at int, isMailbox bool) {
 		m.replace(e, at, word, "the escapes in %.255s are octal, as Route 53 writes them", e.words[at])
 	}
 	word := strings.ToLower(e.words[at])
+	if unescaped, _ := canonical(word + "x."); strings.Contains(word, `\`) && spelled(word) && plain(unescaped) {
+		e.words[at] = strings.TrimSuffix(unescaped, "x.")
+	} else if word == `\042` {
+		e.words[at] = "*"
+	}
 	switch isASCII := !strings.ContainsFunc(word, func(r rune) bool { return r > unicode.MaxASCII }); {
 	case word == "@" || spelled(word) || len(word) > maxSpelled || e.hostAt > 0:
 	case serviceInstance.MatchString(absolute(word, e.origin)), isMailbox && !strings.Contains(word, "@"), withInnerSigns.MatchString(word):

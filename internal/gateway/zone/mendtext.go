@@ -111,10 +111,6 @@ func isQuoted(word string) bool { return strings.HasPrefix(word, `"`) }
 // string of its own, which readers join with no space, and a semicolon would begin a comment.
 func (m *mender) mendText(e *typedEntry, from int) {
 	words := e.words[from:]
-	if len(words) > 0 && quotedTwice.MatchString(words[0]) {
-		m.refuse(e, "the text is in two pairs of quotes, and the inner pair would be served as a part of it. Remove one")
-		return
-	}
 	if !slices.ContainsFunc(words, func(word string) bool { return !isQuoted(word) }) {
 		return
 	}

@@ -28,7 +28,23 @@ func (m *mender) mendValue(e *typedEntry) {
 	case takesText(e.rrtype):
 		m.mendText(e, first)
 	case e.rrtype == dns.TypeCAA, e.rrtype == dns.TypeURI:
-		m.mendText(e, min(first+2, len(e.words)))
+		if m.mendText(e, min(first+2, len(e.words))); len(anyEscape.ReplaceAllString(e.words[len(e.words)-1], "x")) > len(`""`)+255 {
+			m.refuse(e, "the value of a %s record can have at most 255 bytes", typeName(e.rrtype))
+		}
+	case e.rrtype == dns.TypeGPOS, e.rrtype == dns.TypeX25: // BIND writes these in quotes, and the library takes none.
+		for at := first; at < len(e.words); at++ {
+			if quotedNumber.MatchString(e.words[at]) {
+				e.words[at] = strings.Trim(e.words[at], `"`)
+			}
+		}
+	case (e.rrtype == dns.TypeNID || e.rrtype == dns.TypeL64) && len(e.value()) == 2: // BIND drops leading zeros, and the library needs them.
+		groups := strings.Split(e.words[first+1], ":")
+		for i, group := range groups {
+			if group != "" {
+				groups[i] = fmt.Sprintf("%04s", group)
+			}
+		}
+		e.words[first+1] = strings.Join(groups, ":")
 	case e.rrtype == dns.TypeNAPTR:
 		// RFC 1035 lets a string with no space go without quotes, and the library does not.
 		for at := first + 2; at < min(first+5, len(e.words)); at++ {
@@ -45,6 +61,9 @@ func (m *mender) mendValue(e *typedEntry) {
 			m.mendParameters(e)
 		}
 	}
+	if takesText(e.rrtype) && len(e.value()) > 0 && quotedTwice.MatchString(e.words[first]) {
+		m.refuse(e, "the text has two pairs of quotes, or one that is not closed, and would be served with a quote in it. Keep one pair of double quotes")
+	}
 	for _, word := range e.value() {
 		for _, escape := range anyEscape.FindAllString(word, -1) {
 			if number, err := strconv.Atoi(escape[1:]); err == nil && (len(escape) != len(`\DDD`) || number > 255) {
@@ -55,7 +74,11 @@ func (m *mender) mendValue(e *typedEntry) {
 	}
 }
 
-var anyEscape = regexp.MustCompile(`\\(\d{1,3}|.)`)
+var (
+	anyEscape    = regexp.MustCompile(`\\(\d{1,3}|.)`)
+	quotedNumber = regexp.MustCompile(`^"[-+.\d]+"$`)
+	dohPath      = regexp.MustCompile(`^/.*\{[^}]*\bdns\b`)
+)
 
 // checkBytes refuses a record in the form of RFC 3597 that would not be served as it is given. For a type that it knows, the library drops
 // bytes that are left over, fills in those that are missing, and follows compression pointers.
@@ -113,8 +136,15 @@ func (m *mender) mendParameters(e *typedEntry) {
 		return // Parse says what is wrong.
 	}
 	parameters := serviceOf(rr).Value
+	if serviceOf(rr).Priority == 0 && len(parameters) > 0 {
+		m.refuse(e, "priority 0 makes an alias, whose parameters clients ignore. Give priority 1, or no parameters (RFC 9460, section 2.4.2)")
+	}
 	for _, p := range parameters {
 		switch p := p.(type) {
+		case *dns.SVCBDoHPath:
+			if !dohPath.MatchString(p.Template) {
+				m.refuse(e, "dohpath is a path with the variable dns, as in /dns-query{?dns} (RFC 9461, section 5)")
+			}
 		case *dns.SVCBMandatory:
 			if keys := slices.Compact(slices.Sorted(slices.Values(p.Code))); len(keys) == 0 || len(keys) < len(p.Code) || keys[0] == dns.SVCB_MANDATORY {
 				m.refuse(e, "mandatory lists other parameters, each once (RFC 9460, section 8)")

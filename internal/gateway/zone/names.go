@@ -12,7 +12,7 @@ import (
 
 // A label may hold any byte (RFC 2181, section 11). In a record, a name has its canonical form: in lower case, and escaped as the library
 // escapes a name that it has decoded, so that it equals the name in a query. In a name's data every unusual byte must be escaped, since
-// otherwise a URL or a line of free text would pass for a name.
+// otherwise a URL or a line of free text would pass for a name. No other byte of a host may be: \052 is "4", but was surely meant for "*".
 
 // maxSpelled is the length of the longest name's text, when each of its bytes is escaped.
 const maxSpelled = 4 * 255

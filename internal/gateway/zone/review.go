@@ -43,7 +43,12 @@ type flaw struct {
 
 // flaws takes the records of the name top.
 func (rs Records) flaws(top string) (flaws []flaw) {
-	reachable := rs.reachableCuts(top)
+	reachable, aliases := rs.reachableCuts(top), map[string]string{}
+	for _, rr := range rs {
+		if alias, ok := rr.(*dns.CNAME); ok {
+			aliases[alias.Hdr.Name] = alias.Target
+		}
+	}
 	for _, rr := range rs {
 		switch rr := rr.(type) {
 		case *dns.NS:
@@ -57,11 +62,11 @@ func (rs Records) flaws(top string) (flaws []flaw) {
 				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its name server %s %s", rr.Hdr.Name, rr.Ns, why), true})
 			}
 		case *dns.CNAME:
-			if rs.loops(rr) {
+			if loops(aliases, rr.Hdr.Name) {
 				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its CNAME record leads back to it", rr.Hdr.Name), true})
 			}
 		case *dns.MX:
-			if len(rs.Set(rr.Mx, dns.TypeCNAME)) > 0 {
+			if aliases[rr.Mx] != "" {
 				flaws = append(flaws, flaw{why: fmt.Sprintf("the mail server %s is a CNAME, which some senders refuse (RFC 2181, section 10.3)", rr.Mx)})
 			}
 		}
@@ -69,19 +74,13 @@ func (rs Records) flaws(top string) (flaws []flaw) {
 	return flaws
 }
 
-func (rs Records) loops(first *dns.CNAME) bool {
-	at := first
-	for range rs {
-		if at.Target == first.Hdr.Name {
-			return true
-		}
-		next := rs.Set(at.Target, dns.TypeCNAME)
-		if len(next) == 0 {
-			return false
-		}
-		at = next[0].(*dns.CNAME)
+// loops reports whether the aliases lead from a host back to it.
+func loops(aliases map[string]string, host string) bool {
+	at := aliases[host]
+	for left := len(aliases); left > 0 && at != "" && at != host; left-- {
+		at = aliases[at]
 	}
-	return false
+	return at == host
 }
 
 // reachableCuts returns the delegations that have a server whose address can be found. One may depend on another, though not in a circle.

@@ -73,6 +73,8 @@ func Normalize(rr dns.RR) error {
 		ok = lawfulParameters(&rr.SVCB)
 	case *dns.SVCB:
 		ok = lawfulParameters(rr)
+	case *dns.CSYNC: // The types may be listed in any order (RFC 7477), and the library encodes only one.
+		slices.Sort(rr.TypeBitMap)
 	case *dns.URI: // In one that came as bytes, the library takes a backslash for an escape, and drops it.
 		given := int(h.Rdlength)
 		ok = given == 0 || given == len(Rdata(rr))

@@ -149,6 +149,9 @@ func valueOf(rr dns.RR) string {
 			rr = txt
 		}
 	}
+	if null, ok := rr.(*dns.NULL); ok { // It has no text of its own.
+		return fmt.Sprintf(`\# %d %x`, len(null.Data), null.Data)
+	}
 	// A record's text is its host, TTL, class and type, each followed by a tab, and then its value.
 	fields := strings.SplitN(rr.String(), "\t", 5)
 	return fields[len(fields)-1]
