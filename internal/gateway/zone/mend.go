@@ -134,7 +134,7 @@ func newMender(name string, before, typed []byte, limit int) (*mender, error) {
 		stored[string(bytes.TrimSuffix(line, []byte("\n")))] = true
 	}
 	typed = m.mendCharacters(withNewlines(typed), stored)
-	m.rest, m.octal = string(typed), fromRoute53.Match(typed)
+	m.rest = string(typed)
 	for at, entry := range split(typed, true) {
 		if len(m.entries) == limit {
 			return nil, errTooMany
@@ -155,6 +155,7 @@ func newMender(name string, before, typed []byte, limit int) (*mender, error) {
 		m.entries = append(m.entries, e)
 		m.mendLayout(e)
 	}
+	m.octal = bytes.Contains(typed, []byte(".awsdns-")) || bytes.Contains(typed, []byte("; AWS "))
 	return m, nil
 }
 

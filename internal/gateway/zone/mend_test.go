@@ -109,6 +109,8 @@ var unclear = map[string]string{
 	"@ HTTPS 1 . alpn=":                  "alpn",
 	"@ SVCB 1 . mandatory=mandatory":     "each once",
 	"@ HTTPS 1 . docpath=x":              "key667",
+	"@ TXT v=DMARC1; p=none\u00a0":       "starts a comment",
+	"@ TXT a;b c":                        "starts a comment",
 	"@ HTTPS 0 b. port=1":                "priority 0",
 	"@ SVCB 1 . alpn=h2 dohpath=/q":      "the variable dns",
 	"@ DSYNC CDS 1 53 x":                 "TYPE66",

@@ -179,7 +179,6 @@ func (m *mender) mendTarget(e *typedEntry, at int, isMailbox bool) {
 }
 
 var (
-	fromRoute53   = regexp.MustCompile(`(?i)\.awsdns-\d+\.|; *AWS `)
 	numericEscape = regexp.MustCompile(`\\(\d{3}|.)`)
 	// serviceInstance matches a name of DNS-SD, whose first label is free text in UTF-8 (RFC 6763, section 4.1.1).
 	serviceInstance = regexp.MustCompile(`^(\\.|[^.\\_])(\\.|[^.\\])*\._[a-z0-9-]+\._(tcp|udp)(\.|$)`)

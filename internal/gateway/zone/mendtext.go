@@ -24,6 +24,8 @@ var (
 	otherLineEnds = strings.NewReplacer("\u0085", "\n", "\u2028", "\n", "\u2029", "\n")
 )
 
+func isOddCharacter(r rune) bool { return r > '~' || r == endOfFile || r == '\f' }
+
 // withNewlines returns text with "\n" in place of each "\r\n" and each lone "\r".
 func withNewlines(text []byte) []byte {
 	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
@@ -34,7 +36,7 @@ func withNewlines(text []byte) []byte {
 func (m *mender) mendCharacters(typed []byte, stored map[string]bool) (mended []byte) {
 	number := 0
 	for given := range bytes.Lines(typed) {
-		if !bytes.ContainsFunc(given, func(r rune) bool { return r > '~' || r == endOfFile || r == '\f' }) || stored[strings.TrimSuffix(string(given), "\n")] {
+		if !bytes.ContainsFunc(given, isOddCharacter) || stored[strings.TrimSuffix(string(given), "\n")] {
 			mended, number = append(mended, given...), number+1
 			continue
 		}
@@ -78,7 +80,7 @@ func plainCharacters(line string) (_, comment string, odd rune) {
 		case r == '"', strings.ContainsRune(curlyQuotes, r) && (!quoted || curly || at > lastQuote):
 			quoted, curly, forPrograms = !quoted, r != '"', policy.MatchString(line[at+size:min(len(line), at+100)])
 			r = '"'
-		case r <= '~' && r != endOfFile && r != '\f', quoted && !forPrograms:
+		case !isOddCharacter(r), quoted && !forPrograms:
 		case unicode.IsSpace(r):
 			r = ' '
 		case r == endOfFile, unicode.Is(unicode.Cf, r):
@@ -101,6 +103,7 @@ var (
 	unspaced      = regexp.MustCompile(`^(;[^\s";]+)+`)
 	inApostrophes = regexp.MustCompile(`^['‘’‚]([^"\n]*)['‘’]([ \t]*|[ \t]+;[^\n]*)(\n|$)`)
 	quotedTwice   = regexp.MustCompile(`^"(['‘` + curlyQuotes + `]|\\")[\w.-]+=`)
+	endsLine      = regexp.MustCompile(`^[ \t]*(;|\n|$)`)
 	keyValue      = regexp.MustCompile(`^"?[\w.-]+=`)
 	spf           = regexp.MustCompile(`^(?i:v=spf1|spf2\.0/\S+)$`)
 )
@@ -142,7 +145,7 @@ func (m *mender) mendText(e *typedEntry, from int) {
 		strings.Contains(written, "\n") && !isSPF && !strings.Contains(written, `"`)
 	isWhole := !strings.ContainsAny(written+rest, "\"\n()") && !slices.Contains(words, "#") && !slices.Contains(words, "//")
 	switch isCut := !isSPF && (beginsComment(tail) || slices.ContainsFunc(e.gaps[from+1:], beginsComment)); {
-	case isCut, rest != "" && (!isWhole || isList && len(words) > 1):
+	case isCut, rest != "" && (!isWhole || isList && len(words) > 1 || !endsLine.MatchString(tail)), strings.ContainsFunc(rest, isOddCharacter):
 		m.refuseCut(e)
 	case rest != "":
 		quote(written+rest, tail, `without quotes, the ";" starts a comment and the rest is lost`)

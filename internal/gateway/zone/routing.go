@@ -54,9 +54,10 @@ func (im *importer) chooseAmongRouted() {
 	all := im.moved
 	im.moved = nil
 	for _, m := range all {
-		// A record that is on standby matters only if its whole RRset is.
-		rivals := slices.DeleteFunc(slices.Clone(all), func(o movedRecord) bool { return !sameSet(o.rr, m.rr) })
-		live := slices.DeleteFunc(slices.Clone(rivals), func(o movedRecord) bool { return o.routing.standby })
+		var live []movedRecord // A record on standby is served only if its RRset has none of these.
+		if m.routing.policy != "" {
+			live = slices.DeleteFunc(slices.Clone(all), func(o movedRecord) bool { return o.routing.standby || !sameSet(o.rr, m.rr) })
+		}
 		isEven := m.routing.policy == "" || m.routing.policy == "MULTIVALUE" || m.routing.policy == "WEIGHTED"
 		differs := func(o movedRecord) bool {
 			return o.routing.set != m.routing.set && (!isEven || o.routing.weight != m.routing.weight) && !SameRecord(o.rr, m.rr)
@@ -64,7 +65,7 @@ func (im *importer) chooseAmongRouted() {
 		switch {
 		case m.routing.standby && len(live) > 0:
 			im.Notes = append(im.Notes, fmt.Sprintf("line %d: left out `%s`, which the provider held in reserve and did not serve", m.from.Line, m.from.Entry))
-		case m.routing.policy != "" && slices.ContainsFunc(live, differs):
+		case slices.ContainsFunc(live, differs):
 			im.omit(m.from, errRouted)
 		case !slices.ContainsFunc(im.moved, func(o movedRecord) bool { return SameRecord(o.rr, m.rr) }):
 			im.moved = append(im.moved, m)

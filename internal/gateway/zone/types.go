@@ -114,7 +114,7 @@ func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
 		return nil, fmt.Errorf(`%.80q is not a known type; one that is new can be written by its number, as TYPE4000 \# 2 beef`, words[at])
 	case rrtype == dns.TypeHTTPS || rrtype == dns.TypeSVCB:
 		if hint, ok := takeMappedHint(words); ok {
-			if rr, err = scanAs(words[at]); err == nil {
+			if rr, err = scanAs(words[at]); err == nil && serviceOf(rr) != nil {
 				parameters := serviceOf(rr).Value
 				if i := slices.IndexFunc(parameters, func(p dns.SVCBKeyValue) bool { return p.Key() == dns.SVCB_IPV6HINT }); i >= 0 {
 					parameters[i] = hint
@@ -123,7 +123,7 @@ func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
 				return nil, errors.New("ipv6hint stands where the target belongs")
 			}
 		}
-		if strings.HasPrefix(err.Error(), "bad SVCB key") {
+		if err = cmp.Or(err, errors.New("not a record")); strings.HasPrefix(err.Error(), "bad SVCB key") {
 			return nil, fmt.Errorf(`%w; a parameter that is new can be written by its number, as key667="\001\002"`, err)
 		}
 		return nil, err
