@@ -21,7 +21,7 @@ Reading the library's parser showed one more. It takes any word of the letters s
 ## Where the lines are drawn
 
 - A target gets its dot if it ends in a top-level domain and the data has no such host. A host does not, since `www.eu` and `api.dev` are usual subdomains. It is refused only if it ends in com, net, org, ark or a suffix such as co.uk,
-  or if all hosts share one domain. So a lone `www.example.de A …` among other hosts is still saved as a subdomain.
+  or if all hosts share one domain. So a lone `www.example.de A …` among other hosts is still saved as a subdomain, with a warning.
 - Route 53's escapes are octal. No program escapes a letter or digit, so `\052`, which would be "4", gives itself away. `\040` does not, and is octal only in a file that names Route 53's servers.
 - A record of weight 0 is left out with a note, since the provider did not serve it. Routing by place has no equal here, so it stops the import.
 - A server in an unclaimed name needs a lookup, which shows that name to the operators. The record would show it to everybody a moment later. If the registry cannot be reached the command warns and goes on, because drafts are written offline.
@@ -39,4 +39,13 @@ Fuzzing `Mend` for "a second pass changes nothing" found three faults in the tak
 
 ## Cost
 
-TIMES
+These are whole runs of `ark genesis enrol`, as medians of three, on a shared machine where an empty run takes 15 ms. "Before" is the last release, and its slowest figure is from one run.
+
+| Input | `--file`, before | after | `--import`, before | after |
+|---|---|---|---|---|
+| 1 record | 16 ms | 16 ms | 16 ms | 16 ms |
+| 100 records | 17 ms | 19 ms | 21 ms | 23 ms |
+| 50,000 records, refused | 18 ms | 38 ms | 30 ms | 39 ms |
+| `$GENERATE 1-16000`, refused | 15 ms | 16 ms | 1,094 ms | 15 ms |
+
+Of eight hostile files of up to 1 MiB, seven took at most 0.72 s. The eighth, with 40,000 SVCB parameters in one record, took over 8 s, since each got a warning that quoted the whole record. That rewrite changes no meaning, so it lost its warning, and the file takes 0.2 s.

@@ -52,7 +52,7 @@ var mended = []struct {
 	{typed: `\w\065.a.ark. TXT a`, want: "wa.a.ark. TXT a", silent: true},
 	// What the library cannot read.
 	{typed: `@ NAPTR 100 10 S SIP+D2U "" _sip._udp`, want: `@ NAPTR 100 10 "S" "SIP+D2U" "" _sip._udp`, silent: true},
-	{typed: "@ HTTPS 1 . mandatory=tls-supported-groups tls-supported-groups=29,4588", want: `@ HTTPS 1 . mandatory=key9 key9="\000\029\017\236"`},
+	{typed: "@ HTTPS 1 . mandatory=tls-supported-groups tls-supported-groups=29,4588", want: `@ HTTPS 1 . mandatory=key9 key9="\000\029\017\236"`, silent: true},
 	{typed: "@ L64 1 2001:db8:1:0\n@ X25 \"3110\"", want: "@ L64 1 2001:0db8:0001:0000\n@ X25 3110", silent: true},
 	{typed: `@ HTTPS 1 . key3=\001\187 mandatory=key3`, want: `@ HTTPS 1 . port="443" mandatory=port`, silent: true},
 }
@@ -137,6 +137,7 @@ func TestUnclearTextIsRefusedWithItsCause(t *testing.T) {
 func TestRecordsThatMayWorkGetOnlyAWarning(t *testing.T) {
 	for typed, cause := range map[string]string{
 		"@ NS ns1\n@ NS ns.example.net.":        "ns1.a.ark. of a.ark. has no address",
+		"@ TXT a\nwww.b.de A 192.0.2.1":         "means www.b.de.a.ark.",
 		"@ 60 A 192.0.2.1\n@ 5 A 192.0.2.2":     "which is 60",
 		"@ MX 1 m\nm CNAME mail.example.net.\n": "is a CNAME",
 	} {

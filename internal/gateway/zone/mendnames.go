@@ -115,6 +115,8 @@ func (m *mender) mendHost(e *typedEntry, sharedDomain bool) {
 		m.addDot(e, e.hostAt)
 	case m.domain == m.top && (sharedDomain || looksForeign(word, m.top)):
 		m.refuseForeign(e, word)
+	case m.domain == m.top && looksWhole(word) && strings.Count(word, ".") > 1 && !strings.Contains(word, "_"):
+		m.warn(e, "%.255s has no final dot, so it means %.255s", word, absolute(word, e.origin))
 	}
 }
 

@@ -114,7 +114,7 @@ func (m *mender) mendParameters(e *typedEntry) {
 				}
 				escaped = fmt.Appendf(escaped, `\%03d\%03d`, group>>8, group&0xff)
 			}
-			m.replace(e, at, fmt.Sprintf(`%s="%s"`, supportedGroups, escaped), "%s is stored by its number", key)
+			e.words[at] = fmt.Sprintf(`%s="%s"`, supportedGroups, escaped)
 		case key == "mandatory":
 			for i, listed := range list {
 				if listed == "tls-supported-groups" {
