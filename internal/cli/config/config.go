@@ -133,6 +133,9 @@ func (p *problems) resolve(setting, written string) string {
 	p.require(!unexpandable.MatchString(written), "%s is %q, which would not be expanded: write $NAME, ${NAME} or ~/", setting, written)
 	path := written
 	if path == "~" || strings.HasPrefix(path, "~/") {
+		literal := filepath.Join(filepath.Dir(p.path), path)
+		_, err := os.Lstat(literal)
+		p.require(err != nil, "%s is %q, which means the home directory, but %s exists: write %q to use that, or move it", setting, written, literal, "./"+written)
 		path = "${HOME}" + path[1:]
 	}
 	path = os.Expand(path, func(name string) string {

@@ -68,3 +68,19 @@ func TestAPathThatCannotBeExpandedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDataInADirectoryCalledTildeIsNotLeftBehind(t *testing.T) {
+	t.Setenv("HOME", "/home/ark")
+	file := filepath.Join(t.TempDir(), "operator.toml")
+	data := filepath.Join(filepath.Dir(file), "~", "0")
+	if err := os.MkdirAll(data, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	p := problems{path: file}
+	if got := p.resolve("data", "./~/0"); got != data || len(p.found) > 0 {
+		t.Errorf("%s, %v", got, p.found)
+	}
+	if got := p.resolve("data", "~/0"); len(p.found) != 1 {
+		t.Errorf("%s, %v", got, p.found)
+	}
+}
