@@ -30,11 +30,12 @@ func TestLiarsCannotPassForAStall(t *testing.T) {
 					d := newDesks(t, 100*ms)
 					c := d.connected()
 					write := func(name string) {
-						r, submit := d.claim(name), c.Submit
+						var prev *record.Record
+						r := d.claim(name)
 						if kind == "updates" {
-							r, submit = must(r.Next().Sign(d.genesis.ID(), r, alice)), c.Update
+							prev, r = r, must(r.Next().Sign(d.genesis.ID(), r, alice))
 						}
-						if _, err := submit(t.Context(), r); err != nil {
+						if _, err := c.SubmitAfter(t.Context(), prev, r); err != nil {
 							t.Error(err)
 						}
 					}
