@@ -44,15 +44,15 @@ func NewReader(genesis *roster.Genesis, handed ...*Certified) (*Verifier, error)
 	return v, nil
 }
 
-// Handed returns the version of the newest roster that is taken on trust. Without NewReader that is 1.
+// Handed returns the version of the newest roster that is taken on trust.
 func (v *Verifier) Handed() uint64 { return v.handed }
 
-// Forked returns ErrForked if the Verifier has stopped at a fork, and otherwise nil.
+// Forked returns ErrForked if the Verifier has stopped at a fork, the fault of a genesis file whose changes do not verify, and otherwise nil.
 func (v *Verifier) Forked() error {
 	if v.disputed.Load() != nil {
 		return ErrForked
 	}
-	return nil
+	return v.badGenesis
 }
 
 // Heard returns what a reader must remember between runs, and give to Recall: all the changes, and then those that dispute them.

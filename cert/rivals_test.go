@@ -114,5 +114,20 @@ func TestTheChangesInAGenesisFileMustVerify(t *testing.T) {
 		if _, err := NewReader(genesis); err == nil {
 			t.Errorf("a change that %s is taken", name)
 		}
+		if NewVerifier(genesis).Certified(w.certified(w.chain[0], 1)) == nil {
+			t.Errorf("after a change that %s, NewVerifier falls back on the first roster", name)
+		}
+	}
+}
+
+func TestTheVerifierOfTheExamplesFollowsTheGenesisFileAndStopsAtAFork(t *testing.T) {
+	w := newWorld()
+	if version := NewVerifier(w.withChanges(w.changes[:2]...)).Roster().Version(); version != 3 {
+		t.Errorf("it starts from roster %d", version)
+	}
+	v := NewVerifier(w.genesis)
+	must(0, v.Follow(w.forgedBranch()...))
+	if err := v.Follow(w.changes[:6]...); !errors.Is(err, ErrForked) || !errors.Is(v.Certified(w.certified(w.chain[0], 1)), ErrForked) {
+		t.Errorf("it goes on with the forged branch, after %v", err)
 	}
 }

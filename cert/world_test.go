@@ -108,7 +108,7 @@ func (w *world) id() record.Digest { return w.genesis.ID() }
 
 // verifier has followed that many changes to the roster.
 func (w *world) verifier(changes int) *Verifier {
-	v := NewVerifier(w.genesis)
+	v := NewOperatorVerifier(w.genesis)
 	return must(v, v.Follow(w.changes[:changes]...))
 }
 
