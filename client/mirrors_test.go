@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -28,7 +29,7 @@ func onlyMirrors(cluster *inproc.Cluster) func(context.Context, string) (net.Con
 
 func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
 	cluster, key := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true, Relays: true}), record.GenerateKey()
-	if mirrors := must(cluster.Client().CertifiedMirrors(t.Context())); len(mirrors) != 4 {
+	if mirrors := must(forwarding.Through(cluster.Client()).CertifiedMirrors(t.Context())); len(mirrors) != 4 {
 		t.Fatalf("the certified mirrors are %v", mirrors)
 	}
 	c := cluster.ClientWith(client.Config{Dial: onlyMirrors(cluster)})

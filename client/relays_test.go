@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -137,7 +138,7 @@ func TestEvidenceAndWarrantsAreHadWhenEveryRelayIsDead(t *testing.T) {
 				ctx, cluster, _ := start(t, threeRelaysEach)
 				board := &switchboard{cluster: cluster, fault: fault}
 				must(cluster.ClientWith(client.Config{Dial: board.dial}).Evidence(ctx))
-				must(cluster.ClientWith(client.Config{Dial: board.dial}).CertifiedMirrors(ctx))
+				must(forwarding.Through(cluster.ClientWith(client.Config{Dial: board.dial})).CertifiedMirrors(ctx))
 			})
 		})
 	}

@@ -1,0 +1,43 @@
+// Package forwarding is what a gateway needs of a client.Client to pass on claims that browsers have sealed. No other program has a use
+// for it, so it is kept out of that package's public surface.
+package forwarding
+
+import (
+	"context"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Through returns the Forwarder of a *client.Client. Package client sets it.
+var Through func(client any) Forwarder
+
+// A Forwarder uses the connections of one client.
+type Forwarder interface {
+	// Forward hands one seat a claim that somebody else has sealed, and returns that seat's reply. A seat may lie, and a gateway cannot
+	// read the claim to tell, so it is for the claimant to turn to other seats. An error is a *client.UnknownError, or a
+	// *client.RefusedError with the seat's own word.
+	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (Reply, error)
+	// NearestSeat returns the nearest of a shard's seats that the client is connected to, or any seat if there is none.
+	NearestSeat(shard int) int
+	// CertifiedMirrors asks each operator which of its mirrors are running, and returns those whose warrants verify, by seat.
+	CertifiedMirrors(ctx context.Context) ([]Mirror, error)
+}
+
+// A Reply is one seat's reply to a claim that somebody else sealed.
+type Reply struct {
+	// Certified is verified, but only the claimant can tell whether it is of the name in the envelope.
+	Certified *cert.Certified
+	// Bundled is the seat's word that it sent the envelope to its peers itself.
+	Bundled bool
+}
+
+// A Mirror is a certified one, which takes writes for a seat by that seat's signed word.
+type Mirror struct {
+	Seat    int
+	Addr    string // where native clients reach it, or empty
+	URL     string // of its HTTP API, or empty
+	Expires time.Time
+	Warrant []byte // the signed word, encoded
+}
