@@ -17,6 +17,7 @@ func (a *app) keygenCommand() *cobra.Command {
 		Short: "Make a key",
 		Long: `Make a private key that only you can read, and write its public half beside it as a .pub file.
 Without FILE it is owner.key in --home, which the other commands use when given no --key.
+At a terminal it asks for a passphrase. Leave that empty for a key which a server must read.
 An Ed25519 key of SSH serves as well: give --key its file, or its .pub file if it is in your agent.
 
 A lost key loses its names, and a stolen key gives them away. Nobody can give them back.
@@ -26,11 +27,13 @@ kept in different places, or a key kept offline and a name that is delegated wit
 docs/owning.md shows both.`,
 		Example: "  ark keygen\n  ark keygen --encrypt laptop.key",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			path := append(args, a.defaultKey())[0]
 			choose := noPassphrase
 			if encrypt {
 				choose = a.choosePassphrase
+			} else if !cmd.Flags().Changed("encrypt") && a.attended() {
+				choose = a.offerPassphrase
 			}
 			key, err := keyfile.GenerateEncrypted(path, choose)
 			if err != nil {
@@ -45,10 +48,9 @@ docs/owning.md shows both.`,
 			return nil
 		},
 	}
-	// --encrypt makes a stolen copy of the key's file useless without the passphrase. It is off because servers and scripts must read their
-	// keys unattended, and a forgotten passphrase loses the name. Give it for an owner's or an offline key that a person uses. No gain was
-	// measured; journal/cli.md explains the format.
-	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "protect the key with a passphrase, typed or in the file that $"+passphraseFile+" names")
+	// A passphrase makes a stolen copy of the key's file useless, so a person is always offered one. --encrypt demands one, in a script too.
+	// It is off there because servers and scripts must read their keys unattended. journal/cli.md explains the format.
+	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "demand a passphrase, typed or in the file that $"+passphraseFile+" names; with =false, do not ask for one")
 	return cmd
 }
 

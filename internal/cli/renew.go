@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
 )
 
 func (a *app) renewCommand() *cobra.Command {
@@ -16,7 +21,11 @@ func (a *app) renewCommand() *cobra.Command {
 		Short: "Renew certificates from before an operator was replaced",
 		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
 each with one from today's operators, for the same version of the same name. It needs no key, and
-writes nothing to the registry. Without FILE it renews all the certificates in --home.
+writes nothing to the registry.
+
+The renewed certificate of an old version holds all the later versions. So without FILE this renews, of
+each name in --home, the newest certificate and those that are at most 16 versions old. To renew an
+older one, name its file.
 
 The name itself is never affected: names do not expire. A rescue of the registry also ends every
 certificate, and may have given up the last writes before it. This then exits with 3, and names them.`,
@@ -34,68 +43,137 @@ func (a *app) renew(ctx context.Context, c *client.Client, paths []string) error
 	if _, err := newestRoster(brief, c); err != nil {
 		return err
 	}
+	r := &renewal{app: a, client: c, Renewed: []string{}, Current: []string{}}
+	for _, path := range paths {
+		r.file(ctx, path, true)
+	}
 	if len(paths) == 0 {
 		for _, name := range a.namesWith(c.Verifier(), "*.cert") {
-			paths = append(paths, a.filesOf(c.Verifier(), name, "*.cert")...)
+			r.name(ctx, a.filesOf(c.Verifier(), name, "*.cert"))
 		}
 	}
-	renewed, current := []string{}, []string{}
-	var failures []error // one bad file does not keep the others from being renewed
-	for _, path := range paths {
-		changed, err := a.renewFile(ctx, c, path)
-		switch {
-		case err != nil:
-			failures = append(failures, err)
-		case changed:
-			renewed = append(renewed, path)
-		default:
-			current = append(current, path)
-		}
-	}
-	a.report(map[string]any{"renewed": renewed, "current": current}, func() {
-		for _, path := range renewed {
+	a.report(r, func() {
+		for _, path := range r.Renewed {
 			a.printf("Renewed %s.", path)
 		}
-		a.printf("%d renewed, and %d needed no renewal.", len(renewed), len(current))
+		a.printf("%d renewed, and %d needed no renewal.", len(r.Renewed), len(r.Current))
+		if len(r.Left) > 0 {
+			a.printf("%d of old versions are left as they are. To renew one, name its file.", len(r.Left))
+		}
 	})
-	return errors.Join(failures...)
+	return errors.Join(r.failures...)
 }
 
-func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (changed bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+// maxLater is how many later versions a renewed certificate may hold, unless it is wanted in particular. If each of a name's certificates
+// held all the later ones, their size would grow with the square of their number.
+const maxLater = 16
+
+// A renewal is one run of "ark renew". Its exported fields are the result.
+type renewal struct {
+	Renewed []string `json:"renewed"`
+	Current []string `json:"current"`
+	Left    []string `json:"left,omitempty"` // in the home, and more than maxLater versions old
+
+	app      *app
+	client   *client.Client
+	failures []error         // one bad file does not keep the others from being renewed
+	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
+}
+
+// name renews the certificates in one name's directory. The newest goes first, which shows how old the others are if it needs renewing. They follow from the
+// oldest, so that the name's history is fetched once.
+func (r *renewal) name(ctx context.Context, paths []string) {
+	version := func(path string) (number uint64) {
+		_, _ = fmt.Sscanf(filepath.Base(path), "%d", &number) // A file that the user has put there counts as the oldest.
+		return number
+	}
+	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(version(a), version(b)) })
+	for i, path := range append(paths[len(paths)-1:], paths[:len(paths)-1]...) {
+		if r.file(ctx, path, i == 0) == exitUnavailable {
+			return
+		}
+	}
+}
+
+// file renews one file, and notes what became of it. Unless the file is wanted, it is left if it is more than maxLater versions old.
+func (r *renewal) file(ctx context.Context, path string, wanted bool) exit {
+	outcome, err := r.rewrite(ctx, path, wanted)
+	if err != nil {
+		r.failures = append(r.failures, err)
+		return exitCode(err)
+	}
+	*outcome = append(*outcome, path)
+	return exitOK
+}
+
+// rewrite returns the list of the result to which the file belongs.
+func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
 	defer cancel()
-	v := c.Verifier()
+	v := r.client.Verifier()
 	file, err := parseCertFile(path)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if len(file.Certificates) == 0 {
-		return false, fail(exitUsage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
+		return nil, fail(exitUsage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
 	}
+	changed := false
 	for i, old := range file.Certificates {
 		err := v.Certified(old)
 		if err == nil {
 			continue
 		}
 		if !errors.Is(err, cert.ErrRetired) {
-			return false, fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
+			return nil, fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
 		}
+		// One from before a rescue is fetched however old it is, since its owner must be told if the write was given up.
 		rescued := errors.Is(err, cert.ErrRescued)
-		file.Certificates[i], err = c.Renew(ctx, old.Record)
+		if !wanted && !rescued && r.isOld(old.Record) {
+			return &r.Left, nil
+		}
+		file.Certificates[i], err = r.certify(ctx, old.Record)
 		switch gone := isAny(err, client.ErrLost, client.ErrNotCertified); {
 		case gone && rescued:
-			return false, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
+			return nil, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
 				"See \"ark lookup %[1]s\", and make the change again if it is missing and you still want it. Then remove that file.",
 				old.Record.Name, old.Record.Version, path)
 		case gone:
-			return false, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
+			return nil, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
 		case err != nil:
-			return false, fail(exitUnavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)
+			return nil, fail(exitUnavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)
+		case !wanted && r.isOld(old.Record):
+			return &r.Left, nil
 		}
 		changed = true
 	}
 	if !changed {
-		return false, nil
+		return &r.Current, nil
 	}
-	return true, writeCertFile(v, path, file)
+	return &r.Renewed, writeCertFile(v, path, file)
+}
+
+// isOld reports whether a record is known to be more than maxLater versions behind its name.
+func (r *renewal) isOld(old *record.Record) bool {
+	return r.chain != nil && r.chain.Record.Name == old.Name && r.chain.Record.Version+uint64(len(r.chain.Later)) > old.Version+maxLater
+}
+
+// certify is Client.Renew, but does not fetch again what is in r.chain.
+func (r *renewal) certify(ctx context.Context, old *record.Record) (*cert.Certified, error) {
+	c := r.chain
+	if c == nil || c.Record.Name != old.Name || old.Version < c.Record.Version || old.Version > c.Record.Version+uint64(len(c.Later)) {
+		var err error
+		if c, err = r.client.Certificate(ctx, old.Name, old.Version); err != nil {
+			return nil, err
+		}
+		r.chain = c
+	}
+	renewed := *c
+	if skipped := old.Version - c.Record.Version; skipped > 0 {
+		renewed.Record, renewed.Later = c.Later[skipped-1], c.Later[skipped:]
+	}
+	if renewed.Record.Digest() != old.Digest() {
+		return nil, &client.LostError{Certified: &renewed}
+	}
+	return &renewed, nil
 }

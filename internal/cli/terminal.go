@@ -14,6 +14,13 @@ import (
 
 var errInterrupted = errors.New("interrupted")
 
+// attended reports whether a person has typed the command and reads its output. A script that is run from a terminal shares its
+// standard input, but usually takes the output.
+func (a *app) attended() bool {
+	out, isFile := a.stdout.(*os.File)
+	return !a.json && isFile && term.IsTerminal(int(out.Fd())) && term.IsTerminal(int(os.Stdin.Fd()))
+}
+
 // confirm asks whether to go on, and fails unless the answer is yes. Without a terminal it fails at once, so that neither
 // a script nor stray input can agree by accident.
 func (a *app) confirm(question string) error {
@@ -78,9 +85,15 @@ func (a *app) choosePassphrase(path string) (passphrase string, err error) {
 	return passphrase, err
 }
 
+// offerPassphrase is choosePassphrase for a person who may do without one.
+func (a *app) offerPassphrase(path string) (string, error) {
+	fmt.Fprintln(a.stderr, "A passphrase makes a stolen copy of the key useless. A forgotten one loses the key, and a server cannot type one.")
+	return a.readSecretTwice(fmt.Sprintf("Passphrase for %s, or Enter for none: ", path))
+}
+
 func (a *app) readSecretTwice(prompt string) (string, error) {
 	first, err := a.readSecret(prompt)
-	if err != nil {
+	if err != nil || first == "" {
 		return "", err
 	}
 	second, err := a.readSecret("The same again: ")

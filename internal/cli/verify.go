@@ -2,154 +2,54 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
-// writeCertFile writes a file of certificates, lookups or evidence, after all the changes to the roster that v knows. It may
-// replace an earlier file of the same kind, but nothing else: a slip must cost neither a key nor the proof of a lie.
-func writeCertFile(v *cert.Verifier, path string, file cert.File) error {
-	file.Changes = v.Changes(0)
-	return storeCertFile(path, file)
-}
-
-func storeCertFile(path string, file cert.File) error {
-	text, err := file.MarshalText()
-	if err != nil {
-		return err
-	}
-	return explainCertFile(path, files.Update(path, text, 0o644, kindOf(file).recognise))
-}
-
-func writeCertificate(v *cert.Verifier, path string, certified *cert.Certified) error {
-	return writeCertFile(v, path, cert.File{Certificates: []*cert.Certified{certified}})
-}
-
-// A certFileKind says what a file holds besides changes to the roster.
-type certFileKind struct{ certificates, lookups, evidence bool }
-
-func kindOf(file cert.File) certFileKind {
-	return certFileKind{len(file.Certificates) > 0, len(file.Lookups) > 0, len(file.Evidence) > 0}
-}
-
-func (k certFileKind) recognise(text []byte) bool {
-	var file cert.File
-	return file.UnmarshalText(text) == nil && kindOf(file) == k
-}
-
-// check fails if writeCertFile would refuse to put a file of this kind at a path. An empty path names no file.
-func (k certFileKind) check(path string) error {
-	if path == "" {
-		return nil
-	}
-	return explainCertFile(path, files.CheckUpdate(path, k.recognise))
-}
-
-// explainCertFile says why a file was not replaced.
-func explainCertFile(path string, err error) error {
-	if !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-		if _, err := parseCertFile(path); errors.Is(err, record.ErrUnsupported) {
-			return err
-		}
-	}
-	return fail(exitUsage, "%s exists and is damaged or holds something else, so it is never overwritten; move it, or choose another name", path)
-}
-
-func parseCertFile(path string) (file cert.File, err error) {
-	text, err := files.ReadText(path, files.MaxCertificates)
-	if err != nil {
-		return file, err
-	}
-	err = file.UnmarshalText(text)
-	switch {
-	case errors.Is(err, record.ErrProtocol1):
-		return file, fail(exitError, "%s: %w.\nThe file has been left as it is. Only the release of ark that wrote it can read it.", path, err)
-	case errors.Is(err, record.ErrUnsupported):
-		return file, fail(exitError, "%s: %w.\nThe file has been left as it is. Upgrade ark to read it.", path, err)
-	case err != nil:
-		return file, fail(exitInvalid, "%s is damaged, or is neither a certificate nor evidence: %w", path, err)
-	}
-	return file, nil
-}
-
-// readCertFiles verifies all that is in some files, as if they were one, and moves v on through their changes to the roster.
-func readCertFiles(v *cert.Verifier, paths ...string) (all cert.File, err error) {
-	for _, path := range paths {
-		file, err := parseCertFile(path)
-		if err != nil {
-			return all, err
-		}
-		all.Changes = append(all.Changes, file.Changes...)
-		all.Certificates = append(all.Certificates, file.Certificates...)
-		all.Lookups = append(all.Lookups, file.Lookups...)
-		all.Evidence = append(all.Evidence, file.Evidence...)
-	}
-	names := strings.Join(paths, " with ")
-	switch err := v.File(&all); {
-	case errors.Is(err, cert.ErrRescued):
-		return all, fail(exitRetired, "%s is in order, but was %w, so the write may have been given up.\n"+
-			"\"ark renew\" finds out, and replaces the certificate if it was not.", names, cert.ErrRescued)
-	case errors.Is(err, cert.ErrEvidenceRetired):
-		return all, fail(exitRetired, "%s is in order, but convicts nobody now: it was %w.\n"+
-			"Whoever has found retired keys could have made it, against an honest operator.", names, cert.ErrEvidenceRetired)
-	case errors.Is(err, cert.ErrRetired):
-		return all, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
-			"For a certificate from today's operators, use \"ark renew\".", names, cert.ErrRetired)
-	case errors.Is(err, cert.ErrOldRoster):
-		return all, fail(exitRetired, "%s is in order, but was %w.\n"+
-			"Believe it only if you know that it was saved before that change.", names, cert.ErrOldRoster)
-	case errors.Is(err, cert.ErrRivals), errors.Is(err, record.ErrBadSignature):
-		return all, fail(exitInvalid, "%s %w.\n%s", names, err, brokenRegistry(v))
-	case err != nil:
-		return all, fail(exitInvalid, "%s is not valid in registry %.16s: %w", names, v.ID(), err)
-	}
-	return all, nil
-}
-
-// brokenRegistry says what it means when something that was certified turns out to be unlawful.
-func brokenRegistry(v *cert.Verifier) string {
-	return fmt.Sprintf("That cannot happen unless more than %d operators' keys, past or present, have lied, or the import at genesis was false.\n"+
-		"Believe none of it, keep what you hold, and tell the operators.", v.Size().Liars())
-}
-
 func (a *app) verifyCommand() *cobra.Command {
 	var challenge string
+	var offline bool
 	cmd := &cobra.Command{
 		Use:   "verify FILE...",
-		Short: "Check saved certificates, lookups or evidence, offline",
-		Long: `Check saved certificates, lookups or evidence against the genesis file. It needs no network.
+		Short: "Check saved certificates, lookups or evidence",
+		Long: `Check saved certificates, lookups or evidence against the genesis file.
 
-A certificate proves that a record is the one record of its version. It does NOT
-show who owns the name now: it stays valid after a transfer. Use "ark lookup" for that.
+A certificate proves that a record is the one record of its version, and stays valid after
+the name is sold. So this also looks each name up, and exits with 12 if its owner is no longer
+the one in the file. With --offline it needs no network, and says nothing of who owns a name now.
 
 The certificates are also checked against each other. Two for one version of a name are
 refused, and so is a record that its owner did not sign, if it is version 1 or the
 version before it is among them.
 
 A lookup saved with "ark lookup --proof" shows what the name was at some moment, or that it had never been
-claimed. No clock says when. To know that it is recent, give the other party a text that they could
-not have foreseen, for their --challenge, and name the same text here.`,
-		Example: "  ark verify example.cert --genesis genesis.json\n  ark verify mine.cert theirs.cert",
+claimed. No clock says when, so it is treated as a certificate is. To know with no network that it is recent,
+give the other party a text that they could not have foreseen, for their --challenge, and name the same text here.`,
+		Example: "  ark verify example.cert --genesis genesis.json\n  ark verify --offline mine.cert theirs.cert",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args, challenge) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if offline || challenge != "" {
+				return a.verify(args, challenge)
+			}
+			return a.verifyAgainstRegistry(cmd.Context(), args)
+		},
 	}
 	// --challenge keeps an old proof from passing for a new one. It is off because certificates, and lookups made without that text, then
 	// fail. Give it when you chose the text for somebody's "ark lookup --proof". No gain was measured, and no journal entry discusses it.
 	cmd.Flags().StringVar(&challenge, "challenge", "", "fail unless the files hold only lookups that were made after this `text` was known")
+	// --offline needs no network. It is off because a seller's old certificate then passes. Give it to check what a name once was, and never
+	// who owns it. See journal/safe-defaults.md.
+	cmd.Flags().BoolVar(&offline, "offline", false, "do not look the names up, so that a former owner's certificate passes too")
 	return cmd
 }
 
@@ -172,37 +72,135 @@ const notDated = "A saved lookup does not say when it was made, and the name may
 
 const notCurrent = "A certificate does not show who owns the name now: it may have been changed, transferred or released since. Use \"ark lookup\" for that."
 
+// verify checks some files with no network, and reports what is in them.
 func (a *app) verify(paths []string, challenge string) error {
-	v, err := a.verifier()
+	v, found, err := a.readProofs(paths)
 	if err != nil {
 		return err
-	}
-	found, err := readCertFiles(v, paths...)
-	if err != nil {
-		return err
-	}
-	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence) == 0 {
-		return fail(exitInvalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
 	}
 	if challenge != "" {
 		if err := checkChallenge(found, challenge); err != nil {
 			return err
 		}
 	}
-	a.remember(v.Heard())
-	a.reportVerified(v, found, challenge != "")
+	a.reportVerified(v, found, challenge != "", nil)
 	return nil
 }
 
-// reportVerified shows what was in some files that have been verified. challenged is set if their lookups answer a challenge.
-func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool) {
+func (a *app) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
+	v, err := a.verifier()
+	if err != nil {
+		return nil, cert.File{}, err
+	}
+	found, err := readCertFiles(v, paths...)
+	if err != nil {
+		return nil, found, err
+	}
+	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence) == 0 {
+		return nil, found, fail(exitInvalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
+	}
+	a.remember(v.Heard())
+	return v, found, nil
+}
+
+// verifyAgainstRegistry is verify, but fails unless every name in the files still has the owner that they show.
+func (a *app) verifyAgainstRegistry(ctx context.Context, paths []string) error {
+	_, found, err := a.readProofs(paths)
+	if err != nil {
+		return err
+	}
+	shown := shownIn(found)
+	names := make([]string, len(shown))
+	for i, s := range shown {
+		names[i] = s.name
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		records, errs := a.lookupAll(ctx, c, names)
+		// The lookups may have brought a change of roster that retires the files' signers.
+		if err := verifyCertFile(c.Verifier(), strings.Join(paths, " with "), &found); err != nil {
+			return err
+		}
+		if err := cmp.Or(errs...); err != nil {
+			return fail(exitUnavailable, "%s is in order, but only a lookup can show who owns a name now, and that failed: %w\n"+
+				"See \"ark status\". To check only what the name once was, add --offline.", strings.Join(paths, " with "), err)
+		}
+		standings := make([]standingView, len(shown))
+		for i, s := range shown {
+			at, _ := slices.BinarySearch(names, s.name)
+			if standings[i], err = s.compare(c.Verifier(), records[at]); err != nil {
+				return err
+			}
+		}
+		a.reportVerified(c.Verifier(), found, false, standings)
+		if i := slices.IndexFunc(standings, func(s standingView) bool { return !s.SameOwner }); i >= 0 {
+			return fail(exitSuperseded, "the owner of %s has changed since, so this is no proof of who owns it", standings[i].Name)
+		}
+		return nil
+	})
+}
+
+// A shownName is what a certificate or a saved lookup says that a name was.
+type shownName struct {
+	name   string
+	record *record.Record // nil if it had never been claimed
+}
+
+// shownIn returns what a file's lookups show, and then its certificates.
+func shownIn(found cert.File) (shown []shownName) {
+	for _, l := range found.Lookups {
+		shown = append(shown, shownName{l.Name, l.Answer.Items[0].Record})
+	}
+	for _, c := range found.Certificates {
+		shown = append(shown, shownName{c.Record.Name, c.Record})
+	}
+	return shown
+}
+
+// A standingView compares what a file shows of a name with a fresh lookup. A name that has never been claimed is at version 0.
+type standingView struct {
+	Name      string     `json:"name"`
+	Shown     uint64     `json:"shown_version"`
+	Version   uint64     `json:"version"`
+	Owner     *ownerView `json:"owner"` // null if it has none
+	SameOwner bool       `json:"same_owner"`
+}
+
+func (s shownName) compare(v *cert.Verifier, newest *record.Record) (standingView, error) {
+	then, now := cmp.Or(s.record, new(record.Record)), cmp.Or(newest, new(record.Record))
+	if now.Version < then.Version || s.record != nil && now.Version == then.Version && now.Digest() != then.Digest() {
+		return standingView{}, fail(exitInvalid, "the registry contradicts what is shown of %s version %d.\n%s", s.name, then.Version, brokenRegistry(v))
+	}
+	view := standingView{Name: s.name, Shown: then.Version, Version: now.Version, SameOwner: now.Owner.Equal(then.Owner)}
+	if !now.Owner.IsNobody() {
+		view.Owner = &ownerView{now.Owner}
+	}
+	return view, nil
+}
+
+func (a *app) printStanding(s standingView) {
+	switch {
+	case !s.SameOwner:
+		a.field("now", fmt.Sprintf("version %d, with ANOTHER OWNER:\n%s", s.Version, describeOwner(&cmp.Or(s.Owner, new(ownerView)).Owner)))
+	case s.Version > s.Shown:
+		a.field("now", fmt.Sprintf("version %d, with the same owner; \"ark lookup\" shows its data", s.Version))
+	default:
+		a.field("now", "unchanged")
+	}
+}
+
+// reportVerified shows what was in some files that have been verified. challenged is set if their lookups answer a challenge. standings
+// are in the order of shownIn, or nil if the names were not looked up.
+func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool, standings []standingView) {
 	result := struct {
 		Valid        bool              `json:"valid"`
 		Certificates []certificateView `json:"certificates,omitempty"`
 		Lookups      []lookupView      `json:"lookups,omitempty"`
 		Evidence     []evidenceView    `json:"evidence,omitempty"`
+		Now          []standingView    `json:"now,omitempty"`
 		Warning      string            `json:"warning,omitempty"`
-	}{Valid: true, Evidence: viewEvidence(v, found.Evidence)}
+	}{Evidence: viewEvidence(v, found.Evidence), Now: standings}
+	result.Valid = !slices.ContainsFunc(standings, func(s standingView) bool { return !s.SameOwner })
 	for _, certified := range found.Certificates {
 		result.Certificates = append(result.Certificates, viewCertificate(v, certified, ""))
 		result.Warning = notCurrent
@@ -215,25 +213,44 @@ func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool)
 			moment, result.Warning = "when it was looked up", cmp.Or(result.Warning, notDated)
 		}
 	}
+	if len(standings) > 0 {
+		result.Warning = ""
+	}
+	// verdict returns the word for an entry of shownIn, and what prints how its name stands now.
+	verdict := func(i int) (string, func()) {
+		switch {
+		case standings == nil:
+			return "Valid", func() {}
+		case standings[i].SameOwner:
+			return "Valid", func() { a.printStanding(standings[i]) }
+		}
+		return "Superseded", func() { a.printStanding(standings[i]) }
+	}
 	a.report(result, func() {
-		for _, l := range result.Lookups {
+		for i, l := range result.Lookups {
+			word, printNow := verdict(i)
 			if l.Record == nil {
-				a.printf("Valid: %s had never been claimed, %s.", l.Name, moment)
+				a.printf("%s: %s had never been claimed, %s.", word, l.Name, moment)
 			} else {
-				a.printf("Valid: %s was at version %d, %s.", l.Name, l.Record.Version, moment)
+				a.printf("%s: %s was at version %d, %s.", word, l.Name, l.Record.Version, moment)
 				a.printRecord(l.Record)
 			}
 			a.field("vouched", fmt.Sprintf("by %d operators: %s", len(l.Vouchers), strings.Join(l.Vouchers, ", ")))
+			printNow()
 		}
-		for _, c := range result.Certificates {
-			a.printf("Valid: %s version %d is certified.", c.Record.Name, c.Record.Version)
+		for i, c := range result.Certificates {
+			word, printNow := verdict(len(result.Lookups) + i)
+			a.printf("%s: %s version %d is certified.", word, c.Record.Name, c.Record.Version)
 			a.printCertificate(c)
+			printNow()
 		}
 		for _, e := range result.Evidence {
 			a.printf("Valid: %s", e)
 		}
 		if result.Warning != "" {
 			a.printf("%s", result.Warning)
+		} else if len(result.Certificates) > 0 {
+			a.printf("A certificate does not show who owns the name now: that is from a fresh lookup.")
 		}
 	})
 }

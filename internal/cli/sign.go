@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
+)
+
+type signFlags struct {
+	keyFiles    []string
+	review, yes bool
+	insteadOf   string
+}
+
+func (a *app) signCommand() *cobra.Command {
+	var f signFlags
+	cmd := &cobra.Command{
+		Use:   "sign DRAFT",
+		Short: "Add your signature to a draft, offline",
+		Long: `Show a draft, ask, and add your signature to it. It needs the genesis file, and no network.
+
+A signature cannot be taken back, and a change of a name's records can hand its traffic to a thief
+as well as a transfer can. So nothing is signed until you type yes. A script needs --yes.
+Signers may pass one file along, or each sign a copy.
+
+A key that has signed one draft of a roster signs no other for that version, unless --instead-of
+names the first. That is noted in a .signed file beside the key, and in --home.`,
+		Example: `  ark transfer example --to bob.pub --propose transfer.json
+  ark sign transfer.json --review
+  ark sign transfer.json --key treasurer.key`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], f) },
+	}
+	registerKeys(cmd, &f.keyFiles)
+	// --review lets a draft be read with no risk of signing it. It is off because the command is there to sign, and shows the draft first
+	// anyway. Give it for a draft that somebody else has made. No gain was measured, and no journal entry discusses it.
+	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
+	// --yes lets a script sign with no terminal. It is off because a thief who has one key needs only one careless signature. Give it only
+	// for a draft that has been reviewed. See journal/safe-defaults.md.
+	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask, whatever the draft does")
+	// --instead-of lets the parties go on after a draft has been dropped. It is off because both drafts stay good, and a retired key could
+	// have the dropped one certified. Give it once all have agreed to drop that draft. See journal/bugs/dropped-replacement.md.
+	cmd.Flags().StringVar(&f.insteadOf, "instead-of", "", "the `fingerprint` of a dropped draft of the same roster, which this key has signed")
+	return cmd
+}
+
+func (a *app) signDraft(path string, f signFlags) error {
+	genesis, err := a.genesis()
+	if err != nil {
+		return err
+	}
+	d, err := readDrafts(genesis.ID(), path)
+	if err != nil {
+		return err
+	}
+	a.name(d.next.Name) // for its warning
+	if f.review {
+		a.reportDraft(d, path)
+		return nil
+	}
+	// The draft is shown beside the question, on standard error, so that it is seen under --json and in a pipeline too.
+	preview := *a
+	preview.stdout = a.stderr
+	preview.printDraft(d, path)
+	if !f.yes {
+		if err := a.confirm("A signature cannot be taken back."); err != nil {
+			return err
+		}
+	}
+	keys, err := a.keys(f.keyFiles)
+	if err != nil {
+		return err
+	}
+	// The signatures are only in memory until the draft is written, so a refusal here leaves none.
+	if err := d.sign(keys); err != nil {
+		return err
+	}
+	v := cert.NewVerifier(genesis)
+	if d.next.Name == record.RosterName {
+		if err := a.noteRosterSigned(v, d, keys, f); err != nil {
+			return err
+		}
+	}
+	if err := files.WriteJSON(files.Replace, path, d); err != nil {
+		return err
+	}
+	if d.previous == nil {
+		a.noteWanted(v, d.next.Name)
+	}
+	a.noteMine(v, d.next.Name, record.PublicKeys(keys))
+	a.report(viewDraft(d, path), func() {
+		a.printf("Signed %s.", path)
+		a.printSignatures(d, path)
+	})
+	return nil
+}
+
+// signedFormat is that of a note which lists the drafts of rosters that have been signed, oldest first. Each line has a registry, a key,
+// a version and a fingerprint.
+const signedFormat = "ark/signed/1"
+
+// shortFingerprint is how many digits of a fingerprint are shown, and must be typed.
+const shortFingerprint = 16
+
+// noteRosterSigned notes that some keys sign a draft of a roster, or refuses if one of them last signed another draft of that version.
+func (a *app) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer, f signFlags) error {
+	subject := func(key record.Signer) string { return fmt.Sprintf("%v %v %d ", v.ID(), key.Public(), d.next.Version) }
+	// An offline machine may keep no home between boots, and a key may be on a medium that cannot be written. Either note is enough.
+	notesOf := func(i int) []string {
+		keyFile := append(f.keyFiles, a.defaultKey())[i]
+		if target, err := filepath.EvalSymlinks(keyFile); err == nil {
+			keyFile = target
+		}
+		return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.registryPath(v, "signed")}
+	}
+	for i, key := range keys {
+		for _, note := range notesOf(i) {
+			earlier, err := lastSigned(note, subject(key))
+			if err != nil {
+				return err
+			}
+			dropped := len(f.insteadOf) >= shortFingerprint && strings.HasPrefix(earlier, strings.ToLower(f.insteadOf))
+			if earlier != "" && earlier != d.fingerprint().String() && !dropped {
+				return fail(exitRefused, "nothing was signed: %s records that this key has signed another draft of roster %d, %.*s.\n"+
+					"That signature stays good. If all parties have dropped that draft, add --instead-of %.[3]*[4]s. If it replaces a key,\n"+
+					"first use up its version with a change of the rules, or a retired key could later have it certified.",
+					note, d.next.Version, shortFingerprint, earlier)
+			}
+		}
+	}
+	for i, key := range keys {
+		notes, line := notesOf(i), subject(key)+d.fingerprint().String()+"\n"
+		besideKey, inHome := appendNote(notes[0], signedFormat, line), appendNote(notes[1], signedFormat, line)
+		if besideKey != nil && inHome != nil {
+			return fail(exitError, "nothing was signed, since no note of it can be kept: %w", errors.Join(besideKey, inHome))
+		}
+	}
+	return nil
+}
+
+// lastSigned returns the fingerprint on a note's last line about a subject, or "" if there is none.
+func lastSigned(note, subject string) (fingerprint string, _ error) {
+	text, err := readNote(note, signedFormat)
+	for line := range strings.Lines(text) {
+		if rest, ok := strings.CutPrefix(line, subject); ok {
+			fingerprint = strings.TrimSpace(rest)
+		}
+	}
+	return fingerprint, err
+}
+
+func appendNote(path, format, line string) error {
+	text, err := readNote(path, format)
+	if err != nil {
+		return err
+	}
+	return writeNote(path, format, []byte(text+line))
+}
