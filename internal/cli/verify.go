@@ -251,6 +251,8 @@ func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 			a.printf("%s", result.Warning)
 		} else if len(result.Certificates) > 0 {
 			a.printf("A certificate does not show who owns the name now: that is from a fresh lookup.")
+		} else if len(standings) > 0 {
+			a.printf("A saved lookup does not say when it was made. How the name stands now is from a fresh one.")
 		}
 	})
 }
