@@ -39,7 +39,7 @@ func TestEveryCommandThatTakesFromFindsItsEarlierRun(t *testing.T) {
 				if !strings.Contains(output, headline+": shop.ark version 3") || strings.Contains(output, "have written") != overtaken {
 					t.Errorf("it says:\n%s", output)
 				}
-				u.want(exitOK, "verify", must(filepath.Glob(u.file("*/shop.ark/3.cert")))[0])
+				u.want(exitOK, "verify", "--offline", must(filepath.Glob(u.file("*/shop.ark/3.cert")))[0])
 			}
 			repeat(u, exitOK, "Saved", false)
 			repeat(u, exitDuplicate, "Made already", false)

@@ -123,7 +123,7 @@ func (l *load) checkProofs(name string) {
 		return
 	}
 	verify := func(want bool, args ...string) {
-		out, err := l.command(slices.Concat([]string{"unshare", "-n", l.program(ark), "verify", "--home", filepath.Join(home, "stranger")}, args)...).CombinedOutput()
+		out, err := l.command(slices.Concat([]string{"unshare", "-n", l.program(ark), "verify", "--offline", "--home", filepath.Join(home, "stranger")}, args)...).CombinedOutput()
 		l.rec.check(offlineProofs, (err == nil) == want && exitCode(err) != killed, 0, "ark verify %v: %v: %s", args, err, out)
 	}
 	verify(true, certificate)

@@ -49,7 +49,7 @@ func (s *script) upgradeAtOnce() {
 	s.start(s.all()...)
 	s.note("all are stopped, and started as this release")
 	s.owed = upgradesLoseNothing
-	out, err := s.ark("verify", "older.cert").CombinedOutput()
+	out, err := s.ark("verify", "--offline", "older.cert").CombinedOutput()
 	s.rec.check(upgradesLoseNothing, err == nil, 0, "a certificate from the older release: %v: %s", err, out)
 	all(s.names(), func(name string) bool { // The load goes on with the names that it has read.
 		took, ok := s.until(stall, func() bool { return s.lookup(pick(s.clients), kindRead, name) })
