@@ -67,21 +67,9 @@ func (c *Client) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, do
 	c.inBackground(deadline, done, errClosed, func(ctx context.Context) (*Outcome, error) { return c.Submit(ctx, r) })
 }
 
-// Update is Submit for a caller that knows that r does not follow a release. It needs no lookup: see Save. A claim of a
-// released name that is given to it by mistake is sent unsealed, and is refused.
+// Update is Submit. Only a lookup or the record before can show that r is no claim, which would have to be sealed. See SubmitAfter.
 func (c *Client) Update(ctx context.Context, r *record.Record) (*Outcome, error) {
-	claim, _ := isClaim(nil, r)
-	shown, err := c.deliver(ctx, r, claim, false)
-	if err != nil {
-		return nil, err
-	}
-	return c.judge(ctx, r, shown)
-}
-
-// UpdateAsync is Update without the wait. See SubmitAsync.
-func (c *Client) UpdateAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	claim, _ := isClaim(nil, r)
-	c.deliverAsync(r, claim, deadline, done)
+	return c.Submit(ctx, r)
 }
 
 func (c *Client) deliverAsync(r *record.Record, isClaim bool, deadline time.Time, done func(*Outcome, error)) {
@@ -122,7 +110,7 @@ func isClaim(prev, r *record.Record) (claim, known bool) {
 		return false, true
 	case r.Version == 1:
 		return true, true
-	case prev != nil && prev.Digest() == r.Prev:
+	case prev != nil && prev.Digest() == r.Prev && prev.Intact() == nil: // A caller may have written an owner into a release.
 		return prev.Free(), true
 	}
 	return false, false

@@ -274,3 +274,39 @@ func TestRacingEditsLoseNothingWhileOperatorsRestart(t *testing.T) {
 		t.Fatalf("the name holds the tokens %v", tokens)
 	}
 }
+
+func TestNoCallSendsTheClaimOfAReleasedNameUnsealed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var exposed atomic.Bool
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if submit, ok := m.(*wire.Submit); ok {
+					for _, raw := range submit.Updates {
+						exposed.CompareAndSwap(false, must(record.Parse(raw)).Held())
+					}
+				}
+				return m
+			}}
+		})})
+		for name, send := range map[string]func(release, r *record.Record) (*client.Outcome, error){
+			"update":       func(_, r *record.Record) (*client.Outcome, error) { return c.Update(ctx, r) },
+			"submit":       func(_, r *record.Record) (*client.Outcome, error) { return c.Submit(ctx, r) },
+			"save":         func(_, r *record.Record) (*client.Outcome, error) { return c.Save(ctx, r) },
+			"submit-after": func(release, r *record.Record) (*client.Outcome, error) { return c.SubmitAfter(ctx, release, r) },
+			"wrong-parent": func(_, r *record.Record) (*client.Outcome, error) { return c.SubmitAfter(ctx, r, r) },
+			"edited-parent": func(release, r *record.Record) (*client.Outcome, error) {
+				edited := *release
+				edited.Owner = r.Owner
+				return c.SaveAfter(ctx, &edited, r)
+			},
+		} {
+			release := must(c.Release(ctx, must(c.Claim(ctx, name, sole(alice), nil, alice)).Certified.Record, alice)).Certified.Record
+			r := must(must(client.DraftClaim(name, release, sole(bob), nil)).Sign(cluster.Genesis.ID(), release, bob))
+			outcome, err := send(release, r)
+			if exposed.Load() {
+				t.Fatalf("%s has sent the claim in the clear", name)
+			}
+			expect(t, cluster, true, 3)(outcome, err)
+		}
+	})
+}

@@ -32,6 +32,9 @@ What remains is to tell a second writer from a repetition.
 A run that is killed has left its record pending, so its repetition is told "Saved". If another command has settled that record meanwhile, it is kept as `N.untold` for the same purpose.
 Only a kill between forgetting the record and exiting turns a 0 into an 11. The cost is that a retry from another home, which used to get 0, gets 11.
 
+On `ark dev`, three writers in two homes raced to make one change to each of 80 versions, and each was killed after 5 to 125 ms, up to twice, and run again. Of 719 runs, 479 were killed. Every version was written once, and none was told "Saved" twice.
+For 76 one run exited with 0, and for the other 4 all exited with 11. That is one run, on four cores of a busy machine.
+
 A key in an agent cannot sign uniquely. Two machines that race with one such key send identical bytes, and nothing can tell them apart.
 
 ## Empty input
