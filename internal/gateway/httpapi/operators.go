@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -131,7 +132,7 @@ type mirrorView struct {
 }
 
 func (a *api) gatherMirrors(ctx context.Context) (map[string]any, error) {
-	mirrors, err := a.client.CertifiedMirrors(ctx)
+	mirrors, err := forwarding.Through(a.client).CertifiedMirrors(ctx)
 	views := []mirrorView{}
 	for _, m := range mirrors {
 		views = append(views, mirrorView{m.Seat, m.Addr, m.URL, m.Expires.Unix(), m.Warrant})

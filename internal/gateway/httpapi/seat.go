@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -49,8 +50,8 @@ func (e *exchange) Close() error {
 }
 
 // relay gives one write to this mirror's own seat, which counts it against the caller's address as it would a native client's.
-// It returns what client.Forward would.
-func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none client.Forwarded, _ error) {
+// It returns what a Forwarder would.
+func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none forwarding.Reply, _ error) {
 	e := &exchange{reply: make(chan wire.Message, 1), broken: make(chan struct{})}
 	caller := a.seat.Shards[shard].JoinForRequest(e, sourceOf(ctx))
 	defer caller.Leave()
@@ -83,7 +84,7 @@ func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none cl
 	if err != nil {
 		return none, &client.UnknownError{Reasons: []error{err}}
 	}
-	return client.Forwarded{Certified: outcome.Certified, Bundled: outcome.Bundled}, nil
+	return forwarding.Reply{Certified: outcome.Certified, Bundled: outcome.Bundled}, nil
 }
 
 // catchUpWithRoster has the mirror's client follow any change that it has missed, as it must to verify a fresh answer. If that
