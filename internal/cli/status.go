@@ -86,6 +86,9 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 			view.CannotReach = append(view.CannotReach, r.Operators[seat].Name)
 		}
 	}
+	if s.Awaits != "" { // A newcomer is live as soon as it has its epoch, though it may not speak in it yet.
+		view.State = wire.Starting.String()
+	}
 	if s.Err != nil {
 		view.State, view.Error = "unreachable", s.Err.Error()
 	}
@@ -102,8 +105,8 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 		if s.Shard != shard {
 			continue
 		}
-		view.Operators = append(view.Operators, viewOperator(r, s))
-		if s.State == "live" {
+		o := viewOperator(r, s)
+		if view.Operators = append(view.Operators, o); o.State == "live" {
 			view.Live++
 			if s.Unproven {
 				view.Unproven++

@@ -98,7 +98,7 @@ func (r *readiness) check(status wire.Status) error {
 	}
 	switch {
 	case status.Awaits != wire.Nothing:
-		return errors.New(status.State.String() + ", and awaits " + status.Awaits.String())
+		return errors.New("starting, and awaits " + status.Awaits.String())
 	case status.State != wire.Live:
 		return errors.New(status.State.String())
 	case status.Unproven:
