@@ -33,7 +33,7 @@ The cost is a read of the history, which servers have only as far as their check
 The first attempt used that budget, and `TestHistoriesShareOneBudgetThatAClaimDoesNotNeed` caught it. A longer history costs the claimant a second step, `Reclaim`, which reads none.
 
 **What it gives up.** A blind retry of `add`, `remove` or `set` is a second request, and can undo what somebody did to those records in between. A claim that is run again after its name has moved on exits with 3 or 5, though its first run was saved.
-A scripted `edit` whose standard input is a terminal passes for a person's, unless its own home had a record pending.
+A scripted `edit` whose input and output are both a terminal passes for a person's, unless its own home had a record pending.
 
 **The tests.** `TestACommandThatWasKilledAsItSaidSavedIsOver` and `TestABlindRetryDoesNotRepeatWhatWouldDoHarmTwice` in internal/cli, and `TestAClaimThatIsCalledAgainAfterAnUnknownOutcomeDoesNotUndoARelease` in client.
 The judge of the wide check no longer excuses a claim that undoes a release.
