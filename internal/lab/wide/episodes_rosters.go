@@ -93,7 +93,7 @@ func (s *script) outageInChange() {
 	s.sleep(6 * time.Second)
 	s.rekeySeat(list[0], func() {})
 	s.note("%v are down, and seat %d is between its old key and its new one", list[1:], list[0])
-	s.window(event{Kind: kindOutage}, func() { s.sleep(15 * time.Second) })
+	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing}, func() { s.sleep(15 * time.Second) })
 	s.demandStatus("while " + s.latest)
 }
 

@@ -17,6 +17,8 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a mirror that is alone says how old it is": aloneOnAnOldDisk(seconds(70)),
 		"a rescue lists the write that it loses":    func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
 
+		"a retired key's checkpoint is refused between two keys": staleRefused(retiredKeysCountForNothing, "a key that has left the roster"),
+
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 	} {
 		s := newStory()
@@ -39,6 +41,14 @@ func promises(list ...promise) []promise { return list }
 // outdated has one way of reading give version 1, long after version 2 was saved.
 func outdated(way via) func(*story) {
 	return func(s *story) { s.events["outdated"] = s.read(45, way, 1) }
+}
+
+// staleRefused has the read in the outage be refused, in a window that is about some promise.
+func staleRefused(about promise, why string) func(*story) {
+	return func(s *story) {
+		e := s.events["stale"]
+		s.events["outage"].Promise, e.Outcome, e.Got, e.Note = about, refused, nil, why
+	}
 }
 
 // withoutEffect has a write be called saved, of which the history knows nothing.
@@ -169,6 +179,8 @@ var lies = []lie{
 	{"a lookup is fresh in an outage", promises(freshnessNeedsAQuorum), func(s *story) { s.events["in the outage"] = s.read(60, viaGo, 2) }},
 	{"the cache answers late in an outage", promises(freshnessNeedsAQuorum), func(s *story) { s.events["servfail"] = s.read(60, viaCached, 2) }},
 	{"nothing can be read in an outage", promises(staleReadsInOutages), func(s *story) { e := s.events["stale"]; e.Outcome, e.Got = refused, nil }},
+	{"a read is refused between two keys, for another reason", promises(staleReadsInOutages), staleRefused(retiredKeysCountForNothing, "busy")},
+	{"a retired key is blamed in a plain outage", promises(staleReadsInOutages), staleRefused(0, "a key that has left the roster")},
 	{"DNS is silent in an outage", promises(promptServfail), func(s *story) { s.events["servfail"].Outcome = unreachable }},
 	{"a lookup is refused while all is well", promises(lookupsPassBadMirrors), func(s *story) { s.events["read by dns"].Outcome = refused }},
 	{"a write is refused while all is well", promises(writesPassBadRelays), func(s *story) { s.events["refused"].Limit = writeLimit }},
