@@ -1,5 +1,7 @@
 // Section 3 of docs/protocol.md: the genesis file.
 
+import { base64 } from '@scure/base';
+
 import { concat, encodeBytes, encodeInt, encodeList, hash, need, orInvalid, ProofError, tag, unhex, utf8 } from './codec.js';
 import { parseRecord, ROSTER } from './record.js';
 import { parseRoster, quorumOf } from './roster.js';
@@ -15,12 +17,12 @@ const isObjectOf = (members) => (value) =>
   Object.keys(value ?? {}).length === Object.keys(members).length && Object.entries(members).every(([name, is]) => is(value[name]));
 
 const SEAT = { name: isText, country: isText, key: isHex, sealing_key: isHex, offline_key: isHex, addrs: isListOf(isText) };
-const isRelays = (value) => isListOf(isText)(value) && value.length > 0;
-const isOperator = (value) => isObjectOf(SEAT)(value) || isObjectOf({ ...SEAT, relays: isRelays })(value);
+const isTexts = (value) => isListOf(isText)(value) && value.length > 0;
+const isOperator = (value) => isObjectOf(SEAT)(value) || isObjectOf({ ...SEAT, relays: isTexts })(value);
 
 const isRules = isObjectOf({ claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText });
 
-const isGenesis = isObjectOf({
+const FILE = {
   format: isText,
   id: isHex,
   label: isText,
@@ -28,7 +30,8 @@ const isGenesis = isObjectOf({
   operators: isListOf(isOperator),
   imported: isListOf(isHex),
   mirrors: isListOf(isText),
-});
+};
+const isGenesis = (value) => isObjectOf(FILE)(value) || isObjectOf({ ...FILE, changes: isTexts })(value);
 
 const withoutStrings = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '');
 
@@ -56,7 +59,15 @@ function firstRecord({ label, rules, operators }) {
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }
 
-/** Reads the text of a genesis file, and checks it against its own id. */
+function decodeChange(text) {
+  try {
+    return base64.decode(text);
+  } catch {
+    throw new ProofError('invalid', 'a change of roster in the genesis file is not base64');
+  }
+}
+
+/** Reads the text of a genesis file, and checks it against its own id. That does not cover its `changes` of roster, which the caller must follow. */
 export function parseGenesis(text) {
   const file = parseJSON(text);
   const format = isText(file?.format) ? file.format : FORMAT; // if it has none, that is reported next
@@ -71,5 +82,5 @@ export function parseGenesis(text) {
   const { id, imported } = file;
   need(imported.length === 0 || imported.length === roster.shards, 'the genesis file must list one imported checkpoint for each shard, or none');
   need(id === idWith(imported), 'the genesis file does not match its id; it has been edited');
-  return { id, enrolmentID: idWith([]), roster, imported };
+  return { id, enrolmentID: idWith([]), roster, imported, changes: (file.changes ?? []).map(decodeChange) };
 }

@@ -93,7 +93,7 @@ export async function buildMutants(dir) {
   writeFileSync(join(dir, 'remembering.js'), REMEMBERING);
   for (const file of readdirSync(SOURCES).sort()) {
     const source = rewrite(file, readFileSync(new URL(file, SOURCES), 'utf8'), mutants);
-    writeFileSync(join(dir, file), source.replace(/from '(@noble[^']+)'/g, (_, name) => `from '${locate(name)}'`));
+    writeFileSync(join(dir, file), source.replace(/from '(@[^']+)'/g, (_, name) => `from '${locate(name)}'`));
   }
   const load = (file) => import(pathToFileURL(join(dir, file)));
   return { mutants, exports: { ...(await load('codec.js')), ...(await load('index.js')) } };

@@ -14,6 +14,10 @@ const EXCUSES = {
     'verifier.js recall:',
     'verifier.js follow: drop !this.forked',
   ],
+  'it is about the changes of roster in a genesis file, which no vector has: see genesis.test.js': [
+    'genesis.js isGenesis: drop isObjectOf({ ...FILE, changes',
+    'verifier.js constructor: skip this.follow(',
+  ],
   'it changes the work done, and never the verdict': [
     'verifier.js signature: drop this.#good.has(id)',
     'verifier.js signature: never this.#good.size',
