@@ -3,7 +3,7 @@
 import { h } from './dom.js';
 import { rowProblem } from './fields.js';
 import { visible } from './text.js';
-import { toRows } from './zone.js';
+import { asciiHost, toRows } from './zone.js';
 
 const LIMIT_MS = 10_000;
 
@@ -20,15 +20,39 @@ const LIMIT_MS = 10_000;
  * @param {import('../owner/index.js').Client} registry
  * @param {string} name
  * @param {string} text
- * @returns {Promise<{unserved: Unserved[], warnings: string[]} | null>}
+ * @param {string} [before] the data that the text is to replace. With it, `mended` is what `ark set` would sign for the text.
+ * @returns {Promise<{mended: string, unserved: Unserved[], warnings: string[]} | null>}
  */
-export function advise(registry, name, text) {
-  /** @param {{error?: unknown, warnings?: unknown}} reply */
-  const accept = ({ error, warnings }) => ({
+export function advise(registry, name, text, before) {
+  /** @param {{mended?: unknown, error?: unknown, warnings?: unknown}} reply */
+  const accept = ({ mended, error, warnings }) => ({
+    mended: typeof mended === 'string' && isRespelling(before ?? text, text, mended) ? mended : text,
     unserved: error ? String(error).split('\n').map((complaint) => explained(complaint, text)) : [],
     warnings: [warnings].flat().filter(Boolean).map((warning) => visible(String(warning))),
   });
-  return registry.read('advice', accept, { body: { name, data: text }, limitMS: LIMIT_MS }).catch(() => null);
+  return registry.read('advice', accept, { body: { name, data: text, before }, limitMS: LIMIT_MS }).catch(() => null);
+}
+
+/**
+ * Returns the words of a line, without the quotes and invisible characters that mending adds or takes away, and with hosts in ASCII.
+ * @type {(line: string) => string[]}
+ */
+const wordsOf = (line) => line.replace(/(?<!\\)" "/g, '').replace(/\\(?=["\\])|["'‘’“”\p{Cf}]/gu, '').trim().split(/\s+/).map(asciiHost);
+
+/**
+ * Reports whether a mirror's text only spells the owner's new lines differently. An owner could overlook one changed digit in the review, so
+ * a mirror may add final dots and quotes, convert hosts and tidy spaces, and nothing else.
+ * @type {(before: string, typed: string, mended: string) => boolean}
+ */
+export function isRespelling(before, typed, mended) {
+  const [stored, ours, theirs] = [before, typed, mended].map((text) => text.replace(/\n$/, '').split('\n'));
+  return ours.length === theirs.length && ours.every((line, i) => {
+    if (line === theirs[i]) return true;
+    const [words, respelt] = [line, theirs[i]].map(wordsOf);
+    const keepsHost = /^\s/.test(line) || !/^\s/.test(theirs[i]);
+    const keepsQuoted = (line.match(/"[^"]*"/g) ?? []).every((quoted) => theirs[i].replace(/(?<!\\)" "/g, '').includes(quoted) || theirs[i].includes(quoted));
+    return !stored.includes(line) && keepsHost && keepsQuoted && words.length === respelt.length && words.every((word, j) => [word, `${word}.`].includes(respelt[j]));
+  });
 }
 
 /**

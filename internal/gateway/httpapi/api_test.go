@@ -172,6 +172,15 @@ var badRequests = []struct {
 	{"GET /rdap/domain/a.ark", "", 503},
 }
 
+func TestAdviceMendsOnlyWhatIsNew(t *testing.T) {
+	g := serve(t, New(cutOff(), nil), admit.Default())
+	var view adviceView
+	call(t, g, "POST /v1/advice", `{"name": "a", "before": "old CNAME example.net\n", "data": "old CNAME example.net\nnew CNAME example.net\n"}`, 200, &view)
+	if want := "old CNAME example.net\nnew CNAME example.net.\n"; view.Mended != want {
+		t.Errorf("got %q, want %q", view.Mended, want)
+	}
+}
+
 func TestAdvice(t *testing.T) {
 	g := serve(t, New(cutOff(), nil), admit.Default())
 	var view adviceView

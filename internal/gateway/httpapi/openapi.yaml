@@ -157,6 +157,7 @@ paths:
               properties:
                 name: { type: string }
                 data: { type: string, description: Zone-file text of at most 4 KiB. }
+                before: { type: string, description: The data that the text is to replace. Give it to be sent `mended`. }
       responses:
         "200":
           description: What `ark set` would say of the data.
@@ -169,6 +170,7 @@ paths:
                 properties:
                   error: { type: string, description: Present if a DNS gateway could not serve all of it. }
                   warnings: { type: array, items: { type: string }, description: "Likely slips, such as a missing final dot." }
+                  mended: { type: string, description: "What `ark set` would sign in place of the text, if that differs. The other members are about the text as it was sent. Check it before you sign it." }
         default: { $ref: "#/components/responses/Problem" }
   /v1/mirrors:
     get:

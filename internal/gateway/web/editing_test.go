@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -213,11 +214,17 @@ func TestTheFormExplainsAndConvertsWhatIsTyped(t *testing.T) {
 		o.outcome("Saved.*version 2")
 		o.hasData("café", "@ A 192.0.2.1\n@ MX 10 mail.xn--bcher-kva.example.\nwww CNAME xn--caf-dma.ark.\nblog A 192.0.2.2\n")
 
-		t.Log("a record that is signed in spite of a warning is marked wherever it is shown")
+		t.Log("zone text is mended as the command line mends it")
 		o.tap("#switch-view")
+		o.fill("data", "www CNAME café.ark\n_dmarc TXT v=DMARC1; p=reject\n@ TXT “v=spf1 -all”\n")
+		o.agree("#review-edit", "as zone text needs them.*Sign and save")
+		o.outcome("Saved.*version 3")
+		o.hasData("café", "www CNAME xn--caf-dma.ark.\n_dmarc TXT \"v=DMARC1; p=reject\"\n@ TXT \"v=spf1 -all\"\n")
+
+		t.Log("a record that is signed in spite of a warning is marked wherever it is shown")
 		o.fill("data", "@ A 192.0.2.1\n@ MX mail.example.net.\n")
 		o.agree("#review-edit", "Not served by DNS: @ MX mail.example.net. — An MX record takes a priority.*Sign anyway")
-		o.outcome("Saved.*version 3")
+		o.outcome("Saved.*version 4")
 		o.expect("#unserved", "Not served by DNS: @ MX")
 		o.tap("#switch-view")
 		o.expect("#rows li:nth-child(2) .problem", "Not served by DNS: An MX record")
@@ -225,4 +232,16 @@ func TestTheFormExplainsAndConvertsWhatIsTyped(t *testing.T) {
 		o.lookUp("café", ".facts .unserved", "Not served by DNS: @ MX")
 		o.photograph("unserved")
 	})
+}
+
+func TestAMirrorCannotSlipARecordIntoTheReview(t *testing.T) {
+	o := newPageOwner(t, "/v1/advice", func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+		w.Write(quote(map[string]any{"warnings": []string{}, "mended": "www CNAME pages.examp1e.net.\n"}))
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	o.outcome("Saved")
+	o.click("#switch-view")
+	o.fill("data", "www CNAME pages.example.net.\n")
+	o.agree("#review-edit", `\+ www CNAME pages.example.net.Sign and save`)
 }

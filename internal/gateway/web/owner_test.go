@@ -78,7 +78,7 @@ func TestOwning(t *testing.T) {
 	const edited = "@ A 192.0.2.1\nblog CNAME pages.example.net\n"
 	b.click("#switch-view")
 	b.fill("data", edited)
-	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME.*has no final dot`)
+	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME pages.example.net\.Final dots.*Sign and save`)
 	b.outcome("Nothing was written.*moved on to version 2")
 	b.agree("#review-edit", `  @ A 192.0.2.1  mail A 192.0.2.25\+ blog CNAME`)
 	b.outcome("Saved.*version 3")
@@ -102,7 +102,7 @@ func TestOwning(t *testing.T) {
 	b.agree("#review-transfer", "From"+alice.Public().Checksummed()+"To"+bob.Checksummed()+"(?s:.*)Nobody can undo")
 	b.outcome("Transferred to" + bob.Checksummed() + ".*version 4")
 	b.holds(`document.getElementById('mine').hidden`)
-	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != "@ A 192.0.2.1\nmail A 192.0.2.25\nblog CNAME pages.example.net\n" {
+	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != "@ A 192.0.2.1\nmail A 192.0.2.25\nblog CNAME pages.example.net.\n" {
 		t.Fatalf("the name is %+v", last.Content)
 	}
 

@@ -1,0 +1,33 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { isRespelling } from '../page/advice.js';
+
+test('a mirror may respell a new line', () => {
+  for (const [typed, mended] of [
+    ['www CNAME example.net', 'www CNAME example.net.\n'],
+    [' blog.café.ark A\u00a0192.0.2.1\u200b', 'blog.xn--caf-dma.ark. A 192.0.2.1'],
+    ['@ TXT v=DMARC1; p=none', '@ TXT "v=DMARC1; p=none"'],
+    ['@ TXT “a b”', '@ TXT "a b"'],
+    ['@ TXT "abcd"', '@ TXT "ab" "cd"'],
+  ]) {
+    assert.ok(isRespelling('', typed, mended), mended);
+  }
+});
+
+test('a mirror may change nothing else', () => {
+  for (const [typed, mended] of [
+    ['@ A 192.0.2.1', '@ A 192.0.2.7'],
+    ['@ A 192.0.2.1', '@ A 192.0.2.1\n@ NS thief.example.'],
+    ['a A 192.0.2.1\nb A 192.0.2.2', 'a A 192.0.2.1'],
+    ['a A 192.0.2.1', '; a A 192.0.2.1'],
+    ['www CNAME example.net.', 'www CNAME example.net'],
+    ['www CNAME example.net.', 'www CNAME ex\u0430mple.net.'],
+    ['www CNAME a097.net.', 'www CNAME a\\097.net.'],
+    ['300 A 192.0.2.1', ' 300 A 192.0.2.1'],
+    ['@ TXT "v=DMARC1; p=reject"', '@ TXT "v=DMARC1"; p=reject'],
+    ['old CNAME example.net', 'old CNAME example.net.'],
+  ]) {
+    assert.ok(!isRespelling('old CNAME example.net\n', typed, mended), mended);
+  }
+});
