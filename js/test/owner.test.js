@@ -356,6 +356,14 @@ test('a read turns to a seat’s mirror when the gateway hangs, and the next beg
   assert.equal(calls[3].host, 'gateway');
 });
 
+test('a claim does not wait again for a gateway that a lookup has found to hang', async (t) => {
+  const { client, claim, calls, finish } = simulate(t, ({ host }) => (host === 'gateway' ? silence() : proof(mine)));
+  client.learnMirrors(warrants);
+  await finish(client.lookup('coveted'));
+  await claim();
+  assert.deepEqual(calls.map(({ host }) => host === 'gateway'), [true, false, false, false]);
+});
+
 test('a read outlasts a busy server, and ends when its only server has failed, or at its limit', async (t) => {
   const replies = [refusal(503), Response.json({}), refusal(404)];
   const { client, calls, finish } = simulate(t, (_, { length }) => replies[length - 1] ?? silence());
