@@ -108,7 +108,8 @@ function standing(report, newest) {
   if (['retired', 'rescued'].includes(report?.verdict)) return ['warn', 'on an old roster'];
   if (report?.verdict || (report?.verified && report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
   if (!report) return ['idle', 'not known'];
-  if (report.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
+  if (report.state !== 'live') return ['idle', 'unreachable'];
+  if (!report.verified) return ['warn', 'up · no checkpoint yet'];
   const { number, root } = report.verified;
   return newest.number - number > IN_STEP ? ['warn', `up · ${count(newest.number - number, 'checkpoint')} behind`] : ['good', `up · #${number} · ${root.slice(0, 6)}`];
 }
