@@ -31,6 +31,7 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 	t.Log("the page warns before a lookup, and carries the name over to the claim")
 	b.resize(360, 740)
 	b.navigate(r.gateway)
+	b.expect("#trusting", "Page and genesis file") // On a narrow screen this moves all that is below it.
 	b.expect("#lookup-warning", "shows the name to the mirror and the operators")
 	b.typeIn("#name", "hasty")
 	b.tap("#claim-instead")
