@@ -75,7 +75,7 @@ func TestRescue(t *testing.T) {
 	d.ark(0, seatFile...)
 
 	// The last liar gives no survey, and goes on under the old roster.
-	plan := []string{"rescue", "plan", "--replace", "operator-4=reborn.json"}
+	plan := []string{"rescue", "plan", "--replace", "operator-4=reborn.json", "--lost", "12"}
 	var codes []string
 	for _, seat := range all[:12] {
 		for shard := range *rescueShards {

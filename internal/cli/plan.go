@@ -91,7 +91,7 @@ func (p *plan) open(v *cert.Verifier) (err error) {
 func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 	for _, path := range paths {
 		p := new(plan)
-		if err := files.ReadJSON(path, p); err != nil {
+		if err := files.ReadLargeJSON(path, p, maxRescueFile); err != nil {
 			return nil, err
 		}
 		if err := checkFormat(path, p.Format, planFormat); err != nil {
@@ -203,7 +203,11 @@ func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescu
 	a.field("carries over", fmt.Sprintf("%d later writes that were saved, and %d that may have been", account.Certified, account.Unproven))
 	a.field("gives up", fmt.Sprintf("%d that the surveys show", len(account.GivenUp)))
 	for _, loss := range account.GivenUp {
-		a.field("", oneLine(fmt.Sprintf("%s version %d: %s", loss.Name, loss.Version, loss.Why)))
+		fate := ""
+		if loss.Frozen {
+			fate = "; it is frozen for whoever brings its certificate"
+		}
+		a.field("", oneLine(fmt.Sprintf("%s version %d: %s%s", loss.Name, loss.Version, loss.Why, fate)))
 	}
 	a.field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
 	for _, checkpoint := range account.PassedOver {
@@ -212,6 +216,9 @@ func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescu
 	a.field("with a log", list(account.Remembered))
 	a.field("without", list(account.Surveyed&^account.Remembered))
 	a.field("no survey", list(^account.Surveyed))
+	if account.Lost != 0 {
+		a.field("LOST", list(account.Lost)+", by your word: whatever only their disks hold is given up, and cannot be listed")
+	}
 	if account.Remembered.Len() < r.Size().OneHonest() {
 		a.field("WARNING", fmt.Sprintf("those with a log could all be liars, and checkpoint %d any old one. Do not sign until you know it to be", restart.From))
 		a.field("", "the last, from your own disk, mirror or metrics, and have a survey from every party that says it has a disk")

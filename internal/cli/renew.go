@@ -20,15 +20,15 @@ func (a *app) renewCommand() *cobra.Command {
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
 		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
-each with one from today's operators, for the same version of the same name. It needs no key, and
-writes nothing to the registry.
+each with one from today's operators, for the same version of the same name. It needs no key.
 
 The renewed certificate of an old version holds all the later versions. So without FILE this renews, of
 each name in --home, the newest certificate and those that are at most 16 versions old. To renew an
 older one, name its file.
 
 The name itself is never affected: names do not expire. A rescue of the registry also ends every
-certificate, and may have given up the last writes before it. This then exits with 3, and names them.`,
+certificate, and may have left out the last writes before it. This puts back each that the rescue has
+frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
@@ -88,11 +88,20 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 		return number
 	}
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(version(a), version(b)) })
-	for i, path := range append(paths[len(paths)-1:], paths[:len(paths)-1]...) {
-		if r.file(ctx, path, i == 0) == exitUnavailable {
+	newest := paths[len(paths)-1]
+	if !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
+		paths = append([]string{newest}, paths[:len(paths)-1]...)
+	}
+	for _, path := range paths {
+		if r.file(ctx, path, path == newest) == exitUnavailable {
 			return
 		}
 	}
+}
+
+func (r *renewal) isFromBeforeARescue(path string) bool {
+	file, _ := parseCertFile(path) // Its turn will show what is wrong with it.
+	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return errors.Is(r.client.Verifier().Certified(c), cert.ErrRescued) })
 }
 
 // file renews one file, and notes what became of it. Unless the file is wanted, it is left if it is more than maxLater versions old.
@@ -133,6 +142,9 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 			return &r.Left, nil
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
+		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue may have frozen its slot for this very certificate.
+			file.Certificates[i], err = r.client.Restore(ctx, old)
+		}
 		switch gone := isAny(err, client.ErrLost, client.ErrNotCertified); {
 		case gone && rescued:
 			return nil, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+

@@ -153,10 +153,22 @@ func TestApplyLeavesAloneADirectoryThatHasHaltedSinceThePlan(t *testing.T) {
 	}
 }
 
+func TestAPlanGoesWithoutAPartyOnlyIfThatIsDeclaredLost(t *testing.T) {
+	p := newParties(t)
+	p.halt("survey")
+	const plan = "rescue plan survey0 survey1 survey2 --ledger data0 --out plan"
+	p.refused("add --lost", plan)
+	p.refused("add --lost", plan+" --lost 2")
+	p.do(plan + " --lost 3")
+	if made := contentsOf("plan")[0]; !strings.Contains(made, `"declared_lost": 8`) {
+		t.Errorf("the plan does not tell its signers who is declared lost:\n%s", made)
+	}
+}
+
 func TestALateComerAppliesAPlanWhenToldToAndKeepsItsLog(t *testing.T) {
 	p := newParties(t)
 	p.halt("survey")
-	p.do("rescue plan survey0 survey1 survey2 --ledger data0 --out plan")
+	p.do("rescue plan survey0 survey1 survey2 --lost 3 --ledger data0 --out plan")
 	p.sign("plan", "survey")
 	log := contentsOf("data3/wal-*")
 	p.refused("--despite-unsurveyed", "rescue apply plan --config 3.toml")
@@ -170,7 +182,7 @@ func TestAHaltByAnEarlierBuildCanBeRepeated(t *testing.T) {
 	p := newParties(t)
 	must(0, os.WriteFile("data0/halted", disk.Format{Kind: "halted", Version: 1}.Line(), 0o600))
 	p.halt("survey")
-	p.do("rescue plan survey0 survey1 survey2 --ledger data0 --out plan")
+	p.do("rescue plan survey0 survey1 survey2 survey3 --ledger data0 --out plan")
 	p.sign("plan", "survey")
 	p.do("rescue apply plan --config 0.toml")
 }

@@ -106,7 +106,8 @@ func TestAPlanNamesEachFileThatItPassesOverAndIsNotChangedByThem(t *testing.T) {
 	certificate := func(r *record.Record, signers int) cert.File {
 		return cert.File{Certificates: []*cert.Certified{{Record: r, Certificate: d.signedBy(signers, cert.EarlyEntry(r))}}}
 	}
-	without, _ := d.planWith(nil)
+	// The orphan is in both plans, since a true certificate freezes the slots that lead to it.
+	without, _ := d.planWith(map[string]cert.File{"orphan.cert": certificate(orphan, 3)})
 	with, output := d.planWith(map[string]cert.File{
 		"forged.cert": certificate(update, 2),
 		"orphan.cert": certificate(orphan, 3),
@@ -116,6 +117,7 @@ func TestAPlanNamesEachFileThatItPassesOverAndIsNotChangedByThem(t *testing.T) {
 	for _, want := range []string{
 		"forged.cert is passed over, and the plan does not have that a.ark version 2: " + cert.ErrInvalid.Error(),
 		"orphan.cert is passed over, and the plan does not have that b.ark version 2: its signatures are in order",
+		"b.ark version 2: the version before it is not carried over; it is frozen",
 		"empty.proof has no name's record",
 	} {
 		if !strings.Contains(output, want) {

@@ -21,6 +21,7 @@ func (f *folded) Newest(record.NameHash) cert.Leaf {
 	return cert.Leaf{Slot: f.Slot(), Digest: f.Digest()}
 }
 func (f *folded) Recent(record.NameHash) *record.Record { return f.Record }
+func (f *folded) IsFrozen(*record.Record) bool          { return false }
 func (f *folded) Settled(slot record.Slot) bool         { return slot.Version <= f.Version }
 
 type rig struct {

@@ -34,7 +34,7 @@ func TestARescueIsPlannedThoughTheFirstChangeHadATwin(t *testing.T) {
 				w.assume(w.at(0).ledger.Newest(record.HashName(record.RosterName)).Slot.Version == 2)
 
 				// Seats 5, 7, 8, 10 and 11 lose their disks. Only honest parties give anything but an empty survey.
-				from := rescue.Sources{Operators: w.referee.roster().Operators}
+				from := rescue.Sources{Operators: w.referee.roster().Operators, Lost: w.size.All()}
 				for _, m := range w.machines {
 					disk := faultfs.NewMemory()
 					if setOf(0, 1, 2, 4).Has(m.seat) {

@@ -39,6 +39,9 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	}
 	prefix := fmt.Sprint("rescue-", e.Start.Milliseconds())
 	planning := []string{"rescue", "plan"}
+	for _, seat := range absent {
+		planning = append(planning, "--lost", fmt.Sprint(seat))
+	}
 	codes := map[int][]string{}
 	for _, n := range parties {
 		survey := fmt.Sprintf("%s-%s.survey", prefix, n.name)

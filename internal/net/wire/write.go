@@ -77,8 +77,10 @@ const (
 	WrongParent
 	WrongShard
 	BadRoster
-	Unsealed // a claim came without an envelope
-	Void     // an envelope held no claim of this shard
+	Unsealed  // a claim came without an envelope
+	Void      // an envelope held no claim of this shard
+	Frozen    // a rescue keeps the slot for a certificate from before it
+	NotFrozen // it keeps none for the certificate in a Restore
 )
 
 var reasons = [...]error{
@@ -96,6 +98,8 @@ var reasons = [...]error{
 	BadRoster:     roster.ErrBadRoster,
 	Unsealed:      errors.New("a claim must be sealed"),
 	Void:          errors.New("the envelope holds no claim of this shard"),
+	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it"),
+	NotFrozen:     errors.New("no rescue has frozen this version for that certificate"),
 }
 
 func (r Reason) known() bool { return int(r) < len(reasons) }

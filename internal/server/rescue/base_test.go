@@ -172,7 +172,7 @@ func TestACopyFromBeforeAnEarlierRescueOffersNothingThatItGaveUp(t *testing.T) {
 	must(p.apply(rescued, p.copied))
 
 	p.Ledgers, p.Certificates, p.Despite.NewerCheckpoint = []disk.FS{rescued, old}, nil, true
-	if carried := must(p.scene.plan()).Carried[0]; len(carried) > 1 {
+	if carried := withoutMarkers(must(p.scene.plan())); len(carried) > 1 {
 		t.Errorf("%d records are carried over, beside the roster", len(carried)-1)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -54,6 +55,7 @@ type tally struct {
 	verifier    *cert.Verifier
 	base        *cert.CertifiedCheckpoint
 	baseInDoubt bool
+	frozen      frozen.Set // by earlier rescues
 	records     map[record.Digest]*record.Record
 	ranks       map[record.Digest]rank
 	endorsers   map[endorsement]roster.Set
@@ -61,9 +63,10 @@ type tally struct {
 	succeeded   map[record.Slot]rank  // what the next version shows of the record that it follows, which may itself be missing
 }
 
-func newTally(v *cert.Verifier, base *cert.CertifiedCheckpoint) *tally {
+func newTally(v *cert.Verifier, l *ledger.Ledger) *tally {
+	base := l.Checkpoint()
 	return &tally{
-		verifier: v, base: base, baseInDoubt: hasRetiredSigner(v, base),
+		verifier: v, base: base, baseInDoubt: hasRetiredSigner(v, base), frozen: frozen.In(l, v, base.Shard),
 		records: map[record.Digest]*record.Record{}, ranks: map[record.Digest]rank{},
 		endorsers: map[endorsement]roster.Set{}, succeeded: map[record.Slot]rank{},
 	}
@@ -127,22 +130,24 @@ func (t *tally) addSurvey(s *Survey) {
 // addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
 // What seems a page may also be a stranger's data. That shows only in a copy which is damaged just there, so among rivals of the lowest rank
 // the one in most copies wins. Liars gain nothing by that, since their endorsement would outrank either.
-func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
+func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS, a *Account) error {
 	t.copies = map[record.Digest]int{}
 	for _, dir := range dirs {
-		if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
-			continue // An earlier rescue has settled what became of its records.
+		view, err := disk.Scratch(dir)
+		if err != nil {
+			return fmt.Errorf("%s: %w", nameOf(dir), err)
+		}
+		if !t.followsLastRescue(base, view) { // That rescue has settled what became of its records.
+			a.PassedOver = append(a.PassedOver, fmt.Sprintf("the pages of %s, which do not show that they are from since the last rescue", nameOf(dir)))
+			continue
 		}
 		held := map[record.Digest]bool{}
-		view, err := disk.Scratch(dir)
-		if err == nil {
-			err = base.Salvage(view, func(records []*record.Record) {
-				for _, r := range records {
-					t.add(r, marked)
-					held[r.Digest()] = true
-				}
-			})
-		}
+		err = base.Salvage(view, func(records []*record.Record) {
+			for _, r := range records {
+				t.add(r, marked)
+				held[r.Digest()] = true
+			}
+		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", nameOf(dir), err)
 		}
@@ -150,7 +155,20 @@ func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
 			t.copies[digest]++
 		}
 	}
+	slices.Sort(a.PassedOver)
 	return nil
+}
+
+// followsLastRescue reports whether a copy of the ledger has been through the last rescue, if there was one. Its pages show that by the
+// rescue's stamp, whatever has become of its checkpoint. The checkpoint must do if the stamp is damaged, or the rescue has left none.
+func (t *tally) followsLastRescue(base *ledger.Ledger, copied disk.FS) bool {
+	v := t.verifier
+	last := frozen.Rescue{Version: v.LastRescue(), Shard: t.base.Shard, Shards: v.Shards()}
+	if last.Version == 0 || base.SharesClaim(copied, record.HashName(last.Name(frozen.Stamp))) {
+		return true
+	}
+	k, err := ledger.Stored(copied, v)
+	return err == nil && k.Number >= v.LastRestart(t.base.Shard)
 }
 
 // likelierFirst orders two rivals.
@@ -262,6 +280,7 @@ func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	for _, r := range slices.Backward(records) {
 		own, implied := t.ranks[r.Digest()], certified
 		if own < earlyInDoubt {
+			t.raise(r.Prev, own) // If its one endorser is honest, the version before has won too.
 			continue
 		}
 		if own < early {
@@ -308,10 +327,16 @@ func (t *tally) carry(l *ledger.Ledger, a *Account) (carried []*record.Record, _
 
 // choose returns the winner among the records of one slot, or nil. prev is the newest record of their name that is kept. Only a
 // certificate shows that the others were not saved, so without one the slot is listed even if it has a winner.
+//
+// Five folds include an honest one, which has taken the only record that can have been saved. Nothing less rules out a rival that one
+// operator has endorsed, since that operator may be the last honest signer of a certificate.
 func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account) *record.Record {
 	first := rivals[0]
 	orphans := slices.ContainsFunc(rivals, func(r *record.Record) bool { return r.Follows(prev) != nil })
-	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool { return r.Verify(t.verifier.ID(), prev) != nil })
+	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool {
+		// Unless an honest operator has endorsed a frozen record, nothing shows that its certificate was ever brought.
+		return r.Verify(t.verifier.ID(), prev) != nil || t.frozen.Since(r) != 0 && t.ranks[r.Digest()] < earlyInDoubt
+	})
 	if len(rivals) == 0 {
 		if orphans {
 			a.giveUp(first, "the version before it is not carried over")
@@ -320,7 +345,8 @@ func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account)
 	}
 	slices.SortStableFunc(rivals, t.likelierFirst)
 	switch best := t.ranks[rivals[0].Digest()]; {
-	case len(rivals) > 1 && t.likelierFirst(rivals[0], rivals[1]) == 0:
+	case len(rivals) > 1 && t.likelierFirst(rivals[0], rivals[1]) == 0,
+		len(rivals) > 1 && best < won && best != wonInDoubt && t.ranks[rivals[1].Digest()] >= endorsed:
 		a.giveUp(first, "it has rivals, and nothing shows which one won")
 		return nil
 	case best == certified:

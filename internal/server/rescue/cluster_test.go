@@ -154,8 +154,8 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	awaitRecords(t, owner, kept...) // by which the owner hears of the rescue
 	again := claimAll(t, owner, "lost")
 	awaitRecords(t, reader, append(kept, again...)...)
-	awaitNames(t, owner, 3, 5) // with the roster
-	eventually(t, audited(2))
+	awaitNames(t, owner, 3, 7) // with the roster, and the rescue's stamp in each shard
+	eventually(t, audited(3))
 	starved.Store(false)
 	awaitRecords(t, mirrorOnly(c, 1), append(kept, again...)...)
 
@@ -186,8 +186,8 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 		return err
 	})
 	awaitRecords(t, reader, claimAll(t, owner, "last")...)
-	awaitNames(t, owner, 2, 7)
-	eventually(t, audited(3))
+	awaitNames(t, owner, 2, 11)
+	eventually(t, audited(5))
 	eventually(t, func(ctx context.Context) error {
 		_, err := owner.History(ctx, record.RosterName)
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
@@ -40,7 +41,7 @@ func newScene() *scene {
 	}
 	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", s.Operators))})
 	s.Ledgers = []disk.FS{faultfs.NewMemory()}
-	s.Despite.FewLogs = true
+	s.Despite.FewLogs, s.Lost = true, s.v.Size().All()
 	return s
 }
 
@@ -128,6 +129,10 @@ func carries(p *rescue.Plan, r *record.Record) bool {
 	return slices.ContainsFunc(p.Carried[0], func(carried *record.Record) bool { return carried.Digest() == r.Digest() })
 }
 
+func withoutMarkers(p *rescue.Plan) []*record.Record {
+	return slices.DeleteFunc(slices.Clone(p.Carried[0]), func(r *record.Record) bool { return frozen.IsMarker(r.Name) })
+}
+
 // lists reports whether a plan tells its signers of r's slot.
 func lists(p *rescue.Plan, r *record.Record) bool {
 	return slices.ContainsFunc(p.Accounts[0].GivenUp, func(l rescue.Loss) bool { return l.Name == r.Name && l.Version == r.Version })
@@ -169,7 +174,7 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			s.say(early, s.otherUpdate(own[0]), 0, 9, 10, 11, 12)
 			s.say(won, own[1], 0, 1, 2, 3, 4)
 		}},
-		{"five ahead of the log against four in the fold", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+		{"five ahead of the log against four in the fold", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
 			s.say(marked, own[0], 0)
 			s.say(early, own[1], 0, 1, 2, 3, 4)
 			s.say(won, s.otherUpdate(own[0]), liars...)
@@ -214,7 +219,7 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			own := s.claim(2)
 			test.set(s, own, s.claim(1)[0])
 			p := must(s.plan())
-			carried := slices.DeleteFunc(p.Carried[0], func(r *record.Record) bool { return r.Name == record.RosterName })
+			carried := slices.DeleteFunc(withoutMarkers(p), func(r *record.Record) bool { return r.Name == record.RosterName })
 			if !slices.Equal(carried, own[:test.carried]) || len(p.Accounts[0].GivenUp) != test.givenUp {
 				t.Errorf("%d records are carried over: %+v", len(carried), p.Accounts[0])
 			}
@@ -282,7 +287,7 @@ func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
 	must(0, s.v.Follow(certified))
 	s.keys[4] = newKey
 	p := must(s.plan())
-	if p.Restarts[0].Checkpoint.Prev != head.Digest() || len(p.Carried[0]) != 3 || len(p.Accounts[0].GivenUp) != 0 {
+	if p.Restarts[0].Checkpoint.Prev != head.Digest() || len(withoutMarkers(p)) != 3 || len(p.Accounts[0].GivenUp) != 0 {
 		t.Errorf("from checkpoint %d, %d records are carried over: %+v", p.Restarts[0].From, len(p.Carried[0]), p.Accounts[0])
 	}
 }

@@ -42,6 +42,31 @@ func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 	}
 }
 
+// SharesClaim reports whether another copy of the ledger has the first record of a name just where this one has it. A record that cannot be
+// read, in either copy, is not shared.
+func (l *Ledger) SharesClaim(other disk.FS, name record.NameHash) bool {
+	entry := l.find(name)
+	for entry.Slot.Version > 1 {
+		r, back, err := l.log.readRecord(entry.Place, entry.Digest)
+		if err != nil {
+			return false
+		}
+		entry.Slot.Version, entry.Digest, entry.Place = r.Version-1, r.Prev, back
+	}
+	file, err := other.Open(logFile)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	offset, length := span(entry.Place)
+	buf := make([]byte, length)
+	if n, _ := file.ReadAt(buf, position(offset, l.log.pageAt(offset))); n == 0 || n < length {
+		return false
+	}
+	row, _, err := cutRow(buf)
+	return err == nil && record.Sum(row.raw) == entry.Digest
+}
+
 func unlessEOF(err error) error {
 	if err == io.EOF {
 		return nil

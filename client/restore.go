@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Restore brings back a record that a rescue has frozen, since it could not tell whether that record or a rival had been saved. It takes
+// the record's certificate from before the rescue, needs no key, and returns the new certificate. The version before must be in the
+// registry, so restore a name's records in order. It is safe to call it again.
+//
+// The error is ErrLost if another record has the slot, and ErrNotCertified if the operators keep the slot for no such certificate.
+func (c *Client) Restore(ctx context.Context, old *cert.Certified) (*cert.Certified, error) {
+	if err := c.verifier.Certified(old); !errors.Is(err, cert.ErrRescued) {
+		return nil, fmt.Errorf("%w: that is no certificate from before a rescue that is known here", cert.ErrInvalid)
+	}
+	var seats sync.WaitGroup
+	defer seats.Wait()
+	offering, cancel := context.WithCancel(ctx)
+	defer cancel()
+	size := c.verifier.Size()
+	replies := make(chan wire.Message, size)
+	for seat := range int(size) {
+		seats.Go(func() {
+			if reply := c.offerRestore(offering, seat, old); reply != nil {
+				replies <- reply
+			}
+		})
+	}
+	// A refusal is believed only from five seats. Once the slot is decided, or the certificate refused, a lookup says how the name stands.
+	for tooEarly, refused := 0, 0; refused < size.OneHonest(); {
+		select {
+		case reply := <-replies:
+			switch refusal, _ := reply.(*wire.Refusal); {
+			case refusal == nil:
+				return c.Renew(ctx, old.Record)
+			case refusal.Reason != wire.FutureVersion:
+				refused++
+			default:
+				if tooEarly++; tooEarly == size.OneHonest() {
+					return nil, fmt.Errorf("%s version %d is frozen, and the version before it must be restored first", old.Record.Name, old.Record.Version)
+				}
+			}
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+		}
+	}
+	return c.Renew(ctx, old.Record)
+}
+
+// offerRestore sends a seat a certificate again and again, since the seat's peers may not have had it yet. It returns a verified Outcome of
+// the record's slot, or a Refusal that waiting will not change, or nil once ctx is done.
+func (c *Client) offerRestore(ctx context.Context, seat int, old *cert.Certified) wire.Message {
+	const patience, pause = 3 * time.Second, 500 * time.Millisecond
+	slot := old.Record.Slot()
+	shard := slot.Name.Shard(c.verifier.Shards())
+	ask := func() wire.Message {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		o := c.verifier.Roster().Operators[seat]
+		conn, err := transport.Dialer{Registry: c.verifier.ID(), TCP: c.dialTCP, Rosters: c.verifier}.Dial(ctx, o.Addrs[shard], shard, o.Key)
+		if err != nil {
+			return nil
+		}
+		context.AfterFunc(ctx, func() { conn.Close() })
+		conn.Send(&wire.Restore{Certified: old})
+		reply, _ := conn.Recv()
+		return reply
+	}
+	for {
+		switch m := ask().(type) {
+		case *wire.Outcome:
+			if shown := m.Certified.Record.Slot(); shown.Name == slot.Name && shown.Version >= slot.Version && c.verifier.Certified(m.Certified) == nil {
+				return m
+			}
+		case *wire.Refusal:
+			if !m.Reason.Temporary() || m.Reason == wire.FutureVersion {
+				return m
+			}
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
