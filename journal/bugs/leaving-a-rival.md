@@ -1,6 +1,6 @@
 # An operator that gives up a false roster does not always come back unharmed
 
-**It is open.** Nothing that was saved is lost, and no answer is wrong.
+**It is closed by the cure of [two-ends](two-ends.md), and what is left takes five faulty keys.** Nothing that was saved is lost, and no answer is wrong.
 
 **Found by** the fixers of [misled-laggards](misled-laggards.md) and [there-and-back](there-and-back.md), of which it is what remains. Only the simulator has shown it.
 
@@ -14,5 +14,7 @@
 **What was considered.** The operator could keep a log whose frames name a rival. But one that had lost its disk, and had then been let into the false chain, would come back as if it remembered all that it had said under the true one, and could contradict that.
 To forget is safe. For the second case the frames could list every roster that was left. That changes the log's format, and has not been built.
 
-**The tests.** `TestALaggardThatIsKilledAsItLeavesARivalKeepsItsMemory` and `TestALaggardReturnsFromTwoRivals` in the simulator are expected to fail. The first passes if the kill comes before the true change is stored, and the second if there is only one rival.
+**Why it is no longer a bug.** Both cases begin with a certified rival. [There can be none](dropped-replacement.md) once a new roster has begun with no call. Otherwise it takes the outgoing key beside four liars while that key still counts, or two retired keys.
+
+**The tests** say what holds even then. In `TestALaggardThatIsKilledAsItLeavesARivalRejoins` the operator signs nothing until nine others have let it in. In `TestALaggardReturnsFromTwoRivalsAtTheNextChange` it says nothing under that version, and returns with the next.
 The second takes its two rivals from separate runs, so it does not show that four liars and one retired key could have both certified.

@@ -13,3 +13,5 @@
 **Tried against it.** The first cure took the shard's number from the copy, so a liar's could crash the plan: `TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan`.
 
 **The cost.** Nothing.
+
+**Later,** each restart got a stamp in its pages, so that a copy with no readable checkpoint shows which rescue it follows: see [frozen slots](../frozen-slots.md).
