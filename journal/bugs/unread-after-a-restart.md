@@ -13,3 +13,5 @@ Under the load and the attacks of `thieves.json`, on 8 busy cores, those names c
 One that gave them as soon as it votes from its disk would still be silent for the first 4 s, and an old disk would then need no vote to do harm. Nothing but the log can show that a disk is current, and liars can slow the log. So neither was built.
 
 **The test.** `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` in the simulator, which is expected to fail.
+
+**It has shrunk.** A process that is merely restarted [needs no rejoin](../restarts.md), and gives statements at once. This is now about a reboot, or a minute's absence.
