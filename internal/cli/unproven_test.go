@@ -3,20 +3,38 @@ package cli
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/inproc"
-	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// One operator of four is down, so another whose machine boots is needed. When it keeps booting, the rules make it wait for its grant.
+// A deafConn loses the batches that it receives while it is told to.
+type deafConn struct {
+	transport.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if _, isBatch := m.(*wire.Batch); !isBatch || !c.deaf.Load() {
+			return m, err
+		}
+	}
+}
+
+// One operator of four is down, so another whose machine boots is needed. While no vote arrives, no epoch can end to grant its request.
 func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rules := roster.DefaultRules()
-		rules.RejoinCheckpoints = 100
-		cluster := inproc.StartSimulated(t, inproc.Options{Rules: &rules})
+		var deaf atomic.Bool
+		cluster := inproc.StartSimulated(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			return func(c transport.Conn) transport.Conn { return deafConn{c, &deaf} }
+		}})
 		status := func() string {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
@@ -25,15 +43,16 @@ func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 			return shown.String()
 		}
 		cluster.Stop(3)
-		for range 6 {
-			cluster.Unplug(2)
-			cluster.Vouch(2)
-			cluster.Restart(2)
-			time.Sleep(4 * time.Second)
-		}
+		deaf.Store(true)
+		cluster.Unplug(2)
+		cluster.Vouch(2)
+		cluster.Restart(2)
+		time.Sleep(20 * time.Second)
 		if shown := status(); strings.Count(shown, "not yet granted") != 1 || !strings.Contains(shown, "1 of the live have yet to be granted") {
 			t.Errorf("while it waits, the status is:\n%s", shown)
 		}
+		deaf.Store(false)
+		cluster.Restart(0, 1, 2) // New connections bring all that was lost.
 		time.Sleep(3 * time.Minute)
 		if shown := status(); strings.Contains(shown, "granted") || !strings.Contains(shown, "3 of 4 live") {
 			t.Errorf("long afterwards, the status is:\n%s", shown)
