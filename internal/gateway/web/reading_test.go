@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/gateway/web"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -129,7 +130,7 @@ func TestThePageOutlastsAMirrorThatHangs(t *testing.T) {
 		c := cluster.Client()
 		api := httpapi.New(c, cluster.Seats[0])
 		await(t, "the seat's mirror to be listed", func() bool {
-			listed, _ := c.CertifiedMirrors(t.Context())
+			listed, _ := forwarding.Through(c).CertifiedMirrors(t.Context())
 			return len(listed) > 0
 		})
 		var gatewayHangs, seatHangs atomic.Bool
