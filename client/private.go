@@ -9,7 +9,7 @@ import (
 )
 
 // crowdBits sets how many made-up hashes WasClaimed asks for at once: 1,024. Each bit more tells the servers one bit less, and doubles
-// the answer, which takes some 800 kB in a shard of a million names.
+// the answer, which is about 20 hashes for each in a shard of a million names.
 const crowdBits = 10
 
 // WasClaimed reports whether a name had ever been claimed at a recent checkpoint, and does not tell any server which name that is.
@@ -17,7 +17,7 @@ const crowdBits = 10
 // you mean to claim, and look it up only if the result is true.
 //
 // The answer is authentic, but not proven fresh: a checkpoint is normally a second old, and a lying server can show one that is older.
-// Servers learn the name's shard and a few bits of its hash, which leave it among 30 to 60 of the shard's names, and as large a share
+// Servers learn the name's shard and a few bits of its hash, which leave it among 128 to 256 of the shard's names, and as large a share
 // of all other words. They learn ten bits more if several names in the registry have hashes very near to its own.
 func (c *Client) WasClaimed(ctx context.Context, name string) (bool, error) {
 	name, err := record.Readable(name)

@@ -1,6 +1,7 @@
 """Looks a name up, or verifies a file, trusting only the genesis file and any changes of roster in it, or in a genesis.rosters beside it. It writes JSON, and exits with 0 only if all is proven."""
 
 import argparse
+import codecs
 import json
 import sys
 from pathlib import Path
@@ -27,6 +28,16 @@ def describe_block(kind, block):
     return {"convicts": block.headers[0].seat}
 
 
+def read(path, limit=384 << 20):
+    """Returns a file's bytes, less any byte order mark of UTF-8. A disk image that is named by a slip would otherwise take all memory."""
+    too_large = f"{path} is too large: at most {limit} bytes are allowed"
+    require(path.stat().st_size <= limit, too_large)
+    with path.open("rb") as file:
+        data = file.read(limit + 1)
+    require(len(data) <= limit, too_large)
+    return data.removeprefix(codecs.BOM_UTF8)
+
+
 def main():
     parser = argparse.ArgumentParser(prog="arkverify", description=__doc__)
     parser.add_argument("genesis", type=Path)
@@ -41,16 +52,16 @@ def main():
     if args.command == "lookup" and not NAME.fullmatch(args.name):
         parser.error("the name is not canonical")
     try:
-        registry = read_genesis(args.genesis.read_bytes())
+        registry = read_genesis(read(args.genesis, 64 << 20))
         handed = args.genesis.with_name(args.genesis.name.removesuffix(".json") + ".rosters")
         if handed.exists():
-            hand_over(registry, handed.read_bytes().decode("latin-1"))
+            hand_over(registry, read(handed).decode("latin-1"))
         if args.command == "lookup" and args.stale:
             results = [{"not_fresh": describe(args.name, look_up_stale(registry, args.name))}]
         elif args.command == "lookup":
             results = [{"fresh": describe(args.name, look_up(registry, args.name))}]
         else:
-            results = [describe_block(*block) for block in check_file(registry, args.file.read_bytes().decode("latin-1"))]
+            results = [describe_block(*block) for block in check_file(registry, read(args.file).decode("latin-1"))]
         require(results, "the file proves nothing")
     except (Rejected, OSError) as error:
         sys.exit(f"arkverify: {error}")

@@ -11,7 +11,7 @@ from .hashes import name_hash
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, expect, put_int
 
-VERSION = 3
+VERSION = 4
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 MAX_CHANGES = 4096  # In one message.
 
