@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -130,6 +131,26 @@ func TestAttackByASecondEndWithTheStateOfTheTrueOne(t *testing.T) {
 		})
 		w.changeRosterAndCall(1)
 		w.until(func() bool { end = w.at(2).status().Epoch; return end > 0 })
+		w.assume(victim.checkpoint == end-1)
+
+		// The state has the operators' clocks, which two sides of a script do not share. So this second end is made by hand.
+		second := w.at(2).snapshot()
+		k := &cert.CertifiedCheckpoint{Checkpoint: second.Checkpoint.Checkpoint}
+		k.Listed[0]++
+		var votes []cert.Signed
+		for seat := range (followers | setOf(1, 7, 8, 10, 11)).Seats() {
+			votes = append(votes, w.adversary.say(cert.Header{Roster: 1}, seat, k.Entry()).Signed(0))
+		}
+		k.Certificate = ballot.Assemble(votes, k.Entry(), w.size)
+		for range 50 {
+			victim.turn(0, func() {
+				must(0, victim.receive(3, &wire.Snapshot{Checkpoint: k, Fold: second.Fold}, true))
+				if victim.node.Stats().Resumptions > 0 {
+					w.violate("%v has signed the true end, and fetches another that has the same state", victim)
+				}
+			})
+			w.pass(100 * ms)
+		}
 		w.assume(victim.checkpoint == end-1)
 	})
 	stealWith(t, genuine, victim, end, func(*world, *machine) {})

@@ -100,7 +100,11 @@ func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing
 				if pulsing {
 					w.pulseAsIfAhead(laggards, 1)
 				}
+				// A laggard that had heard fewer than five peers would fetch whatever it was shown.
+				mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Snapshot](m) })
 				w.network.heal()
+				w.pass(time.Second)
+				mend()
 				w.await(w.absent)
 				w.claimed("a.ark")
 			})
