@@ -52,13 +52,13 @@ func (r Ration) wait(now Moment, rules roster.Rules) uint64 {
 
 // isDue reports whether the epoch should end for the seats that are rejoining. All are let in together, so it takes only one whose wait
 // is over. Nobody waits while the end would hold no write up, or when five seats ask, since one of those is honest.
-func (e *Epoch) isDue(now Moment, current *roster.Roster) bool {
+func (e *Epoch) isDue(now Moment, current *roster.Roster, size roster.Size) bool {
 	for seat := range e.Rejoining.Seats() {
 		if !now.Timed || now.Idle || now.Checkpoints >= e.Number+e.Rations[seat].wait(now, current.Rules) {
 			return true
 		}
 	}
-	return e.Rejoining.Len() >= current.Size().OneHonest()
+	return e.Rejoining.Len() >= size.OneHonest()
 }
 
 // rationsAfter charges the seats for which the epoch has ended, unless they are five. That is a power cut, and nobody's doing.

@@ -32,7 +32,7 @@ func endEpochs(t *testing.T, latency time.Duration, strand bool) {
 		var withheld []*wire.Report
 		var epoch uint64
 		joined := w.now - 1500*ms
-		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1750*ms-7*latency }
+		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1400*ms-7*latency }
 		var watch func()
 		watch = func() {
 			if s := victim.status(); s.State == wire.Live && s.Epoch != epoch {
@@ -162,5 +162,18 @@ func TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt(t *testing.T) {
 		if lasted := awaitNextEpoch() - began; lasted < w.limits.ResumeAfter || lasted > 2*w.limits.ResumeAfter {
 			w.violate("an epoch that one peer had yet to enter lasted for %v", lasted)
 		}
+	})
+}
+
+// The peers no longer help with an epoch that they have left, so an operator that has missed its last block must not wait to fold that.
+func TestAnOperatorThatMissesTheEndOfAnEpochSoonFollowsItsPeers(t *testing.T) {
+	attack(t, setOf(3), func(w *world) {
+		victim := w.at(12)
+		w.drop(func(_, to *machine, m wire.Message) bool {
+			return to == victim && (is[*wire.Proposal](m) || is[*wire.Passed](m) || is[*wire.Blocks](m)) && w.at(0).status().Epoch == 0
+		})
+		askToRejoin(w, 3, 0)
+		w.until(func() bool { return w.at(0).status().Epoch > 0 })
+		w.inTime(time.Second, "following the others", func() { w.until(func() bool { return victim.status().Epoch > 0 }) })
 	})
 }
