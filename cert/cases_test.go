@@ -308,7 +308,16 @@ func (w *world) checkpointVectors() (vectors vectorList) {
 	add("an empty start, where there was an import", invalid, new(CertifiedCheckpoint))
 	add("of a shard that does not exist", invalid, w.certify(Checkpoint{Shard: 2, Number: 5}, 2))
 	add("of shard 64", malformed, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 64}})
+	add("a head of 128", malformed, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 64, Time: someTime}})
 	fifth := w.checkpoint(5, w.names, 1)
+	timed := w.timed(fifth)
+	add("with a time", ok, timed)
+	add("with a time, in the other shard", ok, w.certify(Checkpoint{Shard: 1, Number: 5, Time: 1}, 1))
+	add("a time that was not signed", invalid, &CertifiedCheckpoint{timed.Checkpoint, fifth.Certificate})
+	add("the signed time left out", invalid, &CertifiedCheckpoint{fifth.Checkpoint, timed.Certificate})
+	add("an empty start, with a time", invalid, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 1, Time: someTime}})
+	zero := add("a time of 0", malformed, fifth)
+	zero.Bytes = withZeroTime(zero.Bytes, &fifth.Checkpoint)
 	add("a flag of 2, before the certificate", malformed, fifth).Bytes[len(encode(&fifth.Checkpoint))] = 2
 	said := func(edit func(*Entry)) *CertifiedCheckpoint {
 		entry := fifth.Entry()
@@ -378,6 +387,13 @@ func (w *world) certifiedVectors() (vectors []vector) {
 
 	add("under a roster not yet followed", unknownRoster, 0, w.certified(r, 2))
 	add("with a key that has since been retired", retired, 1, w.certified(r, 1))
+	dated := byPath(w.chain[1], 5, w.names)
+	dated.Checkpoint = w.timed(dated.Checkpoint)
+	add("a path to a checkpoint with a time", ok, 0, dated)
+	dated = byPath(w.chain[1], 5, w.names)
+	add("a path to a checkpoint with a time of 0", malformed, 0, dated)
+	zero := &vectors[len(vectors)-1]
+	zero.Bytes = withZeroTime(zero.Bytes, &dated.Checkpoint.Checkpoint)
 	add("a path to a checkpoint with a retired key", retired, 1, byPath(w.chain[1], 5, w.names))
 	add("a rival under a checkpoint with a retired key", invalid, 1, byPath(rival, 5, w.names))
 	add("a quorum of 8", invalid, 0, edited(func(q *Quorum) { q.Members = q.Members[:8] }))

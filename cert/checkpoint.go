@@ -26,11 +26,26 @@ type Checkpoint struct {
 	// Fold is the hash of what an operator needs, besides the names, to go on from here. Readers do not look into it. It is
 	// zero in checkpoint 0, and in one at which a rescue restarts the shard.
 	Fold record.Digest
+	// Time is the operators' agreed time, in milliseconds since 1970: the median of the clocks in their latest reports. It is 0 if the
+	// checkpoint has none, as in checkpoint 0, in a rescue's, and in those of protocol 3.
+	Time uint64
 }
+
+// timedFlag is added to the shard's number in the layout of a checkpoint that has a time. A checkpoint without one keeps the bytes, and
+// so the digest, that it had in protocol 3.
+const timedFlag = roster.MaxShards
 
 // Code is the binary layout.
 func (k *Checkpoint) Code(c *codec.Codec) {
-	codec.Uint(c, &k.Shard, roster.MaxShards-1)
+	head, timed := k.Shard, k.Time != 0
+	if timed {
+		head += timedFlag
+	}
+	if codec.Uint(c, &head, 2*timedFlag-1); c.Reading() {
+		k.Shard, k.Time, timed = head%timedFlag, 0, head >= timedFlag
+	} else if uint(k.Shard) >= roster.MaxShards {
+		c.Fail(fmt.Errorf("there is no shard %d", k.Shard))
+	}
 	c.Uint64(&k.Number)
 	k.Prev.Code(c)
 	k.Listed.Code(c)
@@ -39,6 +54,11 @@ func (k *Checkpoint) Code(c *codec.Codec) {
 	c.Uint64(&k.Pages)
 	k.LogRoot.Code(c)
 	k.Fold.Code(c)
+	if timed {
+		if c.Uint64(&k.Time); k.Time == 0 {
+			c.Fail(errors.New("a checkpoint states the time 0"))
+		}
+	}
 }
 
 // Digest identifies the checkpoint.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -103,5 +104,12 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 	}
 	if got := fmt.Sprint(Kind(8).String(), ", ", new(Evidence).String()); got != "kind 8, incomplete evidence" {
 		t.Error(got)
+	}
+}
+
+// Its bytes would be those of a checkpoint of shard 0 that has a time.
+func TestACheckpointOfShard64HasNoEncoding(t *testing.T) {
+	if _, err := codec.AppendChecked(nil, &Checkpoint{Shard: 64}); err == nil {
+		t.Error("it is encoded")
 	}
 }

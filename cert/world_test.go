@@ -1,6 +1,7 @@
 package cert
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -171,6 +172,23 @@ func (w *world) checkpoint(number uint64, names tree, version uint64) *Certified
 		k.Certificate = w.quorum(version, k.Entry())
 	}
 	return k
+}
+
+// someTime is the first moment of 2030.
+const someTime = 1_893_456_000_000
+
+// timed returns a checkpoint of shard 0 with someTime added, and certified again.
+func (w *world) timed(k *CertifiedCheckpoint) *CertifiedCheckpoint {
+	bare := k.Checkpoint
+	bare.Time = someTime
+	return w.certify(bare, 0)
+}
+
+// withZeroTime respells a checkpoint that has no time, within an encoding, as one whose time is 0.
+func withZeroTime(encoded []byte, k *Checkpoint) []byte {
+	respelt := append(encode(k), 0)
+	respelt[0] += timedFlag
+	return bytes.Replace(encoded, encode(k), respelt, 1)
 }
 
 // certify has the operators of a shard certify any checkpoint.

@@ -1,6 +1,6 @@
 // The structures of sections 4 to 7 of docs/protocol.md. Decoding checks form and bounds; it verifies nothing.
 
-import { hash, tag } from './codec.js';
+import { hash, tag, wellFormed } from './codec.js';
 import { parseRecord, share } from './record.js';
 
 const digests = (r) => r.list(32, () => r.digest());
@@ -32,9 +32,12 @@ function quorum(r) {
   return { entry: said, place: said.kind === WINNERS ? place(r) : null, members: r.list(16, member) };
 }
 
-function bareCheckpoint(r) {
-  const k = r.keeping(() => ({
-    shard: r.int(63),
+const TIMED = 64; // is added to the shard's number in a checkpoint that ends with a time
+
+function checkpointFields(r) {
+  const head = r.int(2 * TIMED - 1);
+  const k = {
+    shard: head % TIMED,
     number: r.int(),
     prev: r.digest(),
     listed: r.digest(),
@@ -43,7 +46,14 @@ function bareCheckpoint(r) {
     pages: r.int(),
     logRoot: r.digest(),
     fold: r.digest(),
-  }));
+    time: head >= TIMED ? r.int() : null,
+  };
+  wellFormed(k.time !== 0, 'a checkpoint states the time 0');
+  return k;
+}
+
+function bareCheckpoint(r) {
+  const k = r.keeping(() => checkpointFields(r));
   return { ...k, digest: hash(tag('ark/checkpoint'), k.raw) };
 }
 

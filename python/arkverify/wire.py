@@ -191,9 +191,15 @@ class Reader:
     # Section 5.
 
     def checkpoint(self):
-        return self.keeping_bytes(lambda: Struct(
-            shard=self.int(63), number=self.int(), prev=self.digest(), listed=self.digest(),
-            names=self.int(), root=self.digest(), pages=self.int(), log_root=self.digest(), fold=self.digest()))
+        def read():
+            timed, shard = divmod(self.int(127), 64)
+            return Struct(shard=shard, number=self.int(), prev=self.digest(), listed=self.digest(),
+                          names=self.int(), root=self.digest(), pages=self.int(), log_root=self.digest(), fold=self.digest(),
+                          time=self.int() if timed else None)
+
+        checkpoint = self.keeping_bytes(read)
+        expect(checkpoint.time != 0, "a checkpoint states the time 0")
+        return checkpoint
 
     def certified_checkpoint(self):
         checkpoint = self.checkpoint()

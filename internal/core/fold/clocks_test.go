@@ -2,8 +2,10 @@ package fold
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
@@ -61,6 +63,22 @@ func TestASeatsWaitDoublesAndStartsAfreshAfterAQuietDay(t *testing.T) {
 	l.setClocks(13, 2*day+1)
 	if got := waited(99); got != 1 {
 		t.Errorf("after a quiet day the epoch has had %d checkpoints", got)
+	}
+}
+
+func TestACheckpointStatesTheTimeOfItsState(t *testing.T) {
+	l := newLog(t)
+	for _, want := range []uint64{0, day} {
+		l.setClocks(13, want)
+		state, k := codec.Append(nil, l.State), new(cert.Checkpoint)
+		if Bind(k, state); k.Time != want {
+			t.Errorf("the checkpoint has the time %d, and not %d", k.Time, want)
+		}
+		for _, k.Time = range []uint64{0, 1, day, day + 1} {
+			if _, err := Restore(k, state, l.Verifier); errors.Is(err, cert.ErrInvalid) == (k.Time == want) {
+				t.Errorf("a checkpoint of the time %d, with a state of the time %d: %v", k.Time, want, err)
+			}
+		}
 	}
 }
 

@@ -34,10 +34,14 @@ func (g *Registry) givenUp(h header, shard, known uint64) bool {
 // checkpoint reads one, and returns what a verifier needs of it.
 func (r *reader) checkpoint() (shard, number uint64, root, digest Digest) {
 	mark := r.rest
-	shard, number = r.int(63), r.number()
+	head := r.int(127)
+	shard, number = head%64, r.number()
 	_, _, _ = r.digest(), r.digest(), r.number()
 	root = r.digest()
 	_, _, _ = r.number(), r.digest(), r.digest()
+	if hasTime := head >= 64; hasTime && r.number() == 0 {
+		r.bad = true
+	}
 	return shard, number, root, hash([]byte("ark/checkpoint\x00"), r.since(mark))
 }
 
