@@ -204,7 +204,8 @@ func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
 				m := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: f.ledger.Checkpoint().Checkpoint}}
 				m.Fold = codec.Append(nil, &fold.State{Epoch: epoch.Epoch{Number: forgedEpoch, Roster: 2}, Ended: forgedEpoch})
 				k := m.Checkpoint
-				k.Number, k.Fold = forgedEpoch, fold.Hash(m.Fold)
+				k.Number = forgedEpoch
+				fold.Bind(&k.Checkpoint, m.Fold)
 				var votes []cert.Signed
 				for seat := range (followers | setOf(4, 7, 8, 10, 11)).Seats() {
 					votes = append(votes, w.adversary.say(cert.Header{Roster: 1, Epoch: forgedEpoch - 1}, seat, k.Entry()).Signed(0))

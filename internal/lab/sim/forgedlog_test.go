@@ -95,7 +95,7 @@ func TestALaggardOutlivesAForgedStateWithTheLargestNumbers(t *testing.T) {
 				spoil(state)
 				m := f.snapshot(state.Ended, state.Epoch)
 				m.Fold = codec.Append(nil, state)
-				m.Checkpoint.Fold = fold.Hash(m.Fold)
+				fold.Bind(&m.Checkpoint.Checkpoint, m.Fold)
 				m.Checkpoint.Certificate = f.quorum(m.Checkpoint.Entry())
 				f.show(m, 3, victim)
 				f.pass(time.Second)

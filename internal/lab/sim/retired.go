@@ -174,7 +174,8 @@ func (a *adversary) forgeSnapshot(to *machine, old *roster.Roster) *wire.Snapsho
 	s := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: stolen.Checkpoint().Checkpoint}}
 	s.Fold = codec.Append(nil, &fold.State{Epoch: e, Ended: ended})
 	k := s.Checkpoint
-	k.Number, k.Fold = number, fold.Hash(s.Fold)
+	k.Number = number
+	fold.Bind(&k.Checkpoint, s.Fold)
 	k.Certificate = a.certify(cert.Header{Shard: to.shard, Roster: old.Version(), Epoch: min(e.Number, number-1)}, k.Entry())
 	a.note("checkpoints forged", to, number, e.Number, e.Roster)
 	a.referee.noteForgery(s)

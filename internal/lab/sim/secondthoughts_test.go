@@ -52,7 +52,8 @@ func (f *forger) forgeUnderFirstRoster(number uint64, e epoch.Epoch) *wire.Snaps
 	m := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: f.ledger.Checkpoint().Checkpoint}}
 	m.Fold = codec.Append(nil, &fold.State{Epoch: e, Ended: number})
 	k := m.Checkpoint
-	k.Number, k.Fold = number, fold.Hash(m.Fold)
+	k.Number = number
+	fold.Bind(&k.Checkpoint, m.Fold)
 	var votes []cert.Signed
 	for seat := range (followers | setOf(4, 7, 8, 10, 11)).Seats() {
 		votes = append(votes, f.adversary.say(cert.Header{Roster: 1, Epoch: number - 1}, seat, k.Entry()).Signed(0))
