@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/heard"
 )
 

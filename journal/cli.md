@@ -11,7 +11,7 @@ top of itself.
 2. *Keep the signed record* on disk from before it is sent until its slot's certificate is stored, and settle it before
    signing anything else for that name. Alone, this fails if the command dies just after forgetting the record.
 
-`ark` does both (`internal/cli/write.go`, through the client's `BeforeSend`). The pending record is local: two machines with one key can still both sign, and
+`ark` does both (`internal/cli/own/write.go`, through the client's `BeforeSend`). The pending record is local: two machines with one key can still both sign, and
 the operators then pick one.
 
 **What was wrong at first.** A claim is sent as version 1 without a lookup, so as not to show the name to a mirror.

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // TestUpdateRecipes runs the recipes for dynamic updates in docs/dns.md: nsupdate changes an address, and lego gets a

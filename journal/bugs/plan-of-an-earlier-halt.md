@@ -19,7 +19,7 @@ The fingerprints agreed, and it said that it gave up nothing. `apply` discarded 
 **What it cannot do.** Only its author can tell that a survey is old. To the others it looks like that of an operator which has long been down. Its author does not sign, and its `apply` refuses.
 A party that types an old code beside the old plan still signs. `apply` then keeps its disk, but nine signatures cannot be taken back.
 
-**The tests** are in internal/cli/rescue_called_off_test.go. `TestAKeySignsOnlyAPlanOfItsPartysPresentHalt`, `TestApplyLeavesAloneADirectoryThatHasHaltedSinceThePlan`, `TestALateComerAppliesAPlanWhenToldToAndKeepsItsLog` and
+**The tests** are in internal/cli/govern/rescue_called_off_test.go. `TestAKeySignsOnlyAPlanOfItsPartysPresentHalt`, `TestApplyLeavesAloneADirectoryThatHasHaltedSinceThePlan`, `TestALateComerAppliesAPlanWhenToldToAndKeepsItsLog` and
 `TestAPlanIsNotMadeFromTwoHaltsOfOneOperator` each fail without their check. The first case was run again on real processes: the old plan was refused with the new codes, and with the old codes every `apply` refused it. The new plan then kept the name.
 
 **The cost.** A signer types 16 characters for each shard, and a late-comer needs a flag. So do all, if they name a liar's copy from which the codes have been removed.

@@ -23,7 +23,7 @@ A command that has nothing to do, and then sees another write, exits with 0 for 
 **A rival's identical change counts as saved.** Nothing in the registry tells it from an earlier run, since one key signs both alike. Two such writes that raced were both told "saved" already.
 A script that needs one winner puts something of its own in the data, as [the guide](../../docs/owning.md) now says.
 
-**The tests.** `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost`, and those of internal/cli/from_test.go. All fail without the fix but two controls:
+**The tests.** `TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost`, and those of internal/cli/own/from_test.go. All fail without the fix but two controls:
 `TestAChangeIsNotCalledSavedToACommandThatCouldNotHaveMadeIt` and `TestARepeatedChangeFromAVersionIsNotCalledSavedIfARescueHasGivenItUp`. The judge of the wide check is unchanged, and still excuses no such exit.
 
 **The cost.** A command whose `--from` is out of date reads the history back to that version, and waits for a checkpoint if version N is not under one yet. While no history is served, it exits with 7 where it used to exit with 3 at once.

@@ -24,7 +24,7 @@ Such a call therefore writes nothing more, and says that its outcome is unknown,
 
 A library also remembers nothing between calls. So a call that is repeated after an unknown outcome is a new claim, and takes back a name that has been released meanwhile. A Go program that must not do that keeps the record from `BeforeSend`, and gives it to `Save`. A JavaScript program keeps those from `beforeSend`, as [the page does](page-resend-undoes-release.md).
 
-**The tests.** `TestASlowClaimDoesNotUndoARelease`, which was expected to fail, and the others in client/slow_claim_test.go; `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` and the others in internal/cli/overtaken_claim_test.go;
+**The tests.** `TestASlowClaimDoesNotUndoARelease`, which was expected to fail, and the others in client/slow_claim_test.go; `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` and the others in internal/cli/own/overtaken_claim_test.go;
 `TestASlowClaimInThePageDoesNotUndoARelease`; and those of slow claims in js/test/owner.test.js.
 The first case was staged again on real processes. Of 16 paused claims that were saved and then released or edited, the build before exited with 3 in six and with 7 in four. Of 14 with the fix, all exited with 0, and ten of those had seen the later version. None wrote twice.
 

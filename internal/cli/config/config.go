@@ -17,8 +17,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // Operator configures one shard of one operator.

@@ -18,11 +18,11 @@ import (
 
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"fmt"
@@ -7,51 +7,56 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/serve"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/custody"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // preparedOperator returns the setup of an operator whose directory has a log, and a way to run a command on it.
-func preparedOperator(t *testing.T) (*operatorSetup, func(args ...string) error) {
+func preparedOperator(t *testing.T) (*serve.OperatorSetup, func(args ...string) error) {
 	dir := t.TempDir()
 	config := filepath.Join(dir, "operator.toml")
-	must(keyfile.Generate(filepath.Join(dir, "operator.key")))
-	must(0, files.WriteJSON(files.Create, filepath.Join(dir, "genesis.json"), newCeremony().v.Genesis()))
-	must(0, os.WriteFile(config, fmt.Appendln(nil, "genesis = 'genesis.json'\nkey = 'operator.key'\ndata = 'data'\nlisten = '127.0.0.1:1'"), 0o600))
+	clitest.Must(keyfile.Generate(filepath.Join(dir, "operator.key")))
+	clitest.Must(0, files.WriteJSON(files.Create, filepath.Join(dir, "genesis.json"), clitest.NewCeremony().V.Genesis()))
+	clitest.Must(0, os.WriteFile(config, fmt.Appendln(nil, "genesis = 'genesis.json'\nkey = 'operator.key'\ndata = 'data'\nlisten = '127.0.0.1:1'"), 0o600))
 	ark := func(args ...string) error {
-		root := (&app{stdout: io.Discard, stderr: io.Discard}).root()
+		root := clitest.Root(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}})
 		root.SetArgs(append(args, "--config", config, "--home", dir))
 		return root.ExecuteContext(t.Context())
 	}
-	must(0, ark("operator", "init"))
-	return must(readOperatorSetup(config)), ark
+	clitest.Must(0, ark("operator", "init"))
+	return clitest.Must(serve.ReadOperatorSetup(config)), ark
 }
 
 // Its survey would say that the key has halted, and show all that it has said, while the key went on at its new place.
 func TestAPlaceThatAnOperatorHasLeftGivesNoSurvey(t *testing.T) {
 	_, ark := preparedOperator(t)
 	survey := filepath.Join(t.TempDir(), "survey")
-	must(0, ark("operator", "move", "out"))
-	if err := ark("rescue", "halt", "--out", survey); exitCode(err) != exitUsage {
+	clitest.Must(0, ark("operator", "move", "out"))
+	if err := ark("rescue", "halt", "--out", survey); exit.Of(err) != exit.Usage {
 		t.Fatalf("it ends with %v", err)
 	}
-	must(0, ark("operator", "move", "in"))
-	must(0, ark("rescue", "halt", "--out", survey))
+	clitest.Must(0, ark("operator", "move", "in"))
+	clitest.Must(0, ark("rescue", "halt", "--out", survey))
 }
 
 // The snapshot has the whole log, but not the halt. An operator that ran from it would vote on after it had given its survey.
 func TestASnapshotFromBeforeAHaltIsAnOldOne(t *testing.T) {
 	s, ark := preparedOperator(t)
 	stamp := filepath.Join(s.Data, "stamp")
-	before := must(os.ReadFile(stamp))
-	must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
-	if found := must(custody.Inspect(s.paths(), s.key.Public())); found.Restored != "" {
+	before := clitest.Must(os.ReadFile(stamp))
+	clitest.Must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	if found := clitest.Must(custody.Inspect(s.Paths(), s.PrivateKey.Public())); found.Restored != "" {
 		t.Fatal("the halt itself is taken for a restore, since", found.Restored)
 	}
-	must(0, os.Remove(filepath.Join(s.Data, "halted")))
-	must(0, os.WriteFile(stamp, before, 0o600))
-	if must(custody.Inspect(s.paths(), s.key.Public())).Restored == "" {
+	clitest.Must(0, os.Remove(filepath.Join(s.Data, "halted")))
+	clitest.Must(0, os.WriteFile(stamp, before, 0o600))
+	if clitest.Must(custody.Inspect(s.Paths(), s.PrivateKey.Public())).Restored == "" {
 		t.Error("the snapshot is not recognised")
 	}
 }
@@ -59,11 +64,11 @@ func TestASnapshotFromBeforeAHaltIsAnOldOne(t *testing.T) {
 // The command tells whoever has named the wrong directory to halt again.
 func TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing(t *testing.T) {
 	s, ark := preparedOperator(t)
-	must(0, ark("operator", "move", "in"))
-	must(0, os.Rename(s.Data, s.Data+"-unmounted"))
-	must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	clitest.Must(0, ark("operator", "move", "in"))
+	clitest.Must(0, os.Rename(s.Data, s.Data+"-unmounted"))
+	clitest.Must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
 	s.Data += "-unmounted"
-	if found := must(custody.Inspect(s.paths(), s.key.Public())); found.Restored != "" {
+	if found := clitest.Must(custody.Inspect(s.Paths(), s.PrivateKey.Public())); found.Restored != "" {
 		t.Error("it is taken for a restore, since", found.Restored)
 	}
 }
@@ -72,10 +77,10 @@ func TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing(t *testing.T) {
 func TestOnlyTheDataDirectoryItselfIsMadePrivate(t *testing.T) {
 	s, _ := preparedOperator(t)
 	ordinary, parent := filepath.Join(t.TempDir(), "ordinary"), filepath.Join(t.TempDir(), "ark")
-	must(0, os.Mkdir(ordinary, 0o755))
+	clitest.Must(0, os.Mkdir(ordinary, 0o755))
 	s.Data = filepath.Join(parent, "0")
-	must(0, (&app{stdout: io.Discard, stderr: io.Discard}).halt(s, filepath.Join(t.TempDir(), "survey")))
-	mode := func(path string) os.FileMode { return must(os.Stat(path)).Mode().Perm() }
+	clitest.Must(0, New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).halt(s, filepath.Join(t.TempDir(), "survey")))
+	mode := func(path string) os.FileMode { return clitest.Must(os.Stat(path)).Mode().Perm() }
 	if mode(parent) != mode(ordinary) || mode(s.Data) != 0o700 {
 		t.Errorf("its mode is %v, and its parent's %v", mode(s.Data), mode(parent))
 	}

@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"bufio"
@@ -12,69 +12,21 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/own"
+	"github.com/ark-registry/ark/internal/cli/serve"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-func (a *app) genesisEnrolCommand() *cobra.Command {
-	var f claimFlags
-	cmd := &cobra.Command{
-		Use:   "enrol NAME [LINE...]",
-		Short: "Sign a claim for the import at genesis, offline",
-		Long: `Sign a claim for a registry that has not started yet, and print it as one line for "ark genesis
-import". It is the same as "ark claim", but needs only the genesis file from "ark genesis create".`,
-		Example: "  ark genesis enrol example '@ A 192.0.2.1' --genesis genesis.json >> claims.txt",
-		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.enrol(&f, args) },
-	}
-	f.registerSigning(cmd)
-	f.register(cmd)
-	return cmd
-}
-
-func (a *app) enrol(f *claimFlags, args []string) error {
-	ch, err := a.claimChange(f, args)
-	if err != nil {
-		return err
-	}
-	keys, err := a.signers(&f.writeFlags)
-	if err != nil {
-		return err
-	}
-	v, err := a.verifier()
-	if err != nil {
-		return err
-	}
-	if len(v.Genesis().Imported) > 0 {
-		return fail(exitUsage, "this genesis file already has its import; use \"ark claim\", or the file from \"ark genesis create\"")
-	}
-	first, err := client.DraftClaim(ch.Name, nil, ch.Owner, ch.Data)
-	if err != nil {
-		return err
-	}
-	if f.propose != "" {
-		return a.propose(v, f.propose, first, nil, keys)
-	}
-	signed, err := first.SignWith(v.ID(), nil, keys...)
-	if errors.Is(err, record.ErrBadSignature) {
-		return notOwner(ch.Name, ch.Owner)
-	} else if err != nil {
-		return err
-	}
-	line := base64.StdEncoding.EncodeToString(signed.Bytes())
-	a.report(map[string]any{"record": viewRecord(signed), "line": line}, func() { a.printf("%s", line) })
-	return nil
-}
-
-func (a *app) genesisImportCommand() *cobra.Command {
+func (a *App) genesisImportCommand() *cobra.Command {
 	var dir, out string
 	cmd := &cobra.Command{
 		Use:   "import FILE...",
@@ -88,50 +40,48 @@ Give the --ledger directory to "ark operator init --import".`,
 		Example: "  ark genesis import claims.txt --genesis genesis.json --ledger imported --out final.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			genesis, err := a.genesis()
+			genesis, err := a.Genesis()
 			if err != nil {
 				return err
 			}
 			if _, err := os.Lstat(out); err == nil {
-				return explainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
+				return shell.ExplainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
 			}
-			if err := checkNoOperatorIn(dir, genesis.Roster.Shards()); err != nil {
+			if err := serve.CheckNoOperatorIn(dir, genesis.Roster.Shards()); err != nil {
 				return err
 			}
 			if err := checkNoDataIn(dir, genesis.Roster.Shards()); err != nil {
 				return err
 			}
 			if len(genesis.Imported) > 0 {
-				return fail(exitUsage, "this genesis file has an import already, whose names would be left out. Import all the files at once, with the genesis file from before that.")
+				return exit.Errorf(exit.Usage, "this genesis file has an import already, whose names would be left out. Import all the files at once, with the genesis file from before that.")
 			}
 			im := importer{genesis: genesis}
 			genesis.Imported, err = im.run(cmd.Context(), dir, args)
 			if err != nil {
 				return err
 			}
-			a.notef("imported %d names into %s", im.names, dir)
+			a.Notef("imported %d names into %s", im.names, dir)
 			return a.writeGenesis(out, genesis)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "ledger", "", "a new `directory` for the imported names")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the final genesis to")
-	return required(cmd, "ledger", "out")
+	return shell.Required(cmd, "ledger", "out")
 }
-
-func shardDir(dir string, shard int) string { return filepath.Join(dir, "shard-"+strconv.Itoa(shard)) }
 
 // checkNoDataIn keeps an import from writing over a ledger that has lost its checkpoint. That looks just like what a killed import
 // leaves, and a rescue may need its pages.
 func checkNoDataIn(dir string, shards int) error {
 	for shard := range shards {
-		entries, err := os.ReadDir(shardDir(dir, shard))
+		entries, err := os.ReadDir(serve.ShardDir(dir, shard))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		for _, entry := range entries {
 			if info, err := entry.Info(); err != nil || info.Size() > 0 {
-				return fail(exitUsage, "%s holds data, and is never overwritten. Choose another directory, or remove %s if an earlier import left it.",
-					filepath.Join(shardDir(dir, shard), entry.Name()), dir)
+				return exit.Errorf(exit.Usage, "%s holds data, and is never overwritten. Choose another directory, or remove %s if an earlier import left it.",
+					filepath.Join(serve.ShardDir(dir, shard), entry.Name()), dir)
 			}
 		}
 	}
@@ -154,7 +104,7 @@ const (
 // run returns the digest of each shard's checkpoint 0.
 func (im *importer) run(ctx context.Context, dir string, paths []string) (digests []record.Digest, err error) {
 	for shard := range im.genesis.Roster.Shards() {
-		fs, err := disk.OpenDir(shardDir(dir, shard))
+		fs, err := disk.OpenDir(serve.ShardDir(dir, shard))
 		if err != nil {
 			return nil, err
 		}
@@ -187,7 +137,7 @@ func (im *importer) read(ctx context.Context, path string) error {
 		return err
 	}
 	defer f.Close()
-	lines := bufio.NewScanner(asText(f))
+	lines := bufio.NewScanner(own.AsText(f))
 	lines.Split(scanLines)
 	entries, number := 0, 1
 	for ; lines.Scan() && ctx.Err() == nil; number++ {
@@ -205,9 +155,9 @@ func (im *importer) read(ctx context.Context, path string) error {
 	}
 	switch err := cmp.Or(lines.Err(), ctx.Err()); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return fail(exitInvalid, "%s, line %d: too long for a line from \"ark genesis enrol\"", path, number)
+		return exit.Errorf(exit.Invalid, "%s, line %d: too long for a line from \"ark genesis enrol\"", path, number)
 	case err == nil && entries == 0: // An "enrol" that has failed leaves such a file, and a name that misses the import can go to anybody.
-		return fail(exitInvalid, "%s holds no claims: make it again with \"ark genesis enrol\", or leave it out", path)
+		return exit.Errorf(exit.Invalid, "%s holds no claims: make it again with \"ark genesis enrol\", or leave it out", path)
 	default:
 		return err
 	}
@@ -222,11 +172,11 @@ func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
 }
 
 func (im *importer) readDraft(path string) error {
-	d, err := readDrafts(im.genesis.EnrolmentID(), path)
+	d, err := own.ReadDrafts(im.genesis.EnrolmentID(), path)
 	if err != nil {
 		return err
 	}
-	signed, err := d.signed()
+	signed, err := d.Signed()
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -235,19 +185,19 @@ func (im *importer) readDraft(path string) error {
 
 func (im *importer) addLine(line []byte) error {
 	if bytes.IndexByte(line, 0) >= 0 {
-		return fail(exitInvalid, "this has zero bytes, so it is not text, or is UTF-16 with no byte-order mark: save it as UTF-8")
+		return exit.Errorf(exit.Invalid, "this has zero bytes, so it is not text, or is UTF-16 with no byte-order mark: save it as UTF-8")
 	}
 	raw, decodeErr := base64.StdEncoding.AppendDecode(nil, line)
 	signed, err := record.Parse(raw)
 	if err := cmp.Or(decodeErr, err); err != nil {
-		return fail(exitInvalid, "not a line from \"ark genesis enrol\": %w", err)
+		return exit.Errorf(exit.Invalid, "not a line from \"ark genesis enrol\": %w", err)
 	}
 	return im.add(signed)
 }
 
 func (im *importer) add(r *record.Record) error {
 	if r.Name == record.RosterName || r.Version != 1 {
-		return fail(exitInvalid, "%s version %d is not a claim", r.Name, r.Version)
+		return exit.Errorf(exit.Invalid, "%s version %d is not a claim", r.Name, r.Version)
 	}
 	im.waiting = append(im.waiting, r)
 	if len(im.waiting) < importHeld {
@@ -263,7 +213,7 @@ func (im *importer) flush() error {
 		verifiers.Go(func() error {
 			for i, err := range record.VerifyAll(im.genesis.EnrolmentID(), chunk, make([]*record.Record, len(chunk))) {
 				if err != nil {
-					return fail(exitInvalid, "%s: %w", chunk[i].Name, err)
+					return exit.Errorf(exit.Invalid, "%s: %w", chunk[i].Name, err)
 				}
 			}
 			return nil
@@ -279,7 +229,7 @@ func (im *importer) flush() error {
 	}
 	for shard, records := range byShard {
 		if err := im.shards[shard].Add(records...); errors.Is(err, record.ErrWrongParent) {
-			return fail(exitInvalid, "a name is claimed twice; decide whose it is, and remove the other claim: %w", err)
+			return exit.Errorf(exit.Invalid, "a name is claimed twice; decide whose it is, and remove the other claim: %w", err)
 		} else if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"bytes"
@@ -11,9 +11,11 @@ import (
 	"strings"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -94,16 +96,16 @@ func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 		if err := files.ReadLargeJSON(path, p, maxRescueFile); err != nil {
 			return nil, err
 		}
-		if err := checkFormat(path, p.Format, planFormat); err != nil {
+		if err := shell.CheckFormat(path, p.Format, planFormat); err != nil {
 			return nil, err
 		}
 		if err := p.open(v); err != nil {
-			return nil, fail(exitInvalid, "%s: %w", path, err)
+			return nil, exit.Errorf(exit.Invalid, "%s: %w", path, err)
 		}
 		if pooled == nil {
 			pooled = p
 		} else if !bytes.Equal(p.message(), pooled.message()) || !reflect.DeepEqual(p.Carried, pooled.Carried) {
-			return nil, fail(exitUsage, "%s and %s are different plans", paths[0], path)
+			return nil, exit.Errorf(exit.Usage, "%s and %s are different plans", paths[0], path)
 		}
 		maps.Copy(pooled.Signatures, p.Signatures)
 		for shard, account := range p.Accounts {
@@ -127,11 +129,11 @@ func (p *plan) fingerprint() record.Digest { return sha256.Sum256(p.message()) }
 func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
 	seat := slices.Index(p.before.Record.Owner.Keys, key)
 	if seat < 0 {
-		return fail(exitRefused, "%v is not an offline key of roster %d", key.Checksummed(), p.before.Version())
+		return exit.Errorf(exit.Refused, "%v is not an offline key of roster %d", key.Checksummed(), p.before.Version())
 	}
 	if slices.ContainsFunc(p.Accounts, func(account rescue.Account) bool { return !account.Surveyed.Has(seat) }) {
-		return fail(exitRefused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
-			oneLine(p.before.Operators[seat].Name))
+		return exit.Errorf(exit.Refused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
+			shell.OneLine(p.before.Operators[seat].Name))
 	}
 	for shard, account := range p.Accounts {
 		isOwn := func(code string) bool {
@@ -139,9 +141,9 @@ func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
 			return known && giver == seat
 		}
 		if !slices.ContainsFunc(codes, isOwn) {
-			return fail(exitRefused, "no --halt-code is that of the survey which the plan has from %s for shard %d. The plan may be from an earlier halt, "+
+			return exit.Errorf(exit.Refused, "no --halt-code is that of the survey which the plan has from %s for shard %d. The plan may be from an earlier halt, "+
 				"and give up all writes since.\nGive the code that \"ark rescue halt\" has just shown, for each shard. If you have, make the plan again from the new surveys.",
-				oneLine(p.before.Operators[seat].Name), shard)
+				shell.OneLine(p.before.Operators[seat].Name), shard)
 		}
 	}
 	return nil
@@ -157,7 +159,7 @@ func (p *plan) follow() error {
 		}
 	}
 	if len(shares) < offline.Threshold {
-		return fail(exitRefused, "the plan has %d of the %d signatures needed. Have more keys sign it, and name all the signed copies.", len(shares), offline.Threshold)
+		return exit.Errorf(exit.Refused, "the plan has %d of the %d signatures needed. Have more keys sign it, and name all the signed copies.", len(shares), offline.Threshold)
 	}
 	p.change.Rescue.Shares = shares[:offline.Threshold]
 	return p.verifier.Follow(p.change)
@@ -174,84 +176,53 @@ func (p *plan) records(shard int) (records []*record.Record, _ error) {
 	return records, nil
 }
 
-func (a *app) reportPlan(p *plan, path string) {
+func (a *App) reportPlan(p *plan, path string) {
 	have, need := len(p.Signatures), p.before.Size().Quorum()
 	result := map[string]any{
-		"file": path, "fingerprint": p.fingerprint(), "roster": p.after.Version(), "from_checkpoints": keptCheckpoints(p.change),
+		"file": path, "fingerprint": p.fingerprint(), "roster": p.after.Version(), "from_checkpoints": shell.KeptCheckpoints(p.change),
 		"shards": p.Accounts, "signatures": have, "needed": need,
 	}
-	a.report(result, func() {
-		a.printf("Plan of a rescue that makes roster %d, in %s.", p.after.Version(), path)
-		a.printRosterChange(p.before, p.after)
+	a.Report(result, func() {
+		a.Printf("Plan of a rescue that makes roster %d, in %s.", p.after.Version(), path)
+		a.PrintRosterChange(p.before, p.after)
 		for shard, account := range p.Accounts {
 			a.printAccount(p.after, p.change.Rescue.Restarts[shard], account)
 		}
-		a.printf("Every certificate that owners hold will need \"ark renew\".")
-		a.field("fingerprint", p.fingerprint())
-		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
+		a.Printf("Every certificate that owners hold will need \"ark renew\".")
+		a.Field("fingerprint", p.fingerprint())
+		a.Field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
 		if have == 0 {
-			a.printf("Next, compare the fingerprint with every other party's. Then, offline: ark rescue sign %s --key FILE --halt-code CODE", path)
+			a.Printf("Next, compare the fingerprint with every other party's. Then, offline: ark rescue sign %s --key FILE --halt-code CODE", path)
 		} else {
-			a.printf("Next, with %d signatures among them: ark rescue apply SIGNED-COPIES... --config FILE", need)
+			a.Printf("Next, with %d signatures among them: ark rescue apply SIGNED-COPIES... --config FILE", need)
 		}
 	})
 }
 
-func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescue.Account) {
-	list := func(seats roster.Set) string { return oneLine(strings.Join(operatorNames(r, seats), ", ")) }
-	a.printf("Shard %d keeps all up to checkpoint %d, and restarts with %d names.", restart.Checkpoint.Shard, restart.From, restart.Checkpoint.Names)
-	a.field("carries over", fmt.Sprintf("%d later writes that were saved, and %d that may have been", account.Certified, account.Unproven))
-	a.field("gives up", fmt.Sprintf("%d that the surveys show", len(account.GivenUp)))
+func (a *App) printAccount(r *roster.Roster, restart cert.Restart, account rescue.Account) {
+	list := func(seats roster.Set) string { return shell.OneLine(strings.Join(shell.OperatorNames(r, seats), ", ")) }
+	a.Printf("Shard %d keeps all up to checkpoint %d, and restarts with %d names.", restart.Checkpoint.Shard, restart.From, restart.Checkpoint.Names)
+	a.Field("carries over", fmt.Sprintf("%d later writes that were saved, and %d that may have been", account.Certified, account.Unproven))
+	a.Field("gives up", fmt.Sprintf("%d that the surveys show", len(account.GivenUp)))
 	for _, loss := range account.GivenUp {
 		fate := ""
 		if loss.Frozen {
 			fate = "; it is frozen for whoever brings its certificate"
 		}
-		a.field("", oneLine(fmt.Sprintf("%s version %d: %s%s", loss.Name, loss.Version, loss.Why, fate)))
+		a.Field("", shell.OneLine(fmt.Sprintf("%s version %d: %s%s", loss.Name, loss.Version, loss.Why, fate)))
 	}
-	a.field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
+	a.Field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
 	for _, checkpoint := range account.PassedOver {
-		a.field("PASSES OVER", oneLine(checkpoint))
+		a.Field("PASSES OVER", shell.OneLine(checkpoint))
 	}
-	a.field("with a log", list(account.Remembered))
-	a.field("without", list(account.Surveyed&^account.Remembered))
-	a.field("no survey", list(^account.Surveyed))
+	a.Field("with a log", list(account.Remembered))
+	a.Field("without", list(account.Surveyed&^account.Remembered))
+	a.Field("no survey", list(^account.Surveyed))
 	if account.Lost != 0 {
-		a.field("LOST", list(account.Lost)+", by your word: whatever only their disks hold is given up, and cannot be listed")
+		a.Field("LOST", list(account.Lost)+", by your word: whatever only their disks hold is given up, and cannot be listed")
 	}
 	if account.Remembered.Len() < r.Size().OneHonest() {
-		a.field("WARNING", fmt.Sprintf("those with a log could all be liars, and checkpoint %d any old one. Do not sign until you know it to be", restart.From))
-		a.field("", "the last, from your own disk, mirror or metrics, and have a survey from every party that says it has a disk")
+		a.Field("WARNING", fmt.Sprintf("those with a log could all be liars, and checkpoint %d any old one. Do not sign until you know it to be", restart.From))
+		a.Field("", "the last, from your own disk, mirror or metrics, and have a survey from every party that says it has a disk")
 	}
-}
-
-func keptCheckpoints(change *cert.Certified) (numbers []uint64) {
-	for _, restart := range change.Rescue.Restarts {
-		numbers = append(numbers, restart.From)
-	}
-	return numbers
-}
-
-type rescueView struct {
-	Roster  uint64   `json:"roster"`
-	From    []uint64 `json:"from_checkpoints"` // by shard
-	Signers []string `json:"signers"`
-}
-
-func (r rescueView) String() string {
-	return fmt.Sprintf("at roster %d, from checkpoint %s, by the offline keys of %s",
-		r.Roster, strings.ReplaceAll(strings.Trim(fmt.Sprint(r.From), "[]"), " ", ", "), oneLine(strings.Join(r.Signers, ", ")))
-}
-
-func viewRescues(v *cert.Verifier) []rescueView {
-	views := []rescueView{}
-	for _, change := range v.Rescues() {
-		var signers roster.Set
-		for _, share := range change.Rescue.Shares {
-			signers = signers.With(share.Key)
-		}
-		version := change.Record.Version
-		views = append(views, rescueView{version, keptCheckpoints(change), operatorNames(v.RosterAt(version-1), signers)})
-	}
-	return views
 }

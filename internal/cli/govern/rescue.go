@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"context"
@@ -11,19 +11,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/serve"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-func (a *app) rescueCommand() *cobra.Command {
-	return group("rescue", "Restart a registry that has lost five disks", `When too many operators have lost their disks at once, nothing more can be certified. Nine offline
+func (a *App) RescueCommand() *cobra.Command {
+	return shell.Group("rescue", "Restart a registry that has lost five disks", `When too many operators have lost their disks at once, nothing more can be certified. Nine offline
 keys can then restart the registry, under the same id, from its newest certified checkpoint and the
 writes that the surviving disks show. Each party runs these four commands, in this order.
 docs/recovery.md has the whole procedure.`,
@@ -40,29 +45,29 @@ type surveyFile struct {
 	Survey []byte `json:"survey"`
 }
 
-func (a *app) rescueHaltCommand() *cobra.Command {
+func (a *App) rescueHaltCommand() *cobra.Command {
 	var out string
-	cmd := configured(&cobra.Command{
+	cmd := serve.Configured(&cobra.Command{
 		Use:   "halt",
 		Short: "Keep a stopped operator from starting, and write a survey of its disk",
 		Long: `Keep a stopped operator from starting until a rescue is applied, and write a survey of what its disk
 holds. Run it for each shard, on an empty directory too, and publish the surveys. They hold nothing secret.`,
 		Example: "  ark rescue halt --config 0.toml --out norway-0.survey",
-	}, func(_ context.Context, s *operatorSetup) error { return a.halt(s, out) })
+	}, func(_ context.Context, s *serve.OperatorSetup) error { return a.halt(s, out) })
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the survey to")
-	return required(cmd, "out")
+	return shell.Required(cmd, "out")
 }
 
-func (a *app) halt(s *operatorSetup, out string) error {
-	data, err := a.openData(s)
+func (a *App) halt(s *serve.OperatorSetup, out string) error {
+	data, err := a.serve.OpenData(s)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	if data.Left { // The key may be running at its new place.
-		return s.explainCustody(custody.ErrLeft)
+		return s.ExplainCustody(custody.ErrLeft)
 	}
-	survey, err := rescue.Halt(data, s.genesis, s.Shard, s.key)
+	survey, err := rescue.Halt(data, s.Registry, s.Shard, s.PrivateKey)
 	if err == nil && data.HasLog && data.Restored == "" {
 		err = data.Begin() // No copy from before the halt may pass for this directory.
 	}
@@ -70,21 +75,21 @@ func (a *app) halt(s *operatorSetup, out string) error {
 		return err
 	}
 	if err := files.WriteJSON(files.Create, out, surveyFile{surveyFormat, codec.Append(nil, survey)}); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
 	var checkpoint uint64
 	if survey.Checkpoint != nil {
 		checkpoint = survey.Checkpoint.Number
 	}
 	code := rescue.HaltCode(survey.Digest())
-	a.report(map[string]any{"file": out, "shard": s.Shard, "halt_code": code, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
-		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
-		a.printf("Take this to your offline machine, which signs only a plan of this halt: --halt-code %s", code)
+	a.Report(map[string]any{"file": out, "shard": s.Shard, "halt_code": code, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
+		a.Printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
+		a.Printf("Take this to your offline machine, which signs only a plan of this halt: --halt-code %s", code)
 		if survey.LacksCheckpoint() {
-			a.printf("That checkpoint is damaged or missing, so the plan needs a sound copy of the ledger. Failing that, it needs these pages.")
+			a.Printf("That checkpoint is damaged or missing, so the plan needs a sound copy of the ledger. Failing that, it needs these pages.")
 		}
 		if !survey.Remembers {
-			a.printf("It has no complete log. If this is not one of the disks that were lost, check the directory, and halt again.")
+			a.Printf("It has no complete log. If this is not one of the disks that were lost, check the directory, and halt again.")
 		}
 	})
 	return nil
@@ -95,12 +100,12 @@ func readSurvey(path string) (*rescue.Survey, error) {
 	if err := files.ReadLargeJSON(path, &file, maxRescueFile); err != nil {
 		return nil, err
 	}
-	if err := checkFormat(path, file.Format, surveyFormat); err != nil {
+	if err := shell.CheckFormat(path, file.Format, surveyFormat); err != nil {
 		return nil, err
 	}
 	survey := new(rescue.Survey)
 	if err := codec.Decode(file.Survey, survey); err != nil {
-		return nil, fail(exitInvalid, "%s: %w", path, err)
+		return nil, exit.Errorf(exit.Invalid, "%s: %w", path, err)
 	}
 	return survey, nil
 }
@@ -111,7 +116,7 @@ type planFlags struct {
 	fewLogs, newerCheckpoint, outgoing        bool
 }
 
-func (a *app) rescuePlanCommand() *cobra.Command {
+func (a *App) rescuePlanCommand() *cobra.Command {
 	var flags planFlags
 	var out string
 	cmd := &cobra.Command{
@@ -142,14 +147,14 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	// gain was measured; see journal/bugs/outgoing-not-halted.md.
 	cmd.Flags().BoolVar(&flags.outgoing, "despite-outgoing-operator", false, "go on although an operator that has just been replaced may still be running")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
-	return required(cmd, "ledger", "out")
+	return shell.Required(cmd, "ledger", "out")
 }
 
-func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
+func (a *App) planRescue(surveys []string, flags planFlags, out string) error {
 	if _, err := os.Stat(out); err == nil { // found out now, and not after the ledger has been read
-		return explainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
+		return shell.ExplainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
 	}
-	v, err := a.verifier()
+	v, err := a.Verifier()
 	if err != nil {
 		return err
 	}
@@ -175,10 +180,10 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	}
 	warnings, err := rescue.Learn(v, sources)
 	for _, warning := range warnings {
-		a.notef("warning: %s", oneLine(warning))
+		a.Notef("warning: %s", shell.OneLine(warning))
 	}
 	if err != nil {
-		return fail(exitRefused, "%w", err)
+		return exit.Errorf(exit.Refused, "%w", err)
 	}
 	sources.Operators, err = replaceSeats(v.Roster(), flags.replacements)
 	if err != nil {
@@ -191,40 +196,40 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	made, err := rescue.NewPlan(v, sources)
 	switch {
 	case errors.Is(err, rescue.ErrMissingSurvey):
-		return fail(exitRefused, "%w.\nWait for every party that can still halt. For each whose disks are gone, or that the signers will not wait for, add --lost OPERATOR.", err)
+		return exit.Errorf(exit.Refused, "%w.\nWait for every party that can still halt. For each whose disks are gone, or that the signers will not wait for, add --lost OPERATOR.", err)
 	case errors.Is(err, rescue.ErrFewLogs):
-		return fail(exitRefused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
+		return exit.Errorf(exit.Refused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
 	case errors.Is(err, rescue.ErrOutgoingOperator):
-		return fail(exitRefused, "%w.\nHave that key halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
+		return exit.Errorf(exit.Refused, "%w.\nHave that key halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
 	case errors.Is(err, rescue.ErrNewerCheckpoint):
-		return fail(exitRefused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
+		return exit.Errorf(exit.Refused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
 			"That carries over the writes in their sound pages. It gives up any others in between, and cannot list them.", err)
 	case err != nil:
-		return fail(exitRefused, "%w", err)
+		return exit.Errorf(exit.Refused, "%w", err)
 	}
 	for _, o := range made.Omissions {
-		a.notef("warning: %s", oneLine(fmt.Sprintf("%s is passed over, and the plan does not have that %s version %d: %s",
+		a.Notef("warning: %s", shell.OneLine(fmt.Sprintf("%s is passed over, and the plan does not have that %s version %d: %s",
 			origins[o.Certified], o.Record.Name, o.Record.Version, o.Why)))
 	}
 	p := newPlan(v, made)
 	if err := files.WriteJSON(files.Create, out, p); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
 	a.reportPlan(p, out)
 	return nil
 }
 
 // handIn adds the certificates in some files to a plan's sources, those in saved lookups too. It returns the file from which each has come.
-func (a *app) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certified]string, error) {
+func (a *App) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certified]string, error) {
 	origins := map[*cert.Certified]string{}
 	for _, path := range paths {
-		file, err := parseCertFile(path)
+		file, err := certfile.Parse(path)
 		if err != nil {
 			return nil, err
 		}
 		certificates := append(file.Certificates, certificatesIn(file.Lookups)...)
 		if len(certificates) == 0 {
-			a.notef("warning: %s has no name's record, so nothing but its changes of roster can be used", path)
+			a.Notef("warning: %s has no name's record, so nothing but its changes of roster can be used", path)
 		}
 		for _, c := range certificates {
 			origins[c] = path
@@ -255,7 +260,7 @@ func findSeats(r *roster.Roster, operators []string) (seats roster.Set, _ error)
 			return 0, err
 		}
 		if seat < 0 || seat >= len(r.Operators) {
-			return 0, fail(exitUsage, "there is no seat %d", seat)
+			return 0, exit.Errorf(exit.Usage, "there is no seat %d", seat)
 		}
 		seats = seats.With(seat)
 	}
@@ -272,13 +277,13 @@ func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Opera
 			return nil, err
 		}
 		if path == "" || seat < 0 || seat >= len(operators) {
-			return nil, fail(exitUsage, "--replace takes OPERATOR=SEAT-FILE, and %q is not that", replacement)
+			return nil, exit.Errorf(exit.Usage, "--replace takes OPERATOR=SEAT-FILE, and %q is not that", replacement)
 		}
 		if earlier, twice := replaced[seat]; twice {
-			return nil, fail(exitUsage, "%q and %q both mean seat %d, which is called %q", earlier, name, seat, current.Operators[seat].Name)
+			return nil, exit.Errorf(exit.Usage, "%q and %q both mean seat %d, which is called %q", earlier, name, seat, current.Operators[seat].Name)
 		}
 		replaced[seat] = name
-		operators[seat], err = readSeat(path)
+		operators[seat], err = serve.ReadSeat(path)
 		if err != nil {
 			return nil, err
 		}
@@ -304,7 +309,7 @@ func sameFile(a, b string) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
-func (a *app) rescueSignCommand() *cobra.Command {
+func (a *App) rescueSignCommand() *cobra.Command {
 	var keyFiles, codes []string
 	var review bool
 	cmd := &cobra.Command{
@@ -321,7 +326,7 @@ The plan of a rescue that was called off would give up all writes since. So give
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, review) },
 	}
-	registerKeys(cmd, &keyFiles)
+	home.RegisterKeys(cmd, &keyFiles)
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
 	// there to sign. Give it while the parties compare fingerprints. No gain was measured; journal/rescue.md says why they should compare
@@ -330,8 +335,8 @@ The plan of a rescue that was called off would give up all writes since. So give
 	return cmd
 }
 
-func (a *app) signPlan(path string, keyFiles, codes []string, review bool) error {
-	v, err := a.verifier()
+func (a *App) signPlan(path string, keyFiles, codes []string, review bool) error {
+	v, err := a.Verifier()
 	if err != nil {
 		return err
 	}
@@ -343,7 +348,7 @@ func (a *app) signPlan(path string, keyFiles, codes []string, review bool) error
 		a.reportPlan(p, path)
 		return nil
 	}
-	keys, err := a.keys(keyFiles)
+	keys, err := a.Keys(keyFiles)
 	if err != nil {
 		return err
 	}
@@ -365,17 +370,17 @@ func (a *app) signPlan(path string, keyFiles, codes []string, review bool) error
 	return nil
 }
 
-func (a *app) signPlanWith(p *plan, key record.Signer) error {
+func (a *App) signPlanWith(p *plan, key record.Signer) error {
 	// The note is durable before the signature exists. It binds the key until there has been a rescue, whatever else the roster
 	// has done: liars could otherwise have a second plan signed by showing a change that they had hidden.
-	note := a.registryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
+	note := a.RegistryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
 	fingerprint := p.fingerprint().String() + "\n"
 	err := files.Create(note, []byte(fingerprint), 0o644)
 	if errors.Is(err, os.ErrExist) {
 		var signed []byte
 		signed, err = os.ReadFile(note)
 		if err == nil && string(signed) != fingerprint {
-			return fail(exitRefused, "this key has signed another plan, %.16s, as %s records. Two would split the registry.", signed, note)
+			return exit.Errorf(exit.Refused, "this key has signed another plan, %.16s, as %s records. Two would split the registry.", signed, note)
 		}
 	}
 	if err != nil {
@@ -391,7 +396,7 @@ type applyFlags struct {
 	unsurveyed bool
 }
 
-func (a *app) rescueApplyCommand() *cobra.Command {
+func (a *App) rescueApplyCommand() *cobra.Command {
 	var flags applyFlags
 	cmd := &cobra.Command{
 		Use:   "apply PLAN...",
@@ -402,7 +407,9 @@ Like "ark operator init", it declares that this key has signed nothing since. Af
 do not halt and apply again: just use "ark operator run". To an operator that has run, it only adds --ledger.`,
 		Example: "  ark rescue apply signed/*.json --config 0.toml --ledger from-kenya",
 	}
-	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), flags) })
+	serve.Configured(cmd, func(_ context.Context, s *serve.OperatorSetup) error {
+		return a.applyPlan(s, cmd.Flags().Args(), flags)
+	})
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name more if it is damaged")
 	// --despite-unsurveyed lets a party that halted after the plan was made be one of those that restart. It is off because the plan of a rescue
@@ -412,8 +419,8 @@ do not halt and apply again: just use "ark operator run". To an operator that ha
 	return cmd
 }
 
-func (a *app) applyPlan(s *operatorSetup, paths []string, flags applyFlags) error {
-	v := cert.NewOperatorVerifier(s.genesis)
+func (a *App) applyPlan(s *serve.OperatorSetup, paths []string, flags applyFlags) error {
+	v := cert.NewOperatorVerifier(s.Registry)
 	p, err := readPlans(v, paths...)
 	if err != nil {
 		return err
@@ -421,27 +428,27 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, flags applyFlags) erro
 	if err := p.follow(); err != nil {
 		return err
 	}
-	if _, seated := p.after.Seat(s.key.Public()); !seated {
-		return fail(exitUsage, "the key in %s has no seat in the rescue's roster", s.Key)
+	if _, seated := p.after.Seat(s.PrivateKey.Public()); !seated {
+		return exit.Errorf(exit.Usage, "the key in %s has no seat in the rescue's roster", s.Key)
 	}
 	carried, err := p.records(s.Shard)
 	if err != nil {
-		return fail(exitInvalid, "%s: %w", paths[0], err)
+		return exit.Errorf(exit.Invalid, "%s: %w", paths[0], err)
 	}
-	data, err := a.openData(s)
+	data, err := a.serve.OpenData(s)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	// Whatever the directory holds now, the keep remembers. Apply itself refuses a directory that has not halted.
 	if data.RanUnder >= p.after.Version() && errors.Is(members.CheckNotHalted(data), members.ErrHalted) {
-		return fail(exitRefused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
+		return exit.Errorf(exit.Refused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
 	}
 	if err := guardUnsurveyed(s, data, p, flags.unsurveyed); err != nil {
 		return err
 	}
 	if err := data.Begin(); err != nil {
-		return s.explainCustody(err)
+		return s.ExplainCustody(err)
 	}
 	var sources []disk.FS
 	for _, path := range flags.ledgers {
@@ -458,21 +465,21 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, flags applyFlags) erro
 	reached, err := rescue.Apply(data, v, s.Shard, carried, sources...)
 	switch {
 	case errors.Is(err, rescue.ErrHaltedAgain):
-		return fail(exitRefused, "%w.\nIf that was for another rescue, apply the plan of that one. If it was a mistake, and nobody has signed a plan that has the new survey, "+
+		return exit.Errorf(exit.Refused, "%w.\nIf that was for another rescue, apply the plan of that one. If it was a mistake, and nobody has signed a plan that has the new survey, "+
 			"delete the file \"halted\" in %s, and start the operator.", err, s.Data)
 	case errors.Is(err, rescue.ErrApplied) && reached:
-		a.notef("%v, so only its ledger has been brought up", err)
+		a.Notef("%v, so only its ledger has been brought up", err)
 	case errors.Is(err, rescue.ErrApplied):
-		return fail(exitRefused, "%w. Use \"ark operator run\".", err)
+		return exit.Errorf(exit.Refused, "%w. Use \"ark operator run\".", err)
 	case errors.Is(err, rescue.ErrOtherChange):
-		return fail(exitRefused, "%w, so it cannot be one of those that restart.\nOnce they are live, delete the file \"halted\" in %s, and start it: it will rejoin.", err, s.Data)
+		return exit.Errorf(exit.Refused, "%w, so it cannot be one of those that restart.\nOnce they are live, delete the file \"halted\" in %s, and start it: it will rejoin.", err, s.Data)
 	case errors.Is(err, rescue.ErrOtherChain):
-		return fail(exitRefused, "%w.\nDo not start it as it is: clients that reached it would see two chains of rosters, and stop.\n"+
+		return exit.Errorf(exit.Refused, "%w.\nDo not start it as it is: clients that reached it would see two chains of rosters, and stop.\n"+
 			"Ask the other operators whether they have signed this plan, since retired offline keys could have forged it.\n"+
 			"If they have, wait until they are live, and get their changes of roster (\"ark roster show --out\") for the file genesis.rosters.\n"+
-			"Then move away all that is in %s and in %s, and start it without \"init\": it will rejoin.", err, s.Data, s.paths().Keep)
+			"Then move away all that is in %s and in %s, and start it without \"init\": it will rejoin.", err, s.Data, s.Paths().Keep)
 	case errors.Is(err, rescue.ErrNotHalted):
-		return fail(exitRefused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
+		return exit.Errorf(exit.Refused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
 	case err != nil:
 		return err
 	default:
@@ -480,22 +487,22 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, flags applyFlags) erro
 			return err
 		}
 	}
-	if err := s.openRosters(data); err != nil {
+	if err := s.OpenRosters(data); err != nil {
 		return err
 	}
-	a.report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {
+	a.Report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {
 		if !reached {
-			a.printf("The ledger is damaged, or is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
-			a.printf("If none serves it, stop the operator and apply again with --ledger.")
+			a.Printf("The ledger is damaged, or is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
+			a.Printf("If none serves it, stop the operator and apply again with --ledger.")
 		}
-		a.printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())
+		a.Printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())
 	})
 	return nil
 }
 
 // guardUnsurveyed refuses a halted directory whose survey the plan was not made from, since it may hold writes that the plan neither keeps
 // nor lists. If it is told to go on, it keeps a copy of the log. The ledger sets aside by itself whatever pages it gives up.
-func guardUnsurveyed(s *operatorSetup, data disk.FS, p *plan, goOn bool) error {
+func guardUnsurveyed(s *serve.OperatorSetup, data disk.FS, p *plan, goOn bool) error {
 	if err := members.CheckNotHalted(data); !errors.Is(err, members.ErrHalted) {
 		return err // Applying the plan discards no log then.
 	}
@@ -509,7 +516,7 @@ func guardUnsurveyed(s *operatorSetup, data disk.FS, p *plan, goOn bool) error {
 	if goOn {
 		return wal.CopyAside(data)
 	}
-	return fail(exitRefused, "not every copy of the plan shows that it was made from the present halt of %s, so it may give up writes that are there. It keeps checkpoint %d.\n"+
+	return exit.Errorf(exit.Refused, "not every copy of the plan shows that it was made from the present halt of %s, so it may give up writes that are there. It keeps checkpoint %d.\n"+
 		"If it is the plan of a rescue that was called off, let no client or operator see it, and tell the other parties.\n"+
 		"If they confirm that it is of this rescue, as when you have halted too late for it, add --despite-unsurveyed.", s.Data, p.change.Rescue.Restarts[s.Shard].From)
 }

@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"encoding/json"
@@ -10,10 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -28,12 +31,12 @@ func newParties(t *testing.T) *parties {
 	p := &parties{t, map[string]string{}}
 	var operators []roster.Operator
 	for seat := range 4 {
-		key, offline := must(keyfile.Generate(fmt.Sprint("operator", seat))), must(keyfile.Generate(fmt.Sprint("offline", seat)))
+		key, offline := clitest.Must(keyfile.Generate(fmt.Sprint("operator", seat))), clitest.Must(keyfile.Generate(fmt.Sprint("offline", seat)))
 		operators = append(operators, roster.Operator{Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: offline.Public(), Addrs: []string{"a:1"}})
 		config := fmt.Appendf(nil, "genesis = 'genesis.json'\nkey = 'operator%d'\ndata = 'data%[1]d'\nlisten = '127.0.0.1:1'\n", seat)
-		must(0, os.WriteFile(fmt.Sprint(seat, ".toml"), config, 0o600))
+		clitest.Must(0, os.WriteFile(fmt.Sprint(seat, ".toml"), config, 0o600))
 	}
-	must(0, files.WriteJSON(files.Create, "genesis.json", &roster.Genesis{Roster: must(roster.New("test", operators))}))
+	clitest.Must(0, files.WriteJSON(files.Create, "genesis.json", &roster.Genesis{Roster: clitest.Must(roster.New("test", operators))}))
 	for seat := range 4 {
 		p.do("operator init --config %d.toml", seat)
 	}
@@ -42,7 +45,7 @@ func newParties(t *testing.T) *parties {
 
 func (p *parties) try(format string, args ...any) (string, error) {
 	var output strings.Builder
-	root := (&app{stdout: &output, stderr: io.Discard, opened: map[string]record.Signer{}}).root()
+	root := clitest.Root(&home.Home{Shell: &shell.Shell{Stdout: &output, Stderr: io.Discard}})
 	root.SetArgs(strings.Fields(fmt.Sprintf(format, args...) + " --home home --genesis genesis.json"))
 	err := root.ExecuteContext(p.t.Context())
 	return output.String(), err
@@ -59,7 +62,7 @@ func (p *parties) do(format string, args ...any) string {
 
 func (p *parties) refused(reason, format string, args ...any) {
 	p.t.Helper()
-	if _, err := p.try(format, args...); exitCode(err) != exitRefused || !strings.Contains(err.Error(), reason) {
+	if _, err := p.try(format, args...); exit.Of(err) != exit.Refused || !strings.Contains(err.Error(), reason) {
 		p.t.Fatalf("%s: want a refusal with %q, got %v", fmt.Sprintf(format, args...), reason, err)
 	}
 }
@@ -71,14 +74,14 @@ func (p *parties) halt(occasion string) {
 			Code string `json:"halt_code"`
 		}
 		file := fmt.Sprint(occasion, seat)
-		must(0, json.Unmarshal([]byte(p.do("rescue halt --config %d.toml --out %s --json", seat, file)), &said))
+		clitest.Must(0, json.Unmarshal([]byte(p.do("rescue halt --config %d.toml --out %s --json", seat, file)), &said))
 		p.codes[file] = said.Code
 	}
 }
 
 func (p *parties) callOff() {
 	for seat := range 4 {
-		must(0, os.Remove(fmt.Sprintf("data%d/halted", seat)))
+		clitest.Must(0, os.Remove(fmt.Sprintf("data%d/halted", seat)))
 	}
 }
 
@@ -90,8 +93,8 @@ func (p *parties) sign(plan, occasion string) {
 }
 
 func contentsOf(pattern string) (contents []string) {
-	for _, name := range must(filepath.Glob(pattern)) {
-		contents = append(contents, string(must(os.ReadFile(name))))
+	for _, name := range clitest.Must(filepath.Glob(pattern)) {
+		contents = append(contents, string(clitest.Must(os.ReadFile(name))))
 	}
 	return contents
 }
@@ -108,7 +111,7 @@ func TestAKeySignsOnlyAPlanOfItsPartysPresentHalt(t *testing.T) {
 	p.refused("earlier halt", "rescue sign called-off --key offline0 --halt-code %s", p.codes["new0"])
 	p.refused("earlier halt", "rescue sign mixed --key offline0 --halt-code %s --halt-code %s", p.codes["new0"], p.codes["new1"])
 	p.refused("earlier halt", "rescue sign mixed --key offline1 --key offline0 --halt-code %s", p.codes["new1"])
-	if notes := must(filepath.Glob("home/*/rescue-*")); len(notes) > 0 {
+	if notes := clitest.Must(filepath.Glob("home/*/rescue-*")); len(notes) > 0 {
 		t.Error("a key has been bound to a plan that it did not sign")
 	}
 	p.sign("present", "new")
@@ -143,7 +146,7 @@ func TestApplyLeavesAloneADirectoryThatHasHaltedSinceThePlan(t *testing.T) {
 	p.halt("new")
 	// The signatures do not cover the codes.
 	forged := strings.ReplaceAll(contentsOf("called-off")[0], p.codes["old3"], p.codes["new3"])
-	must(0, os.WriteFile("liars", []byte(forged), 0o600))
+	clitest.Must(0, os.WriteFile("liars", []byte(forged), 0o600))
 	before := contentsOf("data3/*")
 	for _, copies := range []string{"called-off", "liars called-off", "called-off liars"} {
 		p.refused("present halt", "rescue apply %s --config 3.toml", copies)
@@ -180,7 +183,7 @@ func TestALateComerAppliesAPlanWhenToldToAndKeepsItsLog(t *testing.T) {
 
 func TestAHaltByAnEarlierBuildCanBeRepeated(t *testing.T) {
 	p := newParties(t)
-	must(0, os.WriteFile("data0/halted", disk.Format{Kind: "halted", Version: 1}.Line(), 0o600))
+	clitest.Must(0, os.WriteFile("data0/halted", disk.Format{Kind: "halted", Version: 1}.Line(), 0o600))
 	p.halt("survey")
 	p.do("rescue plan survey0 survey1 survey2 survey3 --ledger data0 --out plan")
 	p.sign("plan", "survey")

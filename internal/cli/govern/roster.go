@@ -1,8 +1,7 @@
-package cli
+package govern
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -11,38 +10,30 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/files"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/serve"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/roster"
 )
 
-func (a *app) rosterCommand() *cobra.Command {
-	sign := a.signCommand()
+func (a *App) RosterCommand() *cobra.Command {
+	sign := a.own.SignCommand()
 	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
-	submit := a.submitCommand()
+	submit := a.own.SubmitCommand()
 	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off because the command
 	// cannot check the promise, and the registry stops if it is broken. Give it only if both of the conditions in its help hold. No gain
 	// was measured; see journal/changing-the-roster.md and journal/bugs/moved-seat-counted.md.
-	submit.Flags().BoolVar(&a.handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
-	return group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
+	submit.Flags().BoolVar(&a.own.Handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
+	return shell.Group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
 of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.
 docs/operating.md has the whole procedure.`,
 		a.rosterShowCommand(), a.rosterProposeCommand(), a.rosterAmendCommand(), sign, submit)
 }
 
-// newestRoster returns the roster, proven fresh.
-func newestRoster(ctx context.Context, c *client.Client) (*roster.Roster, error) {
-	result, err := c.Lookup(ctx, record.RosterName)
-	if err != nil {
-		return nil, fail(exitUnavailable, "cannot read the roster: %w\nSee \"ark status\".", err)
-	}
-	if result.Record == nil {
-		return c.Verifier().Genesis().Roster, nil
-	}
-	return roster.Parse(result.Record)
-}
-
-func (a *app) rosterShowCommand() *cobra.Command {
+func (a *App) rosterShowCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
 		Use:   "show",
@@ -56,8 +47,8 @@ genesis.json also follows those in a genesis.rosters beside it.`,
 		Example: "  ark roster show --out genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				newest, err := newestRoster(ctx, c)
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				newest, err := home.NewestRoster(ctx, c)
 				if err != nil {
 					return err
 				}
@@ -66,10 +57,10 @@ genesis.json also follows those in a genesis.rosters beside it.`,
 						return err
 					}
 				}
-				view := viewRecord(newest.Record)
-				a.report(view, func() {
-					a.printf("Roster %d", view.Version)
-					a.printRecord(view)
+				view := shell.ViewRecord(newest.Record)
+				a.Report(view, func() {
+					a.Printf("Roster %d", view.Version)
+					a.PrintRecord(view)
 				})
 				return nil
 			})
@@ -83,13 +74,13 @@ genesis.json also follows those in a genesis.rosters beside it.`,
 // keys can certify a change again with other signatures, and the next change would not follow that.
 func handOut(v *cert.Verifier, proven *roster.Roster, path string) error {
 	if held := v.RosterAt(proven.Version()); held != nil && held.Record.Digest() != proven.Record.Digest() {
-		return fail(exitInvalid, "nothing was saved: the change to roster %d that is known here has other signatures than the registry's, so a retired key has leaked.\n"+
+		return exit.Errorf(exit.Invalid, "nothing was saved: the change to roster %d that is known here has other signatures than the registry's, so a retired key has leaked.\n"+
 			"Get the changes from an operator's own genesis.rosters, or try again with an empty --home.", proven.Version())
 	}
 	if strings.HasSuffix(path, ".json") {
 		return writeGenesis(v, path)
 	}
-	return writeCertFile(v, path, cert.File{})
+	return certfile.Write(v, path, cert.File{})
 }
 
 // writeGenesis writes the genesis file with all the changes of roster that v knows. It replaces nothing but the same registry's file.
@@ -108,10 +99,10 @@ func writeGenesis(v *cert.Verifier, path string) error {
 			return err == nil && old.ID() == v.ID()
 		})
 	}
-	return explainExists(files.WriteJSON(update, path, &genesis))
+	return shell.ExplainExists(files.WriteJSON(update, path, &genesis))
 }
 
-func (a *app) rosterProposeCommand() *cobra.Command {
+func (a *App) rosterProposeCommand() *cobra.Command {
 	var replace, out string
 	cmd := &cobra.Command{
 		Use:   "propose SEAT-FILE --replace OPERATOR --out DRAFT",
@@ -121,12 +112,12 @@ The same serves for an operator's new key or new address.`,
 		Example: "  ark roster propose norway.json --replace iceland --out change.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			newcomer, err := readSeat(args[0])
+			newcomer, err := serve.ReadSeat(args[0])
 			if err != nil {
 				return err
 			}
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				newest, err := newestRoster(ctx, c)
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				newest, err := home.NewestRoster(ctx, c)
 				if err != nil {
 					return err
 				}
@@ -141,13 +132,13 @@ The same serves for an operator's new key or new address.`,
 				if err != nil {
 					return err
 				}
-				return a.propose(c.Verifier(), out, next, newest.Record, nil)
+				return a.own.Propose(c.Verifier(), out, next, newest.Record, nil)
 			})
 		},
 	}
 	cmd.Flags().StringVar(&replace, "replace", "", "the `operator` that leaves: its name, or its seat's number")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the draft to")
-	return required(cmd, "replace", "out")
+	return shell.Required(cmd, "replace", "out")
 }
 
 // findSeat takes an operator's name, or else a seat's number. Names come first, since a liar may have chosen another's number for one.
@@ -156,11 +147,11 @@ func findSeat(r *roster.Roster, operator string) (int, error) {
 	case len(seats) == 1:
 		return seats[0], nil
 	case len(seats) > 1:
-		return 0, fail(exitUsage, "the seats %v are all called %q, so give a seat's number", seats, operator)
+		return 0, exit.Errorf(exit.Usage, "the seats %v are all called %q, so give a seat's number", seats, operator)
 	}
 	seat, err := strconv.Atoi(operator)
 	if err != nil {
-		return 0, fail(exitUsage, "no operator is called %q. See \"ark roster show\".", operator)
+		return 0, exit.Errorf(exit.Usage, "no operator is called %q. See \"ark roster show\".", operator)
 	}
 	return seat, nil
 }
@@ -169,7 +160,7 @@ func findSeat(r *roster.Roster, operator string) (int, error) {
 func checkNameIsFree(operators []roster.Operator, seat int, name string) error {
 	for _, other := range seatsCalled(operators, name) {
 		if other != seat {
-			return fail(exitUsage, "there is already an operator called %q, in seat %d", name, other)
+			return exit.Errorf(exit.Usage, "there is already an operator called %q, in seat %d", name, other)
 		}
 	}
 	return nil
@@ -182,18 +173,4 @@ func seatsCalled(operators []roster.Operator, name string) (seats []int) {
 		}
 	}
 	return seats
-}
-
-// printRosterChange shows all that differs: the rules, and names and addresses in several seats, may change along with a key.
-func (a *app) printRosterChange(before, after *roster.Roster) {
-	if before.Rules != after.Rules {
-		a.field("rules were", describeRules(before.Rules))
-		a.field("become", describeRules(after.Rules))
-	}
-	for seat, was := range before.Operators {
-		if now := after.Operators[seat]; fmt.Sprintf("%q", was) != fmt.Sprintf("%q", now) {
-			a.field(fmt.Sprint("seat ", seat, " was"), describeOperator(was))
-			a.field("becomes", describeOperator(now))
-		}
-	}
 }

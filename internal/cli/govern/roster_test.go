@@ -1,34 +1,36 @@
-package cli
+package govern
 
 import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/roster"
 )
 
 // People choose an operator by its name, and evidence shows only that.
 func TestANewcomerCannotHaveTheNameOfAnotherSeat(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "keygen", u.file("operator.key"))
-	u.want(exitOK, "keygen", u.file("offline.key"))
-	u.want(exitOK, "operator", "seat", "--name", "operator-1", "--country", "NO", "--addr", "192.0.2.1:7000",
-		"--key", u.file("operator.key"), "--offline-key", u.file("offline.pub"), "--out", u.file("seat.json"))
-	propose := []string{"roster", "propose", u.file("seat.json"), "--out", u.file("change.json"), "--replace"}
-	if output := u.want(exitUsage, append(propose, "operator-2")...); !strings.Contains(output, "already an operator called") {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("operator.key"))
+	u.Want(exit.OK, "keygen", u.File("offline.key"))
+	u.Want(exit.OK, "operator", "seat", "--name", "operator-1", "--country", "NO", "--addr", "192.0.2.1:7000",
+		"--key", u.File("operator.key"), "--offline-key", u.File("offline.pub"), "--out", u.File("seat.json"))
+	propose := []string{"roster", "propose", u.File("seat.json"), "--out", u.File("change.json"), "--replace"}
+	if output := u.Want(exit.Usage, append(propose, "operator-2")...); !strings.Contains(output, "already an operator called") {
 		t.Error(output)
 	}
-	u.want(exitOK, append(propose, "operator-1")...)
+	u.Want(exit.OK, append(propose, "operator-1")...)
 }
 
 func TestARescueCannotGiveTwoSeatsOneName(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "keygen", u.file("operator.key"))
-	u.want(exitOK, "keygen", u.file("offline.key"))
-	u.want(exitOK, "operator", "seat", "--name", "operator-1", "--country", "NO", "--addr", "192.0.2.1:7000",
-		"--key", u.file("operator.key"), "--offline-key", u.file("offline.pub"), "--out", u.file("seat.json"))
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("operator.key"))
+	u.Want(exit.OK, "keygen", u.File("offline.key"))
+	u.Want(exit.OK, "operator", "seat", "--name", "operator-1", "--country", "NO", "--addr", "192.0.2.1:7000",
+		"--key", u.File("operator.key"), "--offline-key", u.File("offline.pub"), "--out", u.File("seat.json"))
 	for leaving, want := range map[string]bool{"operator-1": true, "operator-2": false} {
-		if _, err := replaceSeats(u.cluster.Genesis.Roster, []string{leaving + "=" + u.file("seat.json")}); (err == nil) != want {
+		if _, err := replaceSeats(u.Cluster.Genesis.Roster, []string{leaving + "=" + u.File("seat.json")}); (err == nil) != want {
 			t.Errorf("in the place of %s: %v", leaving, err)
 		}
 	}
@@ -36,13 +38,13 @@ func TestARescueCannotGiveTwoSeatsOneName(t *testing.T) {
 
 // With a liar called "3" in seat 2, both of these mean that seat. The rescue would leave seat 3 as it is, and drop a newcomer.
 func TestARescueCannotReplaceOneSeatTwice(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "keygen", u.file("operator.key"))
-	u.want(exitOK, "keygen", u.file("offline.key"))
-	u.want(exitOK, "operator", "seat", "--name", "norway", "--country", "NO", "--addr", "192.0.2.1:7000",
-		"--key", u.file("operator.key"), "--offline-key", u.file("offline.pub"), "--out", u.file("seat.json"))
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("operator.key"))
+	u.Want(exit.OK, "keygen", u.File("offline.key"))
+	u.Want(exit.OK, "operator", "seat", "--name", "norway", "--country", "NO", "--addr", "192.0.2.1:7000",
+		"--key", u.File("operator.key"), "--offline-key", u.File("offline.pub"), "--out", u.File("seat.json"))
 	r := &roster.Roster{Operators: []roster.Operator{{Name: "chile"}, {Name: "japan"}, {Name: "3"}, {Name: "kenya"}}}
-	if _, err := replaceSeats(r, []string{"2=" + u.file("seat.json"), "3=" + u.file("seat.json")}); exitCode(err) != exitUsage {
+	if _, err := replaceSeats(r, []string{"2=" + u.File("seat.json"), "3=" + u.File("seat.json")}); exit.Of(err) != exit.Usage {
 		t.Errorf("it ends with %v", err)
 	}
 }

@@ -1,14 +1,15 @@
-package cli
+package govern
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -39,32 +40,17 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 	set("rejoin-checkpoints", &rules.RejoinCheckpoints, f.given.RejoinCheckpoints)
 	if f.flags.Changed("unicode") {
 		rules.Unicode = f.given.Unicode
-		if err := checkUnicode(rules.Unicode); err != nil {
+		if err := shell.CheckUnicode(rules.Unicode); err != nil {
 			return rules, err
 		}
 	}
 	if err := rules.Check(); err != nil {
-		return rules, fail(exitUsage, "%w", err)
+		return rules, exit.Errorf(exit.Usage, "%w", err)
 	}
 	return rules, nil
 }
 
-// checkUnicode refuses to put a version of Unicode in the roster unless this release has it. If no release had it, every operator
-// would refuse claims until another change had put the rule back.
-func checkUnicode(version string) error {
-	if version == record.UnicodeVersion {
-		return nil
-	}
-	return fail(exitUsage, "this release has Unicode %s, and every operator that runs it would refuse all claims under a roster that demands %q.\n"+
-		"Use the release that the operators will run, and write its version exactly.", record.UnicodeVersion, version)
-}
-
-func describeRules(r roster.Rules) string {
-	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nafter three times in a row, a seat may rejoin once in %s; names are judged by Unicode %s",
-		r.ClaimBytes, r.UpdateBytes, counted(r.RejoinCheckpoints, "checkpoint"), oneLine(r.Unicode))
-}
-
-func (a *app) rosterAmendCommand() *cobra.Command {
+func (a *App) rosterAmendCommand() *cobra.Command {
 	var rules ruleFlags
 	var out string
 	cmd := &cobra.Command{
@@ -75,16 +61,16 @@ it is: see "ark roster show". The draft is signed and submitted as one from "pro
 		Example: "  ark roster amend --claim-bytes 100000 --out change.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })
 		},
 	}
 	rules.register(cmd, roster.Rules{})
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the draft to")
-	return required(cmd, "out")
+	return shell.Required(cmd, "out")
 }
 
-func (a *app) amend(ctx context.Context, c *client.Client, changes *ruleFlags, out string) error {
-	newest, err := newestRoster(ctx, c)
+func (a *App) amend(ctx context.Context, c *client.Client, changes *ruleFlags, out string) error {
+	newest, err := home.NewestRoster(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -93,11 +79,11 @@ func (a *app) amend(ctx context.Context, c *client.Client, changes *ruleFlags, o
 		return err
 	}
 	if rules == newest.Rules {
-		return fail(exitUsage, "that would change no rule. See \"ark roster show\", and \"ark roster amend --help\".")
+		return exit.Errorf(exit.Usage, "that would change no rule. See \"ark roster show\", and \"ark roster amend --help\".")
 	}
 	next, err := newest.Amend(rules)
 	if err != nil {
 		return err
 	}
-	return a.propose(c.Verifier(), out, next, newest.Record, nil)
+	return a.own.Propose(c.Verifier(), out, next, newest.Record, nil)
 }

@@ -1,4 +1,4 @@
-package cli
+package govern
 
 import (
 	"path/filepath"
@@ -6,8 +6,13 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/own"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -16,20 +21,20 @@ import (
 func TestAVersionOfUnicodeThatThisReleaseLacksIsNotPutInTheRoster(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{})
 	t.Setenv("ARK_GENESIS", "")
-	home := t.TempDir()
-	if err := files.WriteJSON(files.Create, filepath.Join(home, "genesis.json"), cluster.Genesis); err != nil {
+	dir := t.TempDir()
+	if err := files.WriteJSON(files.Create, filepath.Join(dir, "genesis.json"), cluster.Genesis); err != nil {
 		t.Fatal(err)
 	}
-	ark := func(args ...string) (exit, string) {
+	ark := func(args ...string) (exit.Code, string) {
 		var output strings.Builder
-		root := (&app{stdout: &output, stderr: &output, opened: map[string]record.Signer{}}).root()
-		root.SetArgs(append(args, "--home", home))
+		root := clitest.Root(&home.Home{Shell: &shell.Shell{Stdout: &output, Stderr: &output}})
+		root.SetArgs(append(args, "--home", dir))
 		if err := root.ExecuteContext(t.Context()); err != nil {
-			return exitCode(err), output.String() + err.Error()
+			return exit.Of(err), output.String() + err.Error()
 		}
-		return exitOK, output.String()
+		return exit.OK, output.String()
 	}
-	want := func(code exit, args ...string) string {
+	want := func(code exit.Code, args ...string) string {
 		t.Helper()
 		got, output := ark(args...)
 		if got != code {
@@ -37,15 +42,15 @@ func TestAVersionOfUnicodeThatThisReleaseLacksIsNotPutInTheRoster(t *testing.T) 
 		}
 		return output
 	}
-	want(exitOK, "keygen")
+	want(exit.OK, "keygen")
 	slip := strings.TrimSuffix(record.UnicodeVersion, ".0")
 
-	if code, output := ark("roster", "amend", "--unicode", slip, "--out", filepath.Join(home, "typed.json")); code != exitUsage {
+	if code, output := ark("roster", "amend", "--unicode", slip, "--out", filepath.Join(dir, "typed.json")); code != exit.Usage {
 		t.Errorf("the draft is made, with exit code %d:\n%s", code, output)
 	}
 
 	// The draft may also come from elsewhere, with a version that is well formed.
-	first, rules, path := cluster.Genesis.Roster, cluster.Genesis.Roster.Rules, filepath.Join(home, "change.json")
+	first, rules, path := cluster.Genesis.Roster, cluster.Genesis.Roster.Rules, filepath.Join(dir, "change.json")
 	rules.Unicode = "99.0.0"
 	next, err := first.Amend(rules)
 	if err != nil {
@@ -55,14 +60,14 @@ func TestAVersionOfUnicodeThatThisReleaseLacksIsNotPutInTheRoster(t *testing.T) 
 	for _, key := range cluster.OfflineKeys {
 		signers = append(signers, key)
 	}
-	elsewhere := &app{home: t.TempDir(), stdout: new(strings.Builder), stderr: new(strings.Builder)}
-	if err := elsewhere.propose(cert.NewVerifier(cluster.Genesis), path, next, first.Record, signers); err != nil {
+	elsewhere := own.New(&home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stdout: new(strings.Builder), Stderr: new(strings.Builder)}})
+	if err := elsewhere.Propose(cert.NewVerifier(cluster.Genesis), path, next, first.Record, signers); err != nil {
 		t.Fatal(err)
 	}
-	if code, output := ark("roster", "submit", path); code != exitUsage {
+	if code, output := ark("roster", "submit", path); code != exit.Usage {
 		t.Errorf("the change is sent, with exit code %d: %.30s", code, output)
 	}
-	if code, output := ark("claim", "shop", "--timeout", "8s"); code != exitOK {
+	if code, output := ark("claim", "shop", "--timeout", "8s"); code != exit.OK {
 		t.Errorf("the registry has stopped:\n%s", output)
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package home_test
 
 import (
 	"context"
@@ -13,9 +13,12 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/lab/inproc"
-	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -28,8 +31,8 @@ func TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken(
 		}
 	}
 	cluster := inproc.Start(t, inproc.Options{})
-	a := &app{home: t.TempDir(), stdout: io.Discard, stderr: io.Discard}
-	check(files.WriteJSON(files.Create, filepath.Join(a.home, "genesis.json"), cluster.Genesis))
+	a := &home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}
+	check(files.WriteJSON(files.Create, filepath.Join(a.Dir, "genesis.json"), cluster.Genesis))
 	honest, id, first := cluster.Client(), cluster.Genesis.ID(), cluster.Genesis.Roster
 	for range 2 {
 		present := honest.Verifier().Roster()
@@ -48,7 +51,7 @@ func TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken(
 	}
 	deceived := cert.NewVerifier(cluster.Genesis)
 	check(deceived.Follow(&cert.Certified{Record: forged.Record, Rescue: rescue}))
-	a.remember(deceived.Heard())
+	a.Remember(deceived.Heard())
 
 	lookUp := func(ctx context.Context, c *client.Client) error {
 		_, err := c.Lookup(ctx, "a.ark")
@@ -57,55 +60,36 @@ func TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken(
 	for slices.ContainsFunc(honest.Status(t.Context()), func(s client.Status) bool { return s.Roster < 3 }) {
 		time.Sleep(50 * time.Millisecond) // A server that knew only the first change would show a lone rival, which proves nothing.
 	}
-	if err := a.connected(t.Context(), lookUp); !errors.Is(err, cert.ErrForked) {
+	if err := a.Connected(t.Context(), lookUp); !errors.Is(err, cert.ErrForked) {
 		t.Fatalf("the command ends with %v", err)
 	}
-	if _, err := a.verifier(); !errors.Is(err, cert.ErrForked) {
+	if _, err := a.Verifier(); !errors.Is(err, cert.ErrForked) {
 		t.Fatalf("the next command starts with %v", err)
 	}
 
 	handed, err := (&cert.File{Changes: honest.Verifier().Changes(0)[:1]}).MarshalText()
 	check(err)
-	check(os.WriteFile(filepath.Join(a.home, "genesis.rosters"), handed, 0o644))
-	check(a.connected(t.Context(), lookUp))
-}
-
-// A DNS gateway uses a cached proof only while its roster stands. A fork leaves the newest roster as it is, although it may be forged.
-func TestNoRosterStandsAfterAFork(t *testing.T) {
-	g := ledgertest.New(t, 1)
-	v, err := cert.NewReader(g.Genesis())
-	g.Must(err)
-	next, err := g.Roster().Rescue(g.Roster().Operators)
-	g.Must(err)
-	for number, stands := range []bool{true, false} {
-		rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 + uint64(number)}}}}
-		for key := range v.Size().Quorum() {
-			rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
-		}
-		err := v.Follow(&cert.Certified{Record: next.Record, Rescue: rescue})
-		if got := standingRoster(v)(); (got != nil) != stands {
-			t.Errorf("after rescue %d, which gives %v, the roster that stands is %v", number, err, got)
-		}
-	}
+	check(os.WriteFile(filepath.Join(a.Dir, "genesis.rosters"), handed, 0o644))
+	check(a.Connected(t.Context(), lookUp))
 }
 
 // Retired keys can certify the newest change again with another offline key's signature in it. That verifies all that the true one does,
 // but the next change does not follow it. So whoever was handed it would hear of no further retirement.
 func TestATwinOfTheNewestChangeIsNotHandedOut(t *testing.T) {
-	u := newUser(t)
-	id, first := u.cluster.Genesis.ID(), u.cluster.Genesis.Roster
-	next := must(first.Amend(first.Rules))
-	must(u.cluster.Client().ChangeRoster(t.Context(), must(next.Sign(id, first.Record, u.cluster.OfflineKeys[:3]...))))
-	twin := &cert.Certified{Record: must(next.Sign(id, first.Record, u.cluster.OfflineKeys[1:]...))}
+	u := clitest.NewUser(t)
+	id, first := u.Cluster.Genesis.ID(), u.Cluster.Genesis.Roster
+	next := clitest.Must(first.Amend(first.Rules))
+	clitest.Must(u.Cluster.Client().ChangeRoster(t.Context(), clitest.Must(next.Sign(id, first.Record, u.Cluster.OfflineKeys[:3]...))))
+	twin := &cert.Certified{Record: clitest.Must(next.Sign(id, first.Record, u.Cluster.OfflineKeys[1:]...))}
 	twin.Certificate = &cert.Quorum{Entry: cert.EarlyEntry(twin.Record)}
-	for seat, key := range u.cluster.Keys[:3] {
+	for seat, key := range u.Cluster.Keys[:3] {
 		batch := cert.NewBatch(id, key, cert.Header{Roster: 1, Seat: seat}, []cert.Entry{twin.Certificate.Entry})
 		twin.Certificate.Members = append(twin.Certificate.Members, batch.Signed(0).Member)
 	}
-	(&app{home: u.home, stdout: io.Discard, stderr: io.Discard}).remember([]*cert.Certified{twin})
+	(&home.Home{Dir: u.Dir, Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).Remember([]*cert.Certified{twin})
 
-	u.want(exitOK, "claim", "shop")
-	if output := u.want(exitInvalid, "roster", "show", "--out", u.file("handed.rosters")); !strings.Contains(output, "nothing was saved") {
+	u.Want(exit.OK, "claim", "shop")
+	if output := u.Want(exit.Invalid, "roster", "show", "--out", u.File("handed.rosters")); !strings.Contains(output, "nothing was saved") {
 		t.Errorf("it does not say why:\n%s", output)
 	}
 }

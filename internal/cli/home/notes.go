@@ -1,18 +1,19 @@
-package cli
+package home
 
 import (
 	"errors"
 	"os"
 	"strings"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // A note is a small text file that the home directory keeps about a name. Its first line names its format.
 const seenFormat, keysFormat, wantedFormat = "ark/seen/1", "ark/keys/1", "ark/wanted/1"
 
-// readNote returns what follows a note's first line. A note that does not exist is empty.
-func readNote(path, format string) (string, error) {
+// ReadNote returns what follows a note's first line. A note that does not exist is empty.
+func ReadNote(path, format string) (string, error) {
 	text, err := files.Read(path, files.MaxJSON)
 	if errors.Is(err, os.ErrNotExist) {
 		return "", nil
@@ -21,15 +22,15 @@ func readNote(path, format string) (string, error) {
 		return "", err
 	}
 	named, body, _ := strings.Cut(string(text), "\n")
-	if err := checkFormat(path, named, format); err != nil {
+	if err := shell.CheckFormat(path, named, format); err != nil {
 		return "", err
 	}
 	return body, nil
 }
 
-// writeNote replaces a note, unless the one that is there is of another format.
-func writeNote(path, format string, body []byte) error {
-	if _, err := readNote(path, format); err != nil {
+// WriteNote replaces a note, unless the one that is there is of another format.
+func WriteNote(path, format string, body []byte) error {
+	if _, err := ReadNote(path, format); err != nil {
 		return err
 	}
 	return files.Replace(path, append([]byte(format+"\n"), body...), 0o644)

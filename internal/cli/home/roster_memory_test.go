@@ -1,4 +1,4 @@
-package cli
+package home_test
 
 import (
 	"context"
@@ -11,8 +11,12 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
 )
@@ -21,11 +25,11 @@ import (
 // on disk before they act on it, or they start again with keys that have been retired.
 func TestARosterIsRememberedBeforeTheCommandActsOnIt(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{})
-	a := &app{home: t.TempDir(), stdout: io.Discard, stderr: io.Discard}
-	if err := files.WriteJSON(files.Create, filepath.Join(a.home, "genesis.json"), cluster.Genesis); err != nil {
+	a := &home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}
+	if err := files.WriteJSON(files.Create, filepath.Join(a.Dir, "genesis.json"), cluster.Genesis); err != nil {
 		t.Fatal(err)
 	}
-	err := a.connected(t.Context(), func(ctx context.Context, c *client.Client) error {
+	err := a.Connected(t.Context(), func(ctx context.Context, c *client.Client) error {
 		first, rules := cluster.Genesis.Roster, cluster.Genesis.Roster.Rules
 		rules.RejoinCheckpoints++
 		next, err := first.Amend(rules)
@@ -43,7 +47,7 @@ func TestARosterIsRememberedBeforeTheCommandActsOnIt(t *testing.T) {
 		if err := c.Verifier().Follow(certified.Certified); err != nil {
 			return err
 		}
-		afterAKill, err := a.verifier()
+		afterAKill, err := a.Verifier()
 		if err == nil && afterAKill.Roster().Version() != 2 {
 			t.Error("the command acts on roster 2, and after a kill it would start from roster 1")
 		}
@@ -60,7 +64,7 @@ func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T)
 	rescued := func(checkpoint uint64, before ...*cert.Certified) []*cert.Certified {
 		v := cert.NewVerifier(g.Genesis())
 		g.Must(v.Follow(before...))
-		next := must(v.Roster().Rescue(v.Roster().Operators))
+		next := clitest.Must(v.Roster().Rescue(v.Roster().Operators))
 		rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: checkpoint}}}}
 		for key := range next.Size().Quorum() {
 			rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
@@ -68,70 +72,70 @@ func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T)
 		return append(v.Changes(0), &cert.Certified{Record: next.Record, Rescue: rescue})
 	}
 	second := rescued(1)
-	race := func(meanwhile ...[]*cert.Certified) *app {
-		other := &app{home: t.TempDir(), stderr: io.Discard}
-		g.Must(files.WriteJSON(files.Create, filepath.Join(other.home, "genesis.json"), g.Genesis()))
-		paused := &app{home: other.home, stderr: &triggeredOutput{text: "has been rescued", act: func() {
+	race := func(meanwhile ...[]*cert.Certified) *home.Home {
+		other := &home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stderr: io.Discard}}
+		g.Must(files.WriteJSON(files.Create, filepath.Join(other.Dir, "genesis.json"), g.Genesis()))
+		paused := &home.Home{Dir: other.Dir, Shell: &shell.Shell{Stderr: &clitest.TriggeredOutput{Text: "has been rescued", Act: func() {
 			for _, heard := range meanwhile {
-				other.remember(heard)
+				other.Remember(heard)
 			}
-		}}}
-		g.Must(paused.keepChanges(second))
+		}}}}
+		g.Must(paused.KeepChanges(second))
 		return other
 	}
 
 	third := rescued(2, second...)
 	a := race(third)
-	if version := must(a.verifier()).Roster().Version(); version != 3 {
+	if version := clitest.Must(a.Verifier()).Roster().Version(); version != 3 {
 		t.Errorf("the home has gone back from roster 3 to roster %d", version)
 	}
-	g.Must(a.keepChanges(rescued(3, third...)))
-	if left := must(filepath.Glob(filepath.Join(a.home, "*", "heard-*"))); len(left) != 1 {
+	g.Must(a.KeepChanges(rescued(3, third...)))
+	if left := clitest.Must(filepath.Glob(filepath.Join(a.Dir, "*", "heard-*"))); len(left) != 1 {
 		t.Errorf("the next change should leave one file, and leaves %v", left)
 	}
-	if _, err := race(second, rescued(2)).verifier(); !errors.Is(err, cert.ErrForked) {
+	if _, err := race(second, rescued(2)).Verifier(); !errors.Is(err, cert.ErrForked) {
 		t.Errorf("the home has forgotten a fork: %v", err)
 	}
 }
 
 func TestADamagedMemoryOfRostersSaysHowToGoOn(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	a := &app{home: u.home}
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	a := &home.Home{Dir: u.Dir, Shell: &shell.Shell{}}
 	for _, file := range []string{"rosters", "heard-X.rosters"} {
-		path := a.registryPath(must(a.verifier()), file)
-		must(0, os.WriteFile(path, []byte("rot"), 0o644))
-		if output := u.want(exitInvalid, "lookup", "shop"); !strings.Contains(output, path) || !strings.Contains(output, "ark roster show --out") {
+		path := a.RegistryPath(clitest.Must(a.Verifier()), file)
+		clitest.Must(0, os.WriteFile(path, []byte("rot"), 0o644))
+		if output := u.Want(exit.Invalid, "lookup", "shop"); !strings.Contains(output, path) || !strings.Contains(output, "ark roster show --out") {
 			t.Errorf("a damaged %s is not explained:\n%s", file, output)
 		}
-		must(0, os.Remove(path))
-		u.want(exitOK, "lookup", "shop")
+		clitest.Must(0, os.Remove(path))
+		u.Want(exit.OK, "lookup", "shop")
 	}
 }
 
 func TestANewMachineWithARecentGenesisFileDoesNotTrustRetiredKeys(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "--out", u.file("shop.cert"))
-	u.rekey()
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "--out", u.File("shop.cert"))
+	u.Rekey()
 	for range 2 {
-		u.want(exitOK, "roster", "show", "--out", u.file("genesis.json"))
+		u.Want(exit.OK, "roster", "show", "--out", u.File("genesis.json"))
 	}
-	must(0, os.WriteFile(u.file("other.json"), []byte("{}"), 0o644))
-	u.want(exitUsage, "roster", "show", "--out", u.file("other.json"))
+	clitest.Must(0, os.WriteFile(u.File("other.json"), []byte("{}"), 0o644))
+	u.Want(exit.Usage, "roster", "show", "--out", u.File("other.json"))
 
-	newcomer := &user{T: t, home: t.TempDir()}
-	must(0, os.Rename(u.file("genesis.json"), newcomer.file("genesis.json")))
-	newcomer.want(exitRetired, "verify", "--offline", u.file("shop.cert"))
-	newcomer.want(exitOK, "lookup", "shop")
+	newcomer := &clitest.User{T: t, Dir: t.TempDir()}
+	clitest.Must(0, os.Rename(u.File("genesis.json"), newcomer.File("genesis.json")))
+	newcomer.Want(exit.Retired, "verify", "--offline", u.File("shop.cert"))
+	newcomer.Want(exit.OK, "lookup", "shop")
 }
 
 // The first format of a home kept the changes in a file of one fixed name.
 func TestAHomeOfTheFirstFormatStillRemembersItsRosters(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "--out", u.file("shop.cert"))
-	u.rekey()
-	u.want(exitOK, "roster", "show")
-	stored := must(filepath.Glob(u.file("*/heard-*.rosters")))[0]
-	must(0, os.Rename(stored, filepath.Join(filepath.Dir(stored), "rosters")))
-	u.want(exitRetired, "verify", "--offline", u.file("shop.cert"))
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "--out", u.File("shop.cert"))
+	u.Rekey()
+	u.Want(exit.OK, "roster", "show")
+	stored := clitest.Must(filepath.Glob(u.File("*/heard-*.rosters")))[0]
+	clitest.Must(0, os.Rename(stored, filepath.Join(filepath.Dir(stored), "rosters")))
+	u.Want(exit.Retired, "verify", "--offline", u.File("shop.cert"))
 }

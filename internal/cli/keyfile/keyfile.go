@@ -21,7 +21,7 @@ import (
 	"runtime"
 	"strings"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/term"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -32,20 +34,20 @@ type change struct {
 func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
-		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.version, FromDigest: base.digest,
+		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
 		Redo: ch.redoable, Resembles: ch.resembles, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
 		Approve:      func(from *record.Record, next *record.Content) error { return w.approve(ch, from, next) },
 		Hold:         w.hold,
 	}
 	// A person sees in the editor what an earlier run has done. A script's editor may be sed, which would make its change twice.
-	if ch.showsData && (!w.attended() || w.settledOne) {
+	if ch.showsData && (!w.Attended() || w.settledOne) {
 		request.Resembles = func([]*record.Record) bool { return true }
 	}
 	if ch.revise != nil {
 		request.Revise = func(from *record.Record) ([]byte, error) {
 			data, err := ch.revise(from)
-			if exitCode(err) == exitUsage {
+			if exit.Of(err) == exit.Usage {
 				err = inapplicable{err}
 			}
 			return data, err
@@ -70,14 +72,14 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 		}
 	}
 	if _, err := next.With(nil); errors.Is(err, record.ErrTooLarge) {
-		return fail(exitUsage, "nothing was written: %w", err)
+		return exit.Errorf(exit.Usage, "nothing was written: %w", err)
 	}
 	if err := w.checkSeen(ch, from); err != nil {
 		return err
 	}
 	switch {
 	case ch.Verb == set:
-		printField(w.stderr, "changes", diff(from.Data, next.Data))
+		shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, next.Data))
 	case !w.flags.yes && w.flags.propose == "":
 		return w.confirmHandover(ch, from)
 	}

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"bytes"
@@ -16,20 +16,22 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
 // This file turns what an owner gives into a name's data, and checks that.
 
 // readData returns the file's contents, and then the lines.
-func (a *app) readData(f *dataFlags, name string, lines []string) (data []byte, err error) {
+func (a *App) readData(f *dataFlags, name string, lines []string) (data []byte, err error) {
 	switch {
 	case f.imported != "":
 		data, err = a.readImport(name, f)
 	case f.origin != "":
-		err = fail(exitUsage, "--origin is only for --import; the origin of other data is the name")
+		err = exit.Errorf(exit.Usage, "--origin is only for --import; the origin of other data is the name")
 	case f.file != "":
 		data, err = readInput(f.file, f.raw)
 	}
@@ -49,7 +51,7 @@ func (a *app) readData(f *dataFlags, name string, lines []string) (data []byte, 
 	case !f.raw:
 		return a.mendData(name, nil, data)
 	case len(data) > record.MaxData:
-		return nil, fail(exitUsage, "a name has room for %d bytes, and this is %d", record.MaxData, len(data))
+		return nil, exit.Errorf(exit.Usage, "a name has room for %d bytes, and this is %d", record.MaxData, len(data))
 	}
 	return data, nil
 }
@@ -60,22 +62,22 @@ func readInput(path string, raw bool) (data []byte, err error) {
 	case path == "-" && raw:
 		data, err = files.ReadFrom("standard input", os.Stdin, files.MaxSmall)
 	case path == "-":
-		data, err = files.ReadFrom("standard input", asText(os.Stdin), files.MaxSmall)
+		data, err = files.ReadFrom("standard input", AsText(os.Stdin), files.MaxSmall)
 	case raw:
 		data, err = files.Read(path, files.MaxSmall)
 	default:
 		data, err = files.ReadText(path, files.MaxSmall)
 	}
 	if _, ok := errors.AsType[*files.TooLargeError](err); ok {
-		return nil, fail(exitUsage, "%w\nA name has room for %d bytes; delegate a larger zone with NS records.", err, record.MaxData)
+		return nil, exit.Errorf(exit.Usage, "%w\nA name has room for %d bytes; delegate a larger zone with NS records.", err, record.MaxData)
 	}
 	return data, err
 }
 
-// asText does for a stream what files.ReadText does for a file.
-func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+// AsText does for a stream what files.ReadText does for a file.
+func AsText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
-func (a *app) readImport(name string, f *dataFlags) ([]byte, error) {
+func (a *App) readImport(name string, f *dataFlags) ([]byte, error) {
 	path, origin := f.imported, f.origin
 	file, err := readInput(path, false)
 	if err != nil {
@@ -83,40 +85,40 @@ func (a *app) readImport(name string, f *dataFlags) ([]byte, error) {
 	}
 	imported, err := zone.Import(name, file, origin)
 	if errors.Is(err, zone.ErrNoOrigin) {
-		return nil, fail(exitUsage, "%s cannot be read as the records of %s: %w. Name that with --origin.", path, cmp.Or(origin, name), err)
+		return nil, exit.Errorf(exit.Usage, "%s cannot be read as the records of %s: %w. Name that with --origin.", path, cmp.Or(origin, name), err)
 	} else if err != nil {
-		return nil, fail(exitUsage, "%s: %s", path, printable(err.Error()))
+		return nil, exit.Errorf(exit.Usage, "%s: %s", path, shell.Printable(err.Error()))
 	}
 	for _, note := range imported.Notes {
-		a.notef("%s: %s", path, printable(note))
+		a.Notef("%s: %s", path, shell.Printable(note))
 	}
 	for _, omission := range imported.Omissions {
-		a.notef("%s: %s", path, printable(omission.String()))
+		a.Notef("%s: %s", path, shell.Printable(omission.String()))
 	}
 	if len(imported.Omissions) > 0 && !f.partial {
-		return nil, fail(exitUsage, "nothing was written, since %s of %s would be left out.\n"+
-			"Correct the file, or add --partial to import the rest.", counted(len(imported.Omissions), "record"), path)
+		return nil, exit.Errorf(exit.Usage, "nothing was written, since %s of %s would be left out.\n"+
+			"Correct the file, or add --partial to import the rest.", shell.Counted(len(imported.Omissions), "record"), path)
 	}
 	return imported.Data, nil
 }
 
 // mendData returns what typed text is meant to be, and says what it has changed. It fails unless that can be served.
-func (a *app) mendData(name string, before, typed []byte) ([]byte, error) {
+func (a *App) mendData(name string, before, typed []byte) ([]byte, error) {
 	data, warnings, err := zone.Mend(name, before, typed)
 	a.warnOfRecords(warnings)
 	return data, explainRecords(err)
 }
 
 // checkData fails unless data can be served, and warns of the flaws that were not in the data before.
-func (a *app) checkData(name string, before, data []byte) error {
+func (a *App) checkData(name string, before, data []byte) error {
 	warnings, err := zone.Review(name, before, data)
 	a.warnOfRecords(warnings)
 	return explainRecords(err)
 }
 
-func (a *app) warnOfRecords(warnings []string) {
+func (a *App) warnOfRecords(warnings []string) {
 	for _, warning := range warnings {
-		a.notef("warning: %s", printable(warning))
+		a.Notef("warning: %s", shell.Printable(warning))
 	}
 }
 
@@ -124,7 +126,7 @@ func explainRecords(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fail(exitUsage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", printable(err.Error()))
+	return exit.Errorf(exit.Usage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", shell.Printable(err.Error()))
 }
 
 // serverPatience bounds the wait in checkServers, since a draft may be written on a machine that is offline.
@@ -132,16 +134,16 @@ const serverPatience = 5 * time.Second
 
 // checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
 // this one. It looks up only the servers' names, which the data is about to make public.
-func (a *app) checkServers(ctx context.Context, name string, before, data []byte) error {
+func (a *App) checkServers(ctx context.Context, name string, before, data []byte) error {
 	old := zone.ServersInOtherNames(name, before)
 	hosts := slices.DeleteFunc(zone.ServersInOtherNames(name, data), func(host string) bool { return slices.Contains(old, host) })
 	if len(hosts) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(a.timeout, serverPatience))
+	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, serverPatience))
 	defer cancel()
 	var unowned error
-	err := a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		for _, host := range hosts {
 			other := zone.Registered(host)
 			if _, err := record.Readable(other); err != nil {
@@ -158,15 +160,15 @@ func (a *app) checkServers(ctx context.Context, name string, before, data []byte
 				return nil
 			}
 			if err := zone.CheckServer(other, found.Record.Data, host); err != nil {
-				a.notef("warning: %v, so it cannot be asked until it has one", err)
+				a.Notef("warning: %v, so it cannot be asked until it has one", err)
 			}
 		}
 		return nil
 	})
 	if unowned != nil {
-		return fail(exitUsage, "nothing was written, since %w", unowned)
+		return exit.Errorf(exit.Usage, "nothing was written, since %w", unowned)
 	} else if err != nil {
-		a.notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s: %v", strings.Join(hosts, ", "), name, err)
+		a.Notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s: %v", strings.Join(hosts, ", "), name, err)
 	}
 	return nil
 }

@@ -1,18 +1,22 @@
-package cli
+package own
 
 import (
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
 func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasGone(t *testing.T) {
-	u := newUser(t)
+	u := clitest.NewUser(t)
 	draft := func(name, file string) string {
-		u.want(exitOK, "claim", name, "--key", u.file("owner.key"), "--propose", u.file(file))
-		return u.file(file)
+		u.Want(exit.OK, "claim", name, "--key", u.File("owner.key"), "--propose", u.File(file))
+		return u.File(file)
 	}
 	for name, c := range map[string]struct {
 		giveUp  []string
@@ -22,83 +26,83 @@ func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasGone(t *testing.
 		"transferred": {[]string{"transfer", "--unproven", "--to", record.GenerateKey().Public().Checksummed()}, "has another owner now"},
 	} {
 		first, twin := draft(name, name+"-first.json"), draft(name, name+"-twin.json")
-		u.want(exitOK, "submit", first)
-		u.want(exitOK, "submit", twin) // The name is as it asks.
-		u.want(exitOK, append(c.giveUp, name, "--yes")...)
-		for path, code := range map[string]exit{first: exitOK, twin: exitLost} {
-			if output := u.want(code, "submit", path); !strings.Contains(output, c.warning) {
+		u.Want(exit.OK, "submit", first)
+		u.Want(exit.OK, "submit", twin) // The name is as it asks.
+		u.Want(exit.OK, append(c.giveUp, name, "--yes")...)
+		for path, code := range map[string]exit.Code{first: exit.OK, twin: exit.Lost} {
+			if output := u.Want(code, "submit", path); !strings.Contains(output, c.warning) {
 				t.Errorf("%s does not say %q:\n%s", path, c.warning, output)
 			}
 		}
-		u.leavePending("submit", twin)
-		u.want(exitLost, "submit", twin)
+		u.LeavePending("submit", twin)
+		u.Want(exit.Lost, "submit", twin)
 	}
 }
 
 func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasOtherData(t *testing.T) {
-	u := newUser(t)
-	first, twin := u.file("first.json"), u.file("twin.json")
+	u := clitest.NewUser(t)
+	first, twin := u.File("first.json"), u.File("twin.json")
 	for _, path := range []string{first, twin} {
-		u.want(exitOK, "claim", "shop", "@ A 192.0.2.1", "--key", u.file("owner.key"), "--propose", path)
+		u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1", "--key", u.File("owner.key"), "--propose", path)
 	}
-	u.want(exitOK, "submit", first)
-	u.want(exitOK, "set", "shop", "@ A 192.0.2.2")
-	for path, code := range map[string]exit{first: exitOK, twin: exitLost} {
-		if output := u.want(code, "submit", path); !strings.Contains(output, "has other data now") {
+	u.Want(exit.OK, "submit", first)
+	u.Want(exit.OK, "set", "shop", "@ A 192.0.2.2")
+	for path, code := range map[string]exit.Code{first: exit.OK, twin: exit.Lost} {
+		if output := u.Want(code, "submit", path); !strings.Contains(output, "has other data now") {
 			t.Errorf("%s does not warn of the other data:\n%s", path, output)
 		}
 	}
 }
 
 func TestASavedDraftIsStillItsOwnWhenALateKeyHasSignedIt(t *testing.T) {
-	u := newUser(t)
+	u := clitest.NewUser(t)
 	keys := []string{"a", "b", "c"}
 	for _, key := range keys {
-		u.want(exitOK, "keygen", u.file(key+".key"))
+		u.Want(exit.OK, "keygen", u.File(key+".key"))
 	}
-	owner := strings.Join([]string{u.file("a.pub"), u.file("b.pub"), u.file("c.pub")}, ",")
+	owner := strings.Join([]string{u.File("a.pub"), u.File("b.pub"), u.File("c.pub")}, ",")
 	for i, late := range keys {
-		name, path := "shop-"+late, u.file(late+".json")
-		prompt := []string{"--key", u.file(keys[(i+1)%3] + ".key"), "--key", u.file(keys[(i+2)%3] + ".key")}
-		u.want(exitOK, append([]string{"claim", name, "--owner", owner, "--threshold", "2", "--propose", path}, prompt...)...)
-		u.want(exitOK, "submit", path)
-		u.want(exitOK, append([]string{"add", name, "www A 192.0.2.1"}, prompt...)...)
-		u.want(exitOK, "sign", path, "--yes", "--key", u.file(late+".key"))
-		u.want(exitOK, "submit", path)
+		name, path := "shop-"+late, u.File(late+".json")
+		prompt := []string{"--key", u.File(keys[(i+1)%3] + ".key"), "--key", u.File(keys[(i+2)%3] + ".key")}
+		u.Want(exit.OK, append([]string{"claim", name, "--owner", owner, "--threshold", "2", "--propose", path}, prompt...)...)
+		u.Want(exit.OK, "submit", path)
+		u.Want(exit.OK, append([]string{"add", name, "www A 192.0.2.1"}, prompt...)...)
+		u.Want(exit.OK, "sign", path, "--yes", "--key", u.File(late+".key"))
+		u.Want(exit.OK, "submit", path)
 	}
 }
 
 func TestASavedDraftIsItsOwnBesideACopyThatTheSameKeyHasSignedAgain(t *testing.T) {
-	u := newUser(t)
-	saved, again := u.file("saved.json"), u.file("again.json")
+	u := clitest.NewUser(t)
+	saved, again := u.File("saved.json"), u.File("again.json")
 	for _, path := range []string{saved, again} {
-		u.want(exitOK, "claim", "shop", "--key", u.file("owner.key"), "--propose", path)
+		u.Want(exit.OK, "claim", "shop", "--key", u.File("owner.key"), "--propose", path)
 	}
-	u.want(exitOK, "submit", saved)
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
-	u.want(exitOK, "submit", saved, again)
-	u.want(exitOK, "submit", again, saved)
+	u.Want(exit.OK, "submit", saved)
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	u.Want(exit.OK, "submit", saved, again)
+	u.Want(exit.OK, "submit", again, saved)
 }
 
 // The command is held up between the claim's certificate and its lookup, and meanwhile a rescue gives the claim up.
 func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T) {
-	u := newUser(t)
-	path := u.file("draft.json")
-	u.want(exitOK, "claim", "shop", "--key", u.file("owner.key"), "--propose", path)
-	d := must(readDrafts(u.cluster.Genesis.ID(), path))
-	signed := must(d.signed())
-	u.cluster.Stop(0)
+	u := clitest.NewUser(t)
+	path := u.File("draft.json")
+	u.Want(exit.OK, "claim", "shop", "--key", u.File("owner.key"), "--propose", path)
+	d := clitest.Must(ReadDrafts(u.Cluster.Genesis.ID(), path))
+	signed := clitest.Must(d.Signed())
+	u.Cluster.Stop(0)
 
 	var output strings.Builder
-	a := &app{home: u.home, timeout: time.Minute, stdout: &output, stderr: &output}
+	a := New(&home.Home{Dir: u.Dir, Timeout: time.Minute, Shell: &shell.Shell{Stdout: &output, Stderr: &output}})
 	err := a.writing(t.Context(), signed.Name, &writeFlags{}, func(w *writer) error {
-		result := must(w.turn.Send(w.ctx, nil, signed))
-		u.rescued("another")
+		result := clitest.Must(w.turn.Send(w.ctx, nil, signed))
+		u.Rescued("another")
 		return w.finishFirstClaim(d, result)
 	})
-	if exitCode(err) != exitUnknown || strings.Contains(output.String(), "Saved") {
+	if exit.Of(err) != exit.Unknown || strings.Contains(output.String(), "Saved") {
 		t.Fatalf("the name has no owner, and the command ends with %v:\n%s", err, &output)
 	}
-	u.want(exitOK, "submit", path)
-	u.want(exitOK, "lookup", "shop")
+	u.Want(exit.OK, "submit", path)
+	u.Want(exit.OK, "lookup", "shop")
 }

@@ -1,16 +1,13 @@
-package cli
+package own
 
 import (
-	"errors"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/keyfile"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/cli/shell"
 )
 
-func (a *app) keygenCommand() *cobra.Command {
+func (a *App) KeygenCommand() *cobra.Command {
 	var encrypt bool
 	cmd := &cobra.Command{
 		Use:   "keygen [FILE]",
@@ -28,35 +25,35 @@ docs/owning.md shows both.`,
 		Example: "  ark keygen\n  ark keygen --encrypt laptop.key",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path := append(args, a.defaultKey())[0]
+			path := append(args, a.DefaultKey())[0]
 			choose := noPassphrase
 			if encrypt {
-				choose = a.choosePassphrase
-			} else if !cmd.Flags().Changed("encrypt") && a.attended() {
-				choose = a.offerPassphrase
+				choose = a.ChoosePassphrase
+			} else if !cmd.Flags().Changed("encrypt") && a.Attended() {
+				choose = a.OfferPassphrase
 			}
 			key, err := keyfile.GenerateEncrypted(path, choose)
 			if err != nil {
-				return explainExists(err)
+				return shell.ExplainExists(err)
 			}
 			public := key.Public().Checksummed()
-			a.report(map[string]any{"public_key": public, "private_file": path, "public_file": keyfile.PublicPath(path)}, func() {
-				a.printf("Made the key %s.", public)
-				a.field("private", path+" (keep a copy: a lost key loses its names)")
-				a.field("public", keyfile.PublicPath(path))
+			a.Report(map[string]any{"public_key": public, "private_file": path, "public_file": keyfile.PublicPath(path)}, func() {
+				a.Printf("Made the key %s.", public)
+				a.Field("private", path+" (keep a copy: a lost key loses its names)")
+				a.Field("public", keyfile.PublicPath(path))
 			})
 			return nil
 		},
 	}
 	// A passphrase makes a stolen copy of the key's file useless, so a person is always offered one. --encrypt demands one, in a script too.
 	// It is off there because servers and scripts must read their keys unattended. journal/cli.md explains the format.
-	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "demand a passphrase, typed or in the file that $"+passphraseFile+" names; with =false, do not ask for one")
+	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "demand a passphrase, typed or in the file that $"+shell.PassphraseFile+" names; with =false, do not ask for one")
 	return cmd
 }
 
 func noPassphrase(string) (string, error) { return "", nil }
 
-func (a *app) passphraseCommand() *cobra.Command {
+func (a *App) PassphraseCommand() *cobra.Command {
 	var remove bool
 	cmd := &cobra.Command{
 		Use:   "passphrase [FILE]",
@@ -65,15 +62,15 @@ func (a *app) passphraseCommand() *cobra.Command {
 still work without the new passphrase. A forgotten passphrase is a lost key.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			path := append(args, a.defaultKey())[0]
-			choose, state := a.choosePassphrase, "its new passphrase"
+			path := append(args, a.DefaultKey())[0]
+			choose, state := a.ChoosePassphrase, "its new passphrase"
 			if remove {
 				choose, state = noPassphrase, "no passphrase"
 			}
-			if err := keyfile.ChangePassphrase(path, a.askPassphrase, choose); err != nil {
+			if err := keyfile.ChangePassphrase(path, a.AskPassphrase, choose); err != nil {
 				return err
 			}
-			a.report(map[string]any{"private_file": path, "encrypted": !remove}, func() { a.printf("%s now has %s.", path, state) })
+			a.Report(map[string]any{"private_file": path, "encrypted": !remove}, func() { a.Printf("%s now has %s.", path, state) })
 			return nil
 		},
 	}
@@ -83,56 +80,19 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 	return cmd
 }
 
-func (a *app) pubkeyCommand() *cobra.Command {
+func (a *App) PubkeyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "pubkey [FILE]",
 		Short:   "Show the public half of a key, to give to others",
 		Example: "  ark pubkey\n  ark pubkey ~/.ssh/id_ed25519.pub",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			public, err := a.publicHalf(append(args, a.defaultKey())[0])
+			public, err := a.PublicHalf(append(args, a.DefaultKey())[0])
 			if err != nil {
 				return err
 			}
-			a.report(map[string]any{"public_key": public.Checksummed(), "hex": public}, func() { a.printf("%s", public.Checksummed()) })
+			a.Report(map[string]any{"public_key": public.Checksummed(), "hex": public}, func() { a.Printf("%s", public.Checksummed()) })
 			return nil
 		},
 	}
-}
-
-// publicHalf reads a public key, and opens the private key if there is no other way.
-func (a *app) publicHalf(path string) (record.PublicKey, error) {
-	public, err := keyfile.Public(path)
-	if !errors.Is(err, keyfile.ErrEncrypted) {
-		return public, err
-	}
-	keys, err := a.keys([]string{path})
-	if err != nil {
-		return public, err
-	}
-	return keys[0].Public(), nil
-}
-
-func registerKeys(cmd *cobra.Command, paths *[]string) {
-	cmd.Flags().StringArrayVarP(paths, "key", "k", nil, "key `file` to sign with, of ark or SSH; repeat for several (default: owner.key in --home)")
-}
-
-// keys opens the keys named, or the default one if none is. It asks for each passphrase once.
-func (a *app) keys(paths []string) (keys []record.Signer, err error) {
-	if len(paths) == 0 {
-		paths = []string{a.defaultKey()}
-	}
-	for _, path := range paths {
-		if a.opened[path] == nil {
-			key, err := keyfile.Open(path, a.askPassphrase)
-			if errors.Is(err, os.ErrNotExist) {
-				return nil, fail(exitUsage, "there is no key at %s.\nMake one with \"ark keygen\", or name yours with --key.", path)
-			} else if err != nil {
-				return nil, err
-			}
-			a.opened[path] = key
-		}
-		keys = append(keys, a.opened[path])
-	}
-	return keys, nil
 }

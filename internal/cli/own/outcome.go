@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"errors"
@@ -6,13 +6,16 @@ import (
 	"os"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
 // explain gives an error of package owner its words and its exit code.
 func (w *writer) explain(err error) error {
-	if _, explained := errors.AsType[failure](err); explained || err == nil {
+	if err == nil || exit.IsExplicit(err) {
 		return err
 	}
 	if e, ok := errors.AsType[*owner.UnknownError](err); ok {
@@ -20,13 +23,13 @@ func (w *writer) explain(err error) error {
 		if e.Version > 1 && !e.Earlier && w.takesFrom && w.flags.base.version == 0 {
 			again = fmt.Sprintf("To finish this very write, run the command again with --from %d. Without that, it is a new request.", e.Version-1)
 		}
-		return fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n%s", e.Name, e.Version, e.Cause, again)
+		return exit.Errorf(exit.Unknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n%s", e.Name, e.Version, e.Cause, again)
 	}
 	if e, ok := errors.AsType[*owner.StaleError](err); ok {
 		return stale(e.From, e.Current)
 	}
 	if e, ok := errors.AsType[*owner.RepeatError](err); ok {
-		return fail(exitLost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
+		return exit.Errorf(exit.Lost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
 			"See \"ark history %s\". To make it to the name as it is now, add --from %d.", e.Made, e.Name, e.Current)
 	}
 	if e, ok := errors.AsType[*owner.NotOwnerError](err); ok {
@@ -37,60 +40,60 @@ func (w *writer) explain(err error) error {
 		if e.History {
 			advice += " With --from, no history is needed."
 		}
-		return fail(exitUnavailable, "nothing was written, since %w\n%s", e, advice)
+		return exit.Errorf(exit.Unavailable, "nothing was written, since %w\n%s", e, advice)
 	}
 	if e, ok := errors.AsType[*owner.StoreError](err); ok {
-		return fail(exitError, "nothing was sent, since %w", e)
+		return exit.Errorf(exit.Error, "nothing was sent, since %w", e)
 	}
 	refused, _ := errors.AsType[*client.RefusedError](err)
 	switch {
 	case errors.Is(err, owner.ErrClaimedBefore):
-		return fail(exitLost, "this claim, or an identical one, is saved as version 1 of %s, and the name has changed since.\n"+
+		return exit.Errorf(exit.Lost, "this claim, or an identical one, is saved as version 1 of %s, and the name has changed since.\n"+
 			"See \"ark history %[1]s\". If it has been released, name that version with --from to claim it again.", w.target)
 	case refused == nil:
 		return err
 	case errors.Is(err, client.ErrNotClaimed):
-		return fail(exitNoOwner, "%s has no owner. To register it, use \"ark claim\".", w.target)
+		return exit.Errorf(exit.NoOwner, "%s has no owner. To register it, use \"ark claim\".", w.target)
 	case errors.Is(err, client.ErrNotCertified):
-		return fail(exitNoOwner, "%s has never been claimed, so claim it without --from.", w.target)
+		return exit.Errorf(exit.NoOwner, "%s has never been claimed, so claim it without --from.", w.target)
 	case errors.Is(err, client.ErrTaken):
-		return fail(exitLost, "%s has an owner. To see who: ark lookup %[1]s", w.target)
+		return exit.Errorf(exit.Lost, "%s has an owner. To see who: ark lookup %[1]s", w.target)
 	case refused.Temporary():
-		return fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err)
-	case exitCode(refused) == exitUsage:
+		return exit.Errorf(exit.Unavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err)
+	case exit.Of(refused) == exit.Usage:
 		return refused.Reason
 	}
-	return fail(exitRefused, "%w", err)
+	return exit.Errorf(exit.Refused, "%w", err)
 }
 
 func notOwner(name string, signer record.Owner) error {
-	return fail(exitRefused, "%s needs the signature of %s\nName the keys with --key. If they are on other machines, use --propose.", name, describeOwner(&signer))
+	return exit.Errorf(exit.Refused, "%s needs the signature of %s\nName the keys with --key. If they are on other machines, use --propose.", name, shell.DescribeOwner(&signer))
 }
 
 // keep stores the certificate of a version of the name, and notes the version as seen if its data is known here.
 func (w *writer) keep(result *owner.Result) (path string, err error) {
 	v, r := w.client.Verifier(), result.Certified.Record
-	seen := w.lastSeen(v, w.target)
+	seen := w.LastSeen(v, w.target)
 	made := result.Status == owner.Saved || result.Status == owner.Duplicate
-	known := result.Status != owner.Lost && result.ReplacesData || made && (seen.is(r.Version-1, r.Prev) || w.outdatesSighting(r))
-	if outdated := result.Old && r.Version < seen.version; known && !outdated {
-		w.noteSeen(v, r)
+	known := result.Status != owner.Lost && result.ReplacesData || made && (seen.Is(r.Version-1, r.Prev) || w.outdatesSighting(r))
+	if outdated := result.Old && r.Version < seen.Version; known && !outdated {
+		w.NoteSeen(v, r)
 	}
-	w.noteIfMine(v, r)
+	w.NoteIfMine(v, r)
 	path = w.certificatePath(r.Version)
 	if err := w.setAsideRival(r); err != nil {
 		return path, err
 	}
-	return path, writeCertificate(v, path, result.Certified)
+	return path, certfile.WriteCertificate(v, path, result.Certified)
 }
 
 // setAsideRival makes room for a record's certificate, if the home has one of another record for that version. A rescue has then
 // given the other up. Its certificate may be the only copy of that write, and "ark renew" needs it to tell the owner.
 func (w *writer) setAsideRival(r *record.Record) error {
 	path := w.certificatePath(r.Version)
-	kept, err := parseCertFile(path)
+	kept, err := certfile.Parse(path)
 	if err != nil || len(kept.Certificates) == 0 {
-		return nil // If there is such a file, writeCertificate refuses to replace it.
+		return nil // If there is such a file, WriteCertificate refuses to replace it.
 	}
 	if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
 		return os.Rename(path, w.path(fmt.Sprintf("%d.%.16s.cert", r.Version, rival)))
@@ -113,33 +116,33 @@ var headlines = map[owner.Status]string{
 func (w *writer) finish(result *owner.Result) error {
 	v := w.client.Verifier()
 	if result.Overtaken { // The owner must not take the version that is shown for the name's present state.
-		w.notef("other commands have written to %s since version %d; see \"ark history %[1]s\"", w.target, result.Certified.Record.Version)
+		w.Notef("other commands have written to %s since version %d; see \"ark history %[1]s\"", w.target, result.Certified.Record.Version)
 	}
 	path, err := w.keep(result)
 	if out := w.flags.out; err == nil && out != "" && result.Status != owner.Lost {
-		path, err = out, writeCertificate(v, out, result.Certified)
+		path, err = out, certfile.WriteCertificate(v, out, result.Certified)
 	}
 	if err != nil {
 		return fmt.Errorf("the write was %s, but the certificate cannot be stored: %w\n%s", result.Status, err, w.afterMending(result))
 	}
-	view := viewCertificate(v, result.Certified, path)
-	w.report(struct {
+	view := shell.ViewCertificate(v, result.Certified, path)
+	w.Report(struct {
 		Outcome owner.Status `json:"outcome"`
-		certificateView
+		shell.CertificateView
 	}{result.Status, view}, func() {
-		w.printf(headlines[result.Status], w.target, view.Record.Version)
-		w.printCertificate(view)
+		w.Printf(headlines[result.Status], w.target, view.Record.Version)
+		w.PrintCertificate(view)
 	})
-	if w.unprinted != nil {
-		return fmt.Errorf("the write was %s, but %w\n%s", result.Status, w.unprinted, w.afterMending(result))
+	if w.Unprinted != nil {
+		return fmt.Errorf("the write was %s, but %w\n%s", result.Status, w.Unprinted, w.afterMending(result))
 	}
 	switch err := w.turn.Reported(); {
 	case err != nil:
 		return err
 	case result.Status == owner.Duplicate:
-		return fail(exitDuplicate, "the change is saved, but this run has written nothing: it is a rival's work, or that of an earlier run which has ended")
+		return exit.Errorf(exit.Duplicate, "the change is saved, but this run has written nothing: it is a rival's work, or that of an earlier run which has ended")
 	case result.Status == owner.Lost:
-		return fail(exitLost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)
+		return exit.Errorf(exit.Lost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
@@ -30,7 +31,7 @@ func (f *ownerFlags) owner(signers []record.Signer) (record.Owner, error) {
 	for _, arg := range f.keys {
 		key, err := keyfile.Public(arg)
 		if err != nil {
-			return owner, fail(exitUsage, "%w", err)
+			return owner, exit.Errorf(exit.Usage, "%w", err)
 		}
 		owner.Keys = append(owner.Keys, key)
 	}
@@ -40,10 +41,10 @@ func (f *ownerFlags) owner(signers []record.Signer) (record.Owner, error) {
 	// The same keys make the same owner, in whatever order they were typed.
 	slices.SortFunc(owner.Keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) })
 	if len(owner.Keys) == 0 {
-		return owner, fail(exitUsage, "say whose the name is to be, with --owner or --key")
+		return owner, exit.Errorf(exit.Usage, "say whose the name is to be, with --owner or --key")
 	}
 	if owner.Threshold == 0 && len(owner.Keys) != 1 {
-		return owner, fail(exitUsage, "say with --threshold how many of the %d keys must sign", len(owner.Keys))
+		return owner, exit.Errorf(exit.Usage, "say with --threshold how many of the %d keys must sign", len(owner.Keys))
 	} else if owner.Threshold == 0 {
 		owner.Threshold = 1
 	}
@@ -70,14 +71,6 @@ func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
 
-// ownedName is name, for a command that cannot be used on the roster.
-func (a *app) ownedName(typed string) (string, error) {
-	if typed == record.RosterName {
-		return "", fail(exitUsage, "the roster is changed with \"ark roster\"")
-	}
-	return a.name(typed)
-}
-
 // claimFlags describe a first record.
 type claimFlags struct {
 	writeFlags
@@ -90,9 +83,9 @@ func (f *claimFlags) register(cmd *cobra.Command) {
 	f.dataFlags.register(cmd)
 }
 
-func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
+func (a *App) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	ch.Verb = claim
-	ch.Name, err = a.ownedName(args[0])
+	ch.Name, err = a.OwnedName(args[0])
 	if err != nil {
 		return ch, err
 	}
@@ -120,7 +113,7 @@ Each run is a new request, which first finishes any write that an earlier run ha
 --from, any number of runs, from anywhere, make one change at most, and only one is told "Saved".
 If the keys needed are on several machines, use --propose.`
 
-func (a *app) claimCommand() *cobra.Command {
+func (a *App) ClaimCommand() *cobra.Command {
 	var f claimFlags
 	var at string
 	cmd := &cobra.Command{
@@ -138,7 +131,7 @@ func (a *app) claimCommand() *cobra.Command {
 				return err
 			}
 			if f.released && f.propose == "" {
-				return fail(exitUsage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
+				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
 			if err := a.checkServers(cmd.Context(), ch.Name, nil, ch.Data); err != nil {
 				return err
@@ -170,7 +163,7 @@ func (a *app) claimCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) setCommand() *cobra.Command {
+func (a *App) SetCommand() *cobra.Command {
 	var f writeFlags
 	var data dataFlags
 	var empty bool
@@ -182,10 +175,10 @@ func (a *app) setCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if len(args) == 1 && data.file == "" && data.imported == "" && !empty {
-				return fail(exitUsage, "give the new data as lines, or with --file. To remove it all, use --empty.")
+				return exit.Errorf(exit.Usage, "give the new data as lines, or with --file. To remove it all, use --empty.")
 			}
 			ch := change{Verb: set}
-			ch.Name, err = a.ownedName(args[0])
+			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
@@ -226,9 +219,9 @@ func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 	}
 	switch {
 	case isBlank(data) && !isBlank(from.Data):
-		return fail(exitUsage, "nothing was written, since the input is empty, and would erase the data of %s. If you mean that, add --empty.", from.Name)
+		return exit.Errorf(exit.Usage, "nothing was written, since the input is empty, and would erase the data of %s. If you mean that, add --empty.", from.Name)
 	case hasFile && !f.raw && !hasRecords(data) && hasRecords(from.Data):
-		return fail(exitUsage, "nothing was written, since the file has no records, and would erase those of %s. If you mean that, add --empty.", from.Name)
+		return exit.Errorf(exit.Usage, "nothing was written, since the file has no records, and would erase those of %s. If you mean that, add --empty.", from.Name)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"bytes"
@@ -11,11 +11,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/aymanbagabas/go-udiff"
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -29,7 +30,7 @@ const redoHelp = `
 The change is made to the name's newest version, and shown as a diff. Several such commands may run at
 once: if another write comes first, the change is made again, to that version, unless --from is given.` + rerunHelp
 
-func (a *app) addCommand() *cobra.Command {
+func (a *App) AddCommand() *cobra.Command {
 	return a.revisingCommand(&cobra.Command{
 		Use:     "add NAME RECORD...",
 		Short:   "Add DNS records to a name",
@@ -38,7 +39,7 @@ func (a *app) addCommand() *cobra.Command {
 	}, a.addRecords)
 }
 
-func (a *app) removeCommand() *cobra.Command {
+func (a *App) RemoveCommand() *cobra.Command {
 	return a.revisingCommand(&cobra.Command{
 		Use:   "remove NAME HOST [TYPE [VALUE]]",
 		Short: "Remove DNS records from a name",
@@ -48,7 +49,7 @@ func (a *app) removeCommand() *cobra.Command {
 	}, a.removeRecords)
 }
 
-func (a *app) addRecords(name string, data []byte, lines []string) ([]byte, error) {
+func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, error) {
 	lines, warnings, err := zone.MendLines(name, data, lines)
 	if a.warnOfRecords(warnings); err != nil {
 		return nil, err
@@ -62,11 +63,11 @@ func (a *app) addRecords(name string, data []byte, lines []string) ([]byte, erro
 }
 
 // removeRecords takes a record that is absent for one that has been removed, so that a script can run twice.
-func (a *app) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
+func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
 	for _, pattern := range patterns {
 		switch rest, err := zone.Remove(name, data, pattern); {
 		case errors.Is(err, zone.ErrNoMatch):
-			a.notef("%v", err)
+			a.Notef("%v", err)
 		case err != nil:
 			return nil, err
 		default:
@@ -77,7 +78,7 @@ func (a *app) removeRecords(name string, data []byte, patterns []string) ([]byte
 }
 
 // revisingCommand completes a command that applies revise to the name's data and the lines that it is given.
-func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, lines []string) ([]byte, error)) *cobra.Command {
+func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, lines []string) ([]byte, error)) *cobra.Command {
 	var f writeFlags
 	f.register(cmd)
 	f.base.register(cmd)
@@ -86,7 +87,7 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 		return fmt.Errorf("%w\nIf that is part of a record, put that text in quotes: @ TXT 'v=spf1 -all'", err)
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		name, err := a.ownedName(args[0])
+		name, err := a.OwnedName(args[0])
 		if err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			data, err := revise(name, from.Data, lines)
 			if err != nil {
-				return nil, fail(exitUsage, "nothing was written: %w", err)
+				return nil, exit.Errorf(exit.Usage, "nothing was written: %w", err)
 			}
 			if err := a.checkData(name, from.Data, data); err != nil {
 				return nil, err
@@ -124,7 +125,7 @@ func recordLines(args []string) []string {
 	return []string{strings.Join(words, " ")}
 }
 
-func (a *app) editCommand() *cobra.Command {
+func (a *App) EditCommand() *cobra.Command {
 	var f writeFlags
 	cmd := &cobra.Command{
 		Use:   "edit NAME",
@@ -132,7 +133,7 @@ func (a *app) editCommand() *cobra.Command {
 		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept.\nTo give up, leave the file empty.\nA script's editor would make its change twice in a retry, so without a terminal give --from." + revisionHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.ownedName(args[0])
+			name, err := a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
@@ -144,13 +145,13 @@ func (a *app) editCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
+func (a *App) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	var emptied bool
 	editor := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
 	ch := change{Verb: set, Name: name, showsData: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
-		file, err := os.CreateTemp("", fileName(name)+".*.zone")
+		file, err := os.CreateTemp("", home.FileName(name)+".*.zone")
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +166,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 		}
 		if len(bytes.TrimSpace(data)) == 0 && len(bytes.TrimSpace(from.Data)) > 0 {
 			emptied = true
-			return nil, fail(exitRefused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --empty", name)
+			return nil, exit.Errorf(exit.Refused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --empty", name)
 		}
 		if bytes.Equal(data, from.Data) {
 			return data, nil
@@ -191,16 +192,4 @@ func runEditor(words []string, path string) ([]byte, error) {
 		return nil, fmt.Errorf("nothing was written, since the editor %s failed: %w", words[0], err)
 	}
 	return files.ReadText(path, files.MaxSmall)
-}
-
-// diff returns the lines that differ, with one line around them, marked as a unified diff marks them.
-func diff(before, after []byte) string {
-	unified, _ := udiff.ToUnified("", "", string(before), udiff.Lines(string(before), string(after)), 1)
-	var kept strings.Builder
-	for i, line := range slices.Collect(strings.Lines(unified)) {
-		if isHeading := i < 2 || strings.HasPrefix(line, "@@"); !isHeading && !strings.HasPrefix(line, `\`) {
-			kept.WriteString(line[:1] + " " + line[1:])
-		}
-	}
-	return kept.String()
 }

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"bytes"
@@ -8,10 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/record"
 )
 
-func (a *app) revertCommand() *cobra.Command {
+func (a *App) RevertCommand() *cobra.Command {
 	var f writeFlags
 	cmd := &cobra.Command{
 		Use:   "revert NAME [VERSION]",
@@ -22,14 +23,14 @@ asks, or without a terminal needs VERSION or --from. The owner always stays as i
 		Example: "  ark revert example\n  ark revert example 3",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.ownedName(args[0])
+			name, err := a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
 			var version uint64
 			if len(args) == 2 {
 				if version, err = strconv.ParseUint(args[1], 10, 64); err != nil || version == 0 {
-					return fail(exitUsage, "%q is not a version. See \"ark history %s\".", args[1], name)
+					return exit.Errorf(exit.Usage, "%q is not a version. See \"ark history %s\".", args[1], name)
 				}
 			}
 			return a.revert(cmd.Context(), &f, name, version)
@@ -41,7 +42,7 @@ asks, or without a terminal needs VERSION or --from. The owner always stays as i
 }
 
 // revert brings back the data of a version or, if that is 0, the data from before its last change.
-func (a *app) revert(ctx context.Context, f *writeFlags, name string, version uint64) error {
+func (a *App) revert(ctx context.Context, f *writeFlags, name string, version uint64) error {
 	keys, err := a.signers(f)
 	if err != nil {
 		return err
@@ -56,15 +57,15 @@ func (a *app) revert(ctx context.Context, f *writeFlags, name string, version ui
 			defer cancel()
 			history, err := w.client.History(ctx, name)
 			if err != nil {
-				return nil, fail(exitUnavailable, "nothing was written, since the history of %s cannot be read: %w\nSee \"ark status\".", name, err)
+				return nil, exit.Errorf(exit.Unavailable, "nothing was written, since the history of %s cannot be read: %w\nSee \"ark status\".", name, err)
 			}
 			earlier, err := revertTarget(history, from, version)
 			if err != nil {
 				return nil, err
 			}
-			a.notef("bringing back the data of version %d", earlier.Version)
+			a.Notef("bringing back the data of version %d", earlier.Version)
 			if !earlier.Owner.Equal(from.Owner) {
-				a.notef("warning: version %d had another owner. Only its data comes back: the owner stays as it is now.", earlier.Version)
+				a.Notef("warning: version %d had another owner. Only its data comes back: the owner stays as it is now.", earlier.Version)
 			}
 			return earlier.Data, nil
 		}
@@ -79,16 +80,16 @@ func revertTarget(history []*record.Record, current *record.Record, version uint
 		at := slices.IndexFunc(history, func(r *record.Record) bool { return r.Version == version })
 		switch {
 		case at < 0:
-			return nil, fail(exitUsage, "%s has no version %d: it is at version %d", current.Name, version, current.Version)
+			return nil, exit.Errorf(exit.Usage, "%s has no version %d: it is at version %d", current.Name, version, current.Version)
 		case history[at].Released():
-			return nil, fail(exitUsage, "version %d released %s, so it has no data to bring back. See \"ark history %[2]s\".", version, current.Name)
+			return nil, exit.Errorf(exit.Usage, "version %d released %s, so it has no data to bring back. See \"ark history %[2]s\".", version, current.Name)
 		}
 		return history[at], nil
 	}
 	if earlier := beforeLastChange(history); earlier != nil {
 		return earlier, nil
 	}
-	return nil, fail(exitUsage, "the data of %s has not changed since it was claimed, so there is nothing to undo. See \"ark history %[1]s\".", current.Name)
+	return nil, exit.Errorf(exit.Usage, "the data of %s has not changed since it was claimed, so there is nothing to undo. See \"ark history %[1]s\".", current.Name)
 }
 
 // beforeLastChange returns the newest version of a history whose data is not that of the last, or nil. What came before a release may

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"errors"
@@ -9,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -19,7 +21,7 @@ type signFlags struct {
 	insteadOf   string
 }
 
-func (a *app) signCommand() *cobra.Command {
+func (a *App) SignCommand() *cobra.Command {
 	var f signFlags
 	cmd := &cobra.Command{
 		Use:   "sign DRAFT",
@@ -38,7 +40,7 @@ names the first. That is noted in a .signed file beside the key, and in --home.`
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], f) },
 	}
-	registerKeys(cmd, &f.keyFiles)
+	home.RegisterKeys(cmd, &f.keyFiles)
 	// --review lets a draft be read with no risk of signing it. It is off because the command is there to sign, and shows the draft first
 	// anyway. Give it for a draft that somebody else has made. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
@@ -51,30 +53,28 @@ names the first. That is noted in a .signed file beside the key, and in --home.`
 	return cmd
 }
 
-func (a *app) signDraft(path string, f signFlags) error {
-	genesis, err := a.genesis()
+func (a *App) signDraft(path string, f signFlags) error {
+	genesis, err := a.Genesis()
 	if err != nil {
 		return err
 	}
-	d, err := readDrafts(genesis.ID(), path)
+	d, err := ReadDrafts(genesis.ID(), path)
 	if err != nil {
 		return err
 	}
-	a.name(d.next.Name) // for its warning
+	a.Name(d.next.Name) // for its warning
 	if f.review {
 		a.reportDraft(d, path)
 		return nil
 	}
 	// The draft is shown beside the question, on standard error, so that it is seen under --json and in a pipeline too.
-	preview := *a
-	preview.stdout = a.stderr
-	preview.printDraft(d, path)
+	a.PrintTo(a.Stderr, func() { a.printDraft(d, path) })
 	if !f.yes {
-		if err := a.confirm("A signature cannot be taken back."); err != nil {
+		if err := a.Confirm("A signature cannot be taken back."); err != nil {
 			return err
 		}
 	}
-	keys, err := a.keys(f.keyFiles)
+	keys, err := a.Keys(f.keyFiles)
 	if err != nil {
 		return err
 	}
@@ -92,11 +92,11 @@ func (a *app) signDraft(path string, f signFlags) error {
 		return err
 	}
 	if d.previous == nil {
-		a.noteWanted(v, d.next.Name)
+		a.NoteWanted(v, d.next.Name)
 	}
-	a.noteMine(v, d.next.Name, record.PublicKeys(keys))
-	a.report(viewDraft(d, path), func() {
-		a.printf("Signed %s.", path)
+	a.NoteMine(v, d.next.Name, record.PublicKeys(keys))
+	a.Report(viewDraft(d, path), func() {
+		a.Printf("Signed %s.", path)
 		a.printSignatures(d, path)
 	})
 	return nil
@@ -110,15 +110,15 @@ const signedFormat = "ark/signed/1"
 const shortFingerprint = 16
 
 // noteRosterSigned notes that some keys sign a draft of a roster, or refuses if one of them last signed another draft of that version.
-func (a *app) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer, f signFlags) error {
+func (a *App) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer, f signFlags) error {
 	subject := func(key record.Signer) string { return fmt.Sprintf("%v %v %d ", v.ID(), key.Public(), d.next.Version) }
 	// An offline machine may keep no home between boots, and a key may be on a medium that cannot be written. Either note is enough.
 	notesOf := func(i int) []string {
-		keyFile := append(f.keyFiles, a.defaultKey())[i]
+		keyFile := append(f.keyFiles, a.DefaultKey())[i]
 		if target, err := filepath.EvalSymlinks(keyFile); err == nil {
 			keyFile = target
 		}
-		return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.registryPath(v, "signed")}
+		return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.RegistryPath(v, "signed")}
 	}
 	for i, key := range keys {
 		for _, note := range notesOf(i) {
@@ -128,7 +128,7 @@ func (a *app) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer,
 			}
 			dropped := len(f.insteadOf) >= shortFingerprint && strings.HasPrefix(earlier, strings.ToLower(f.insteadOf))
 			if earlier != "" && earlier != d.fingerprint().String() && !dropped {
-				return fail(exitRefused, "nothing was signed: %s records that this key has signed another draft of roster %d, %.*s.\n"+
+				return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed another draft of roster %d, %.*s.\n"+
 					"That signature stays good. If all parties have dropped that draft, add --instead-of %.[3]*[4]s. If it replaces a key,\n"+
 					"first use up its version with a change of the rules, or a retired key could later have it certified.",
 					note, d.next.Version, shortFingerprint, earlier)
@@ -139,7 +139,7 @@ func (a *app) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer,
 		notes, line := notesOf(i), subject(key)+d.fingerprint().String()+"\n"
 		besideKey, inHome := appendNote(notes[0], signedFormat, line), appendNote(notes[1], signedFormat, line)
 		if besideKey != nil && inHome != nil {
-			return fail(exitError, "nothing was signed, since no note of it can be kept: %w", errors.Join(besideKey, inHome))
+			return exit.Errorf(exit.Error, "nothing was signed, since no note of it can be kept: %w", errors.Join(besideKey, inHome))
 		}
 	}
 	return nil
@@ -147,7 +147,7 @@ func (a *app) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer,
 
 // lastSigned returns the fingerprint on a note's last line about a subject, or "" if there is none.
 func lastSigned(note, subject string) (fingerprint string, _ error) {
-	text, err := readNote(note, signedFormat)
+	text, err := home.ReadNote(note, signedFormat)
 	for line := range strings.Lines(text) {
 		if rest, ok := strings.CutPrefix(line, subject); ok {
 			fingerprint = strings.TrimSpace(rest)
@@ -157,9 +157,9 @@ func lastSigned(note, subject string) (fingerprint string, _ error) {
 }
 
 func appendNote(path, format, line string) error {
-	text, err := readNote(path, format)
+	text, err := home.ReadNote(path, format)
 	if err != nil {
 		return err
 	}
-	return writeNote(path, format, []byte(text+line))
+	return home.WriteNote(path, format, []byte(text+line))
 }

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"bytes"
@@ -7,69 +7,71 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/record"
 )
 
 // refusesToSign runs a command that must end with a code, and leave a draft as it is.
-func (u *user) refusesToSign(code exit, draft string, args ...string) string {
+func refusesToSign(u *clitest.User, code exit.Code, draft string, args ...string) string {
 	u.Helper()
-	before := must(os.ReadFile(draft))
-	output := u.want(code, args...)
-	if !bytes.Equal(before, must(os.ReadFile(draft))) {
+	before := clitest.Must(os.ReadFile(draft))
+	output := u.Want(code, args...)
+	if !bytes.Equal(before, clitest.Must(os.ReadFile(draft))) {
 		u.Errorf("ark %s has changed the draft", strings.Join(args, " "))
 	}
 	return output
 }
 
 // holdOfflineKey returns the name of a file that stands for an operator's offline key.
-func (u *user) holdOfflineKey(dir string) string {
+func holdOfflineKey(u *clitest.User, dir string) string {
 	path := dir + "/offline.key"
-	must(keyfile.Generate(path))
-	u.opened = map[string]record.Signer{path: u.cluster.OfflineKeys[0]}
+	clitest.Must(keyfile.Generate(path))
+	u.Opened = map[string]record.Signer{path: u.Cluster.OfflineKeys[0]}
 	return path
 }
 
 func TestNoDraftIsSignedWithoutAYes(t *testing.T) {
-	u := newUser(t)
-	hijack, change := u.file("mail.json"), u.file("change.json")
-	u.want(exitOK, "keygen", u.file("stolen.key"))
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1", "--owner", u.file("owner.pub")+","+u.file("stolen.pub"), "--threshold", "2",
-		"--key", u.file("owner.key"), "--key", u.file("stolen.key"))
-	u.want(exitOK, "set", "shop", "@ NS ns.thief.example.", "--key", u.file("stolen.key"), "--propose", hijack)
-	if output := u.refusesToSign(exitUsage, hijack, "sign", hijack); !strings.Contains(output, "+ @ NS ns.thief.example.") {
+	u := clitest.NewUser(t)
+	hijack, change := u.File("mail.json"), u.File("change.json")
+	u.Want(exit.OK, "keygen", u.File("stolen.key"))
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1", "--owner", u.File("owner.pub")+","+u.File("stolen.pub"), "--threshold", "2",
+		"--key", u.File("owner.key"), "--key", u.File("stolen.key"))
+	u.Want(exit.OK, "set", "shop", "@ NS ns.thief.example.", "--key", u.File("stolen.key"), "--propose", hijack)
+	if output := refusesToSign(u, exit.Usage, hijack, "sign", hijack); !strings.Contains(output, "+ @ NS ns.thief.example.") {
 		t.Errorf("it does not show the change:\n%s", output)
 	}
-	u.want(exitOK, "sign", hijack, "--yes")
+	u.Want(exit.OK, "sign", hijack, "--yes")
 
-	key := u.holdOfflineKey(t.TempDir())
-	u.want(exitOK, "roster", "amend", "--claim-bytes", "10000", "--out", change)
-	u.refusesToSign(exitUsage, change, "roster", "sign", change, "--key", key)
-	u.want(exitOK, "roster", "sign", change, "--key", key, "--yes")
+	key := holdOfflineKey(u, t.TempDir())
+	u.Want(exit.OK, "roster", "amend", "--claim-bytes", "10000", "--out", change)
+	refusesToSign(u, exit.Usage, change, "roster", "sign", change, "--key", key)
+	u.Want(exit.OK, "roster", "sign", change, "--key", key, "--yes")
 }
 
 func TestAnOfflineKeyDoesNotSignTwoDraftsOfOneRosterInSilence(t *testing.T) {
-	u := newUser(t)
-	first, second, key := u.file("first.json"), u.file("second.json"), u.holdOfflineKey(t.TempDir())
-	u.want(exitOK, "roster", "amend", "--claim-bytes", "100000", "--out", first)
-	u.want(exitOK, "roster", "amend", "--claim-bytes", "200000", "--out", second)
+	u := clitest.NewUser(t)
+	first, second, key := u.File("first.json"), u.File("second.json"), holdOfflineKey(u, t.TempDir())
+	u.Want(exit.OK, "roster", "amend", "--claim-bytes", "100000", "--out", first)
+	u.Want(exit.OK, "roster", "amend", "--claim-bytes", "200000", "--out", second)
 	sign := func(draft string, more ...string) []string {
 		return append([]string{"roster", "sign", draft, "--key", key, "--yes"}, more...)
 	}
-	u.want(exitOK, sign(first)...)
-	u.want(exitOK, sign(first)...)
+	u.Want(exit.OK, sign(first)...)
+	u.Want(exit.OK, sign(first)...)
 
 	// The key on its stick is taken to a machine that keeps nothing, and then a copy of the key alone to the first machine.
-	live := &user{T: t, home: t.TempDir(), opened: u.opened}
-	must(0, os.WriteFile(live.file("genesis.json"), must(os.ReadFile(u.file("genesis.json"))), 0o644))
-	live.refusesToSign(exitRefused, second, sign(second)...)
-	key = u.holdOfflineKey(t.TempDir())
-	output := u.refusesToSign(exitRefused, second, sign(second)...)
+	live := &clitest.User{T: t, Dir: t.TempDir(), Opened: u.Opened}
+	clitest.Must(0, os.WriteFile(live.File("genesis.json"), clitest.Must(os.ReadFile(u.File("genesis.json"))), 0o644))
+	refusesToSign(live, exit.Refused, second, sign(second)...)
+	key = holdOfflineKey(u, t.TempDir())
+	output := refusesToSign(u, exit.Refused, second, sign(second)...)
 
 	dropped := regexp.MustCompile(`--instead-of ([0-9a-f]{16})\.`).FindStringSubmatch(output)[1]
-	u.refusesToSign(exitRefused, second, sign(second, "--instead-of", dropped[:1])...)
-	u.refusesToSign(exitRefused, second, sign(second, "--instead-of", strings.Repeat("0", 16))...)
-	u.want(exitOK, sign(second, "--instead-of", dropped)...)
-	u.want(exitOK, sign(second)...)
-	u.refusesToSign(exitRefused, first, sign(first)...)
+	refusesToSign(u, exit.Refused, second, sign(second, "--instead-of", dropped[:1])...)
+	refusesToSign(u, exit.Refused, second, sign(second, "--instead-of", strings.Repeat("0", 16))...)
+	u.Want(exit.OK, sign(second, "--instead-of", dropped)...)
+	u.Want(exit.OK, sign(second)...)
+	refusesToSign(u, exit.Refused, first, sign(first)...)
 }

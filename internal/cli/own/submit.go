@@ -1,14 +1,16 @@
-package cli
+package own
 
 import (
 	"context"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
 )
 
-func (a *app) submitCommand() *cobra.Command {
+func (a *App) SubmitCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
 		Use:   "submit DRAFT...",
@@ -21,21 +23,21 @@ func (a *app) submitCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) submitDrafts(ctx context.Context, paths []string, out string) error {
-	genesis, err := a.genesis()
+func (a *App) submitDrafts(ctx context.Context, paths []string, out string) error {
+	genesis, err := a.Genesis()
 	if err != nil {
 		return err
 	}
-	d, err := readDrafts(genesis.ID(), paths...)
+	d, err := ReadDrafts(genesis.ID(), paths...)
 	if err != nil {
 		return err
 	}
-	signed, err := d.signed()
+	signed, err := d.Signed()
 	if err != nil {
 		return err
 	}
 	if before, after, err := d.rosters(); err == nil && before.Rules.Unicode != after.Rules.Unicode {
-		if err := checkUnicode(after.Rules.Unicode); err != nil {
+		if err := shell.CheckUnicode(after.Rules.Unicode); err != nil {
 			return err
 		}
 	}
@@ -61,20 +63,20 @@ func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	defer cancel()
 	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since version 1 is certified.
 	if err != nil && mayBeOlder {
-		return fail(exitUnknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
+		return exit.Errorf(exit.Unknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
 	}
 	if err := w.client.Verifier().Certified(result.Certified); err != nil { // The lookup has brought news of a rescue, or of retired keys.
-		return fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\n%s", err, again)
+		return exit.Errorf(exit.Unknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\n%s", err, again)
 	}
 	if err == nil && current.Record != nil && !current.Record.SameState(&d.next.Content) {
 		switch now := current.Record; {
 		case now.Released():
-			w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
+			w.Notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
 		case result.Status == owner.Lost:
 		case now.Owner.Equal(d.next.Owner):
-			w.notef("warning: %s has been changed since version 1, and has other data now", w.target)
+			w.Notef("warning: %s has been changed since version 1, and has other data now", w.target)
 		default:
-			w.notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
+			w.Notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
 		}
 		if mayBeOlder {
 			result.Status = owner.Lost

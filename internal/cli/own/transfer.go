@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"errors"
@@ -9,8 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -19,7 +22,7 @@ const handoverHelp = `
 A retry must not give away a name that has come back. So if these keys have done this to the name
 before, --yes needs --from too.`
 
-func (a *app) transferCommand() *cobra.Command {
+func (a *App) TransferCommand() *cobra.Command {
 	var f writeFlags
 	var to ownerFlags
 	var requests []string
@@ -35,7 +38,7 @@ or in a file beside their .pub file.` + handoverHelp + rerunHelp,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			ch := change{Verb: transfer, requested: len(requests) > 0}
-			ch.Name, err = a.ownedName(args[0])
+			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
@@ -66,7 +69,7 @@ or in a file beside their .pub file.` + handoverHelp + rerunHelp,
 
 // recipient returns the owner that --to names, and whether too few of its keys are at hand to show that it can sign. That is an
 // error unless it is allowed.
-func (a *app) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ record.Owner, unproven bool, _ error) {
+func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ record.Owner, unproven bool, _ error) {
 	recipient, err := to.owner(nil)
 	if err != nil {
 		return recipient, false, err
@@ -76,7 +79,7 @@ func (a *app) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 		return recipient, false, err
 	}
 	atHand := record.PublicKeys(signers)
-	for _, arg := range append(slices.Clone(to.keys), keyfile.PublicPath(a.defaultKey())) {
+	for _, arg := range append(slices.Clone(to.keys), keyfile.PublicPath(a.DefaultKey())) {
 		if key, err := keyfile.Public(arg); err == nil && isAtHand(key, arg) {
 			atHand = append(atHand, key)
 		}
@@ -85,7 +88,7 @@ func (a *app) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 		return recipient, false, nil
 	}
 	if !allowUnproven {
-		return recipient, true, fail(exitUsage, "nothing was written, since nothing here shows that the new owner can sign, and a name that goes to a lost key is gone.\n"+
+		return recipient, true, exit.Errorf(exit.Usage, "nothing was written, since nothing here shows that the new owner can sign, and a name that goes to a lost key is gone.\n"+
 			"Have the recipient run \"ark request\", and name that file with --request. If you have tested the keys yourself, add --unproven.")
 	}
 	return recipient, true, nil
@@ -108,7 +111,7 @@ func isAtHand(key record.PublicKey, path string) bool {
 	})
 }
 
-func (a *app) releaseCommand() *cobra.Command {
+func (a *App) ReleaseCommand() *cobra.Command {
 	var f writeFlags
 	cmd := &cobra.Command{
 		Use:   "release NAME",
@@ -116,7 +119,7 @@ func (a *app) releaseCommand() *cobra.Command {
 		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it. This asks first." + handoverHelp + rerunHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.ownedName(args[0])
+			name, err := a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
@@ -136,22 +139,22 @@ func (f *writeFlags) registerIrreversible(cmd *cobra.Command) {
 }
 
 // confirmHandover shows what a transfer or a release will do to the version from, and asks.
-func (a *app) confirmHandover(ch change, from *record.Record) error {
+func (a *App) confirmHandover(ch change, from *record.Record) error {
 	question := "Anyone will be able to claim it, and its data will be removed."
 	if ch.Verb == transfer {
 		question = "Only the new owner will be able to change it, or give it back."
 	}
-	a.notef("about to %s %s, which is at version %d", ch.Verb, ch.Name, from.Version)
-	printField(a.stderr, "owner now", describeOwner(&from.Owner))
-	printField(a.stderr, "new owner", describeOwner(&ch.Owner))
+	a.Notef("about to %s %s, which is at version %d", ch.Verb, ch.Name, from.Version)
+	shell.PrintField(a.Stderr, "owner now", shell.DescribeOwner(&from.Owner))
+	shell.PrintField(a.Stderr, "new owner", shell.DescribeOwner(&ch.Owner))
 	switch {
 	case ch.requested:
-		printField(a.stderr, "", "has signed a request. Check by another channel that it is from whom you think.")
+		shell.PrintField(a.Stderr, "", "has signed a request. Check by another channel that it is from whom you think.")
 	case ch.unproven:
-		printField(a.stderr, "", "has not shown that it can sign. \"ark request\" would.")
+		shell.PrintField(a.Stderr, "", "has not shown that it can sign. \"ark request\" would.")
 	}
-	printField(a.stderr, "data", string(from.Data))
-	return a.confirm(question)
+	shell.PrintField(a.Stderr, "data", string(from.Data))
+	return a.Confirm(question)
 }
 
 // A requestFile is a record.TransferRequest as the recipient hands it over.
@@ -159,13 +162,13 @@ type requestFile struct {
 	Format     string            `json:"format"`
 	Registry   record.Digest     `json:"registry"`
 	Name       string            `json:"name"`
-	Owner      ownerView         `json:"owner"`
+	Owner      shell.OwnerView   `json:"owner"`
 	Signatures map[string][]byte `json:"signatures"` // by checksummed key
 }
 
 const requestFormat = "ark/transfer-request/1"
 
-func (a *app) requestCommand() *cobra.Command {
+func (a *App) RequestCommand() *cobra.Command {
 	var keyFiles []string
 	var recipient ownerFlags
 	var out string
@@ -178,11 +181,11 @@ apart, run this with the same --owner and --threshold beside each, and hand over
 		Example: "  ark request example --out example.request",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			name, err := a.ownedName(args[0])
+			name, err := a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
-			keys, err := a.keys(keyFiles)
+			keys, err := a.Keys(keyFiles)
 			if err != nil {
 				return err
 			}
@@ -193,18 +196,18 @@ apart, run this with the same --owner and --threshold beside each, and hand over
 			return a.writeRequest(out, &record.TransferRequest{Name: name, Owner: owner}, keys)
 		},
 	}
-	registerKeys(cmd, &keyFiles)
+	home.RegisterKeys(cmd, &keyFiles)
 	recipient.register(cmd, "owner", "the new owner, if not just the signing key")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the request to")
-	return required(cmd, "out")
+	return shell.Required(cmd, "out")
 }
 
-func (a *app) writeRequest(path string, request *record.TransferRequest, keys []record.Signer) error {
-	v, err := a.verifier()
+func (a *App) writeRequest(path string, request *record.TransferRequest, keys []record.Signer) error {
+	v, err := a.Verifier()
 	if err != nil {
 		return err
 	}
-	file := requestFile{requestFormat, v.ID(), request.Name, ownerView{request.Owner}, map[string][]byte{}}
+	file := requestFile{requestFormat, v.ID(), request.Name, shell.OwnerView{Owner: request.Owner}, map[string][]byte{}}
 	for _, key := range keys {
 		if err := request.Sign(v.ID(), key); err != nil {
 			return err
@@ -213,22 +216,22 @@ func (a *app) writeRequest(path string, request *record.TransferRequest, keys []
 		file.Signatures[key.Public().Checksummed()] = signature[:]
 	}
 	if err := files.WriteJSON(files.Create, path, file); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
-	a.noteMine(v, request.Name, record.PublicKeys(keys))
+	a.NoteMine(v, request.Name, record.PublicKeys(keys))
 	have, need := len(request.Signatures), request.Owner.Threshold
-	a.report(map[string]any{"file": path, "name": request.Name, "owner": file.Owner, "signatures": have, "needed": need}, func() {
-		a.printf("Request for %s, in %s.", request.Name, path)
-		a.field("new owner", describeOwner(&request.Owner))
-		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
-		a.printf("Next, the name's owner runs: ark transfer %s --request %s", request.Name, path)
+	a.Report(map[string]any{"file": path, "name": request.Name, "owner": file.Owner, "signatures": have, "needed": need}, func() {
+		a.Printf("Request for %s, in %s.", request.Name, path)
+		a.Field("new owner", shell.DescribeOwner(&request.Owner))
+		a.Field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
+		a.Printf("Next, the name's owner runs: ark transfer %s --request %s", request.Name, path)
 	})
 	return nil
 }
 
 // requester verifies copies of one request for a name, and returns the owner that they ask for.
-func (a *app) requester(name string, paths []string) (record.Owner, error) {
-	genesis, err := a.genesis()
+func (a *App) requester(name string, paths []string) (record.Owner, error) {
+	genesis, err := a.Genesis()
 	if err != nil {
 		return record.Owner{}, err
 	}
@@ -239,15 +242,15 @@ func (a *app) requester(name string, paths []string) (record.Owner, error) {
 		case err != nil:
 			return record.Owner{}, err
 		case request.Name != name:
-			return record.Owner{}, fail(exitInvalid, "%s asks for %q, not for %s", path, request.Name, name)
+			return record.Owner{}, exit.Errorf(exit.Invalid, "%s asks for %q, not for %s", path, request.Name, name)
 		case i > 0 && !request.Owner.Equal(pooled.Owner):
-			return record.Owner{}, fail(exitInvalid, "%s and %s name different owners", paths[0], path)
+			return record.Owner{}, exit.Errorf(exit.Invalid, "%s and %s name different owners", paths[0], path)
 		}
 		pooled.Owner = request.Owner
 		maps.Copy(pooled.Signatures, request.Signatures)
 	}
 	if err := pooled.Verify(genesis.ID()); err != nil {
-		return record.Owner{}, fail(exitInvalid, "the request does not show that the recipient can sign: %w", err)
+		return record.Owner{}, exit.Errorf(exit.Invalid, "the request does not show that the recipient can sign: %w", err)
 	}
 	return pooled.Owner, nil
 }
@@ -259,15 +262,15 @@ func readRequest(path string, registry record.Digest) (*record.TransferRequest, 
 	}
 	switch {
 	case file.Format != requestFormat:
-		return nil, fail(exitInvalid, "%s has the format %q, and this program knows only %q", path, file.Format, requestFormat)
+		return nil, exit.Errorf(exit.Invalid, "%s has the format %q, and this program knows only %q", path, file.Format, requestFormat)
 	case file.Registry != registry:
-		return nil, fail(exitInvalid, "%s is for registry %.16s, not %.16s", path, file.Registry, registry)
+		return nil, exit.Errorf(exit.Invalid, "%s is for registry %.16s, not %.16s", path, file.Registry, registry)
 	}
 	request := &record.TransferRequest{Name: file.Name, Owner: file.Owner.Owner, Signatures: map[record.PublicKey]record.Signature{}}
 	for text, signature := range file.Signatures {
 		key, err := record.ParsePublicKey(text)
 		if err != nil || len(signature) != len(record.Signature{}) {
-			return nil, fail(exitInvalid, "%s is damaged", path)
+			return nil, exit.Errorf(exit.Invalid, "%s is damaged", path)
 		}
 		request.Signatures[key] = record.Signature(signature)
 	}

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"context"
@@ -6,28 +6,29 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/owner"
 )
 
 // showProgress tells the owner why a write is taking its time. One that is quick says nothing.
-func (a *app) showProgress(p client.Progress) {
+func (a *App) showProgress(p client.Progress) {
 	if p.Stage == client.Sent && p.Retries > a.lastProgress.Retries {
-		a.notef("no certificate yet; trying more operators")
+		a.Notef("no certificate yet; trying more operators")
 	}
 	a.lastProgress = p
 }
 
 // showEvent tells the owner what a write is waiting for.
-func (a *app) showEvent(event owner.Event, name string, version uint64) {
+func (a *App) showEvent(event owner.Event, name string, version uint64) {
 	switch event {
 	case owner.Waiting:
-		a.notef("waiting for another command that is writing to %s", name)
+		a.Notef("waiting for another command that is writing to %s", name)
 	case owner.Settling:
-		a.notef("finishing an earlier write of %s version %d", name, version)
+		a.Notef("finishing an earlier write of %s version %d", name, version)
 	case owner.Dropped:
-		a.notef("that write can never be saved, as when it follows a version which the registry does not have, so it is dropped")
+		a.Notef("that write can never be saved, as when it follows a version which the registry does not have, so it is dropped")
 	case owner.Redoing:
-		a.notef("another write to %s came first; making the change again, to that version", name)
+		a.Notef("another write to %s came first; making the change again, to that version", name)
 	}
 }
 
@@ -40,7 +41,7 @@ func parseMoment(text string, now time.Time) (time.Time, error) {
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return at, fail(exitUsage, "--at %s: give a time with its zone, as in 2030-01-01T12:00:00Z, or one from now, as in +90s", text)
+		return at, exit.Errorf(exit.Usage, "--at %s: give a time with its zone, as in 2030-01-01T12:00:00Z, or one from now, as in +90s", text)
 	}
 	return at, nil
 }
@@ -61,7 +62,7 @@ func (w *writer) hold(ctx context.Context, store func() error) error {
 	if !time.Now().Before(w.claimAt) {
 		return store()
 	}
-	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
+	w.Notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
 	for _, ahead := range []time.Duration{connectAhead, proveAhead} {
 		if err := sleepUntil(ctx, w.claimAt.Add(-ahead), time.Now); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"context"
@@ -9,6 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -31,7 +35,7 @@ func (f *writeFlags) register(cmd *cobra.Command) {
 }
 
 func (f *writeFlags) registerSigning(cmd *cobra.Command) {
-	registerKeys(cmd, &f.keyFiles)
+	home.RegisterKeys(cmd, &f.keyFiles)
 	// --propose lets a name's keys stay on other machines, or offline. It is off because the write then takes two more steps, "ark sign"
 	// and "ark submit". Give it for a cold key, or for an owner whose keys several people hold. No gain was measured, and no journal entry
 	// discusses it.
@@ -39,15 +43,15 @@ func (f *writeFlags) registerSigning(cmd *cobra.Command) {
 }
 
 // signers returns the keys to sign with. Whoever writes a draft need not hold any.
-func (a *app) signers(f *writeFlags) ([]record.Signer, error) {
+func (a *App) signers(f *writeFlags) ([]record.Signer, error) {
 	if f.propose != "" && len(f.keyFiles) == 0 {
 		return nil, nil
 	}
-	return a.keys(f.keyFiles)
+	return a.Keys(f.keyFiles)
 }
 
 // write makes a change, or drafts it.
-func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
+func (a *App) write(ctx context.Context, f *writeFlags, ch change) error {
 	keys, err := a.signers(f)
 	if err != nil {
 		return err
@@ -58,7 +62,7 @@ func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
 // A writer is one command's write to one name. Package owner carries the write out, and the writer adds what is the command line's
 // own: the questions, the files of the home directory, the words and the exit codes.
 type writer struct {
-	*app
+	*App
 	ctx    context.Context // ends only when the command is interrupted; see limit
 	client *client.Client
 	turn   *owner.Turn
@@ -69,28 +73,28 @@ type writer struct {
 	settledOne bool // an earlier command's pending record has turned out to be saved
 }
 
-func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
+func (w *writer) path(file string) string { return w.NamePath(w.client.Verifier(), w.target, file) }
 
 // limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
 // name's turn, or the last of many commands would fail for no fault of the registry's.
 func (w *writer) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	return withTimeoutFrom(ctx, w.claimAt, w.timeout, time.Now)
+	return withTimeoutFrom(ctx, w.claimAt, w.Timeout, time.Now)
 }
 
 // writing waits for a name's turn, settles whatever is pending for it, and then runs write.
-func (a *app) writing(ctx context.Context, name string, f *writeFlags, write func(*writer) error) error {
-	if err := (certFileKind{certificates: true}).check(f.out); err != nil {
+func (a *App) writing(ctx context.Context, name string, f *writeFlags, write func(*writer) error) error {
+	if err := (certfile.Kind{Certificates: true}).Check(f.out); err != nil {
 		return err
 	}
-	a.onProgress = a.showProgress
-	return a.connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		w := &writer{app: a, ctx: ctx, client: c, target: name, flags: f}
+	a.OnProgress = a.showProgress
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
 		writes := &owner.Writer{Registry: c, Dir: func(string) string { return w.path("") }, Limit: w.limit, Notify: a.showEvent}
-		if a.handover {
+		if a.Handover {
 			writes.Registry = handingOver{c}
 		}
 		if w.turn, err = writes.Take(ctx, name); errors.Is(err, context.Canceled) {
-			return fmt.Errorf("nothing was written: %w", errInterrupted)
+			return fmt.Errorf("nothing was written: %w", shell.ErrInterrupted)
 		} else if err != nil {
 			return err
 		}
@@ -98,8 +102,8 @@ func (a *app) writing(ctx context.Context, name string, f *writeFlags, write fun
 		if err := w.settle(); err != nil {
 			return err
 		}
-		if err = w.explain(write(w)); w.settledOne && exitCode(err) == exitUnavailable { // That code says that nothing has changed.
-			return fail(exitUnknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
+		if err = w.explain(write(w)); w.settledOne && exit.Of(err) == exit.Unavailable { // That code says that nothing has changed.
+			return exit.Errorf(exit.Unknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
 		}
 		return err
 	})
@@ -125,7 +129,7 @@ func (w *writer) settle() error {
 	if result.Status != owner.Lost {
 		ended, w.settledOne = owner.Saved, true
 	}
-	w.notef("that write was %s", ended)
+	w.Notef("that write was %s", ended)
 	if _, err := w.keep(result); err != nil {
 		return fmt.Errorf("an earlier write was %s, but that cannot be stored, so nothing more was written: %w\n"+
 			"Mend that, and run the same command again", ended, err)
@@ -142,12 +146,12 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 		if err != nil {
 			return err
 		}
-		return w.propose(v, w.flags.propose, next, from, keys)
+		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
 	result, err := w.turn.Make(w.ctx, request)
 	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && ch.Verb == set && canAsk() {
-		w.notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
-		if err := w.confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
+		w.Notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
+		if err := w.Confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
 			return err
 		}
 		request.From = repeat.Current
@@ -155,10 +159,10 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 	}
 	unknown := errors.Is(err, client.ErrOutcomeUnknown)
 	if unknown && ch.Verb == claim {
-		w.noteWanted(v, ch.Name)
+		w.NoteWanted(v, ch.Name)
 	}
 	if unknown || err == nil && result.Status != owner.Lost {
-		w.noteMine(v, ch.Name, record.PublicKeys(keys))
+		w.NoteMine(v, ch.Name, record.PublicKeys(keys))
 	}
 	switch {
 	case err != nil:
@@ -174,10 +178,10 @@ func (w *writer) finishLostClaim(ch change, result *owner.Result) error {
 	var reason error
 	switch holder := result.Certified.Record; {
 	case holder.Released():
-		reason = fail(exitLost, "nothing more was written: %s has been released, as version %d, and this claim may repeat an earlier one.\n"+
+		reason = exit.Errorf(exit.Lost, "nothing more was written: %s has been released, as version %d, and this claim may repeat an earlier one.\n"+
 			"To claim the name now, add --from %[2]d.", ch.Name, holder.Version)
 	case holder.Owner.Equal(ch.Owner):
-		reason = fail(exitRefused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
+		reason = exit.Errorf(exit.Refused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
 	default:
 		return w.finish(result)
 	}

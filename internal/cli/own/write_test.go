@@ -1,4 +1,4 @@
-package cli
+package own
 
 import (
 	"context"
@@ -17,7 +17,11 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -42,19 +46,19 @@ func TestACommandThatAnotherHasFinishedIsNotAppliedAgain(t *testing.T) {
 		{"release shop --yes", "claim shop"},
 	} {
 		t.Run(test.first, func(t *testing.T) {
-			u, first := newUser(t), strings.Fields(test.first)
-			u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
-			u.want(exitOK, "add", "shop", "www A 192.0.2.2")
-			again := append(first, fromFlag(t, u.leavePending(first...))...)
-			u.want(exitOK, strings.Fields(test.other)...) // finishes version 3, and saves version 4
+			u, first := clitest.NewUser(t), strings.Fields(test.first)
+			u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
+			u.Want(exit.OK, "add", "shop", "www A 192.0.2.2")
+			again := append(first, fromFlag(t, u.LeavePending(first...))...)
+			u.Want(exit.OK, strings.Fields(test.other)...) // finishes version 3, and saves version 4
 
-			u.want(exitUnavailable, append(again, "--timeout", "1ns")...) // A run that gets nowhere must not use up the outcome.
-			if output := u.want(exitOK, again...); !strings.Contains(output, "Saved: shop.ark version 3") {
+			u.Want(exit.Unavailable, append(again, "--timeout", "1ns")...) // A run that gets nowhere must not use up the outcome.
+			if output := u.Want(exit.OK, again...); !strings.Contains(output, "Saved: shop.ark version 3") {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}
-			u.wantVersion(u.cluster.Client(), 4)
-			u.want(exitOK, append(strings.Fields(test.first), "--from", "4")...) // The owner has been told, and means it.
-			u.wantVersion(u.cluster.Client(), 5)
+			u.WantVersion(u.Cluster.Client(), 4)
+			u.Want(exit.OK, append(strings.Fields(test.first), "--from", "4")...) // The owner has been told, and means it.
+			u.WantVersion(u.Cluster.Client(), 5)
 		})
 	}
 }
@@ -62,132 +66,134 @@ func TestACommandThatAnotherHasFinishedIsNotAppliedAgain(t *testing.T) {
 // The retry comes from another home, so only the registry can tell that it is one. No number of them may undo the way back.
 func TestABlindRetryDoesNotRepeatWhatWouldDoHarmTwice(t *testing.T) {
 	buyer := record.GenerateKey()
-	for command, wayBack := range map[string]func(u *user, c *client.Client, owner record.Owner){
-		"transfer shop --yes --unproven --to " + buyer.Public().Checksummed(): func(u *user, c *client.Client, owner record.Owner) {
-			must(c.Transfer(u.Context(), must(c.Lookup(u.Context(), "shop")).Record, owner, buyer))
+	for command, wayBack := range map[string]func(u *clitest.User, c *client.Client, owner record.Owner){
+		"transfer shop --yes --unproven --to " + buyer.Public().Checksummed(): func(u *clitest.User, c *client.Client, owner record.Owner) {
+			clitest.Must(c.Transfer(u.Context(), clitest.Must(c.Lookup(u.Context(), "shop")).Record, owner, buyer))
 		},
-		"release shop --yes": func(u *user, _ *client.Client, _ record.Owner) { u.want(exitOK, "claim", "shop", "; again") },
-		"revert shop":        func(u *user, _ *client.Client, _ record.Owner) { u.want(exitOK, "add", "shop", "mail A 192.0.2.3") },
+		"release shop --yes": func(u *clitest.User, _ *client.Client, _ record.Owner) { u.Want(exit.OK, "claim", "shop", "; again") },
+		"revert shop": func(u *clitest.User, _ *client.Client, _ record.Owner) {
+			u.Want(exit.OK, "add", "shop", "mail A 192.0.2.3")
+		},
 	} {
 		t.Run(strings.Fields(command)[0], func(t *testing.T) {
-			u, args := newUser(t), strings.Fields(command)
-			c := u.cluster.Client()
-			u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
-			u.want(exitOK, "add", "shop", "www A 192.0.2.2")
-			owner := must(c.Lookup(t.Context(), "shop")).Record.Owner
-			u.want(exitOK, args...) // The history shows that it is the first, so it works as it is typed.
+			u, args := clitest.NewUser(t), strings.Fields(command)
+			c := u.Cluster.Client()
+			u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
+			u.Want(exit.OK, "add", "shop", "www A 192.0.2.2")
+			owner := clitest.Must(c.Lookup(t.Context(), "shop")).Record.Owner
+			u.Want(exit.OK, args...) // The history shows that it is the first, so it works as it is typed.
 			wayBack(u, c, owner)
 
 			var output string
-			for _, u := range []*user{u, u, u.elsewhere()} {
-				if output = u.want(exitLost, args...); !strings.Contains(output, "as version 3") {
+			for _, u := range []*clitest.User{u, u, u.Elsewhere()} {
+				if output = u.Want(exit.Lost, args...); !strings.Contains(output, "as version 3") {
 					t.Errorf("it does not say what became of the first run:\n%s", output)
 				}
 			}
-			u.wantVersion(c, 4)
-			u.want(exitOK, append(args, fromFlag(t, output)...)...)
-			u.wantVersion(c, 5)
+			u.WantVersion(c, 4)
+			u.Want(exit.OK, append(args, fromFlag(t, output)...)...)
+			u.WantVersion(c, 5)
 		})
 	}
 }
 
 func TestAReleaseByAFormerOwnerIsNoReasonToRefuseOne(t *testing.T) {
-	u, former := newUser(t), record.GenerateKey()
-	c := u.cluster.Client()
-	must(c.Release(t.Context(), must(c.Claim(t.Context(), "shop", record.Sole(former.Public()), nil, former)).Certified.Record, former))
-	u.want(exitOK, "claim", "shop")
-	u.want(exitOK, "release", "shop", "--yes")
-	if output := u.want(exitOK, "release", "shop", "--yes"); !strings.Contains(output, "Nothing to do") {
+	u, former := clitest.NewUser(t), record.GenerateKey()
+	c := u.Cluster.Client()
+	clitest.Must(c.Release(t.Context(), clitest.Must(c.Claim(t.Context(), "shop", record.Sole(former.Public()), nil, former)).Certified.Record, former))
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "release", "shop", "--yes")
+	if output := u.Want(exit.OK, "release", "shop", "--yes"); !strings.Contains(output, "Nothing to do") {
 		t.Error(output)
 	}
-	u.wantVersion(c, 4)
+	u.WantVersion(c, 4)
 }
 
 func TestAHandoverWhoseHistoryCannotBeReadIsNotMadeBlindly(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.want(exitOK, "add", "shop", "www A 192.0.2.2")
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.2")
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	u.withholding.Store(new(func() { interrupt() }))
+	u.Withholding.Store(new(func() { interrupt() }))
 	var output strings.Builder
-	if err := u.run(ctx, &output, "release", "shop", "--yes"); exitCode(err) != exitUnavailable {
-		t.Errorf("the exit code is %d:\n%s%v", exitCode(err), &output, err)
+	if err := u.Run(ctx, &output, "release", "shop", "--yes"); exit.Of(err) != exit.Unavailable {
+		t.Errorf("the exit code is %d:\n%s%v", exit.Of(err), &output, err)
 	}
-	u.want(exitOK, "release", "shop", "--yes", "--from", "2")
+	u.Want(exit.OK, "release", "shop", "--yes", "--from", "2")
 }
 
 // The command is killed when it would first tell the owner, as it may be while it waits to write to a full pipe.
 func TestACommandThatIsKilledBeforeItTellsOfAnEarlierRunIsStillNotAppliedAgain(t *testing.T) {
-	u, add := newUser(t), []string{"add", "shop", "mail A 192.0.2.3", "--from", "1"}
-	u.want(exitOK, "claim", "shop")
-	u.leavePending(add...)
-	u.want(exitOK, "remove", "shop", "mail")
+	u, add := clitest.NewUser(t), []string{"add", "shop", "mail A 192.0.2.3", "--from", "1"}
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending(add...)
+	u.Want(exit.OK, "remove", "shop", "mail")
 
 	var killed sync.WaitGroup
 	killed.Go(func() {
-		output := &triggeredOutput{text: "Saved: shop.ark version 2", act: runtime.Goexit}
-		fmt.Fprintln(output, u.run(t.Context(), output, add...))
+		output := &clitest.TriggeredOutput{Text: "Saved: shop.ark version 2", Act: runtime.Goexit}
+		fmt.Fprintln(output, u.Run(t.Context(), output, add...))
 	})
 	killed.Wait()
-	if output := u.want(exitOK, add...); !strings.Contains(output, "Saved: shop.ark version 2") {
+	if output := u.Want(exit.OK, add...); !strings.Contains(output, "Saved: shop.ark version 2") {
 		t.Error(output)
 	}
-	u.wantVersion(u.cluster.Client(), 3)
+	u.WantVersion(u.Cluster.Client(), 3)
 }
 
 // A directory in the certificate's place stands for a full disk, on which files can still be removed.
 func TestAWriteStaysPendingIfTheCommandThatFinishesItCannotStoreTheOutcome(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
-	u.want(exitOK, "set", "shop", "@ A 192.0.2.66")
-	u.leavePending("revert", "shop")
-	obstacle := filepath.Join(must(filepath.Glob(u.file("*/shop.ark")))[0], "3.cert")
-	must(0, os.Mkdir(obstacle, 0o700))
-	u.want(exitUsage, "add", "shop", "www CNAME @")
-	must(0, os.Remove(obstacle))
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
+	u.Want(exit.OK, "set", "shop", "@ A 192.0.2.66")
+	u.LeavePending("revert", "shop")
+	obstacle := filepath.Join(clitest.Must(filepath.Glob(u.File("*/shop.ark")))[0], "3.cert")
+	clitest.Must(0, os.Mkdir(obstacle, 0o700))
+	u.Want(exit.Usage, "add", "shop", "www CNAME @")
+	clitest.Must(0, os.Remove(obstacle))
 
-	if output := u.want(exitOK, "revert", "shop", "--from", "2"); !strings.Contains(output, "Saved: shop.ark version 3") {
+	if output := u.Want(exit.OK, "revert", "shop", "--from", "2"); !strings.Contains(output, "Saved: shop.ark version 3") {
 		t.Errorf("it does not report the first run's outcome:\n%s", output)
 	}
-	u.wantVersion(u.cluster.Client(), 3)
+	u.WantVersion(u.Cluster.Client(), 3)
 }
 
 func TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.leavePending("add", "shop", "www A 192.0.2.1")
-	u.want(exitOK, "add", "shop", "mail A 192.0.2.2")
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
-	u.want(exitOK, "remove", "shop", "www")
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending("add", "shop", "www A 192.0.2.1")
+	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	u.Want(exit.OK, "remove", "shop", "www")
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 }
 
 // The owner was told to run the transfer again. "Refused" would have them believe that it never took place.
 func TestACommandThatAnotherHasFinishedIsNotReportedAsRefused(t *testing.T) {
-	u, buyer := newUser(t), record.GenerateKey()
+	u, buyer := clitest.NewUser(t), record.GenerateKey()
 	transfer := []string{"transfer", "shop", "--to", buyer.Public().Checksummed(), "--yes", "--unproven"}
-	u.want(exitOK, "claim", "shop")
-	u.leavePending(transfer...)
-	u.want(exitRefused, "add", "shop", "www A 192.0.2.1") // finishes the transfer
-	c := u.cluster.Client()
-	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("@ A 192.0.2.2\n"), buyer))
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending(transfer...)
+	u.Want(exit.Refused, "add", "shop", "www A 192.0.2.1") // finishes the transfer
+	c := u.Cluster.Client()
+	clitest.Must(c.Set(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, []byte("@ A 192.0.2.2\n"), buyer))
 
-	if output := u.want(exitLost, transfer...); !strings.Contains(output, "as version 2") {
+	if output := u.Want(exit.Lost, transfer...); !strings.Contains(output, "as version 2") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
-	u.want(exitOK, append(transfer, "--from", "1")...)
+	u.Want(exit.OK, append(transfer, "--from", "1")...)
 }
 
 func TestARepeatedAddWhoseRecordHasLostIsMadeAgain(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.leavePending("add", "shop", "www A 192.0.2.1")
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("mail A 192.0.2.2\n"), key))
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending("add", "shop", "www A 192.0.2.1")
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	clitest.Must(c.Set(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, []byte("mail A 192.0.2.2\n"), key))
 
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
-	if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "www") || !strings.Contains(now, "mail") {
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	if now := u.Want(exit.OK, "lookup", "shop"); !strings.Contains(now, "www") || !strings.Contains(now, "mail") {
 		t.Errorf("both writers' records should be there:\n%s", now)
 	}
 }
@@ -195,54 +201,54 @@ func TestARepeatedAddWhoseRecordHasLostIsMadeAgain(t *testing.T) {
 // A claim that is run again first sends the pending record, and then makes the claim once more. If the first step saves it, and
 // the network is cut before the second, the command must not say that nothing was written.
 func TestARepeatedClaimThatIsSavedIsNotReportedAsUnwritten(t *testing.T) {
-	u := newUser(t)
-	u.leavePending("claim", "shop")
-	output := &triggeredOutput{text: "that write was saved", act: func() {
-		u.cluster.Stop(0, 1, 2, 3)
+	u := clitest.NewUser(t)
+	u.LeavePending("claim", "shop")
+	output := &clitest.TriggeredOutput{Text: "that write was saved", Act: func() {
+		u.Cluster.Stop(0, 1, 2, 3)
 		time.Sleep(200 * time.Millisecond)
 	}}
-	err := u.run(t.Context(), output, "claim", "shop", "--timeout", "8s")
-	if !strings.Contains(output.String(), output.text) {
+	err := u.Run(t.Context(), output, "claim", "shop", "--timeout", "8s")
+	if !strings.Contains(output.String(), output.Text) {
 		t.Fatalf("the claim was not saved: %v\n%s", err, output)
 	}
-	if code := exitCode(err); err != nil && code != exitUnknown {
-		t.Errorf("the claim is saved, but the exit code is %d (%s):\n%s%v", code, exits[code].meaning, output, err)
+	if code := exit.Of(err); err != nil && code != exit.Unknown {
+		t.Errorf("the claim is saved, but the exit code is %d (%s):\n%s%v", code, code.Meaning(), output, err)
 	}
 }
 
 // A record that follows a version which the registry does not have never gets an outcome. That is so of a draft or a pending write
 // whose base a rescue has given up, and of a draft that a stranger has made up. It must not keep the owner from writing.
 func TestAWriteThatFollowsNothingDoesNotBlockTheName(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 
-	stranger, path := record.GenerateKey(), u.file("draft.json")
-	invented := must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
-	theirs := &app{home: t.TempDir(), stdout: new(strings.Builder), stderr: new(strings.Builder)}
-	must(0, theirs.propose(cert.NewVerifier(u.cluster.Genesis), path, invented.Next(), invented, []record.Signer{stranger}))
-	if code, output := u.ark("submit", path, "--timeout", "3s"); code == exitOK {
+	stranger, path := record.GenerateKey(), u.File("draft.json")
+	invented := clitest.Must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
+	theirs := New(&home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stdout: new(strings.Builder), Stderr: new(strings.Builder)}})
+	clitest.Must(0, theirs.Propose(cert.NewVerifier(u.Cluster.Genesis), path, invented.Next(), invented, []record.Signer{stranger}))
+	if code, output := u.Ark("submit", path, "--timeout", "3s"); code == exit.OK {
 		t.Fatal(output)
 	}
 
 	// Every operator is live and honest, and the name is at version 1.
-	u.want(exitOK, "set", "shop", "@ A 192.0.2.2")
-	u.want(exitOK, "add", "shop", "www CNAME @")
+	u.Want(exit.OK, "set", "shop", "@ A 192.0.2.2")
+	u.Want(exit.OK, "add", "shop", "www CNAME @")
 }
 
 // A release is sent without a lookup, and beside silent liars the refusals of a quorum may take longer than the command has.
 func TestAReleaseThatFollowsNothingIsDroppedWithoutBeingSentAgain(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
-	stranger, path := record.GenerateKey(), u.file("draft.json")
-	invented := must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
-	theirs := &app{home: t.TempDir(), stdout: new(strings.Builder), stderr: new(strings.Builder)}
-	must(0, theirs.propose(cert.NewVerifier(u.cluster.Genesis), path, must(client.DraftRelease(invented)), invented, []record.Signer{stranger}))
-	u.leavePending("submit", path)
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
+	stranger, path := record.GenerateKey(), u.File("draft.json")
+	invented := clitest.Must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
+	theirs := New(&home.Home{Dir: t.TempDir(), Shell: &shell.Shell{Stdout: new(strings.Builder), Stderr: new(strings.Builder)}})
+	clitest.Must(0, theirs.Propose(cert.NewVerifier(u.Cluster.Genesis), path, clitest.Must(client.DraftRelease(invented)), invented, []record.Signer{stranger}))
+	u.LeavePending("submit", path)
 
 	var dropped atomic.Bool
-	u.dropping.Store(new(func() bool { return !dropped.Load() }))
-	output := &triggeredOutput{text: "it is dropped", act: func() { dropped.Store(true) }}
-	if err := u.run(t.Context(), output, "set", "shop", "@ A 192.0.2.2"); err != nil {
+	u.Dropping.Store(new(func() bool { return !dropped.Load() }))
+	output := &clitest.TriggeredOutput{Text: "it is dropped", Act: func() { dropped.Store(true) }}
+	if err := u.Run(t.Context(), output, "set", "shop", "@ A 192.0.2.2"); err != nil {
 		t.Errorf("%s%v", output, err)
 	}
 }
@@ -289,17 +295,17 @@ func TestTheTimeoutOfAClaimAtASetTimeRunsFromTheStroke(t *testing.T) {
 func TestACommandFromALaterVersionIsNotTakenForAnEarlierOne(t *testing.T) {
 	for name, firstIsSaved := range map[string]bool{"that was saved": true, "that has lost": false} {
 		t.Run(name, func(t *testing.T) {
-			u := newUser(t)
-			u.want(exitOK, "claim", "shop")
-			u.leavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
-			c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-			newest := must(c.Lookup(t.Context(), "shop")).Record
+			u := clitest.NewUser(t)
+			u.Want(exit.OK, "claim", "shop")
+			u.LeavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
+			c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+			newest := clitest.Must(c.Lookup(t.Context(), "shop")).Record
 			if firstIsSaved {
-				newest = must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.1\n"), key)).Certified.Record
+				newest = clitest.Must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.1\n"), key)).Certified.Record
 			}
-			newest = must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.2\n"), key)).Certified.Record
-			u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--from", fmt.Sprint(newest.Version))
-			if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "192.0.2.1") {
+			newest = clitest.Must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.2\n"), key)).Certified.Record
+			u.Want(exit.OK, "set", "shop", "@ A 192.0.2.1", "--from", fmt.Sprint(newest.Version))
+			if now := u.Want(exit.OK, "lookup", "shop"); !strings.Contains(now, "192.0.2.1") {
 				t.Errorf("the change is called saved, and has not been made:\n%s", now)
 			}
 		})
@@ -307,158 +313,158 @@ func TestACommandFromALaterVersionIsNotTakenForAnEarlierOne(t *testing.T) {
 }
 
 func TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.leavePending("set", "shop", "@ A 192.0.2.1")
-	if output := u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending("set", "shop", "@ A 192.0.2.1")
+	if output := u.Want(exit.OK, "set", "shop", "@ A 192.0.2.1", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
 		t.Errorf("it does not report the first run's outcome:\n%s", output)
 	}
 }
 
 // The first run's record has been replaced since. A run with --force is a new request, so it must not be called saved for that record.
 func TestACommandThatAddsForceIsANewRequest(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.leavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	must(c.Set(t.Context(), must(c.Save(t.Context(), u.pendingRecord())).Certified.Record, []byte("@ A 192.0.2.2\n"), key))
-	if output := u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--force"); !strings.Contains(output, "Saved: shop.ark version 4") {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	clitest.Must(c.Set(t.Context(), clitest.Must(c.Save(t.Context(), pendingRecord(u))).Certified.Record, []byte("@ A 192.0.2.2\n"), key))
+	if output := u.Want(exit.OK, "set", "shop", "@ A 192.0.2.1", "--force"); !strings.Contains(output, "Saved: shop.ark version 4") {
 		t.Errorf("the name is not as it asks:\n%s", output)
 	}
-	u.leavePending("set", "shop", "@ A 192.0.2.3", "--force")
-	if output := u.want(exitOK, "set", "shop", "@ A 192.0.2.3", "--force"); !strings.Contains(output, "Saved: shop.ark version 5") {
+	u.LeavePending("set", "shop", "@ A 192.0.2.3", "--force")
+	if output := u.Want(exit.OK, "set", "shop", "@ A 192.0.2.3", "--force"); !strings.Contains(output, "Saved: shop.ark version 5") {
 		t.Errorf("a true repetition does not report its first run's outcome:\n%s", output)
 	}
-	u.wantVersion(c, 5)
+	u.WantVersion(c, 5)
 }
 
 func TestADraftIsWrittenThoughTheSameChangeWasPending(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.leavePending("add", "shop", "www A 192.0.2.1")
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	added := must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("www A 192.0.2.1\n"), key))
-	must(c.Set(t.Context(), added.Certified.Record, nil, key))
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1", "--propose", u.file("draft.json"))
-	if _, err := os.Stat(u.file("draft.json")); err != nil {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.LeavePending("add", "shop", "www A 192.0.2.1")
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	added := clitest.Must(c.Set(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, []byte("www A 192.0.2.1\n"), key))
+	clitest.Must(c.Set(t.Context(), added.Certified.Record, nil, key))
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--propose", u.File("draft.json"))
+	if _, err := os.Stat(u.File("draft.json")); err != nil {
 		t.Error(err)
 	}
 }
 
 // A script's change is in its editor. The same one must not be run twice, and another must not be passed over.
 func TestAScriptedEditIsNotMadeTwice(t *testing.T) {
-	u := newLoneUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	u := clitest.NewLoneUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
-	u.leavePending("edit", "shop")
-	u.want(exitLost, "edit", "shop")
-	u.elsewhere().want(exitLost, "edit", "shop")
-	if output := u.want(exitOK, "edit", "shop", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
+	u.LeavePending("edit", "shop")
+	u.Want(exit.Lost, "edit", "shop")
+	u.Elsewhere().Want(exit.Lost, "edit", "shop")
+	if output := u.Want(exit.OK, "edit", "shop", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
 		t.Errorf("it does not report the first run's outcome:\n%s", output)
 	}
-	u.leavePending("edit", "shop", "--from", "2")
+	u.LeavePending("edit", "shop", "--from", "2")
 	t.Setenv("VISUAL", "sed -i s/192.0.2/198.51.100/")
-	u.want(exitLost, "edit", "shop", "--from", "2")
-	u.want(exitOK, "edit", "shop", "--from", "3")
-	if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "198.51.100.111") {
+	u.Want(exit.Lost, "edit", "shop", "--from", "2")
+	u.Want(exit.OK, "edit", "shop", "--from", "3")
+	if now := u.Want(exit.OK, "lookup", "shop"); !strings.Contains(now, "198.51.100.111") {
 		t.Errorf("each of the three edits should have been made once:\n%s", now)
 	}
 }
 
 func TestAnEditThatAnotherCommandHasFinishedIsNotMadeAgain(t *testing.T) {
-	u := newLoneUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	u := clitest.NewLoneUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
-	u.leavePending("edit", "shop")
-	u.want(exitOK, "add", "shop", "www CNAME @")
-	output := u.want(exitLost, "edit", "shop")
+	u.LeavePending("edit", "shop")
+	u.Want(exit.OK, "add", "shop", "www CNAME @")
+	output := u.Want(exit.Lost, "edit", "shop")
 	if !strings.Contains(output, "may have made this change already") || strings.Contains(output, "Your text") {
 		t.Errorf("it should say that it may be a repetition, and open no editor:\n%s", output)
 	}
-	u.wantVersion(u.cluster.Client(), 3)
-	u.want(exitOK, append([]string{"edit", "shop"}, fromFlag(t, output)...)...) // The owner has been told, and means it.
+	u.WantVersion(u.Cluster.Client(), 3)
+	u.Want(exit.OK, append([]string{"edit", "shop"}, fromFlag(t, output)...)...) // The owner has been told, and means it.
 }
 
 // Earlier builds noted in the file which command had signed its record, and left notes of the commands that others had finished.
 func TestAnEditThatAnEarlierBuildLeftPendingIsNotMadeAgain(t *testing.T) {
-	u := newLoneUser(t)
-	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	u := clitest.NewLoneUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
-	u.leavePending("edit", "shop")
-	path := must(filepath.Glob(u.file("*/shop.ark/pending")))[0]
+	u.LeavePending("edit", "shop")
+	path := clitest.Must(filepath.Glob(u.File("*/shop.ark/pending")))[0]
 	old := fmt.Sprintf(`{"format": "ark/pending/1", "intent": "%v", "record": %q, "replaces_data": true, "redoable": true, "forced": true, "unique": true}`,
-		record.Digest{1}, base64.StdEncoding.EncodeToString(u.pendingRecord().Bytes()))
-	must(0, os.WriteFile(path, []byte(old), 0o644))
-	must(0, os.WriteFile(filepath.Join(filepath.Dir(path), "finished-0100000000000000"), []byte("ark/finished/1\n1"), 0o644))
+		record.Digest{1}, base64.StdEncoding.EncodeToString(pendingRecord(u).Bytes()))
+	clitest.Must(0, os.WriteFile(path, []byte(old), 0o644))
+	clitest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(path), "finished-0100000000000000"), []byte("ark/finished/1\n1"), 0o644))
 
-	if output := u.want(exitLost, "edit", "shop"); !strings.Contains(output, "as version 2") {
+	if output := u.Want(exit.Lost, "edit", "shop"); !strings.Contains(output, "as version 2") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
-	u.want(exitOK, "edit", "shop", "--from", "1")
-	u.wantVersion(u.cluster.Client(), 2)
+	u.Want(exit.OK, "edit", "shop", "--from", "1")
+	u.WantVersion(u.Cluster.Client(), 2)
 }
 
 func TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "www A 192.0.2.1")
-	u.leavePending("remove", "shop", "www")
-	u.want(exitOK, "add", "shop", "mail A 192.0.2.2")
-	if output := u.want(exitOK, "remove", "shop", "www", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "www A 192.0.2.1")
+	u.LeavePending("remove", "shop", "www")
+	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
+	if output := u.Want(exit.OK, "remove", "shop", "www", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
-	u.want(exitOK, "remove", "shop", "www") // A new request finds nothing to do.
-	u.want(exitOK, "add", "shop", "www A 192.0.2.3")
-	u.want(exitOK, "remove", "shop", "www")
-	u.wantVersion(u.cluster.Client(), 5)
+	u.Want(exit.OK, "remove", "shop", "www") // A new request finds nothing to do.
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.3")
+	u.Want(exit.OK, "remove", "shop", "www")
+	u.WantVersion(u.Cluster.Client(), 5)
 }
 
 func TestAClaimThatAnotherCommandHasFinishedIsNotMadeAgain(t *testing.T) {
 	for _, other := range []string{"release shop --yes", "transfer shop --yes --unproven --to " + record.GenerateKey().Public().Checksummed()} {
 		t.Run(strings.Fields(other)[0], func(t *testing.T) {
-			u := newUser(t)
-			u.leavePending("claim", "shop")
-			u.want(exitOK, strings.Fields(other)...)
-			for _, u := range []*user{u, u, u.elsewhere()} { // The name is not the claimant's, however often that is asked.
-				u.want(exitLost, "claim", "shop")
+			u := clitest.NewUser(t)
+			u.LeavePending("claim", "shop")
+			u.Want(exit.OK, strings.Fields(other)...)
+			for _, u := range []*clitest.User{u, u, u.Elsewhere()} { // The name is not the claimant's, however often that is asked.
+				u.Want(exit.Lost, "claim", "shop")
 			}
-			u.wantVersion(u.cluster.Client(), 2)
+			u.WantVersion(u.Cluster.Client(), 2)
 		})
 	}
 }
 
 func TestARepeatedClaimSaysThatTheNameIsTheOwnersIfAnEditHasFinishedIt(t *testing.T) {
-	u := newUser(t)
-	u.leavePending("claim", "shop")
-	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
-	if output := u.want(exitRefused, "claim", "shop"); !strings.Contains(output, "already yours") {
+	u := clitest.NewUser(t)
+	u.LeavePending("claim", "shop")
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	if output := u.Want(exit.Refused, "claim", "shop"); !strings.Contains(output, "already yours") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
-	u.wantVersion(u.cluster.Client(), 2)
+	u.WantVersion(u.Cluster.Client(), 2)
 }
 
 func TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine(t *testing.T) {
-	u := newUser(t)
-	u.leavePending("claim", "shop")
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	must(c.Release(t.Context(), must(c.Save(t.Context(), u.pendingRecord())).Certified.Record, key))
-	if output := u.want(exitLost, "claim", "shop"); !strings.Contains(output, "that write was saved") || !strings.Contains(output, "released, as version 2") {
+	u := clitest.NewUser(t)
+	u.LeavePending("claim", "shop")
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	clitest.Must(c.Release(t.Context(), clitest.Must(c.Save(t.Context(), pendingRecord(u))).Certified.Record, key))
+	if output := u.Want(exit.Lost, "claim", "shop"); !strings.Contains(output, "that write was saved") || !strings.Contains(output, "released, as version 2") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
-	u.wantVersion(c, 2)
+	u.WantVersion(c, 2)
 }
 
 // The first run was killed before it could forget its record, which another machine has since undone.
 func TestARepeatedUpdateSaysIfOthersHaveWrittenSince(t *testing.T) {
 	for _, overtaken := range []bool{false, true} {
 		t.Run(fmt.Sprint("overtaken=", overtaken), func(t *testing.T) {
-			u := newUser(t)
-			u.want(exitOK, "claim", "shop")
-			u.leavePending("add", "shop", "www A 192.0.2.1")
-			c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-			if added := must(c.Save(t.Context(), u.pendingRecord())).Certified.Record; overtaken {
-				must(c.Set(t.Context(), added, nil, key))
+			u := clitest.NewUser(t)
+			u.Want(exit.OK, "claim", "shop")
+			u.LeavePending("add", "shop", "www A 192.0.2.1")
+			c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+			if added := clitest.Must(c.Save(t.Context(), pendingRecord(u))).Certified.Record; overtaken {
+				clitest.Must(c.Set(t.Context(), added, nil, key))
 			}
-			output := u.want(exitOK, "add", "shop", "www A 192.0.2.1", "--from", "1")
+			output := u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--from", "1")
 			if !strings.Contains(output, "Saved: shop.ark version 2") || strings.Contains(output, "have written") != overtaken {
 				t.Errorf("it says:\n%s", output)
 			}
@@ -468,48 +474,48 @@ func TestARepeatedUpdateSaysIfOthersHaveWrittenSince(t *testing.T) {
 
 // The owner has read "Saved", so the next such command is a new one, though the first was killed before it could forget its record.
 func TestACommandThatWasKilledAsItSaidSavedIsOver(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
 	var killed sync.WaitGroup
 	killed.Go(func() {
-		output := &triggeredOutput{text: "Saved: shop.ark version 2", act: runtime.Goexit}
-		fmt.Fprintln(output, u.run(t.Context(), output, "add", "shop", "www A 192.0.2.1"))
+		output := &clitest.TriggeredOutput{Text: "Saved: shop.ark version 2", Act: runtime.Goexit}
+		fmt.Fprintln(output, u.Run(t.Context(), output, "add", "shop", "www A 192.0.2.1"))
 	})
 	killed.Wait()
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	removed := must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, nil, key)).Certified.Record
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	removed := clitest.Must(c.Set(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, nil, key)).Certified.Record
 
-	output := u.want(exitOK, "add", "shop", "www A 192.0.2.1")
-	if must(c.Lookup(t.Context(), "shop")).Record.Version == removed.Version {
+	output := u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	if clitest.Must(c.Lookup(t.Context(), "shop")).Record.Version == removed.Version {
 		t.Errorf("the next command exits with 0, and has written nothing:\n%s", output)
 	}
 }
 
 // The first run may have been killed after it had forgotten its record, so that its owner never saw the exit code.
 func TestAChangeFromAVersionThatIsRepeatedIsNotCalledLost(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
 	change := []string{"set", "shop", "@ A 192.0.2.1", "--from", "1"}
-	u.want(exitOK, change...)
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, nil, key))
-	if code, output := u.ark(change...); code != exitDuplicate || !strings.Contains(output, "version 2 is this very change") {
+	u.Want(exit.OK, change...)
+	c, key := u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	clitest.Must(c.Set(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, nil, key))
+	if code, output := u.Ark(change...); code != exit.Duplicate || !strings.Contains(output, "version 2 is this very change") {
 		t.Errorf("the change is saved, and its repetition exits with %d:\n%s", code, output)
 	}
-	u.wantVersion(c, 3)
+	u.WantVersion(c, 3)
 }
 
 // The second claim has the first one's owner and data, and that one's certificate must not pass for its own.
 func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop")
-	u.want(exitOK, "release", "shop", "--yes")
-	claim := append([]string{"claim", "shop"}, fromFlag(t, u.want(exitLost, "claim", "shop"))...)
-	u.leavePending(claim...)
-	if output := u.want(exitOK, claim...); !strings.Contains(output, "Saved: shop.ark version 3") {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "release", "shop", "--yes")
+	claim := append([]string{"claim", "shop"}, fromFlag(t, u.Want(exit.Lost, "claim", "shop"))...)
+	u.LeavePending(claim...)
+	if output := u.Want(exit.OK, claim...); !strings.Contains(output, "Saved: shop.ark version 3") {
 		t.Error(output)
 	}
-	u.want(exitOK, "release", "shop", "--yes", "--from", "3")
-	u.want(exitDuplicate, claim...)
-	u.wantVersion(u.cluster.Client(), 4)
+	u.Want(exit.OK, "release", "shop", "--yes", "--from", "3")
+	u.Want(exit.Duplicate, claim...)
+	u.WantVersion(u.Cluster.Client(), 4)
 }

@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"context"
@@ -11,6 +11,9 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -21,7 +24,7 @@ type lookupFlags struct {
 	out, proof, challenge string
 }
 
-func (a *app) lookupCommand() *cobra.Command {
+func (a *App) LookupCommand() *cobra.Command {
 	var f lookupFlags
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
@@ -35,19 +38,19 @@ claimed a moment ago, it says so, and stops. A script gets that with --private.`
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.nameToRead(args[0])
+			name, err := a.NameToRead(args[0])
 			if err != nil {
 				return err
 			}
 			if f.challenge != "" && f.proof == "" {
-				return fail(exitUsage, "--challenge is for a proof that is saved; add --proof FILE")
+				return exit.Errorf(exit.Usage, "--challenge is for a proof that is saved; add --proof FILE")
 			}
 			if !cmd.Flags().Changed("private") {
-				f.private = a.attended() && f.proof == "" && !f.allowStale
+				f.private = a.Attended() && f.proof == "" && !f.allowStale
 			} else if f.private && (f.proof != "" || f.allowStale) {
-				return fail(exitUsage, "--proof and --allow-stale send the name's hash, so neither can be --private")
+				return exit.Errorf(exit.Usage, "--proof and --allow-stale send the name's hash, so neither can be --private")
 			}
-			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.show(ctx, c, name, f) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.show(ctx, c, name, f) })
 		},
 	}
 	// --allow-stale still shows a record while fewer than 9 operators answer. It is off because that record may name a former owner. Give
@@ -72,28 +75,28 @@ func registerPrivate(cmd *cobra.Command, private *bool) {
 }
 
 // stopIfUnclaimed reports a name that had never been claimed at a recent checkpoint, and fails, with no server told which name it is.
-func (a *app) stopIfUnclaimed(ctx context.Context, c *client.Client, name string) error {
-	if name == record.RosterName || a.lastSeen(c.Verifier(), name).version > 0 {
+func (a *App) stopIfUnclaimed(ctx context.Context, c *client.Client, name string) error {
+	if name == record.RosterName || a.LastSeen(c.Verifier(), name).Version > 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	claimed, err := c.WasClaimed(ctx, name)
 	if err != nil {
-		return fail(exitUnavailable, "no answer for %s can be proven: %w\nSee \"ark status\". For a record that may be out of date, use \"ark lookup --allow-stale\".", name, err)
+		return exit.Errorf(exit.Unavailable, "no answer for %s can be proven: %w\nSee \"ark status\". For a record that may be out of date, use \"ark lookup --allow-stale\".", name, err)
 	}
 	if claimed {
 		return nil
 	}
-	a.report(map[string]any{"name": name, "record": nil, "vouchers": []string{}, "fresh": false}, func() {
-		a.printf("%s has never been claimed, as of a checkpoint that is normally a second old.", name)
-		a.printf("No server has been told the name, and \"ark claim\" keeps it secret too.")
+	a.Report(map[string]any{"name": name, "record": nil, "vouchers": []string{}, "fresh": false}, func() {
+		a.Printf("%s has never been claimed, as of a checkpoint that is normally a second old.", name)
+		a.Printf("No server has been told the name, and \"ark claim\" keeps it secret too.")
 	})
-	return fail(exitUnavailable, "that is not proven fresh. For a proof, from which servers can guess the name, add --private=false")
+	return exit.Errorf(exit.Unavailable, "that is not proven fresh. For a proof, from which servers can guess the name, add --private=false")
 }
 
 // show looks a name up, saves what the flags ask for, and reports the result.
-func (a *app) show(ctx context.Context, c *client.Client, name string, f lookupFlags) (err error) {
+func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupFlags) (err error) {
 	if f.private {
 		if err := a.stopIfUnclaimed(ctx, c, name); err != nil {
 			return err
@@ -109,22 +112,22 @@ func (a *app) show(ctx context.Context, c *client.Client, name string, f lookupF
 		return err
 	}
 	if f.out != "" && result.Record != nil {
-		if err := writeCertificate(c.Verifier(), f.out, result.Certified()); err != nil {
+		if err := certfile.WriteCertificate(c.Verifier(), f.out, result.Certified()); err != nil {
 			return err
 		}
 	}
 	if result.Record != nil {
-		if result.Fresh || result.Record.Version > a.lastSeen(c.Verifier(), name).version {
-			a.noteSeen(c.Verifier(), result.Record)
+		if result.Fresh || result.Record.Version > a.LastSeen(c.Verifier(), name).Version {
+			a.NoteSeen(c.Verifier(), result.Record)
 		}
-		a.noteIfMine(c.Verifier(), result.Record)
+		a.NoteIfMine(c.Verifier(), result.Record)
 	}
 	return a.reportLookup(c, result)
 }
 
-func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowStale bool) (*client.Result, error) {
+func (a *App) lookup(ctx context.Context, c *client.Client, name string, allowStale bool) (*client.Result, error) {
 	try := func(lookup func(context.Context, string) (*client.Result, error)) (*client.Result, error) {
-		ctx, cancel := context.WithTimeout(ctx, a.timeout)
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 		defer cancel()
 		return lookup(ctx, name)
 	}
@@ -133,79 +136,79 @@ func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowSt
 		return result, nil
 	}
 	if !allowStale {
-		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\", or use --allow-stale for a record that may be out of date.", name, err)
+		return nil, exit.Errorf(exit.Unavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\", or use --allow-stale for a record that may be out of date.", name, err)
 	}
 	result, err = try(c.LookupStale)
 	if errors.Is(err, cert.ErrRetired) {
-		return nil, fail(exitUnavailable, "no record of %s can be believed: an operator's key has been replaced, and no server has a checkpoint from since then.\nSee \"ark status\".", name)
+		return nil, exit.Errorf(exit.Unavailable, "no record of %s can be believed: an operator's key has been replaced, and no server has a checkpoint from since then.\nSee \"ark status\".", name)
 	}
 	if err != nil {
-		return nil, fail(exitUnavailable, "no operator or mirror answers for %s: %w\nSee \"ark status\".", name, err)
+		return nil, exit.Errorf(exit.Unavailable, "no operator or mirror answers for %s: %w\nSee \"ark status\".", name, err)
 	}
 	return result, nil
 }
 
 // prove looks a name up, and saves the whole proof.
-func (a *app) prove(ctx context.Context, c *client.Client, name, challenge, path string) (*client.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+func (a *App) prove(ctx context.Context, c *client.Client, name, challenge, path string) (*client.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	result, proof, err := c.Prove(ctx, name, nonceFor(challenge))
 	if err != nil {
-		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\".", name, err)
+		return nil, exit.Errorf(exit.Unavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\".", name, err)
 	}
-	return result, writeCertFile(c.Verifier(), path, cert.File{Lookups: []*cert.Lookup{proof}})
+	return result, certfile.Write(c.Verifier(), path, cert.File{Lookups: []*cert.Lookup{proof}})
 }
 
 type lookupView struct {
-	Name     string      `json:"name"`
-	Record   *recordView `json:"record"` // null if never claimed
-	Vouchers []string    `json:"vouchers"`
-	Warning  string      `json:"warning,omitempty"`
+	Name     string            `json:"name"`
+	Record   *shell.RecordView `json:"record"` // null if never claimed
+	Vouchers []string          `json:"vouchers"`
+	Warning  string            `json:"warning,omitempty"`
 }
 
 func viewLookup(v *cert.Verifier, name string, r *record.Record, vouchers roster.Set) lookupView {
-	view := lookupView{Name: name, Vouchers: operatorNames(v.Roster(), vouchers), Warning: lookalike.Warning(name)}
+	view := lookupView{Name: name, Vouchers: shell.OperatorNames(v.Roster(), vouchers), Warning: lookalike.Warning(name)}
 	if r != nil {
-		view.Record = viewRecord(r)
+		view.Record = shell.ViewRecord(r)
 	}
 	return view
 }
 
-func (a *app) reportLookup(c *client.Client, result *client.Result) error {
+func (a *App) reportLookup(c *client.Client, result *client.Result) error {
 	view := struct {
 		lookupView
 		Fresh bool      `json:"fresh"`
 		AsOf  time.Time `json:"as_of,omitzero"`
 	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh, result.AsOf.Round(time.Second)}
-	a.report(view, func() {
+	a.Report(view, func() {
 		if !view.Fresh {
-			a.printf("NOT PROVEN FRESH: this was true once, but may have changed since.")
+			a.Printf("NOT PROVEN FRESH: this was true once, but may have changed since.")
 			if result.AsOf.IsZero() {
-				a.printf("The server does not know how old its checkpoint is.")
+				a.Printf("The server does not know how old its checkpoint is.")
 			} else {
-				a.printf("The server says that its checkpoint was up to date %v ago.", time.Since(result.AsOf).Round(time.Second))
+				a.Printf("The server says that its checkpoint was up to date %v ago.", time.Since(result.AsOf).Round(time.Second))
 			}
 		}
 		if view.Record == nil {
-			a.printf("%s has never been claimed.", view.Name)
+			a.Printf("%s has never been claimed.", view.Name)
 		} else {
-			a.printf("%s version %d", view.Name, view.Record.Version)
-			a.printRecord(view.Record)
+			a.Printf("%s version %d", view.Name, view.Record.Version)
+			a.PrintRecord(view.Record)
 		}
 		if view.Fresh {
-			a.field("fresh", fmt.Sprintf("say %d operators: %s", len(view.Vouchers), strings.Join(view.Vouchers, ", ")))
+			a.Field("fresh", fmt.Sprintf("say %d operators: %s", len(view.Vouchers), strings.Join(view.Vouchers, ", ")))
 		}
 	})
 	switch {
 	case view.Record != nil && view.Record.Owner != nil:
 		return nil
 	case !view.Fresh:
-		return fail(exitUnavailable, "%s had no owner, but may have one now", view.Name)
+		return exit.Errorf(exit.Unavailable, "%s had no owner, but may have one now", view.Name)
 	}
-	return fail(exitNoOwner, "%s has no owner", view.Name)
+	return exit.Errorf(exit.NoOwner, "%s has no owner", view.Name)
 }
 
-func (a *app) historyCommand() *cobra.Command {
+func (a *App) HistoryCommand() *cobra.Command {
 	var private bool
 	cmd := &cobra.Command{
 		Use:   "history NAME",
@@ -213,22 +216,22 @@ func (a *app) historyCommand() *cobra.Command {
 		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.nameToRead(args[0])
+			name, err := a.NameToRead(args[0])
 			if err != nil {
 				return err
 			}
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				if private || !cmd.Flags().Changed("private") && a.attended() {
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				if private || !cmd.Flags().Changed("private") && a.Attended() {
 					if err := a.stopIfUnclaimed(ctx, c, name); err != nil {
 						return err
 					}
 				}
 				records, err := c.History(ctx, name)
 				if errors.Is(err, record.ErrBadSignature) {
-					return fail(exitInvalid, "%w.\n%s", err, brokenRegistry(c.Verifier()))
+					return exit.Errorf(exit.Invalid, "%w.\n%s", err, certfile.BrokenRegistry(c.Verifier()))
 				}
 				if err != nil {
-					return fail(exitUnavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
+					return exit.Errorf(exit.Unavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
 				}
 				return a.reportHistory(name, records)
 			})
@@ -238,19 +241,19 @@ func (a *app) historyCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) reportHistory(name string, records []*record.Record) error {
+func (a *App) reportHistory(name string, records []*record.Record) error {
 	if len(records) == 0 {
-		return fail(exitNoOwner, "%s has never been claimed", name)
+		return exit.Errorf(exit.NoOwner, "%s has never been claimed", name)
 	}
-	var versions []*recordView
+	var versions []*shell.RecordView
 	for _, r := range records {
-		versions = append(versions, viewRecord(r))
+		versions = append(versions, shell.ViewRecord(r))
 	}
-	a.report(map[string]any{"name": name, "versions": versions}, func() {
+	a.Report(map[string]any{"name": name, "versions": versions}, func() {
 		var previous record.Owner
 		for i, r := range records {
-			a.printf("%s version %d: %s", name, r.Version, describeChange(previous, r))
-			a.printRecord(versions[i])
+			a.Printf("%s version %d: %s", name, r.Version, describeChange(previous, r))
+			a.PrintRecord(versions[i])
 			previous = r.Owner
 		}
 	})

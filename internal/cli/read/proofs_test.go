@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"encoding/json"
@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -18,40 +21,40 @@ func TestVerifyJudgesEveryPublishedFile(t *testing.T) {
 		Genesis json.RawMessage
 		Vectors []struct{ Type, Name, Verdict, Text string }
 	}
-	text, err := os.ReadFile("../../docs/vectors.json")
+	text, err := os.ReadFile("../../../docs/vectors.json")
 	if err == nil {
 		err = json.Unmarshal(text, &published)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	verify := func(texts ...string) (exit, string) {
-		home := t.TempDir()
+	verify := func(texts ...string) (exit.Code, string) {
+		dir := t.TempDir()
 		write := func(name string, text []byte) string {
-			path := filepath.Join(home, name)
+			path := filepath.Join(dir, name)
 			if err := os.WriteFile(path, text, 0o644); err != nil {
 				t.Fatal(err)
 			}
 			return path
 		}
 		write("genesis.json", published.Genesis)
-		args := []string{"verify", "--offline", "--home", home}
+		args := []string{"verify", "--offline", "--home", dir}
 		for i, text := range texts {
 			args = append(args, write(string(rune('a'+i)), []byte(text)))
 		}
 		var output strings.Builder
-		root := (&app{stdout: &output, stderr: &output}).root()
+		root := clitest.Root(&home.Home{Shell: &shell.Shell{Stdout: &output, Stderr: &output}})
 		root.SetArgs(args)
 		if err := root.ExecuteContext(t.Context()); err != nil {
-			return exitCode(err), output.String() + err.Error()
+			return exit.Of(err), output.String() + err.Error()
 		}
-		return exitOK, output.String()
+		return exit.OK, output.String()
 	}
 	t.Setenv("ARK_GENESIS", "")
 
-	codes := map[string]exit{
-		"ok": exitOK, "unsupported": exitError, "retired": exitRetired, "rescued": exitRetired,
-		"malformed": exitInvalid, "invalid": exitInvalid, "unknown-roster": exitInvalid, "not-fresh": exitInvalid,
+	codes := map[string]exit.Code{
+		"ok": exit.OK, "unsupported": exit.Error, "retired": exit.Retired, "rescued": exit.Retired,
+		"malformed": exit.Invalid, "invalid": exit.Invalid, "unknown-roster": exit.Invalid, "not-fresh": exit.Invalid,
 	}
 	files := map[string]string{}
 	for _, vector := range published.Vectors {
@@ -62,7 +65,7 @@ func TestVerifyJudgesEveryPublishedFile(t *testing.T) {
 		if vector.Name == "no blocks" {
 			vector.Verdict = "invalid" // the file is well formed, but a command that was asked for proof must not succeed on none
 		}
-		if code, output := verify(vector.Text); code != codes[vector.Verdict] || strings.Contains(output, "Valid") != (code == exitOK) {
+		if code, output := verify(vector.Text); code != codes[vector.Verdict] || strings.Contains(output, "Valid") != (code == exit.OK) {
 			t.Errorf("%s, which is %s: exit code %d, and %q", vector.Name, vector.Verdict, code, output)
 		}
 	}
@@ -79,57 +82,45 @@ func TestVerifyJudgesEveryPublishedFile(t *testing.T) {
 }
 
 func TestASellersOldProofDoesNotPassForOwnership(t *testing.T) {
-	u := newUser(t)
-	certificate, lookup, absence := u.file("shop.cert"), u.file("shop.proof"), u.file("absent.proof")
-	u.want(exitNoOwner, "lookup", "shop", "--proof", absence)
-	u.want(exitOK, "verify", absence)
-	u.want(exitOK, "claim", "shop")
-	u.want(exitSuperseded, "verify", absence)
-	u.want(exitOK, "lookup", "shop", "--proof", lookup, "--out", certificate)
-	u.setElsewhere("@ A 192.0.2.1\n")
-	if output := u.want(exitOK, "verify", certificate, lookup); strings.Count(output, "version 2, with the same owner") != 2 {
+	u := clitest.NewUser(t)
+	certificate, lookup, absence := u.File("shop.cert"), u.File("shop.proof"), u.File("absent.proof")
+	u.Want(exit.NoOwner, "lookup", "shop", "--proof", absence)
+	u.Want(exit.OK, "verify", absence)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.Superseded, "verify", absence)
+	u.Want(exit.OK, "lookup", "shop", "--proof", lookup, "--out", certificate)
+	u.SetElsewhere("@ A 192.0.2.1\n")
+	if output := u.Want(exit.OK, "verify", certificate, lookup); strings.Count(output, "version 2, with the same owner") != 2 {
 		t.Errorf("it does not tell of the newer version:\n%s", output)
 	}
 
-	c, buyer := u.cluster.Client(), record.GenerateKey()
-	sold := must(c.Transfer(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, record.Sole(buyer.Public()), must(keyfile.Read(u.file("owner.key")))))
-	u.want(exitOK, "lookup", "shop", "--out", u.file("buyer.cert"))
-	u.want(exitOK, "verify", u.file("buyer.cert"))
-	for _, files := range [][]string{{certificate}, {lookup}, {certificate, u.file("buyer.cert")}} {
-		output := u.want(exitSuperseded, append([]string{"verify"}, files...)...)
+	c, buyer := u.Cluster.Client(), record.GenerateKey()
+	sold := clitest.Must(c.Transfer(t.Context(), clitest.Must(c.Lookup(t.Context(), "shop")).Record, record.Sole(buyer.Public()), clitest.Must(keyfile.Read(u.File("owner.key")))))
+	u.Want(exit.OK, "lookup", "shop", "--out", u.File("buyer.cert"))
+	u.Want(exit.OK, "verify", u.File("buyer.cert"))
+	for _, files := range [][]string{{certificate}, {lookup}, {certificate, u.File("buyer.cert")}} {
+		output := u.Want(exit.Superseded, append([]string{"verify"}, files...)...)
 		if !strings.HasPrefix(output, "Superseded") || !strings.Contains(output, buyer.Public().Checksummed()) {
 			t.Errorf("it does not name the new owner:\n%s", output)
 		}
 	}
-	if output := u.want(exitSuperseded, "verify", certificate, "--json"); !strings.Contains(output, `"valid": false`) {
+	if output := u.Want(exit.Superseded, "verify", certificate, "--json"); !strings.Contains(output, `"valid": false`) {
 		t.Errorf("a script would take it for valid:\n%s", output)
 	}
-	must(c.Release(t.Context(), sold.Certified.Record, buyer))
-	u.want(exitSuperseded, "verify", u.file("buyer.cert"))
+	clitest.Must(c.Release(t.Context(), sold.Certified.Record, buyer))
+	u.Want(exit.Superseded, "verify", u.File("buyer.cert"))
 
 	// Whoever can cut the buyer off from the registry must not gain by it.
-	u.cluster.Stop(0, 1, 2, 3)
-	if output := u.want(exitUnavailable, "verify", certificate, "--timeout", "100ms"); strings.Contains(output, "Valid") {
+	u.Cluster.Stop(0, 1, 2, 3)
+	if output := u.Want(exit.Unavailable, "verify", certificate, "--timeout", "100ms"); strings.Contains(output, "Valid") {
 		t.Error(output)
 	}
-	u.want(exitOK, "verify", certificate, "--offline")
+	u.Want(exit.OK, "verify", certificate, "--offline")
 }
 
 func TestVerifyHeedsAChangeOfKeyThatItsLookupBrings(t *testing.T) {
-	u := newUser(t)
-	u.want(exitOK, "claim", "shop", "--out", u.file("shop.cert"))
-	u.rekey()
-	u.want(exitRetired, "verify", u.file("shop.cert"))
-}
-
-// rekey gives an operator a new key, and returns once the registry answers again. The user's home has yet to hear of it.
-func (u *user) rekey() {
-	c := u.cluster.Client()
-	u.cluster.Rekey(u.Context(), c, 1)
-	for {
-		if _, err := c.Lookup(u.Context(), "other"); err == nil {
-			return
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "--out", u.File("shop.cert"))
+	u.Rekey()
+	u.Want(exit.Retired, "verify", u.File("shop.cert"))
 }

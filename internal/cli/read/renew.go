@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"cmp"
@@ -12,10 +12,13 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/record"
 )
 
-func (a *app) renewCommand() *cobra.Command {
+func (a *App) RenewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
@@ -31,16 +34,16 @@ certificate, and may have left out the last writes before it. This puts back eac
 frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
 		},
 	}
 }
 
-func (a *app) renew(ctx context.Context, c *client.Client, paths []string) error {
+func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error {
 	// Only the newest roster says which keys have retired.
-	brief, cancel := context.WithTimeout(ctx, a.timeout)
+	brief, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	if _, err := newestRoster(brief, c); err != nil {
+	if _, err := home.NewestRoster(brief, c); err != nil {
 		return err
 	}
 	r := &renewal{app: a, client: c, Renewed: []string{}, Current: []string{}}
@@ -48,17 +51,17 @@ func (a *app) renew(ctx context.Context, c *client.Client, paths []string) error
 		r.file(ctx, path, true)
 	}
 	if len(paths) == 0 {
-		for _, name := range a.namesWith(c.Verifier(), "*.cert") {
-			r.name(ctx, a.filesOf(c.Verifier(), name, "*.cert"))
+		for _, name := range a.NamesWith(c.Verifier(), "*.cert") {
+			r.name(ctx, a.FilesOf(c.Verifier(), name, "*.cert"))
 		}
 	}
-	a.report(r, func() {
+	a.Report(r, func() {
 		for _, path := range r.Renewed {
-			a.printf("Renewed %s.", path)
+			a.Printf("Renewed %s.", path)
 		}
-		a.printf("%d renewed, and %d needed no renewal.", len(r.Renewed), len(r.Current))
+		a.Printf("%d renewed, and %d needed no renewal.", len(r.Renewed), len(r.Current))
 		if len(r.Left) > 0 {
-			a.printf("%d of old versions are left as they are. To renew one, name its file.", len(r.Left))
+			a.Printf("%d of old versions are left as they are. To renew one, name its file.", len(r.Left))
 		}
 	})
 	return errors.Join(r.failures...)
@@ -74,7 +77,7 @@ type renewal struct {
 	Current []string `json:"current"`
 	Left    []string `json:"left,omitempty"` // in the home, and more than maxLater versions old
 
-	app      *app
+	app      *App
 	client   *client.Client
 	failures []error         // one bad file does not keep the others from being renewed
 	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
@@ -93,39 +96,39 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 		paths = append([]string{newest}, paths[:len(paths)-1]...)
 	}
 	for _, path := range paths {
-		if r.file(ctx, path, path == newest) == exitUnavailable {
+		if r.file(ctx, path, path == newest) == exit.Unavailable {
 			return
 		}
 	}
 }
 
 func (r *renewal) isFromBeforeARescue(path string) bool {
-	file, _ := parseCertFile(path) // Its turn will show what is wrong with it.
+	file, _ := certfile.Parse(path) // Its turn will show what is wrong with it.
 	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return errors.Is(r.client.Verifier().Certified(c), cert.ErrRescued) })
 }
 
 // file renews one file, and notes what became of it. Unless the file is wanted, it is left if it is more than maxLater versions old.
-func (r *renewal) file(ctx context.Context, path string, wanted bool) exit {
+func (r *renewal) file(ctx context.Context, path string, wanted bool) exit.Code {
 	outcome, err := r.rewrite(ctx, path, wanted)
 	if err != nil {
 		r.failures = append(r.failures, err)
-		return exitCode(err)
+		return exit.Of(err)
 	}
 	*outcome = append(*outcome, path)
-	return exitOK
+	return exit.OK
 }
 
 // rewrite returns the list of the result to which the file belongs.
 func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.app.Timeout)
 	defer cancel()
 	v := r.client.Verifier()
-	file, err := parseCertFile(path)
+	file, err := certfile.Parse(path)
 	if err != nil {
 		return nil, err
 	}
 	if len(file.Certificates) == 0 {
-		return nil, fail(exitUsage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
+		return nil, exit.Errorf(exit.Usage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
 	}
 	changed := false
 	for i, old := range file.Certificates {
@@ -134,7 +137,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 			continue
 		}
 		if !errors.Is(err, cert.ErrRetired) {
-			return nil, fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
+			return nil, exit.Errorf(exit.Invalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
 		}
 		// One from before a rescue is fetched however old it is, since its owner must be told if the write was given up.
 		rescued := errors.Is(err, cert.ErrRescued)
@@ -145,15 +148,15 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue may have frozen its slot for this very certificate.
 			file.Certificates[i], err = r.client.Restore(ctx, old)
 		}
-		switch gone := isAny(err, client.ErrLost, client.ErrNotCertified); {
+		switch gone := exit.IsAny(err, client.ErrLost, client.ErrNotCertified); {
 		case gone && rescued:
-			return nil, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
+			return nil, exit.Errorf(exit.Lost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
 				"See \"ark lookup %[1]s\", and make the change again if it is missing and you still want it. Then remove that file.",
 				old.Record.Name, old.Record.Version, path)
 		case gone:
-			return nil, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
+			return nil, exit.Errorf(exit.Invalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, certfile.BrokenRegistry(v))
 		case err != nil:
-			return nil, fail(exitUnavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)
+			return nil, exit.Errorf(exit.Unavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)
 		case !wanted && r.isOld(old.Record):
 			return &r.Left, nil
 		}
@@ -162,7 +165,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 	if !changed {
 		return &r.Current, nil
 	}
-	return &r.Renewed, writeCertFile(v, path, file)
+	return &r.Renewed, certfile.Write(v, path, file)
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.

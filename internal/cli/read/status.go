@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"cmp"
@@ -13,6 +13,9 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -77,7 +80,7 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	view := operatorView{
 		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, Unproven: s.Unproven, Awaits: s.Awaits, RoundTripMS: s.RoundTrip.Seconds() * 1000,
 		Roster: s.Roster, Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting, LaneBytes: s.Lanes,
-		Accuses:   operatorNames(r, s.Convicted),
+		Accuses:   shell.OperatorNames(r, s.Convicted),
 		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
 	}
 	for seat, roundTrip := range s.Links[:min(len(s.Links), len(r.Operators))] {
@@ -135,7 +138,7 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 	return view
 }
 
-func (a *app) statusCommand() *cobra.Command {
+func (a *App) StatusCommand() *cobra.Command {
 	var links, lanes bool
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -153,9 +156,9 @@ checkpoints conflict, which takes more than 4 liars.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("timeout") {
-				a.timeout = statusWait
+				a.Timeout = statusWait
 			}
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links, lanes) })
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links, lanes) })
 		},
 	}
 	// --links and --lanes only add tables to the output. They are off because those are long; give them to find a slow link or a seat that
@@ -165,18 +168,18 @@ checkpoints conflict, which takes more than 4 liars.`,
 	return cmd
 }
 
-func (a *app) status(ctx context.Context, c *client.Client, links, lanes bool) error {
+func (a *App) status(ctx context.Context, c *client.Client, links, lanes bool) error {
 	all := c.Status(ctx)
 	v := c.Verifier()
 	var shards []shardView
 	for shard := range v.Shards() {
 		shards = append(shards, viewShard(v.Roster(), shard, all))
 	}
-	a.report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "rescues": viewRescues(v), "shards": shards}, func() {
-		a.printf("Registry %.16s (%s), roster %d", v.ID(), oneLine(v.Roster().Label), v.Roster().Version())
-		a.field("rules", describeRules(v.Roster().Rules))
-		for _, rescue := range viewRescues(v) {
-			a.field("rescued", rescue)
+	a.Report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "rescues": shell.ViewRescues(v), "shards": shards}, func() {
+		a.Printf("Registry %.16s (%s), roster %d", v.ID(), shell.OneLine(v.Roster().Label), v.Roster().Version())
+		a.Field("rules", shell.DescribeRules(v.Roster().Rules))
+		for _, rescue := range shell.ViewRescues(v) {
+			a.Field("rescued", rescue)
 		}
 		for _, shard := range shards {
 			a.printShard(shard)
@@ -191,26 +194,26 @@ func (a *app) status(ctx context.Context, c *client.Client, links, lanes bool) e
 	})
 	for _, s := range shards {
 		if !s.RootsAgree {
-			return fail(exitInvalid, "two certified checkpoints of shard %d conflict: more than %d operators are faulty. See \"ark evidence\".", s.Shard, v.Size().Liars())
+			return exit.Errorf(exit.Invalid, "two certified checkpoints of shard %d conflict: more than %d operators are faulty. See \"ark evidence\".", s.Shard, v.Size().Liars())
 		}
 	}
 	for _, s := range shards {
 		if s.Live < v.Size().Quorum() {
-			return fail(exitUnavailable, "shard %d has %d operators live, and needs %d for writes and fresh lookups", s.Shard, s.Live, v.Size().Quorum())
+			return exit.Errorf(exit.Unavailable, "shard %d has %d operators live, and needs %d for writes and fresh lookups", s.Shard, s.Live, v.Size().Quorum())
 		}
 	}
 	return nil
 }
 
-func (a *app) printShard(s shardView) {
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+func (a *App) printShard(s shardView) {
+	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nSEAT\tOPERATOR\tSTATE\tCHECKPOINT\tNAMES\tROOT\tWAITING\tVERSION\tNOTES")
 	for _, o := range s.Operators {
 		checkpoint := "-\t-\t-"
 		if o.Checkpoint != nil {
 			checkpoint = fmt.Sprintf("%d\t%d\t%.12s", *o.Checkpoint, o.Names, o.Root)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\n", o.Seat, oneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, o.Waiting, oneLine(cmp.Or(o.Version, "-")), oneLine(o.notes(s.Log)))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\n", o.Seat, shell.OneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, o.Waiting, shell.OneLine(cmp.Or(o.Version, "-")), shell.OneLine(o.notes(s.Log)))
 	}
 	table.Flush()
 	verdict := "roots agree"
@@ -219,25 +222,25 @@ func (a *app) printShard(s shardView) {
 	}
 	switch {
 	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
-		a.printf("Shard %d: no operator shows a checkpoint.", s.Shard)
+		a.Printf("Shard %d: no operator shows a checkpoint.", s.Shard)
 	case s.Live == 0:
-		a.printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
+		a.Printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
 		return
 	default:
-		a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
+		a.Printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	}
 	if s.Unproven > 0 {
-		a.printf("%d of the live have yet to be granted, and answer for no lookup. Restart no other operator until then.", s.Unproven)
+		a.Printf("%d of the live have yet to be granted, and answer for no lookup. Restart no other operator until then.", s.Unproven)
 	}
 	if s.Log == nil {
-		a.printf("Too few operators agree on a leader.")
+		a.Printf("Too few operators agree on a leader.")
 	} else {
-		a.printf("The leader is %s, in view %d of epoch %d.", oneLine(s.Operators[s.Log.Leader].Name), s.Log.View, s.Log.Epoch)
+		a.Printf("The leader is %s, in view %d of epoch %d.", shell.OneLine(s.Operators[s.Log.Leader].Name), s.Log.View, s.Log.Epoch)
 	}
 }
 
 // printAwaited says which operators need a person, and what that person has to do.
-func (a *app) printAwaited(s shardView) {
+func (a *App) printAwaited(s shardView) {
 	for _, need := range []struct {
 		awaited wire.Awaited
 		advice  string
@@ -250,18 +253,18 @@ func (a *app) printAwaited(s shardView) {
 		var names []string
 		for _, o := range s.Operators {
 			if o.Awaits == need.awaited.String() {
-				names = append(names, oneLine(o.Name))
+				names = append(names, shell.OneLine(o.Name))
 			}
 		}
 		if len(names) > 0 {
-			a.printf("A PERSON IS NEEDED for shard %d at %s.\n%s", s.Shard, strings.Join(names, ", "), need.advice)
+			a.Printf("A PERSON IS NEEDED for shard %d at %s.\n%s", s.Shard, strings.Join(names, ", "), need.advice)
 		}
 	}
 }
 
 // printGrid prints a row for each operator, and in it a cell for each seat.
-func (a *app) printGrid(s shardView, heading, rowHeading string, cell func(o operatorView, seat int) string) {
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+func (a *App) printGrid(s shardView, heading, rowHeading string, cell func(o operatorView, seat int) string) {
+	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\n%s\t", heading)
 	for _, o := range s.Operators {
 		fmt.Fprintf(table, "%d\t", o.Seat)
@@ -334,7 +337,7 @@ type evidenceView struct {
 }
 
 func (e evidenceView) String() string {
-	return fmt.Sprintf("%s lied in shard %d: %s.", oneLine(e.Operator), e.Shard, e.Lie)
+	return fmt.Sprintf("%s lied in shard %d: %s.", shell.OneLine(e.Operator), e.Shard, e.Lie)
 }
 
 func viewEvidence(v *cert.Verifier, cases []*cert.Evidence) []evidenceView {
@@ -346,7 +349,7 @@ func viewEvidence(v *cert.Verifier, cases []*cert.Evidence) []evidenceView {
 	return views
 }
 
-func (a *app) evidenceCommand() *cobra.Command {
+func (a *App) EvidenceCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
 		Use:   "evidence [FILE]",
@@ -359,33 +362,33 @@ two signed messages where the protocol allows one. With FILE, check saved eviden
 			if len(args) == 1 {
 				return a.verify(args, "")
 			}
-			if err := (certFileKind{evidence: true}).check(out); err != nil {
+			if err := (certfile.Kind{Evidence: true}).Check(out); err != nil {
 				return err
 			}
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.evidence(ctx, c, out) })
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.evidence(ctx, c, out) })
 		},
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "", "save the evidence to this `file`, if there is any")
 	return cmd
 }
 
-func (a *app) evidence(ctx context.Context, c *client.Client, out string) error {
+func (a *App) evidence(ctx context.Context, c *client.Client, out string) error {
 	cases, err := c.Evidence(ctx)
 	if err != nil {
-		return fail(exitUnavailable, "cannot gather evidence: %w\nSee \"ark status\".", err)
+		return exit.Errorf(exit.Unavailable, "cannot gather evidence: %w\nSee \"ark status\".", err)
 	}
 	if out != "" && len(cases) > 0 {
-		if err := writeCertFile(c.Verifier(), out, cert.File{Evidence: cases}); err != nil {
+		if err := certfile.Write(c.Verifier(), out, cert.File{Evidence: cases}); err != nil {
 			return err
 		}
 	}
 	views := viewEvidence(c.Verifier(), cases)
-	a.report(map[string]any{"evidence": views}, func() {
+	a.Report(map[string]any{"evidence": views}, func() {
 		if len(views) == 0 {
-			a.printf("No operator that answered holds evidence of a lie.")
+			a.Printf("No operator that answered holds evidence of a lie.")
 		}
 		for _, e := range views {
-			a.printf("%s", e)
+			a.Printf("%s", e)
 		}
 	})
 	return nil

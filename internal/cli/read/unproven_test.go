@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -39,7 +41,7 @@ func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			var shown strings.Builder
-			_ = (&app{stdout: &shown}).status(ctx, cluster.Client(), false, false) // It fails while too few are live.
+			_ = New(&home.Home{Shell: &shell.Shell{Stdout: &shown}}).status(ctx, cluster.Client(), false, false) // It fails while too few are live.
 			return shown.String()
 		}
 		cluster.Stop(3)

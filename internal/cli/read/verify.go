@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"cmp"
@@ -13,10 +13,13 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
-func (a *app) verifyCommand() *cobra.Command {
+func (a *App) VerifyCommand() *cobra.Command {
 	var challenge string
 	var offline bool
 	cmd := &cobra.Command{
@@ -63,7 +66,7 @@ func nonceFor(challenge string) [16]byte {
 func checkChallenge(found cert.File, challenge string) error {
 	unanswered := slices.ContainsFunc(found.Lookups, func(l *cert.Lookup) bool { return l.Nonce != nonceFor(challenge) })
 	if unanswered || len(found.Lookups) == 0 || len(found.Certificates) > 0 {
-		return fail(exitInvalid, "that is not a lookup made for this challenge, so it may be of any age")
+		return exit.Errorf(exit.Invalid, "that is not a lookup made for this challenge, so it may be of any age")
 	}
 	return nil
 }
@@ -73,7 +76,7 @@ const notDated = "A saved lookup does not say when it was made, and the name may
 const notCurrent = "A certificate does not show who owns the name now: it may have been changed, transferred or released since. Use \"ark lookup\" for that."
 
 // verify checks some files with no network, and reports what is in them.
-func (a *app) verify(paths []string, challenge string) error {
+func (a *App) verify(paths []string, challenge string) error {
 	v, found, err := a.readProofs(paths)
 	if err != nil {
 		return err
@@ -87,24 +90,24 @@ func (a *app) verify(paths []string, challenge string) error {
 	return nil
 }
 
-func (a *app) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
-	v, err := a.verifier()
+func (a *App) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
+	v, err := a.Verifier()
 	if err != nil {
 		return nil, cert.File{}, err
 	}
-	found, err := readCertFiles(v, paths...)
+	found, err := certfile.ReadAll(v, paths...)
 	if err != nil {
 		return nil, found, err
 	}
 	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence) == 0 {
-		return nil, found, fail(exitInvalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
+		return nil, found, exit.Errorf(exit.Invalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
 	}
-	a.remember(v.Heard())
+	a.Remember(v.Heard())
 	return v, found, nil
 }
 
 // verifyAgainstRegistry is verify, but fails unless every name in the files still has the owner that they show.
-func (a *app) verifyAgainstRegistry(ctx context.Context, paths []string) error {
+func (a *App) verifyAgainstRegistry(ctx context.Context, paths []string) error {
 	_, found, err := a.readProofs(paths)
 	if err != nil {
 		return err
@@ -115,14 +118,14 @@ func (a *app) verifyAgainstRegistry(ctx context.Context, paths []string) error {
 		names[i] = s.name
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		records, errs := a.lookupAll(ctx, c, names)
 		// The lookups may have brought a change of roster that retires the files' signers.
-		if err := verifyCertFile(c.Verifier(), strings.Join(paths, " with "), &found); err != nil {
+		if err := certfile.Verify(c.Verifier(), strings.Join(paths, " with "), &found); err != nil {
 			return err
 		}
 		if err := cmp.Or(errs...); err != nil {
-			return fail(exitUnavailable, "%s is in order, but only a lookup can show who owns a name now, and that failed: %w\n"+
+			return exit.Errorf(exit.Unavailable, "%s is in order, but only a lookup can show who owns a name now, and that failed: %w\n"+
 				"See \"ark status\". To check only what the name once was, add --offline.", strings.Join(paths, " with "), err)
 		}
 		standings := make([]standingView, len(shown))
@@ -134,7 +137,7 @@ func (a *app) verifyAgainstRegistry(ctx context.Context, paths []string) error {
 		}
 		a.reportVerified(c.Verifier(), found, false, standings)
 		if i := slices.IndexFunc(standings, func(s standingView) bool { return !s.SameOwner }); i >= 0 {
-			return fail(exitSuperseded, "the owner of %s has changed since, so this is no proof of who owns it", standings[i].Name)
+			return exit.Errorf(exit.Superseded, "the owner of %s has changed since, so this is no proof of who owns it", standings[i].Name)
 		}
 		return nil
 	})
@@ -159,50 +162,50 @@ func shownIn(found cert.File) (shown []shownName) {
 
 // A standingView compares what a file shows of a name with a fresh lookup. A name that has never been claimed is at version 0.
 type standingView struct {
-	Name      string     `json:"name"`
-	Shown     uint64     `json:"shown_version"`
-	Version   uint64     `json:"version"`
-	Owner     *ownerView `json:"owner"` // null if it has none
-	SameOwner bool       `json:"same_owner"`
+	Name      string           `json:"name"`
+	Shown     uint64           `json:"shown_version"`
+	Version   uint64           `json:"version"`
+	Owner     *shell.OwnerView `json:"owner"` // null if it has none
+	SameOwner bool             `json:"same_owner"`
 }
 
 func (s shownName) compare(v *cert.Verifier, newest *record.Record) (standingView, error) {
 	then, now := cmp.Or(s.record, new(record.Record)), cmp.Or(newest, new(record.Record))
 	if now.Version < then.Version || s.record != nil && now.Version == then.Version && now.Digest() != then.Digest() {
-		return standingView{}, fail(exitInvalid, "the registry contradicts what is shown of %s version %d.\n%s", s.name, then.Version, brokenRegistry(v))
+		return standingView{}, exit.Errorf(exit.Invalid, "the registry contradicts what is shown of %s version %d.\n%s", s.name, then.Version, certfile.BrokenRegistry(v))
 	}
 	view := standingView{Name: s.name, Shown: then.Version, Version: now.Version, SameOwner: now.Owner.Equal(then.Owner)}
 	if !now.Owner.IsNobody() {
-		view.Owner = &ownerView{now.Owner}
+		view.Owner = &shell.OwnerView{Owner: now.Owner}
 	}
 	return view, nil
 }
 
-func (a *app) printStanding(s standingView) {
+func (a *App) printStanding(s standingView) {
 	switch {
 	case !s.SameOwner:
-		a.field("now", fmt.Sprintf("version %d, with ANOTHER OWNER:\n%s", s.Version, describeOwner(&cmp.Or(s.Owner, new(ownerView)).Owner)))
+		a.Field("now", fmt.Sprintf("version %d, with ANOTHER OWNER:\n%s", s.Version, shell.DescribeOwner(&cmp.Or(s.Owner, new(shell.OwnerView)).Owner)))
 	case s.Version > s.Shown:
-		a.field("now", fmt.Sprintf("version %d, with the same owner; \"ark lookup\" shows its data", s.Version))
+		a.Field("now", fmt.Sprintf("version %d, with the same owner; \"ark lookup\" shows its data", s.Version))
 	default:
-		a.field("now", "unchanged")
+		a.Field("now", "unchanged")
 	}
 }
 
 // reportVerified shows what was in some files that have been verified. challenged is set if their lookups answer a challenge. standings
 // are in the order of shownIn, or nil if the names were not looked up.
-func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool, standings []standingView) {
+func (a *App) reportVerified(v *cert.Verifier, found cert.File, challenged bool, standings []standingView) {
 	result := struct {
-		Valid        bool              `json:"valid"`
-		Certificates []certificateView `json:"certificates,omitempty"`
-		Lookups      []lookupView      `json:"lookups,omitempty"`
-		Evidence     []evidenceView    `json:"evidence,omitempty"`
-		Now          []standingView    `json:"now,omitempty"`
-		Warning      string            `json:"warning,omitempty"`
+		Valid        bool                    `json:"valid"`
+		Certificates []shell.CertificateView `json:"certificates,omitempty"`
+		Lookups      []lookupView            `json:"lookups,omitempty"`
+		Evidence     []evidenceView          `json:"evidence,omitempty"`
+		Now          []standingView          `json:"now,omitempty"`
+		Warning      string                  `json:"warning,omitempty"`
 	}{Evidence: viewEvidence(v, found.Evidence), Now: standings}
 	result.Valid = !slices.ContainsFunc(standings, func(s standingView) bool { return !s.SameOwner })
 	for _, certified := range found.Certificates {
-		result.Certificates = append(result.Certificates, viewCertificate(v, certified, ""))
+		result.Certificates = append(result.Certificates, shell.ViewCertificate(v, certified, ""))
 		result.Warning = notCurrent
 	}
 	moment := "at some moment after the challenge was known"
@@ -226,33 +229,33 @@ func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 		}
 		return "Superseded", func() { a.printStanding(standings[i]) }
 	}
-	a.report(result, func() {
+	a.Report(result, func() {
 		for i, l := range result.Lookups {
 			word, printNow := verdict(i)
 			if l.Record == nil {
-				a.printf("%s: %s had never been claimed, %s.", word, l.Name, moment)
+				a.Printf("%s: %s had never been claimed, %s.", word, l.Name, moment)
 			} else {
-				a.printf("%s: %s was at version %d, %s.", word, l.Name, l.Record.Version, moment)
-				a.printRecord(l.Record)
+				a.Printf("%s: %s was at version %d, %s.", word, l.Name, l.Record.Version, moment)
+				a.PrintRecord(l.Record)
 			}
-			a.field("vouched", fmt.Sprintf("by %d operators: %s", len(l.Vouchers), strings.Join(l.Vouchers, ", ")))
+			a.Field("vouched", fmt.Sprintf("by %d operators: %s", len(l.Vouchers), strings.Join(l.Vouchers, ", ")))
 			printNow()
 		}
 		for i, c := range result.Certificates {
 			word, printNow := verdict(len(result.Lookups) + i)
-			a.printf("%s: %s version %d is certified.", word, c.Record.Name, c.Record.Version)
-			a.printCertificate(c)
+			a.Printf("%s: %s version %d is certified.", word, c.Record.Name, c.Record.Version)
+			a.PrintCertificate(c)
 			printNow()
 		}
 		for _, e := range result.Evidence {
-			a.printf("Valid: %s", e)
+			a.Printf("Valid: %s", e)
 		}
 		if result.Warning != "" {
-			a.printf("%s", result.Warning)
+			a.Printf("%s", result.Warning)
 		} else if len(result.Certificates) > 0 {
-			a.printf("A certificate does not show who owns the name now: that is from a fresh lookup.")
+			a.Printf("A certificate does not show who owns the name now: that is from a fresh lookup.")
 		} else if len(standings) > 0 {
-			a.printf("A saved lookup does not say when it was made. How the name stands now is from a fresh one.")
+			a.Printf("A saved lookup does not say when it was made. How the name stands now is from a fresh one.")
 		}
 	})
 }

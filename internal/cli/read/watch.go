@@ -1,4 +1,4 @@
-package cli
+package read
 
 import (
 	"cmp"
@@ -10,10 +10,13 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
-func (a *app) watchCommand() *cobra.Command {
+func (a *App) WatchCommand() *cobra.Command {
 	var every time.Duration
 	cmd := &cobra.Command{
 		Use:   "watch [NAME...]",
@@ -24,20 +27,20 @@ Each look is proven fresh, and a name that cannot be read is reported too: silen
 		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if every <= 0 {
-				return fail(exitUsage, "--every must be more than 0")
+				return exit.Errorf(exit.Usage, "--every must be more than 0")
 			}
 			var names []string
 			for _, arg := range args {
-				name, err := a.nameToRead(arg)
+				name, err := a.NameToRead(arg)
 				if err != nil {
 					return err
 				}
 				if name == record.RosterName {
-					return fail(exitUsage, "the roster is shown by \"ark roster show\"")
+					return exit.Errorf(exit.Usage, "the roster is shown by \"ark roster show\"")
 				}
 				names = append(names, name)
 			}
-			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.watch(ctx, c, names, every) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.watch(ctx, c, names, every) })
 		},
 	}
 	cmd.Flags().DurationVar(&every, "every", 10*time.Second, "how long to wait between two looks")
@@ -58,35 +61,35 @@ type watched struct {
 
 // isLast reports whether nothing tells r from the version that was last reported.
 func (w *watched) isLast(r *record.Record) bool {
-	last := sighting{w.version, w.digest}
+	last := home.Sighting{Version: w.version, Digest: w.digest}
 	if w.last != nil {
-		last.digest = w.last.Digest()
+		last.Digest = w.last.Digest()
 	}
-	return r != nil && last.is(r.Version, r.Digest())
+	return r != nil && last.Is(r.Version, r.Digest())
 }
 
 // beginWatch starts from the version of a name that was last seen here, be it before a rescue.
-func (a *app) beginWatch(v *cert.Verifier, name string) watched {
-	seen, rescue := a.lastSeenEver(v, name)
-	return watched{name: name, started: seen.version > 0, version: seen.version, digest: seen.digest, rescue: rescue}
+func (a *App) beginWatch(v *cert.Verifier, name string) watched {
+	seen, rescue := a.LastSeenEver(v, name)
+	return watched{name: name, started: seen.Version > 0, version: seen.Version, digest: seen.Digest, rescue: rescue}
 }
 
 // A watchEvent is one thing that "ark watch" reports.
 type watchEvent struct {
-	Time   time.Time   `json:"time"` // of this machine, since the registry has no clock
-	Name   string      `json:"name"`
-	Event  string      `json:"event"`
-	Record *recordView `json:"record,omitempty"`
-	Diff   string      `json:"diff,omitempty"`
-	Error  string      `json:"error,omitempty"`
+	Time   time.Time         `json:"time"` // of this machine, since the registry has no clock
+	Name   string            `json:"name"`
+	Event  string            `json:"event"`
+	Record *shell.RecordView `json:"record,omitempty"`
+	Diff   string            `json:"diff,omitempty"`
+	Error  string            `json:"error,omitempty"`
 }
 
-func (a *app) watch(ctx context.Context, c *client.Client, names []string, every time.Duration) error {
+func (a *App) watch(ctx context.Context, c *client.Client, names []string, every time.Duration) error {
 	if len(names) == 0 {
-		names = a.myNames(c.Verifier())
+		names = a.MyNames(c.Verifier())
 	}
 	if len(names) == 0 {
-		return fail(exitUsage, "no name is known to be yours here; say which to watch")
+		return exit.Errorf(exit.Usage, "no name is known to be yours here; say which to watch")
 	}
 	list := make([]watched, len(names))
 	for i, name := range names {
@@ -104,11 +107,11 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 			}
 			a.reportReadability(&list[i], err)
 		}
-		if a.unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
-			return a.unprinted
+		if a.Unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
+			return a.Unprinted
 		}
 		if first {
-			a.notef("watching %d of the registry's names, every %v", len(names), every)
+			a.Notef("watching %d of the registry's names, every %v", len(names), every)
 		}
 		select {
 		case <-ctx.Done():
@@ -119,7 +122,7 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 }
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
-func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
+func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
 	switch {
 	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Its number may be another's now.
 		a.reportGivenUp(w, "may have been given up in a rescue")
@@ -137,7 +140,7 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 		a.reportLater(w, newest)
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	history, err := c.History(ctx, w.name)
 	if err != nil {
@@ -156,14 +159,14 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 }
 
 // reportIfAbsent reports the last version as given up, unless the name's history has it.
-func (a *app) reportIfAbsent(w *watched, history []*record.Record) {
+func (a *App) reportIfAbsent(w *watched, history []*record.Record) {
 	if w.version > 0 && !slices.ContainsFunc(history, w.isLast) {
 		a.reportGivenUp(w, givenUp)
 	}
 }
 
 // reportLater reports those of some versions, which are in order, that come after the last.
-func (a *app) reportLater(w *watched, versions ...*record.Record) {
+func (a *App) reportLater(w *watched, versions ...*record.Record) {
 	for _, r := range versions {
 		if r.Version > w.version {
 			a.reportVersion(w.last, r)
@@ -176,36 +179,36 @@ func (a *app) reportLater(w *watched, versions ...*record.Record) {
 const givenUp = "given up in a rescue, or forged by retired keys"
 
 // reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
-func (a *app) reportGivenUp(w *watched, event string) {
+func (a *App) reportGivenUp(w *watched, event string) {
 	s := watchEvent{Time: time.Now(), Name: w.name, Event: event}
 	if w.last != nil {
-		s.Record = viewRecord(w.last)
+		s.Record = shell.ViewRecord(w.last)
 	}
-	a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
+	a.Report(s, func() { a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
 	w.version, w.last, w.beforeGap = 0, nil, nil
 }
 
 // reportVersion reports r, given the newest earlier version that is known, or nil.
-func (a *app) reportVersion(previous, r *record.Record) {
+func (a *App) reportVersion(previous, r *record.Record) {
 	var before record.Content
 	if previous != nil {
 		before = previous.Content
 	}
-	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: viewRecord(r), Diff: diff(before.Data, r.Data)}
+	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: shell.ViewRecord(r), Diff: shell.Diff(before.Data, r.Data)}
 	if previous == nil && r.Version > 1 {
 		s.Event = "changed"
 	}
-	a.report(s, func() {
-		a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
+	a.Report(s, func() {
+		a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
 		if !r.Owner.Equal(before.Owner) {
-			a.field("owner", describeOwner(&r.Owner))
+			a.Field("owner", shell.DescribeOwner(&r.Owner))
 		}
-		a.field("data", s.Diff)
+		a.Field("data", s.Diff)
 	})
 }
 
 // reportReadability reports when a name can no longer be read, and when it can again.
-func (a *app) reportReadability(w *watched, err error) {
+func (a *App) reportReadability(w *watched, err error) {
 	if w.unreadable == (err != nil) {
 		return
 	}
@@ -214,8 +217,8 @@ func (a *app) reportReadability(w *watched, err error) {
 	if err != nil {
 		s.Event, s.Error = "unreadable", err.Error()
 	}
-	a.report(s, func() {
-		a.printf("%s %s: %s", s.Time.Format(time.DateTime), s.Name, s.Event)
-		a.field("because", s.Error)
+	a.Report(s, func() {
+		a.Printf("%s %s: %s", s.Time.Format(time.DateTime), s.Name, s.Event)
+		a.Field("because", s.Error)
 	})
 }

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -12,10 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/net/warrant"
 	"github.com/ark-registry/ark/internal/server/relay"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // A warrantFile is what "ark operator certify" writes, and "ark mirror" reads.
@@ -36,9 +38,9 @@ type certifyFlags struct {
 	days                      int
 }
 
-func (a *app) certifyCommand() *cobra.Command {
+func (a *App) certifyCommand() *cobra.Command {
 	var f certifyFlags
-	cmd := configured(&cobra.Command{
+	cmd := Configured(&cobra.Command{
 		Use:   "certify",
 		Short: "Let a mirror take writes for your seat",
 		Long: `Sign a warrant for a mirror's key. Clients will count that mirror as your seat, and your operator will trust it
@@ -50,7 +52,7 @@ A warrant ends when it expires, or when your seat's key is replaced. To end it s
 revoked_relays in each shard's configuration, and restart your operator.`,
 		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
     --addr m1.example.no:7300 --url https://m1.relays.example.no --out m1.warrant`,
-	}, func(_ context.Context, s *operatorSetup) error { return a.certify(s, f) })
+	}, func(_ context.Context, s *OperatorSetup) error { return a.certify(s, f) })
 	flags := cmd.Flags()
 	flags.StringVar(&f.mirrorKey, "mirror-key", "", "the mirror's public `key`, or its .pub file")
 	flags.StringVar(&f.addr, "addr", "", "its public `host:port`, for native clients")
@@ -59,7 +61,7 @@ revoked_relays in each shard's configuration, and restart your operator.`,
 	flags.StringVar(&f.url, "url", "", "the public `address` of its HTTP API, for browsers")
 	flags.IntVar(&f.days, "days", 90, "for how many days the warrant holds")
 	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write; an earlier warrant there is replaced")
-	return required(cmd, "mirror-key", "out")
+	return shell.Required(cmd, "mirror-key", "out")
 }
 
 func (f certifyFlags) check() error {
@@ -67,16 +69,16 @@ func (f certifyFlags) check() error {
 	_, _, addrErr := net.SplitHostPort(f.addr)
 	switch {
 	case f.days < 1 || f.days > 3660:
-		return fail(exitUsage, "--days must be 1 to 3660")
+		return exit.Errorf(exit.Usage, "--days must be 1 to 3660")
 	case f.addr != "" && addrErr != nil || len(f.addr) > longest:
-		return fail(exitUsage, "--addr must be a host and a port, such as m1.example.no:7300")
+		return exit.Errorf(exit.Usage, "--addr must be a host and a port, such as m1.example.no:7300")
 	case f.url != "" && !isWebAddress(f.url) || len(f.url) > longest:
-		return fail(exitUsage, "--url must be like https://m1.example.no")
+		return exit.Errorf(exit.Usage, "--url must be like https://m1.example.no")
 	}
 	return nil
 }
 
-func (a *app) certify(s *operatorSetup, f certifyFlags) error {
+func (a *App) certify(s *OperatorSetup, f certifyFlags) error {
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -84,22 +86,22 @@ func (a *app) certify(s *operatorSetup, f certifyFlags) error {
 	if err != nil {
 		return err
 	}
-	if key == s.key.Public() {
-		return fail(exitUsage, "that is the operator's own key. Make the mirror one of its own, with \"ark keygen\".")
+	if key == s.PrivateKey.Public() {
+		return exit.Errorf(exit.Usage, "that is the operator's own key. Make the mirror one of its own, with \"ark keygen\".")
 	}
 	if slices.Contains(s.revoked, key) {
-		return fail(exitUsage, "that key is listed under revoked_relays. Make the mirror a new one, with \"ark keygen\".")
+		return exit.Errorf(exit.Usage, "that key is listed under revoked_relays. Make the mirror a new one, with \"ark keygen\".")
 	}
 	expiry := time.Now().AddDate(0, 0, f.days)
-	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.genesis.ID(), s.key)
+	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.Registry.ID(), s.PrivateKey)
 	renew := func(path string, data []byte, perm os.FileMode) error {
 		return files.Update(path, data, perm, isWarrant)
 	}
 	if err := files.WriteJSON(renew, f.out, warrantFile{warrantFormat, w}); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
-	a.report(map[string]any{"file": f.out, "mirror": key, "expires": w.Expiry()}, func() {
-		a.printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)
+	a.Report(map[string]any{"file": f.out, "mirror": key, "expires": w.Expiry()}, func() {
+		a.Printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)
 	})
 	return nil
 }

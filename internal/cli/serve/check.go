@@ -1,13 +1,17 @@
-package cli
+package serve
 
 import (
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/store/custody"
@@ -17,7 +21,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-func (a *app) operatorCheckCommand() *cobra.Command {
+func (a *App) operatorCheckCommand() *cobra.Command {
 	var paths []string
 	var quick bool
 	cmd := &cobra.Command{
@@ -39,7 +43,7 @@ rush would, so choose a quiet time. Peers refuse or break off the test of a link
 			if err != nil || quick {
 				return err
 			}
-			a.reported = false // Under --json, an error in measuring follows the shards.
+			a.Reported = false // Under --json, an error in measuring follows the shards.
 			return a.checkFitness(cmd.Context(), setups)
 		},
 	}
@@ -48,16 +52,16 @@ rush would, so choose a quiet time. Peers refuse or break off the test of a link
 	// (journal/operator-check.md). It is off because a machine that is too slow looks well until the first rush. Give it after editing the
 	// files of a machine that has been measured.
 	cmd.Flags().BoolVar(&quick, "quick", false, "check the files only, and measure nothing")
-	return required(cmd, "config")
+	return shell.Required(cmd, "config")
 }
 
 // checkSetups reports on every shard that is in order, and returns all that is wrong with the others.
-func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
+func (a *App) checkSetups(paths []string) (setups []*OperatorSetup, _ error) {
 	var problems []error
 	namedBy := map[string]string{} // the configuration file, by data directory
 	runBy := map[string]string{}   // and by registry, key and shard
 	for _, path := range paths {
-		s, err := readOperatorSetup(path)
+		s, err := ReadOperatorSetup(path)
 		if err != nil {
 			problems = append(problems, err)
 			continue
@@ -73,7 +77,7 @@ func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 			problems = append(problems, fmt.Errorf("%s: %w", path, err))
 			continue
 		}
-		role := fmt.Sprint(s.genesis.ID(), s.key.Public(), s.Shard)
+		role := fmt.Sprint(s.Registry.ID(), s.PrivateKey.Public(), s.Shard)
 		if other, taken := runBy[role]; taken {
 			problems = append(problems, fmt.Errorf("%s and %s both run shard %d with one key, which must never run twice. Correct \"shard\" in one of them", other, path, s.Shard))
 			continue
@@ -83,36 +87,36 @@ func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 		setups = append(setups, s)
 	}
 	if len(problems) > 0 {
-		a.reported = false // Under --json, the error follows the good shards.
-		return nil, fail(exitUsage, "%w", errors.Join(problems...))
+		a.Reported = false // Under --json, the error follows the good shards.
+		return nil, exit.Errorf(exit.Usage, "%w", errors.Join(problems...))
 	}
 	for _, advice := range transport.Advice() {
-		a.notef("warning: %s. See deploy/sysctl.conf.", advice)
+		a.Notef("warning: %s. See deploy/sysctl.conf.", advice)
 	}
 	return setups, nil
 }
 
-func (a *app) reportSetup(s *operatorSetup, data string) {
-	seat, founder := s.genesis.Roster.Seat(s.key.Public())
+func (a *App) reportSetup(s *OperatorSetup, data string) {
+	seat, founder := s.Registry.Roster.Seat(s.PrivateKey.Public())
 	known := s.rosters.Roster().Version()
-	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder, "data": data, "keep": s.Keep, "roster": known}, func() {
-		a.printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.genesis.ID())
-		a.field("data", s.Data+" "+data)
-		a.field("keep", s.Keep)
-		a.field("roster", fmt.Sprint(known, " is the newest that it knows"))
-		if found, err := custody.Inspect(s.paths(), s.key.Public()); err == nil && s.mayHaveLostRosters(found) {
-			a.printf("The key has neither a log nor a keep here, so \"run\" needs %s, unless \"init\" comes first.", handedOutWith(s.Genesis))
+	a.Report(map[string]any{"registry": s.Registry.ID(), "key": s.PrivateKey.Public(), "shard": s.Shard, "in_genesis": founder, "data": data, "keep": s.Keep, "roster": known}, func() {
+		a.Printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.Registry.ID())
+		a.Field("data", s.Data+" "+data)
+		a.Field("keep", s.Keep)
+		a.Field("roster", fmt.Sprint(known, " is the newest that it knows"))
+		if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err == nil && s.mayHaveLostRosters(found) {
+			a.Printf("The key has neither a log nor a keep here, so \"run\" needs %s, unless \"init\" comes first.", home.HandedOutWith(s.Genesis))
 		}
 		if founder {
-			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
+			a.Field(fmt.Sprint("seat ", seat), shell.DescribeOperator(s.Registry.Roster.Operators[seat]))
 		} else {
-			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it, unless one does already.")
+			a.Printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it, unless one does already.")
 		}
 	})
 }
 
 // describeData says what the data directory holds, or why the operator would refuse to start from it.
-func (s *operatorSetup) describeData() (string, error) {
+func (s *OperatorSetup) describeData() (string, error) {
 	data, v := disk.ReadOnly(s.Data), s.rosters
 	names, err := data.List()
 	if err == nil {
@@ -121,14 +125,14 @@ func (s *operatorSetup) describeData() (string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
-	if err := members.RecallRosters(disk.ReadOnly(s.paths().Keep), data, v); err != nil {
-		return "", s.explainCustody(err)
+	if err := members.RecallRosters(disk.ReadOnly(s.Paths().Keep), data, v); err != nil {
+		return "", s.ExplainCustody(err)
 	}
-	switch found, err := custody.Inspect(s.paths(), s.key.Public()); {
+	switch found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); {
 	case err != nil:
 		return "", err
 	case found.Left:
-		return "", s.explainCustody(custody.ErrLeft)
+		return "", s.ExplainCustody(custody.ErrLeft)
 	case found.Restored != "":
 		return fmt.Sprintf("has been put back from a copy, since %s, so \"run\" will set its log aside and rejoin", found.Restored), nil
 	case len(names) == 0:
@@ -145,7 +149,7 @@ func (s *operatorSetup) describeData() (string, error) {
 	switch checkpoint, err := ledger.Stored(data, v); {
 	case errors.Is(err, ledger.ErrForeign):
 		return "", s.foreignData("the ledger of another registry")
-	case err != nil && !isAny(err, ledger.ErrCorrupt, ledger.ErrNoCheckpoint):
+	case err != nil && !exit.IsAny(err, ledger.ErrCorrupt, ledger.ErrNoCheckpoint):
 		return "", err
 	case checkpoint != nil && checkpoint.Shard != s.Shard:
 		return "", s.foreignData(fmt.Sprint("the ledger of shard ", checkpoint.Shard))
@@ -158,9 +162,9 @@ func (s *operatorSetup) describeData() (string, error) {
 	}
 }
 
-func (s *operatorSetup) foreignData(holds string) error {
-	return fail(exitUsage, "%s holds %s, but this configuration is for shard %d of registry %.16s.\n"+
-		"Correct \"data\" or \"shard\" in it. Never copy files from one data directory to another.", s.Data, holds, s.Shard, s.genesis.ID())
+func (s *OperatorSetup) foreignData(holds string) error {
+	return exit.Errorf(exit.Usage, "%s holds %s, but this configuration is for shard %d of registry %.16s.\n"+
+		"Correct \"data\" or \"shard\" in it. Never copy files from one data directory to another.", s.Data, holds, s.Shard, s.Registry.ID())
 }
 
 // A label is the file that says which shard a data directory belongs to. The ledger says so too, but only from its first
@@ -178,14 +182,14 @@ func (l *label) Code(c *codec.Codec) {
 }
 
 // checkLabel fails if the directory's label is another shard's. One that is missing or damaged says nothing.
-func (s *operatorSetup) checkLabel(data disk.FS) error {
+func (s *OperatorSetup) checkLabel(data disk.FS) error {
 	var l label
 	switch found, err := labelFormat.Read(data, &l); {
 	case errors.Is(err, disk.ErrDamaged):
 		return nil
 	case !found:
 		return err
-	case l.registry != s.genesis.ID():
+	case l.registry != s.Registry.ID():
 		return s.foreignData(fmt.Sprintf("the files of registry %.16s", l.registry))
 	case l.shard != s.Shard:
 		return s.foreignData(fmt.Sprint("the files of shard ", l.shard))
@@ -194,20 +198,22 @@ func (s *operatorSetup) checkLabel(data disk.FS) error {
 }
 
 // writeLabel marks the directory as this shard's, unless it is marked already.
-func (s *operatorSetup) writeLabel(data disk.FS) error {
+func (s *OperatorSetup) writeLabel(data disk.FS) error {
 	if found, _ := labelFormat.Read(data, new(label)); found {
 		return nil
 	}
-	return labelFormat.Write(data, &label{s.genesis.ID(), s.Shard})
+	return labelFormat.Write(data, &label{s.Registry.ID(), s.Shard})
 }
 
-// checkNoOperatorIn fails if a directory that is meant for a copy of the ledger holds an operator's shards, as a seat's
+// CheckNoOperatorIn fails if a directory that is meant for a copy of the ledger holds an operator's shards, as a seat's
 // directory under "ark dev" does. The copy has files of the same names, and would write over the operator's.
-func checkNoOperatorIn(dir string, shards int) error {
+func CheckNoOperatorIn(dir string, shards int) error {
 	for shard := range shards {
-		if _, err := os.Lstat(filepath.Join(shardDir(dir, shard), labelFormat.Kind)); err == nil {
-			return fail(exitUsage, "%s is an operator's data directory, and is never overwritten; choose another", shardDir(dir, shard))
+		if _, err := os.Lstat(filepath.Join(ShardDir(dir, shard), labelFormat.Kind)); err == nil {
+			return exit.Errorf(exit.Usage, "%s is an operator's data directory, and is never overwritten; choose another", ShardDir(dir, shard))
 		}
 	}
 	return nil
 }
+
+func ShardDir(dir string, shard int) string { return filepath.Join(dir, "shard-"+strconv.Itoa(shard)) }

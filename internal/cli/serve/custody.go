@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -13,6 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/members"
@@ -20,12 +23,12 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-func (s *operatorSetup) paths() custody.Paths {
-	return custody.Locate(s.Data, s.Keep, s.genesis.ID(), s.Shard)
+func (s *OperatorSetup) Paths() custody.Paths {
+	return custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard)
 }
 
 // lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
-func (s *operatorSetup) lockData() (*custody.Dir, error) {
+func (s *OperatorSetup) lockData() (*custody.Dir, error) {
 	// Root may be making these for an operator that runs as another user. That user is given the data directory, but not its parents.
 	if err := os.MkdirAll(filepath.Dir(filepath.Clean(s.Data)), 0o755); err != nil {
 		return nil, err
@@ -39,65 +42,65 @@ func (s *operatorSetup) lockData() (*custody.Dir, error) {
 	if err := s.checkLabel(data); err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	held, err := custody.Open(s.paths(), data, s.key.Public())
+	held, err := custody.Open(s.Paths(), data, s.PrivateKey.Public())
 	if err != nil {
-		return nil, errors.Join(s.explainCustody(err), data.Close())
+		return nil, errors.Join(s.ExplainCustody(err), data.Close())
 	}
 	return held, nil
 }
 
-// openData is lockData for an operator that may have run before. It tells of a restore, and reads the rosters.
-func (a *app) openData(s *operatorSetup) (*custody.Dir, error) {
+// OpenData is lockData for an operator that may have run before. It tells of a restore, and reads the rosters.
+func (a *App) OpenData(s *OperatorSetup) (*custody.Dir, error) {
 	data, err := s.lockData()
 	if err != nil {
 		return nil, err
 	}
 	if data.Restored != "" {
-		a.notef("warning: %s has been put back from a copy, since %s.\nIts log has been set aside, and the operator has lost its memory.", s.Data, data.Restored)
+		a.Notef("warning: %s has been put back from a copy, since %s.\nIts log has been set aside, and the operator has lost its memory.", s.Data, data.Restored)
 	}
-	if err := s.openRosters(data); err != nil {
+	if err := s.OpenRosters(data); err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
 	return data, nil
 }
 
-func (s *operatorSetup) openRosters(data *custody.Dir) error {
-	return s.explainCustody(members.OpenRosters(data.Keep, data, s.rosters))
+func (s *OperatorSetup) OpenRosters(data *custody.Dir) error {
+	return s.ExplainCustody(members.OpenRosters(data.Keep, data, s.rosters))
 }
 
-func (s *operatorSetup) adviseOnRosters() string {
-	return fmt.Sprintf("If there is a later roster, get its changes from someone whom you trust, and put them in %s. Retired keys could otherwise deceive it.", handedOutWith(s.Genesis))
+func (s *OperatorSetup) adviseOnRosters() string {
+	return fmt.Sprintf("If there is a later roster, get its changes from someone whom you trust, and put them in %s. Retired keys could otherwise deceive it.", home.HandedOutWith(s.Genesis))
 }
 
 // mayHaveLostRosters reports whether an operator would start on the first roster only because it has lost its keep with its data.
 // Keys that have left the roster since could then lead it into a registry of their own. An empty file of changes says that there are none.
-func (s *operatorSetup) mayHaveLostRosters(found custody.Finding) bool {
-	_, err := os.Stat(handedOutWith(s.Genesis))
+func (s *OperatorSetup) mayHaveLostRosters(found custody.Finding) bool {
+	_, err := os.Stat(home.HandedOutWith(s.Genesis))
 	return err != nil && s.rosters.Roster().Version() == 1 && found.RanUnder == 0 && (!found.HasLog || found.Restored != "")
 }
 
-// explainCustody adds what to do to an error about the data directory's past or its keep.
-func (s *operatorSetup) explainCustody(err error) error {
+// ExplainCustody adds what to do to an error about the data directory's past or its keep.
+func (s *OperatorSetup) ExplainCustody(err error) error {
 	switch {
 	case errors.Is(err, custody.ErrLeft):
-		return fail(exitUsage, "%w. If this is its new place, or the move is called off, use \"ark operator move in\".", err)
+		return exit.Errorf(exit.Usage, "%w. If this is its new place, or the move is called off, use \"ark operator move in\".", err)
 	case errors.Is(err, custody.ErrHasRun):
-		return fail(exitUsage, "%w, as %s or the machine's memory shows. After losing a disk, just use \"ark operator run\".", err, s.Keep)
+		return exit.Errorf(exit.Usage, "%w, as %s or the machine's memory shows. After losing a disk, just use \"ark operator run\".", err, s.Keep)
 	case errors.Is(err, members.ErrRostersLost):
-		return fail(exitUsage, "%w.\n%s\nOnly if the other operators confirm that the roster has never changed, move the damaged file \"rosters\" out of %s.",
+		return exit.Errorf(exit.Usage, "%w.\n%s\nOnly if the other operators confirm that the roster has never changed, move the damaged file \"rosters\" out of %s.",
 			err, s.adviseOnRosters(), s.Data)
 	case errors.Is(err, disk.ErrInUse):
 		return fmt.Errorf("%w\nShard %d is running already, from another data directory. Correct \"shard\", or stop the other first", err, s.Shard)
-	case isAny(err, os.ErrPermission, syscall.EROFS):
+	case exit.IsAny(err, os.ErrPermission, syscall.EROFS):
 		return fmt.Errorf("%w\nThe operator must own %s and its keep, %s. The setting \"keep\" names another", err, s.Data, s.Keep)
 	}
 	return err
 }
 
-func (a *app) moveCommand() *cobra.Command {
+func (a *App) moveCommand() *cobra.Command {
 	step := func(use, short string, do func(*custody.Dir) error, next string) *cobra.Command {
-		return configured(&cobra.Command{Use: use, Short: short}, func(_ context.Context, s *operatorSetup) error {
-			data, err := a.openData(s)
+		return Configured(&cobra.Command{Use: use, Short: short}, func(_ context.Context, s *OperatorSetup) error {
+			data, err := a.OpenData(s)
 			if err != nil {
 				return err
 			}
@@ -105,11 +108,11 @@ func (a *app) moveCommand() *cobra.Command {
 			if err := do(data); err != nil {
 				return err
 			}
-			a.report(map[string]any{"data": s.Data, "restored": data.Restored != ""}, func() { a.printf("Moved %s: %s. Next: %s", use, s.Data, next) })
+			a.Report(map[string]any{"data": s.Data, "restored": data.Restored != ""}, func() { a.Printf("Moved %s: %s. Next: %s", use, s.Data, next) })
 			return nil
 		})
 	}
-	return group("move", "Move a stopped operator to another disk or machine", `An operator takes a copy of its data directory for an old backup, and counts its memory as lost. To
+	return shell.Group("move", "Move a stopped operator to another disk or machine", `An operator takes a copy of its data directory for an old backup, and counts its memory as lost. To
 move it on purpose, stop it, run "out", copy the directory, and run "in" at the new place. After "out"
 the old place no longer starts, so one key cannot run on two machines.`,
 		step("out", "Keep the operator from starting here, and allow its directory to be copied", (*custody.Dir).MoveOut,
@@ -119,16 +122,16 @@ the old place no longer starts, so one key cannot run on two machines.`,
 
 // awaitAlone waits for as long as another process answers for this key. It is for an operator whose directory is empty or a copy,
 // and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
-func (s *operatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
+func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
-	c, err := client.Dial(ctx, client.Config{Genesis: s.genesis, RosterChanges: s.rosters.Changes(0)})
+	c, err := client.Dial(ctx, client.Config{Genesis: s.Registry, RosterChanges: s.rosters.Changes(0)})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	for warned := (time.Time{}); ctx.Err() == nil; {
 		turn, cancel := context.WithTimeout(ctx, askFor)
-		if accounts := c.Status(turn); !runsElsewhere(s.key.Public(), s.Shard, c.Verifier().Roster(), accounts) {
+		if accounts := c.Status(turn); !runsElsewhere(s.PrivateKey.Public(), s.Shard, c.Verifier().Roster(), accounts) {
 			cancel()
 			break
 		}

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/dev"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/roster"
 )
@@ -18,7 +19,7 @@ import (
 // devStartLimit is generous, for many shards on few cores.
 const devStartLimit = 3 * time.Minute
 
-func (a *app) devCommand() *cobra.Command {
+func (a *App) DevCommand() *cobra.Command {
 	var o dev.Options
 	cmd := &cobra.Command{
 		Use:   "dev",
@@ -31,12 +32,12 @@ its names from one run to the next. Remove that directory to start over.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if !disk.CanSyncDirs {
-				return fail(exitUsage, "servers do not run on this system; use Linux")
+				return exit.Errorf(exit.Usage, "servers do not run on this system; use Linux")
 			}
 			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 0 || o.Mirrors > dev.MaxMirrors {
-				return fail(exitUsage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
+				return exit.Errorf(exit.Usage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
 			}
-			o.Dir, err = filepath.Abs(a.devDir())
+			o.Dir, err = filepath.Abs(a.DevDir())
 			if err != nil {
 				return err
 			}
@@ -55,16 +56,16 @@ its names from one run to the next. Remove that directory to start over.`,
 	return cmd
 }
 
-func (a *app) dev(ctx context.Context, o dev.Options) error {
+func (a *App) dev(ctx context.Context, o dev.Options) error {
 	cluster, err := dev.Open(o)
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
-	a.notef("starting %d operator processes in %s", cluster.Shards*int(cluster.Genesis.Roster.Size()), o.Dir)
+	a.Notef("starting %d operator processes in %s", cluster.Shards*int(cluster.Genesis.Roster.Size()), o.Dir)
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
-	err = cluster.Start(starting, func(err error) { a.notef("%v", err) })
+	err = cluster.Start(starting, func(err error) { a.Notef("%v", err) })
 	switch {
 	case err == nil:
 		a.reportDev(cluster)
@@ -72,44 +73,44 @@ func (a *app) dev(ctx context.Context, o dev.Options) error {
 		return err
 	}
 	<-ctx.Done()
-	a.notef("stopping; the names are kept")
+	a.Notef("stopping; the names are kept")
 	return nil
 }
 
-func (a *app) reportDev(c *dev.Cluster) {
+func (a *App) reportDev(c *dev.Cluster) {
 	genesis := dev.GenesisPath(c.Dir)
-	a.report(map[string]any{
+	a.Report(map[string]any{
 		"ready": true, "registry": c.Genesis.ID(), "genesis": genesis, "shards": c.Shards,
 		"mirrors": c.Genesis.Mirrors, "http": c.HTTP, "dns": c.DNS, "anchor": c.AnchorPath(),
 	}, func() {
-		a.printf("Ready: registry %.16s is running.", c.Genesis.ID())
-		a.field("genesis", genesis)
-		a.field("mirrors", strings.Join(c.Genesis.Mirrors, ", "))
-		a.field("web page", "http://"+c.HTTP+"/")
-		a.field("HTTP API", "http://"+c.HTTP+"/v1/names/example.ark")
-		a.field("RDAP", "http://"+c.HTTP+"/rdap/domain/example.ark")
-		a.field("DNS", c.DNS+", signed under the trust anchor in "+c.AnchorPath())
-		a.printf("\nIn another terminal:\n")
+		a.Printf("Ready: registry %.16s is running.", c.Genesis.ID())
+		a.Field("genesis", genesis)
+		a.Field("mirrors", strings.Join(c.Genesis.Mirrors, ", "))
+		a.Field("web page", "http://"+c.HTTP+"/")
+		a.Field("HTTP API", "http://"+c.HTTP+"/v1/names/example.ark")
+		a.Field("RDAP", "http://"+c.HTTP+"/rdap/domain/example.ark")
+		a.Field("DNS", c.DNS+", signed under the trust anchor in "+c.AnchorPath())
+		a.Printf("\nIn another terminal:\n")
 		ark := a.invocation(genesis)
-		if _, err := os.Stat(a.defaultKey()); err != nil {
-			a.printf("  %s keygen", ark)
+		if _, err := os.Stat(a.DefaultKey()); err != nil {
+			a.Printf("  %s keygen", ark)
 		}
 		host, port, _ := net.SplitHostPort(c.DNS)
-		a.printf("  %s claim example '@ A 192.0.2.1'\n  %[1]s lookup example\n  dig @%s -p %s example.ark\n  %[1]s status", ark, host, port)
-		a.printf("\nCtrl-C stops it all.")
+		a.Printf("  %s claim example '@ A 192.0.2.1'\n  %[1]s lookup example\n  dig @%s -p %s example.ark\n  %[1]s status", ark, host, port)
+		a.Printf("\nCtrl-C stops it all.")
 	})
 }
 
 // invocation is what to type to run this binary against the dev registry.
-func (a *app) invocation(genesis string) string {
+func (a *App) invocation(genesis string) string {
 	ark := os.Args[0]
 	if strings.Contains(ark, "go-build") {
 		ark = "go run ./cmd/ark"
 	}
-	if user, _ := os.UserHomeDir(); a.home != filepath.Join(user, ".ark") {
-		ark += " --home " + a.home
+	if user, _ := os.UserHomeDir(); a.Dir != filepath.Join(user, ".ark") {
+		ark += " --home " + a.Dir
 	}
-	if _, err := os.Stat(filepath.Join(a.home, "genesis.json")); err == nil || a.genesisPath != "" {
+	if _, err := os.Stat(filepath.Join(a.Dir, "genesis.json")); err == nil || a.GenesisPath != "" {
 		ark += " --genesis " + genesis
 	}
 	return ark

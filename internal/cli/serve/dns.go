@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"cmp"
@@ -15,9 +15,10 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -29,7 +30,7 @@ type dnsFlags struct {
 	clients            []string
 }
 
-func (a *app) dnsCommand() *cobra.Command {
+func (a *App) DNSCommand() *cobra.Command {
 	var f dnsFlags
 	cmd := &cobra.Command{
 		Use:   "dns",
@@ -43,9 +44,9 @@ With --upstream it needs none: make it the machine's only name server.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("timeout") {
-				f.Timeout = a.timeout
+				f.Timeout = a.Timeout
 			}
-			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.dns(ctx, c, f) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.dns(ctx, c, f) })
 		},
 	}
 	flags := cmd.Flags()
@@ -88,7 +89,7 @@ With --upstream it needs none: make it the machine's only name server.`,
 	return cmd
 }
 
-func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
+func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
 	f.Clients, err = parseNetworks(f.clients)
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		}
 	}
 	if f.key == "" {
-		f.key = a.registryPath(c.Verifier(), "dnssec.key")
+		f.key = a.RegistryPath(c.Verifier(), "dnssec.key")
 	}
 	if err := files.MakeDir(filepath.Dir(f.key)); err != nil {
 		return err
@@ -121,8 +122,8 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 	headroom.Tune()
 	var listening atomic.Bool
 	f.Ready = func(addr string) {
-		a.report(map[string]any{"dns": addr, "anchor": f.Key.Anchor()}, func() {
-			a.printf("Answering for .ark on %s. The trust anchor is:\n%s", addr, f.Key.Anchor())
+		a.Report(map[string]any{"dns": addr, "anchor": f.Key.Anchor()}, func() {
+			a.Printf("Answering for .ark on %s. The trust anchor is:\n%s", addr, f.Key.Anchor())
 		})
 		listening.Store(true)
 	}
@@ -157,10 +158,10 @@ var (
 // writeAnchors writes a key's trust anchor in both its forms, or in neither if that would replace anything but an earlier anchor.
 func writeAnchors(path string, key *dns.Key) error {
 	if err := files.CheckUpdate(path+".bind", isBINDAnchor); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
 	if err := files.Update(path, fmt.Appendln(nil, key.Anchor()), 0o644, isAnchor); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
 	return files.Update(path+".bind", fmt.Appendln(nil, key.BINDAnchor()), 0o644, isBINDAnchor)
 }

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package cli
+package serve
 
 func forbidCoreDumps() error { return nil }

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -18,35 +20,35 @@ import (
 )
 
 // checkFitness measures the machine that runs some shards of one operator, and fails if any part of it falls short.
-func (a *app) checkFitness(ctx context.Context, setups []*operatorSetup) error {
+func (a *App) checkFitness(ctx context.Context, setups []*OperatorSetup) error {
 	first := setups[0]
-	isOthers := func(s *operatorSetup) bool {
-		return s.genesis.ID() != first.genesis.ID() || s.key.Public() != first.key.Public()
+	isOthers := func(s *OperatorSetup) bool {
+		return s.Registry.ID() != first.Registry.ID() || s.PrivateKey.Public() != first.PrivateKey.Public()
 	}
 	if slices.ContainsFunc(setups, isOthers) {
-		return fail(exitUsage, "these configurations are of different operators or registries. Measure one at a time, or add --quick.")
+		return exit.Errorf(exit.Usage, "these configurations are of different operators or registries. Measure one at a time, or add --quick.")
 	}
-	v := cert.NewVerifier(first.genesis)
+	v := cert.NewVerifier(first.Registry)
 	m, err := a.measure(ctx, v, setups)
 	if err != nil {
 		return err
 	}
 	findings := m.Judge(v.Roster())
-	a.report(map[string]any{"rules": v.Roster().Rules, "measured": m, "findings": findings}, func() {
+	a.Report(map[string]any{"rules": v.Roster().Rules, "measured": m, "findings": findings}, func() {
 		a.printMeasurements(m, v.Roster())
 		a.printFindings(findings)
 	})
 	if short := partsThatAre(fitness.Short, findings); short != "" {
-		return fail(exitShort, "this machine falls short in: %s. Mend that, or ask the other operators for lower rates: see \"ark roster amend\".", short)
+		return exit.Errorf(exit.Short, "this machine falls short in: %s. Mend that, or ask the other operators for lower rates: see \"ark roster amend\".", short)
 	}
 	return nil
 }
 
 // measure takes one measurement after another, so that none disturbs the next. It leaves v at the newest roster.
-func (a *app) measure(ctx context.Context, v *cert.Verifier, setups []*operatorSetup) (_ *fitness.Measurements, err error) {
+func (a *App) measure(ctx context.Context, v *cert.Verifier, setups []*OperatorSetup) (_ *fitness.Measurements, err error) {
 	m := &fitness.Measurements{Memory: fitness.Memory()}
-	prober := fitness.Prober{Verifier: v, Key: setups[0].key, Note: func(doing string) { a.notef("%s", doing) }}
-	a.notef("measuring the processor and the disk")
+	prober := fitness.Prober{Verifier: v, Key: setups[0].PrivateKey, Note: func(doing string) { a.Notef("%s", doing) }}
+	a.Notef("measuring the processor and the disk")
 	m.Processor, err = fitness.MeasureProcessor(v.Size())
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (a *app) measure(ctx context.Context, v *cert.Verifier, setups []*operatorS
 
 // stored returns the size of the shard's ledger, and has v follow the rosters that describeData has read. Whatever is missing or damaged
 // counts as empty: describeData has told of it.
-func (s *operatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
+func (s *OperatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 	data := disk.ReadOnly(s.Data)
 	_ = v.Follow(s.rosters.Changes(0)...)
 	if checkpoint, _ := ledger.Stored(data, v); checkpoint != nil {
@@ -80,21 +82,21 @@ func (s *operatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 	return size
 }
 
-func (a *app) printMeasurements(m *fitness.Measurements, r *roster.Roster) {
+func (a *App) printMeasurements(m *fitness.Measurements, r *roster.Roster) {
 	needs, can := fitness.NeedsOf(r, fitness.Ledger{}), m.Processor.Work
-	a.printf("\nThe rules of roster %d allow each shard %.0f writes a second, which takes %s each way with every peer.",
+	a.Printf("\nThe rules of roster %d allow each shard %.0f writes a second, which takes %s each way with every peer.",
 		r.Version(), needs.Writes, fitness.Speed(needs.PeerBytes))
-	a.printf("In a second, %s can check %.0f signatures, or open %.0f sealed claims, or make %.0f key exchanges.",
-		counted(m.Processor.Cores, "core"), can.Signatures, can.Openings, can.Exchanges)
-	a.printf("Links are tried at only a little more than they need: all at once, and alone if that was too slow.\n")
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	a.Printf("In a second, %s can check %.0f signatures, or open %.0f sealed claims, or make %.0f key exchanges.",
+		shell.Counted(m.Processor.Cores, "core"), can.Signatures, can.Openings, can.Exchanges)
+	a.Printf("Links are tried at only a little more than they need: all at once, and alone if that was too slow.\n")
+	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PEER\tSHARD\tROUND TRIP\tUPLOAD\tDOWNLOAD\tNOTE")
 	for _, l := range m.Links {
 		roundTrip := "-"
 		if l.RoundTrip > 0 {
 			roundTrip = l.RoundTrip.Round(100 * time.Microsecond).String()
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", oneLine(l.Peer), l.Shard, roundTrip, describeFlow(l.Up), describeFlow(l.Down), oneLine(l.Problem))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", shell.OneLine(l.Peer), l.Shard, roundTrip, describeFlow(l.Up), describeFlow(l.Down), shell.OneLine(l.Problem))
 	}
 	table.Flush()
 }
@@ -109,8 +111,8 @@ func describeFlow(f fitness.Flow) string {
 	return fmt.Sprintf("%s (%s alone)", fitness.Speed(*f.Together), fitness.Speed(*f.Alone))
 }
 
-func (a *app) printFindings(findings []fitness.Finding) {
-	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+func (a *App) printFindings(findings []fitness.Finding) {
+	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nPART\tHAS\tNEEDS\tVERDICT")
 	for _, f := range findings {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Part, f.Has, f.Needs, f.Verdict)
@@ -118,13 +120,13 @@ func (a *app) printFindings(findings []fitness.Finding) {
 	table.Flush()
 	for _, f := range findings {
 		if f.Advice != "" {
-			a.printf("\n%s: %s", f.Part, oneLine(f.Advice))
+			a.Printf("\n%s: %s", f.Part, shell.OneLine(f.Advice))
 		}
 	}
 	if unmeasured := partsThatAre(fitness.Unmeasured, findings); unmeasured != "" {
-		a.printf("\nNot measured, and so not known to be enough: %s.", unmeasured)
+		a.Printf("\nNot measured, and so not known to be enough: %s.", unmeasured)
 	} else if partsThatAre(fitness.Short, findings) == "" {
-		a.printf("\nThis machine and its links can carry the roster's rates.")
+		a.Printf("\nThis machine and its links can carry the roster's rates.")
 	}
 }
 

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -15,13 +15,15 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 type mirrorFlags struct {
@@ -31,7 +33,7 @@ type mirrorFlags struct {
 	upstreams                         []string
 }
 
-func (a *app) mirrorCommand() *cobra.Command {
+func (a *App) MirrorCommand() *cobra.Command {
 	var f mirrorFlags
 	cmd := &cobra.Command{
 		Use:   "mirror",
@@ -75,16 +77,9 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	return cmd
 }
 
-func registerAdmin(cmd *cobra.Command, addr *string) {
-	// --admin lets a monitor or a load balancer see how the server is doing. It is off because that port asks for no credentials. Give a
-	// private address to any server that others rely on, as the units in deploy do. No gain was measured; journal/bugs/blind-mirror.md
-	// discusses a mirror's probes.
-	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
-}
-
 // read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
 func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
-	settings = mirror.Config{Genesis: v.Genesis(), Handed: handedChanges(v), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
+	settings = mirror.Config{Genesis: v.Genesis(), Handed: home.HandedChanges(v), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
 	if f.limits != "" {
 		settings.Limits, err = config.ReadLimits(f.limits)
 		if err != nil {
@@ -110,28 +105,28 @@ func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.
 	return settings, https, nil
 }
 
-func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
-	v, err := a.verifier()
+func (a *App) mirror(ctx context.Context, f mirrorFlags) error {
+	v, err := a.Verifier()
 	if err != nil {
 		return err
 	}
 	settings, https, err := f.read(v)
 	if err != nil {
-		return fail(exitUsage, "%w", err)
+		return exit.Errorf(exit.Usage, "%w", err)
 	}
 	if f.data == "" {
-		f.data = a.registryPath(v, "mirror")
+		f.data = a.RegistryPath(v, "mirror")
 	}
-	if err := checkNoOperatorIn(f.data, v.Shards()); err != nil {
+	if err := CheckNoOperatorIn(f.data, v.Shards()); err != nil {
 		return err
 	}
-	if err := files.MakeDir(a.registryPath(v)); err != nil {
-		return fail(exitUsage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
+	if err := files.MakeDir(a.RegistryPath(v)); err != nil {
+		return exit.Errorf(exit.Usage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
 	}
-	settings.KeepChanges = a.keepChanges
+	settings.KeepChanges = a.KeepChanges
 	dirs := make([]*disk.Dir, v.Shards())
 	for shard := range dirs {
-		dirs[shard], err = disk.OpenDir(shardDir(f.data, shard))
+		dirs[shard], err = disk.OpenDir(ShardDir(f.data, shard))
 		if err != nil {
 			return err
 		}
@@ -149,7 +144,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
 	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
 	self, callers := ownAddr(settings.Listener), settings.Limits
-	a.mirrors = append([]string{self.String()}, a.mirrors...)
+	a.Mirrors = append([]string{self.String()}, a.Mirrors...)
 	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
 
 	headroom.Tune()
@@ -162,7 +157,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			return errors.New("starting")
 		}
 	}
-	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
 			s.warnOfSystem()

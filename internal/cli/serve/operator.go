@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -14,7 +14,10 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/server/operator"
@@ -25,9 +28,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-func (a *app) operatorCommand() *cobra.Command {
+func (a *App) OperatorCommand() *cobra.Command {
 	var imported string
-	initialise := configured(&cobra.Command{
+	initialise := Configured(&cobra.Command{
 		Use:   "init",
 		Short: "Prepare the data directory, once, before a key's first start",
 		Long: `Prepare the data directory, and so declare that this key has never signed anything. It is for
@@ -36,13 +39,13 @@ the founders of a registry, and for a new key that is about to be given a seat.
 After losing a disk, just use "run", which finds the directory empty and recovers from the other
 operators. This command refuses a key that the machine shows to have run, and its declaration
 lapses as soon as the operator sees that its peers have begun without it.`,
-	}, func(_ context.Context, s *operatorSetup) error { return a.initOperator(s, imported) })
+	}, func(_ context.Context, s *OperatorSetup) error { return a.initOperator(s, imported) })
 	initialise.Flags().StringVar(&imported, "import", "", "the --ledger `directory` of \"ark genesis import\"")
 
 	var trueEnd string
-	run := configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, func(ctx context.Context, s *operatorSetup) error {
+	run := Configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, func(ctx context.Context, s *OperatorSetup) error {
 		if trueEnd != "" && s.trueEnd.UnmarshalText([]byte(trueEnd)) != nil {
-			return fail(exitUsage, "--true-end takes the 64 hexadecimal digits that the outgoing operator has logged as its end")
+			return exit.Errorf(exit.Usage, "--true-end takes the 64 hexadecimal digits that the outgoing operator has logged as its end")
 		}
 		return a.runOperator(ctx, s)
 	})
@@ -50,7 +53,7 @@ lapses as soon as the operator sees that its peers have begun without it.`,
 	// digest makes the newcomer a fifth faulty key. Give it when "ark status" asks for it. See journal/bugs/two-ends.md.
 	run.Flags().StringVar(&trueEnd, "true-end", "", "for a newcomer that awaits it: the `digest` that the outgoing operator has logged as its end, from that party itself")
 
-	return group("operator", "Run one of the operators", "Run one shard of one operator. deploy/operator.toml explains the configuration file, and\ndocs/operating.md everything else.",
+	return shell.Group("operator", "Run one of the operators", "Run one shard of one operator. deploy/operator.toml explains the configuration file, and\ndocs/operating.md everything else.",
 		a.operatorSeatCommand(),
 		a.operatorCheckCommand(),
 		initialise,
@@ -60,41 +63,41 @@ lapses as soon as the operator sees that its peers have begun without it.`,
 		run)
 }
 
-// An operatorSetup is a configuration file, and the files that it names.
-type operatorSetup struct {
+// An OperatorSetup is a configuration file, and the files that it names.
+type OperatorSetup struct {
 	config.Operator
-	genesis *roster.Genesis
-	key     record.PrivateKey
-	trueEnd record.Digest
-	revoked []record.PublicKey
-	rosters *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
+	Registry   *roster.Genesis   // what the file Genesis holds
+	PrivateKey record.PrivateKey // what the file Key holds
+	trueEnd    record.Digest
+	revoked    []record.PublicKey
+	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
 }
 
-func configured(cmd *cobra.Command, run func(context.Context, *operatorSetup) error) *cobra.Command {
+func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
 	path := cmd.Flags().StringP("config", "c", "", "the configuration `file`")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		setup, err := readOperatorSetup(*path)
+		setup, err := ReadOperatorSetup(*path)
 		if err != nil {
-			return fail(exitUsage, "%w", err)
+			return exit.Errorf(exit.Usage, "%w", err)
 		}
 		return run(cmd.Context(), setup)
 	}
-	return required(cmd, "config")
+	return shell.Required(cmd, "config")
 }
 
-func readOperatorSetup(path string) (s *operatorSetup, err error) {
-	s = new(operatorSetup)
+func ReadOperatorSetup(path string) (s *OperatorSetup, err error) {
+	s = new(OperatorSetup)
 	s.Operator, err = config.ReadOperator(path)
 	if err != nil {
 		return nil, err
 	}
-	s.rosters, err = readRegistry(s.Genesis)
+	s.rosters, err = home.ReadRegistry(s.Genesis)
 	if err != nil {
 		return nil, fmt.Errorf("%s: genesis: %w", path, err)
 	}
-	s.genesis = s.rosters.Genesis()
-	s.key, err = keyfile.Read(s.Key)
+	s.Registry = s.rosters.Genesis()
+	s.PrivateKey, err = keyfile.Read(s.Key)
 	if err != nil {
 		return nil, fmt.Errorf("%s: key: %w", path, err)
 	}
@@ -105,27 +108,27 @@ func readOperatorSetup(path string) (s *operatorSetup, err error) {
 		}
 		s.revoked = append(s.revoked, key)
 	}
-	if last := s.genesis.Roster.Shards() - 1; s.Shard > last {
+	if last := s.Registry.Roster.Shards() - 1; s.Shard > last {
 		return nil, fmt.Errorf("%s: shard is %d, but the registry's last is %d", path, s.Shard, last)
 	}
 	return s, nil
 }
 
-func (a *app) initOperator(s *operatorSetup, imported string) error {
-	if _, seated := s.rosters.Roster().Seat(s.key.Public()); !seated {
-		a.notef("the key in %s is not in roster %d, so \"run\" will wait for a roster that lists it.\n%s", s.Key, s.rosters.Roster().Version(), s.adviseOnRosters())
+func (a *App) initOperator(s *OperatorSetup, imported string) error {
+	if _, seated := s.rosters.Roster().Seat(s.PrivateKey.Public()); !seated {
+		a.Notef("the key in %s is not in roster %d, so \"run\" will wait for a roster that lists it.\n%s", s.Key, s.rosters.Roster().Version(), s.adviseOnRosters())
 	}
 	if names, err := disk.ReadOnly(s.Data).List(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	} else if len(names) > 0 {
-		return fail(exitUsage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
+		return exit.Errorf(exit.Usage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
 	}
 	if imported != "" {
-		if err := checkImport(s, shardDir(imported, s.Shard)); err != nil {
+		if err := checkImport(s, ShardDir(imported, s.Shard)); err != nil {
 			return err
 		}
-	} else if len(s.genesis.Imported) > 0 {
-		a.notef("no --import: the imported names will be fetched from the operators that have them")
+	} else if len(s.Registry.Imported) > 0 {
+		a.Notef("no --import: the imported names will be fetched from the operators that have them")
 	}
 	data, err := s.lockData()
 	if err != nil {
@@ -133,9 +136,9 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 	}
 	defer data.Close()
 	if err := data.Prepare(); err != nil {
-		return s.explainCustody(err)
+		return s.ExplainCustody(err)
 	}
-	if err := s.openRosters(data); err != nil {
+	if err := s.OpenRosters(data); err != nil {
 		return err
 	}
 	if err := operator.Init(data); err != nil {
@@ -145,7 +148,7 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 		return err
 	}
 	if imported != "" {
-		if err := copyDir(shardDir(imported, s.Shard), s.Data); err != nil {
+		if err := copyDir(ShardDir(imported, s.Shard), s.Data); err != nil {
 			return err
 		}
 	}
@@ -153,16 +156,16 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 		return err
 	}
 	known := s.rosters.Roster().Version()
-	a.report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
-		a.printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
+	a.Report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
+		a.Printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
 	})
 	return nil
 }
 
 // checkImport makes sure that dir holds the checkpoint 0 of the genesis file.
-func checkImport(s *operatorSetup, dir string) error {
-	wrong := fail(exitUsage, "%s does not hold this registry's import. Use the ledger and the genesis file that one run of \"ark genesis import\" wrote.", dir)
-	if _, err := os.Stat(dir); err != nil || len(s.genesis.Imported) == 0 {
+func checkImport(s *OperatorSetup, dir string) error {
+	wrong := exit.Errorf(exit.Usage, "%s does not hold this registry's import. Use the ledger and the genesis file that one run of \"ark genesis import\" wrote.", dir)
+	if _, err := os.Stat(dir); err != nil || len(s.Registry.Imported) == 0 {
 		return wrong
 	}
 	fs, err := disk.OpenDir(dir)
@@ -170,7 +173,7 @@ func checkImport(s *operatorSetup, dir string) error {
 		return err
 	}
 	defer fs.Close()
-	l, err := ledger.Open(fs, cert.NewOperatorVerifier(s.genesis), s.Shard)
+	l, err := ledger.Open(fs, cert.NewOperatorVerifier(s.Registry), s.Shard)
 	if err != nil {
 		return errors.Join(wrong, err)
 	}
@@ -203,18 +206,18 @@ func copyFile(from, to string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
-	a.spoolOutput()
-	data, err := a.openData(setup)
+func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
+	a.SpoolOutput()
+	data, err := a.OpenData(setup)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	if data.Left {
-		return setup.explainCustody(custody.ErrLeft)
+		return setup.ExplainCustody(custody.ErrLeft)
 	}
 	if setup.mayHaveLostRosters(data.Finding) {
-		return fail(exitUsage, "%s is empty or a copy, and %s does not know this key, so the operator cannot tell whether the roster has ever changed.\n%s\n"+
+		return exit.Errorf(exit.Usage, "%s is empty or a copy, and %s does not know this key, so the operator cannot tell whether the roster has ever changed.\n%s\n"+
 			"If the other operators confirm that it never has, make that file empty. Only before a key's very first start, use \"ark operator init\".",
 			setup.Data, setup.Keep, setup.adviseOnRosters())
 	}
@@ -225,7 +228,7 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 	defer listener.Close()
 	headroom.Tune()
 	return a.serve(ctx, setup.Log, func(s *service) error {
-		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
+		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.Registry.ID(), "key", setup.PrivateKey.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
 		if !data.HasLog || data.Restored != "" {
 			s.log.Info("the operator has no log, and begins at the newest roster that it has kept or been handed", "roster", setup.rosters.Roster().Version())
@@ -235,9 +238,11 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 		}
 		var o *operator.Operator
 		o, err := operator.New(operator.Config{
-			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
+			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,
-			Intact:    func() bool { return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.key.Public(), o.Checkpoint()) },
+			Intact: func() bool {
+				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
+			},
 			Grant:     (*node.Grant)(data.Grant(node.GrantLife)),
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },

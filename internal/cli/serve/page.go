@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"encoding/json"
@@ -6,12 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/web"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
-func (a *app) pageCommand() *cobra.Command {
+func (a *App) PageCommand() *cobra.Command {
 	var gateway, out string
 	cmd := &cobra.Command{
 		Use:   "page --gateway URL --out FILE",
@@ -26,14 +29,14 @@ that its gateway says, so any mirror will do for that.`,
 	}
 	cmd.Flags().StringVar(&gateway, "gateway", "", "the `address` of a mirror's HTTP API")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "a new `file` to write")
-	return required(cmd, "gateway", "out")
+	return shell.Required(cmd, "gateway", "out")
 }
 
-func (a *app) writePage(gateway, out string) error {
+func (a *App) writePage(gateway, out string) error {
 	if !isWebAddress(gateway) {
-		return fail(exitUsage, "--gateway must be like https://m1.example.no")
+		return exit.Errorf(exit.Usage, "--gateway must be like https://m1.example.no")
 	}
-	v, err := a.verifier()
+	v, err := a.Verifier()
 	if err != nil {
 		return err
 	}
@@ -42,16 +45,16 @@ func (a *app) writePage(gateway, out string) error {
 		return err
 	}
 	settings := web.Settings{Gateway: gateway, Genesis: string(genesis)}
-	for _, change := range handedChanges(v) {
+	for _, change := range home.HandedChanges(v) {
 		settings.HandedChanges = append(settings.HandedChanges, codec.Append(nil, change))
 	}
 	for _, change := range v.Changes(v.Handed()) {
 		settings.RosterChanges = append(settings.RosterChanges, codec.Append(nil, change))
 	}
 	if err := files.Create(out, web.File(settings), 0o644); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
-	a.report(map[string]any{"file": out}, func() { a.printf("Wrote %s, for registry %.16s. Open it in a browser.", out, v.ID()) })
+	a.Report(map[string]any{"file": out}, func() { a.Printf("Wrote %s, for registry %.16s. Open it in a browser.", out, v.ID()) })
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -8,19 +8,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"os/signal"
-	"syscall"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/spool"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -34,40 +30,13 @@ type service struct {
 	tasks   *errgroup.Group
 }
 
-// spoolOutput keeps whoever reads the command's output from ending it by going away, and from holding it up by reading no more.
-func (a *app) spoolOutput() {
-	if a.spools != nil {
-		return
-	}
-	// Go would end the process at the first line that nobody reads, and by a signal that systemd takes for a clean exit.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	stdout, stderr := spool.New(a.stdout), spool.New(a.stderr)
-	a.stdout, a.stderr, a.spools = stdout, stderr, []*spool.Writer{stdout, stderr}
-}
-
-// flushOutput does not wait long, since a server that has failed is started again only once it has exited.
-func (a *app) flushOutput() {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	for _, s := range a.spools {
-		s.Flush(ctx)
-	}
-}
-
-func (a *app) droppedLines() (count float64) {
-	for _, s := range a.spools {
-		count += float64(s.Dropped())
-	}
-	return count
-}
-
 // serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
-func (a *app) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
-	a.spoolOutput()
+func (a *App) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+	a.SpoolOutput()
 	options := &slog.HandlerOptions{Level: settings.Level}
-	s := &service{log: slog.New(slog.NewTextHandler(a.stderr, options)), metrics: prometheus.NewRegistry()}
-	if a.json || settings.Format == "json" {
-		s.log = slog.New(slog.NewJSONHandler(a.stderr, options))
+	s := &service{log: slog.New(slog.NewTextHandler(a.Stderr, options)), metrics: prometheus.NewRegistry()}
+	if a.JSON || settings.Format == "json" {
+		s.log = slog.New(slog.NewJSONHandler(a.Stderr, options))
 	}
 	if err := forbidCoreDumps(); err != nil {
 		s.log.Warn("a crash may leave this server's keys in a core dump", "err", err)
@@ -76,7 +45,7 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 	build := prometheus.GaugeOpts{Name: "ark_build_info", Help: "1, with the version of the software.", ConstLabels: prometheus.Labels{"version": buildinfo.Version()}}
 	s.metrics.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
 	dropped := prometheus.CounterOpts{Name: "ark_log_dropped_lines_total", Help: "Lines of the log that were dropped because its reader had stalled."}
-	s.metrics.MustRegister(prometheus.NewCounterFunc(dropped, a.droppedLines))
+	s.metrics.MustRegister(prometheus.NewCounterFunc(dropped, a.DroppedLines))
 	s.tasks, s.ctx = errgroup.WithContext(ctx)
 	s.tasks.Go(func() error { return start(s) })
 	if err := s.tasks.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
@@ -127,4 +96,11 @@ func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admi
 	s.log.Info("serving HTTP", "for", what, "addr", listener.Addr().String())
 	s.tasks.Go(func() error { return httpapi.Serve(s.ctx, listener, handler, limits, config) })
 	return nil
+}
+
+func registerAdmin(cmd *cobra.Command, addr *string) {
+	// --admin lets a monitor or a load balancer see how the server is doing. It is off because that port asks for no credentials. Give a
+	// private address to any server that others rely on, as the units in deploy do. No gain was measured; journal/bugs/blind-mirror.md
+	// discusses a mirror's probes.
+	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
 }

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 )
 
 // The units start a service again only if it has failed, and a task that fails may well cancel its own work first.
@@ -15,7 +17,7 @@ func TestAServiceEndsWellOnlyIfItWasToldToStop(t *testing.T) {
 	for _, told := range []bool{false, true} {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		a := &app{stdout: io.Discard, stderr: io.Discard}
+		a := New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}})
 		err := a.serve(ctx, config.Log{}, func(*service) error {
 			if told {
 				stop()

@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -11,9 +11,12 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/updates"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 type updatesFlags struct {
@@ -21,7 +24,7 @@ type updatesFlags struct {
 	listen, tsig, dir, admin string
 }
 
-func (a *app) updatesCommand() *cobra.Command {
+func (a *App) UpdatesCommand() *cobra.Command {
 	var f updatesFlags
 	cmd := &cobra.Command{
 		Use:   "updates NAME...",
@@ -44,15 +47,15 @@ it, in lines like these. docs/dns.md has a recipe.
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:5302", "`address` for UDP and TCP")
 	flags.StringVar(&f.tsig, "tsig", "", "the `file` of the secrets that may sign updates, and their grants")
 	flags.StringVar(&f.dir, "dir", "", "the `directory` for what keeps updates from being replayed (default: in --home)")
-	registerKeys(cmd, &f.keyFiles)
+	home.RegisterKeys(cmd, &f.keyFiles)
 	registerAdmin(cmd, &f.admin)
-	return required(cmd, "tsig")
+	return shell.Required(cmd, "tsig")
 }
 
-func (a *app) updates(ctx context.Context, f updatesFlags, names []string) (err error) {
-	cfg := updates.Config{Timeout: a.timeout}
+func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err error) {
+	cfg := updates.Config{Timeout: a.Timeout}
 	for _, typed := range names {
-		name, err := a.ownedName(typed)
+		name, err := a.OwnedName(typed)
 		if err != nil {
 			return err
 		}
@@ -62,12 +65,12 @@ func (a *app) updates(ctx context.Context, f updatesFlags, names []string) (err 
 	if err != nil {
 		return err
 	}
-	cfg.Keys, err = a.keys(f.keyFiles)
+	cfg.Keys, err = a.Keys(f.keyFiles)
 	if err != nil {
 		return err
 	}
-	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
-		path, err := a.serverDir(c.Verifier(), f.dir, "updates")
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		path, err := a.ServerDir(c.Verifier(), f.dir, "updates")
 		if err != nil {
 			return err
 		}
@@ -83,7 +86,7 @@ func (a *app) updates(ctx context.Context, f updatesFlags, names []string) (err 
 	})
 }
 
-func (a *app) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error {
+func (a *App) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error {
 	server, err := updates.New(cfg)
 	if err != nil {
 		return err
@@ -91,7 +94,7 @@ func (a *app) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error
 	var listening atomic.Bool
 	s.tasks.Go(func() error {
 		return server.Serve(s.ctx, f.listen, func(addr string) {
-			a.report(map[string]any{"updates": addr, "names": cfg.Names}, func() { a.printf("Taking updates on %s.", addr) })
+			a.Report(map[string]any{"updates": addr, "names": cfg.Names}, func() { a.Printf("Taking updates on %s.", addr) })
 			listening.Store(true)
 		})
 	})
@@ -114,14 +117,14 @@ func (a *app) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error
 func readSecrets(path string) (updates.Secrets, error) {
 	text, err := files.ReadText(path, files.MaxSmall)
 	if err != nil {
-		return nil, fail(exitUsage, "%w", err)
+		return nil, exit.Errorf(exit.Usage, "%w", err)
 	}
 	if info, err := os.Stat(path); err == nil && runtime.GOOS != "windows" && info.Mode().Perm()&0o007 != 0 {
-		return nil, fail(exitUsage, "%s is open to every user of this machine; run: chmod 600 %[1]s", path)
+		return nil, exit.Errorf(exit.Usage, "%s is open to every user of this machine; run: chmod 600 %[1]s", path)
 	}
 	secrets, err := updates.ParseSecrets(string(text))
 	if err != nil {
-		return nil, fail(exitUsage, "%s: %w", path, err)
+		return nil, exit.Errorf(exit.Usage, "%s: %w", path, err)
 	}
 	return secrets, nil
 }

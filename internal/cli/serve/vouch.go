@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/custody"
@@ -20,8 +21,8 @@ import (
 // vouchWait is how long "vouch" waits for a running operator, which answers within a moment unless its machine is starved.
 const vouchWait = 10 * time.Second
 
-func (a *app) vouchCommand() *cobra.Command {
-	return configured(&cobra.Command{
+func (a *App) vouchCommand() *cobra.Command {
+	return Configured(&cobra.Command{
 		Use:   "vouch",
 		Short: "Tell a running operator that its machine has not been restored",
 		Long: `After its machine has booted, an operator cannot tell a power cut from a snapshot that has been put back. So
@@ -35,11 +36,11 @@ four that may lie, so never run this from a script that starts the machine.`,
 	}, a.vouch)
 }
 
-func (a *app) vouch(ctx context.Context, s *operatorSetup) error {
-	if found, err := custody.Inspect(s.paths(), s.key.Public()); err != nil {
-		return s.explainCustody(err)
+func (a *App) vouch(ctx context.Context, s *OperatorSetup) error {
+	if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err != nil {
+		return s.ExplainCustody(err)
 	} else if !found.HasLog || found.Restored != "" {
-		return fail(exitRefused, "%s is empty or has been put back from a copy, and no word can make up for that.\n"+
+		return exit.Errorf(exit.Refused, "%s is empty or has been put back from a copy, and no word can make up for that.\n"+
 			"Its operator rejoins once nine others are live. If five have lost their disks, see docs/recovery.md.", s.Data)
 	}
 	if err := s.checkLabel(disk.ReadOnly(s.Data)); err != nil {
@@ -48,12 +49,12 @@ func (a *app) vouch(ctx context.Context, s *operatorSetup) error {
 	ctx, cancel := context.WithTimeout(ctx, vouchWait)
 	defer cancel()
 	if err := custody.Vouch(ctx, s.Data); errors.Is(err, custody.ErrNotRunning) {
-		return fail(exitUnavailable, "%s: %w. Start it, and vouch then.", s.Data, err)
+		return exit.Errorf(exit.Unavailable, "%s: %w. Start it, and vouch then.", s.Data, err)
 	} else if err != nil {
-		return s.explainCustody(err)
+		return s.ExplainCustody(err)
 	}
-	a.report(map[string]any{"data": s.Data, "shard": s.Shard}, func() {
-		a.printf("Vouched for %s. The operator votes as soon as it is needed; see \"ark status\".", s.Data)
+	a.Report(map[string]any{"data": s.Data, "shard": s.Shard}, func() {
+		a.Printf("Vouched for %s. The operator votes as soon as it is needed; see \"ark status\".", s.Data)
 	})
 	return nil
 }

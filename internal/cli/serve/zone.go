@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"bufio"
@@ -12,13 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/primary"
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
-func (a *app) zoneCommand() *cobra.Command {
+func (a *App) ZoneCommand() *cobra.Command {
 	var out string
 	var top topFlags
 	cmd := &cobra.Command{
@@ -36,14 +37,14 @@ answer, so that liars cannot pass off an old zone, or an empty one.`,
 				return err
 			case out != "":
 				return a.zoneFile(cmd.Context(), out, top)
-			case !a.json:
-				return a.exportZone(cmd.Context(), a.stdout, top)
+			case !a.JSON:
+				return a.exportZone(cmd.Context(), a.Stdout, top)
 			}
 			var text strings.Builder
 			if err := a.exportZone(cmd.Context(), &text, top); err != nil {
 				return err
 			}
-			a.report(map[string]any{"zone": text.String()}, nil)
+			a.Report(map[string]any{"zone": text.String()}, nil)
 			return nil
 		},
 	}
@@ -73,7 +74,7 @@ type zoneServeFlags struct {
 	key, admin  string
 }
 
-func (a *app) zoneServeCommand() *cobra.Command {
+func (a *App) zoneServeCommand() *cobra.Command {
 	var f zoneServeFlags
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -103,7 +104,7 @@ quorum for five minutes stops serving, so that their copies expire. docs/dns.md 
 	return cmd
 }
 
-func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
+func (a *App) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	if f.Interval < time.Second {
 		return errors.New("--interval must be at least 1s, since each look asks every operator")
 	}
@@ -135,16 +136,16 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 			return fmt.Errorf("%s: %w", f.key, err)
 		}
 	}
-	f.Verifier, err = a.locate(ctx)
+	f.Verifier, err = a.Locate(ctx)
 	if err != nil {
 		return err
 	}
-	defer a.keepRemembering(f.Verifier)()
-	f.Dir, err = a.serverDir(f.Verifier, f.Dir, "zone")
+	defer a.KeepRemembering(f.Verifier)()
+	f.Dir, err = a.ServerDir(f.Verifier, f.Dir, "zone")
 	if err != nil {
 		return err
 	}
-	if err := checkNoOperatorIn(f.Dir, f.Verifier.Shards()); err != nil {
+	if err := CheckNoOperatorIn(f.Dir, f.Verifier.Shards()); err != nil {
 		return err
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
@@ -156,24 +157,24 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	})
 }
 
-func (a *app) zoneFile(ctx context.Context, path string, top zone.Top) error {
+func (a *App) zoneFile(ctx context.Context, path string, top zone.Top) error {
 	// Part of a zone would load, and deny the rest of the names, so the file gets its name only when it is whole.
 	if err := files.CreateFrom(path, func(to io.Writer) error { return a.exportZone(ctx, to, top) }, 0o644); err != nil {
-		return explainExists(err)
+		return shell.ExplainExists(err)
 	}
-	a.report(map[string]any{"file": path}, func() { a.printf("Wrote %s.", path) })
+	a.Report(map[string]any{"file": path}, func() { a.Printf("Wrote %s.", path) })
 	return nil
 }
 
-func (a *app) exportZone(ctx context.Context, to io.Writer, top zone.Top) error {
-	v, err := a.locate(ctx)
+func (a *App) exportZone(ctx context.Context, to io.Writer, top zone.Top) error {
+	v, err := a.Locate(ctx)
 	if err != nil {
 		return err
 	}
-	defer a.keepRemembering(v)()
+	defer a.KeepRemembering(v)()
 	buffered := bufio.NewWriter(to)
-	if err := zone.Export(ctx, buffered, v, top, a.progress()); err != nil {
-		return auditError(err)
+	if err := zone.Export(ctx, buffered, v, top, a.Progress()); err != nil {
+		return shell.AuditError(err)
 	}
 	return buffered.Flush()
 }

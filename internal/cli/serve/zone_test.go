@@ -1,4 +1,4 @@
-package cli
+package serve
 
 import (
 	"context"
@@ -6,12 +6,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
 )
 
 // Whatever is there while the command runs is what a kill would leave, and a name server loads the first part of a zone.
 func TestAZoneFileIsNotThereUntilItIsWhole(t *testing.T) {
-	u := newUser(t)
-	path := u.file("ark.zone")
+	u := clitest.NewUser(t)
+	path := u.File("ark.zone")
 	var looks, found atomic.Int64
 	ctx := lookingContext{t.Context(), func() {
 		looks.Add(1)
@@ -19,11 +21,11 @@ func TestAZoneFileIsNotThereUntilItIsWhole(t *testing.T) {
 			found.Add(1)
 		}
 	}}
-	must(0, u.run(ctx, new(strings.Builder), "zone", "--out", path))
+	clitest.Must(0, u.Run(ctx, new(strings.Builder), "zone", "--out", path))
 	if looks.Load() == 0 || found.Load() > 0 {
 		t.Errorf("the file was there, unfinished, at %d of %d looks", found.Load(), looks.Load())
 	}
-	if len(must(os.ReadFile(path))) == 0 {
+	if len(clitest.Must(os.ReadFile(path))) == 0 {
 		t.Error("the file is empty")
 	}
 }

@@ -1,9 +1,7 @@
 //go:build unix
 
-package cli
+package shell
 
 import "os"
-
-const defaultEditor = "vi"
 
 func openTerminal() (*os.File, error) { return os.Open("/dev/tty") }

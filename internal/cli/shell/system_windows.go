@@ -1,8 +1,6 @@
-package cli
+package shell
 
 import "os"
-
-const defaultEditor = "notepad"
 
 // openTerminal opens the console for writing too, since turning its echo off needs that.
 func openTerminal() (*os.File, error) { return os.OpenFile("CONIN$", os.O_RDWR, 0) }

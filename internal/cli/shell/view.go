@@ -1,4 +1,4 @@
-package cli
+package shell
 
 import (
 	"cmp"
@@ -9,33 +9,32 @@ import (
 	"unicode/utf8"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // Views are what --json writes, and what the text is printed from.
 
-type recordView struct {
+type RecordView struct {
 	Name      string            `json:"name"`
 	Version   uint64            `json:"version"`
 	Digest    record.Digest     `json:"digest,omitzero"`
-	Owner     *ownerView        `json:"owner"` // null once released
+	Owner     *OwnerView        `json:"owner"` // null once released
 	Data      string            `json:"data"`
 	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
 	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
 	Rules     *roster.Rules     `json:"rules,omitempty"`     // likewise
 }
 
-// An ownerView is an owner whose keys are written with their checksums, so that they can be given to another command.
-type ownerView struct{ record.Owner }
+// An OwnerView is an owner whose keys are written with their checksums, so that they can be given to another command.
+type OwnerView struct{ record.Owner }
 
 type ownerText struct {
 	Threshold int      `json:"threshold"`
 	Keys      []string `json:"keys"`
 }
 
-func (o ownerView) MarshalJSON() ([]byte, error) {
+func (o OwnerView) MarshalJSON() ([]byte, error) {
 	text := ownerText{Threshold: o.Threshold}
 	for _, key := range o.Keys {
 		text.Keys = append(text.Keys, key.Checksummed())
@@ -43,7 +42,7 @@ func (o ownerView) MarshalJSON() ([]byte, error) {
 	return json.Marshal(text)
 }
 
-func (o *ownerView) UnmarshalJSON(data []byte) error {
+func (o *OwnerView) UnmarshalJSON(data []byte) error {
 	var text ownerText
 	if err := json.Unmarshal(data, &text); err != nil {
 		return err
@@ -59,10 +58,10 @@ func (o *ownerView) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func viewRecord(r *record.Record) *recordView {
-	view := &recordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
+func ViewRecord(r *record.Record) *RecordView {
+	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
 	if !r.Owner.IsNobody() {
-		view.Owner = &ownerView{r.Owner}
+		view.Owner = &OwnerView{r.Owner}
 	}
 	if list, err := roster.Parse(r); err == nil {
 		view.Operators, view.Rules = list.Operators, &list.Rules
@@ -74,23 +73,23 @@ func viewRecord(r *record.Record) *recordView {
 	return view
 }
 
-func (a *app) printRecord(r *recordView) {
+func (sh *Shell) PrintRecord(r *RecordView) {
 	if r.Operators == nil {
-		a.field("owner", describeOwner(&cmp.Or(r.Owner, new(ownerView)).Owner))
+		sh.Field("owner", DescribeOwner(&cmp.Or(r.Owner, new(OwnerView)).Owner))
 	}
-	a.field("data", r.Data)
+	sh.Field("data", r.Data)
 	if r.Binary != nil {
-		a.field("data", fmt.Sprintf("%q", r.Binary))
+		sh.Field("data", fmt.Sprintf("%q", r.Binary))
 	}
 	if r.Rules != nil {
-		a.field("rules", describeRules(*r.Rules))
+		sh.Field("rules", DescribeRules(*r.Rules))
 	}
 	for seat, o := range r.Operators {
-		a.field(fmt.Sprint("seat ", seat), describeOperator(o))
+		sh.Field(fmt.Sprint("seat ", seat), DescribeOperator(o))
 	}
 }
 
-func describeOwner(o *record.Owner) string {
+func DescribeOwner(o *record.Owner) string {
 	switch {
 	case o.IsNobody():
 		return "nobody: the name is free to claim"
@@ -104,50 +103,50 @@ func describeOwner(o *record.Owner) string {
 	return text
 }
 
-func describeOperator(o roster.Operator) string {
+func DescribeOperator(o roster.Operator) string {
 	where := strings.Join(o.Addrs, ", ")
 	if len(o.Relays) > 0 {
 		where += ", with relays at " + strings.Join(o.Relays, ", ")
 	}
-	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(where), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
+	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", OneLine(o.Name), OneLine(o.Country), OneLine(where), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
 }
 
-type certificateView struct {
-	Record     *recordView `json:"record"`
+type CertificateView struct {
+	Record     *RecordView `json:"record"`
 	Signers    []string    `json:"signers"`              // none for a name imported at genesis, or shown by a rescue
 	Checkpoint *uint64     `json:"checkpoint,omitempty"` // if the signers certified a checkpoint that holds the record
 	File       string      `json:"file,omitempty"`
 }
 
-func viewCertificate(v *cert.Verifier, c *cert.Certified, path string) certificateView {
-	view := certificateView{Record: viewRecord(c.Record), File: path}
+func ViewCertificate(v *cert.Verifier, c *cert.Certified, path string) CertificateView {
+	view := CertificateView{Record: ViewRecord(c.Record), File: path}
 	quorum := c.Certificate
 	if c.Checkpoint != nil {
 		quorum, view.Checkpoint = c.Checkpoint.Certificate, &c.Checkpoint.Number
 	}
 	if quorum != nil {
-		view.Signers = operatorNames(v.RosterAt(quorum.Members[0].Header.Roster), quorum.Signers())
+		view.Signers = OperatorNames(v.RosterAt(quorum.Members[0].Header.Roster), quorum.Signers())
 	}
 	return view
 }
 
-func (a *app) printCertificate(c certificateView) {
-	a.printRecord(c.Record)
+func (sh *Shell) PrintCertificate(c CertificateView) {
+	sh.PrintRecord(c.Record)
 	signers := fmt.Sprintf("by %d operators: %s", len(c.Signers), strings.Join(c.Signers, ", "))
 	switch {
 	case len(c.Signers) == 0 && (c.Checkpoint == nil || *c.Checkpoint > 0):
-		a.field("certified", "by the offline keys, in a rescue")
+		sh.Field("certified", "by the offline keys, in a rescue")
 	case c.Checkpoint == nil:
-		a.field("certified", signers)
+		sh.Field("certified", signers)
 	case *c.Checkpoint == 0:
-		a.field("certified", "by the genesis file, as an imported name")
+		sh.Field("certified", "by the genesis file, as an imported name")
 	default:
-		a.field("certified", fmt.Sprintf("in checkpoint %d, %s", *c.Checkpoint, signers))
+		sh.Field("certified", fmt.Sprintf("in checkpoint %d, %s", *c.Checkpoint, signers))
 	}
-	a.field("certificate", c.File)
+	sh.Field("certificate", c.File)
 }
 
-func operatorNames(r *roster.Roster, seats roster.Set) []string {
+func OperatorNames(r *roster.Roster, seats roster.Set) []string {
 	names := []string{}
 	for seat := range (seats & r.Size().All()).Seats() {
 		names = append(names, r.Operators[seat].Name)
@@ -155,8 +154,8 @@ func operatorNames(r *roster.Roster, seats roster.Set) []string {
 	return names
 }
 
-// printable disarms text that a stranger wrote, so that it cannot drive the terminal.
-func printable(text string) string {
+// Printable disarms text that a stranger wrote, so that it cannot drive the terminal.
+func Printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
 			return r
@@ -165,21 +164,4 @@ func printable(text string) string {
 	}, text)
 }
 
-func oneLine(text string) string { return strings.Join(strings.Fields(printable(text)), " ") }
-
-// name makes what was typed canonical, and warns if it could be taken for another name.
-func (a *app) name(typed string) (string, error) { return a.nameBy(record.Canonical, typed) }
-
-// nameToRead is name for one that may be newer than this program's tables of Unicode.
-func (a *app) nameToRead(typed string) (string, error) { return a.nameBy(record.Readable, typed) }
-
-func (a *app) nameBy(canonical func(string) (string, error), typed string) (string, error) {
-	name, err := canonical(typed)
-	if err != nil {
-		return "", err
-	}
-	if warning := lookalike.Warning(name); warning != "" {
-		a.notef("warning: look-alike name: %s is written %s. %s", name, lookalike.Unicode(name), warning)
-	}
-	return name, nil
-}
+func OneLine(text string) string { return strings.Join(strings.Fields(Printable(text)), " ") }

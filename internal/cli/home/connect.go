@@ -1,0 +1,66 @@
+package home
+
+import (
+	"context"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Locate is verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
+// mirror that the user has named for the changes of roster.
+func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
+	v, err := h.Verifier()
+	if err != nil || len(h.Mirrors) == 0 {
+		return v, err
+	}
+	return v, h.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		c.LookupStale(ctx, record.RosterName) // Only the changes that it brings are wanted, and they prove themselves.
+		return v.Recall(c.Verifier().Heard()...)
+	})
+}
+
+// Connected runs use with a client, for as long as ctx lasts.
+func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	v, err := h.Verifier()
+	if err != nil {
+		return err
+	}
+	c, err := client.Dial(ctx, client.Config{
+		Genesis: v.Genesis(), Mirrors: h.Mirrors, HandedChanges: HandedChanges(v), RosterChanges: v.Changes(0),
+		Progress: h.OnProgress,
+	})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	defer h.KeepRemembering(c.Verifier())()
+	err = use(ctx, c)
+	// What a write has sent may yet be saved, and its exit code must go on saying so.
+	if c.Verifier().Forked() != nil && exit.Of(err) != exit.Unknown {
+		return h.explainFork()
+	}
+	return err
+}
+
+// Briefly is like connected, but lasts no longer than --timeout.
+func (h *Home) Briefly(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, h.Timeout)
+	defer cancel()
+	return h.Connected(ctx, use)
+}
+
+// NewestRoster returns the roster, proven fresh.
+func NewestRoster(ctx context.Context, c *client.Client) (*roster.Roster, error) {
+	result, err := c.Lookup(ctx, record.RosterName)
+	if err != nil {
+		return nil, exit.Errorf(exit.Unavailable, "cannot read the roster: %w\nSee \"ark status\".", err)
+	}
+	if result.Record == nil {
+		return c.Verifier().Genesis().Roster, nil
+	}
+	return roster.Parse(result.Record)
+}

@@ -1,0 +1,64 @@
+package home
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Sighting is a version of a name whose data has been shown or written here. Retired keys may have made that version up, so its
+// number alone does not say which record it was.
+type Sighting struct {
+	Version uint64        // 0 if there is none
+	Digest  record.Digest // zero if only the number is known
+}
+
+func (s Sighting) Is(version uint64, digest record.Digest) bool {
+	return s.Version == version && (s.Digest.IsZero() || s.Digest == digest)
+}
+
+func (h *Home) LastSeen(v *cert.Verifier, name string) Sighting {
+	return h.seenSince(v, name, v.LastRescue())
+}
+
+// LastSeenEver is LastSeen, be it before a rescue. It also returns the rescue that came last before that sighting.
+func (h *Home) LastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescue uint64) {
+	for _, change := range slices.Backward(v.Rescues()) {
+		if seen := h.seenSince(v, name, change.Record.Version); seen.Version > 0 {
+			return seen, change.Record.Version
+		}
+	}
+	return h.seenSince(v, name, 0), 0
+}
+
+// seenSince is LastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.
+func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sighting) {
+	text, _ := ReadNote(h.NamePath(v, name, seenFile(rescue)), seenFormat)
+	version, digest, hasDigest := strings.Cut(strings.TrimSpace(text), " ")
+	seen.Version, _ = strconv.ParseUint(version, 10, 64)
+	if hasDigest && seen.Digest.UnmarshalText([]byte(digest)) != nil {
+		return Sighting{}
+	}
+	return seen
+}
+
+// NoteSeen remembers that the owner knows r's data. That replaces a higher version too, which may have been a forgery, so the caller
+// must not pass a record that could be out of date. A failure is not reported, since it only makes "ark set" more careful, and a
+// lookup has to work without a home that can be written to.
+func (h *Home) NoteSeen(v *cert.Verifier, r *record.Record) {
+	if r.Name != record.RosterName && h.LastSeen(v, r.Name) != (Sighting{r.Version, r.Digest()}) {
+		_ = WriteNote(h.NamePath(v, r.Name, seenFile(v.LastRescue())), seenFormat, fmt.Appendln(nil, r.Version, r.Digest()))
+	}
+}
+
+// seenFile starts afresh at each rescue, after which a version may be another record than the one that was seen.
+func seenFile(rescue uint64) string {
+	if rescue == 0 {
+		return "seen"
+	}
+	return fmt.Sprint("seen-", rescue)
+}

@@ -1,0 +1,3 @@
+package own
+
+const defaultEditor = "notepad"
