@@ -12,7 +12,7 @@ import (
 // feign has one honest operator's messages take a second each way, so that a leader needs four times the plain patience. The liars
 // enter each view at once, so that only some views have a longer one. They also complain of that operator, who could lead without it,
 // and of any leaders that are named.
-func feign(t *testing.T, liars roster.Set, deposed ...int) {
+func feign(t *testing.T, liars roster.Set, within time.Duration, deposed ...int) {
 	attack(t, liars, func(w *world) {
 		const slow = 4
 		w.network.drops = func(from, to *machine, m wire.Message) bool {
@@ -37,15 +37,19 @@ func feign(t *testing.T, liars roster.Set, deposed ...int) {
 		}
 		(&podium{world: w}).pulse(1)
 		w.pass(time.Second)
-		w.mustWin(w.insistAt(w.sign("a.ark", nil), w.honest(slow)))
+		w.inTime(within, "a claim", func() { w.mustWin(w.insistAt(w.sign("a.ark", nil), w.honest(slow))) })
 	})
 }
 
 // The liars lead views 5, 10, 15 and 20.
-func TestAttackByFeigningAQuickNetwork(t *testing.T) { feign(t, setOf(5, 10, 2, 7)) }
+func TestAttackByFeigningAQuickNetwork(t *testing.T) { feign(t, setOf(5, 10, 2, 7), patience) }
 
-// They lead every other view from the sixth on.
-func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) { feign(t, setOf(6, 8, 10, 12)) }
+// They lead every other view from the sixth on, so the honest leader before them must be given enough time.
+func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) {
+	feign(t, setOf(6, 8, 10, 12), 22*time.Second)
+}
 
 // They help to depose the one leader that has twice the plain patience, and then lead the first four views that have enough.
-func TestAttackByFeigningAQuickNetworkUntilTheLiarsLead(t *testing.T) { feign(t, setOf(6, 7, 8, 9), 5) }
+func TestAttackByFeigningAQuickNetworkUntilTheLiarsLead(t *testing.T) {
+	feign(t, setOf(6, 7, 8, 9), patience, 5)
+}
