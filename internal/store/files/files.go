@@ -105,7 +105,7 @@ func writeFrom(path string, fill func(io.Writer) error, perm os.FileMode, place 
 	if err := place(temp.Name(), path); err != nil {
 		return &os.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
-	return syncDir(dir)
+	return disk.SyncDir(dir)
 }
 
 // Remove durably removes a file, if there is one.
@@ -115,7 +115,7 @@ func Remove(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 // MakeDir durably creates a private directory and its parents, if need be. One that root creates belongs to the owner of its parent,
@@ -128,18 +128,7 @@ func MakeDir(dir string) error {
 	if err := MakeDir(parent); err != nil {
 		return err
 	}
-	return errors.Join(makeDir(dir), syncDir(parent))
-}
-
-func syncDir(path string) error {
-	if !disk.CanSyncDirs {
-		return nil
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(makeDir(dir), disk.SyncDir(parent))
 }
 
 // WriteJSON writes a public file with Create, Replace or the like.
