@@ -24,6 +24,7 @@ func Write(v *cert.Verifier, path string, file cert.File) error {
 	return explainCertFile(path, files.Update(path, text, 0o644, kindOf(file).recognise))
 }
 
+// WriteCertificate is Write for a file with one certificate.
 func WriteCertificate(v *cert.Verifier, path string, certified *cert.Certified) error {
 	return Write(v, path, cert.File{Certificates: []*cert.Certified{certified}})
 }
@@ -61,6 +62,7 @@ func explainCertFile(path string, err error) error {
 	return exit.Errorf(exit.Usage, "%s exists and is damaged or holds something else, so it is never overwritten; move it, or choose another name", path)
 }
 
+// Parse reads a file, and verifies nothing in it.
 func Parse(path string) (file cert.File, err error) {
 	text, err := files.ReadText(path, files.MaxCertificates)
 	if err != nil {

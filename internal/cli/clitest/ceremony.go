@@ -21,6 +21,7 @@ type Desk struct {
 	t *testing.T
 }
 
+// NewDesk changes the test's working directory to a new desk.
 func NewDesk(t *testing.T) *Desk {
 	t.Chdir(t.TempDir())
 	d := &Desk{NewCeremony(), t}
@@ -73,6 +74,7 @@ type Ceremony struct {
 	Keys, Offline []record.PrivateKey
 }
 
+// NewCeremony draws the keys of a new registry.
 func NewCeremony() *Ceremony {
 	c := new(Ceremony)
 	var operators []roster.Operator

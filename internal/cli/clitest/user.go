@@ -57,6 +57,7 @@ type User struct {
 	Asked       sync.Map                    // the hashes of the names that any server has been asked for
 }
 
+// NewUser starts a registry for a test, which then runs in parallel with others.
 func NewUser(t *testing.T) *User {
 	t.Parallel()
 	return NewLoneUser(t)
@@ -73,8 +74,10 @@ func NewLoneUser(t *testing.T) *User {
 	return u
 }
 
+// File returns the path of a file in the home directory.
 func (u *User) File(name string) string { return filepath.Join(u.Dir, name) }
 
+// Run runs a command, whose results and notes both go to output.
 func (u *User) Run(ctx context.Context, output io.Writer, args ...string) error {
 	a := &home.Home{Shell: &shell.Shell{Stdout: output, Stderr: output}}
 	a.Opened = maps.Clone(u.Opened)
@@ -92,6 +95,7 @@ func (u *User) Ark(args ...string) (exit.Code, string) {
 	return exit.OK, output.String()
 }
 
+// Want is Ark for a command that must end with the given code.
 func (u *User) Want(code exit.Code, args ...string) string {
 	u.Helper()
 	got, output := u.Ark(args...)
@@ -160,6 +164,7 @@ func (o *TriggeredOutput) Write(text []byte) (int, error) {
 	return o.Builder.Write(text)
 }
 
+// WantVersion checks the version of shop.ark.
 func (u *User) WantVersion(c *client.Client, version uint64) {
 	u.Helper()
 	if now := Must(c.Lookup(u.Context(), "shop")).Record; now.Version != version {
@@ -179,6 +184,7 @@ func (u *User) Rekey() {
 	}
 }
 
+// Must panics if there is an error.
 func Must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

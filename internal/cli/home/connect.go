@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Locate is verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
+// Locate is Verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
 // mirror that the user has named for the changes of roster.
 func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 	v, err := h.Verifier()
@@ -46,7 +46,7 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 	return err
 }
 
-// Briefly is like connected, but lasts no longer than --timeout.
+// Briefly is like Connected, but lasts no longer than --timeout.
 func (h *Home) Briefly(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, h.Timeout)
 	defer cancel()

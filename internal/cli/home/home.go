@@ -55,8 +55,10 @@ func DefaultDir() string {
 	return filepath.Join(user, ".ark")
 }
 
+// DevDir returns the directory of the registry of "ark dev".
 func (h *Home) DevDir() string { return filepath.Join(h.Dir, "dev") }
 
+// DefaultKey returns the path of the key to sign with when none is named.
 func (h *Home) DefaultKey() string { return filepath.Join(h.Dir, "owner.key") }
 
 // RegistryPath names a file that belongs to one registry.

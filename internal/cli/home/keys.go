@@ -24,6 +24,7 @@ func (h *Home) PublicHalf(path string) (record.PublicKey, error) {
 	return keys[0].Public(), nil
 }
 
+// RegisterKeys adds the flag --key, whose paths are for Keys.
 func RegisterKeys(cmd *cobra.Command, paths *[]string) {
 	cmd.Flags().StringArrayVarP(paths, "key", "k", nil, "key `file` to sign with, of ark or SSH; repeat for several (default: owner.key in --home)")
 }

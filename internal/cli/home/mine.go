@@ -49,6 +49,7 @@ func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
 	}
 }
 
+// KeysFor returns the public keys that have been used here for a name.
 func (h *Home) KeysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
 	text, err := ReadNote(h.NamePath(v, name, "keys"), keysFormat)
 	if err != nil {

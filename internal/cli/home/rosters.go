@@ -29,6 +29,7 @@ func (h *Home) genesisFile() (string, error) {
 	return "", exit.Errorf(exit.Usage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", h.Dir)
 }
 
+// Genesis reads the genesis file that is in use.
 func (h *Home) Genesis() (*roster.Genesis, error) {
 	path, err := h.genesisFile()
 	if err != nil {
@@ -70,7 +71,7 @@ func (h *Home) Verifier() (*cert.Verifier, error) {
 	return v, err
 }
 
-// recall is verifier, and also returns the memory that it has read.
+// recall is Verifier, and also returns the memory that it has read.
 func (h *Home) recall() (*cert.Verifier, *heard.Memory, error) {
 	path, err := h.genesisFile()
 	if err != nil {

@@ -17,10 +17,12 @@ type Sighting struct {
 	Digest  record.Digest // zero if only the number is known
 }
 
+// Is reports whether the sighting may have been of that record.
 func (s Sighting) Is(version uint64, digest record.Digest) bool {
 	return s.Version == version && (s.Digest.IsZero() || s.Digest == digest)
 }
 
+// LastSeen returns the version of a name that was last shown or written here, since the last rescue.
 func (h *Home) LastSeen(v *cert.Verifier, name string) Sighting {
 	return h.seenSince(v, name, v.LastRescue())
 }

@@ -216,4 +216,5 @@ func CheckNoOperatorIn(dir string, shards int) error {
 	return nil
 }
 
+// ShardDir returns where one shard's data is, in a mirror's directory or an import's.
 func ShardDir(dir string, shard int) string { return filepath.Join(dir, "shard-"+strconv.Itoa(shard)) }

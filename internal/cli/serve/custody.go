@@ -23,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
+// Paths says where the operator keeps its data, and what outlives that.
 func (s *OperatorSetup) Paths() custody.Paths {
 	return custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard)
 }
@@ -64,6 +65,7 @@ func (a *App) OpenData(s *OperatorSetup) (*custody.Dir, error) {
 	return data, nil
 }
 
+// OpenRosters adds the changes of roster that the operator has stored to those that were handed out.
 func (s *OperatorSetup) OpenRosters(data *custody.Dir) error {
 	return s.ExplainCustody(members.OpenRosters(data.Keep, data, s.rosters))
 }

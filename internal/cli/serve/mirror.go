@@ -3,26 +3,18 @@ package serve
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/gateway/dns"
-	"github.com/ark-registry/ark/internal/gateway/httpapi"
-	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/mirror"
-	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
@@ -124,59 +116,5 @@ func (a *App) mirror(ctx context.Context, f mirrorFlags) error {
 		return exit.Errorf(exit.Usage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
 	}
 	settings.KeepChanges = a.KeepChanges
-	dirs := make([]*disk.Dir, v.Shards())
-	for shard := range dirs {
-		dirs[shard], err = disk.OpenDir(ShardDir(f.data, shard))
-		if err != nil {
-			return err
-		}
-		defer dirs[shard].Close()
-	}
-	settings.Listener, err = net.Listen("tcp", f.listen)
-	if err != nil {
-		return err
-	}
-	defer settings.Listener.Close()
-
-	if f.http != "" {
-		settings.Limits = settings.Limits.Among(2)
-	}
-	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
-	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
-	self, callers := ownAddr(settings.Listener), settings.Limits
-	a.Mirrors = append([]string{self.String()}, a.Mirrors...)
-	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
-
-	headroom.Tune()
-	var health atomic.Pointer[mirror.Health]
-	probe := func(check func(mirror.Health) error) func() error {
-		return func() error {
-			if h := health.Load(); h != nil {
-				return check(*h)
-			}
-			return errors.New("starting")
-		}
-	}
-	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
-		return a.serve(ctx, config.Log{}, func(s *service) error {
-			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
-			s.warnOfSystem()
-			settings.FS = func(shard int) disk.FS { return dirs[shard] }
-			settings.Log, settings.Metrics, settings.Watch = s.log, s.metrics, func(h mirror.Health) { health.Store(&h) }
-			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
-			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), callers, https); err != nil {
-				return err
-			}
-			return s.serveProbes(f.admin, map[string]func() error{"/readyz": probe(mirror.Health.Serving), "/freshz": probe(mirror.Health.Proving)})
-		})
-	})
-}
-
-// ownAddr is where this process can reach its own listener.
-func ownAddr(listener net.Listener) netip.AddrPort {
-	addr := listener.Addr().(*net.TCPAddr).AddrPort()
-	if addr.Addr().IsUnspecified() {
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addr.Port())
-	}
-	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+	return a.runMirror(ctx, v, &mirrorServer{Config: settings, data: f.data, listen: f.listen, http: f.http, admin: f.admin, https: https})
 }

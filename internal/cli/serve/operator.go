@@ -73,6 +73,7 @@ type OperatorSetup struct {
 	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
 }
 
+// Configured gives cmd the flag --config, and has it call run with the setup that this names.
 func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
 	path := cmd.Flags().StringP("config", "c", "", "the configuration `file`")
 	cmd.Args = cobra.NoArgs
@@ -86,6 +87,7 @@ func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) er
 	return shell.Required(cmd, "config")
 }
 
+// ReadOperatorSetup reads a configuration file, and the files that it names.
 func ReadOperatorSetup(path string) (s *OperatorSetup, err error) {
 	s = new(OperatorSetup)
 	s.Operator, err = config.ReadOperator(path)

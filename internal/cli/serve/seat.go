@@ -98,6 +98,7 @@ type seatFile struct {
 
 const seatFormat = "ark/seat/2"
 
+// ReadSeat reads a file from "ark operator seat".
 func ReadSeat(path string) (o roster.Operator, err error) {
 	var file seatFile
 	if err := files.ReadJSON(path, &file); err != nil {

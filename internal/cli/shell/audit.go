@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/audit"
 )
 
+// AuditError gives the error of an audit its exit code.
 func AuditError(err error) error {
 	_, local := errors.AsType[*fs.PathError](err)
 	switch {

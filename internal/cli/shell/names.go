@@ -6,7 +6,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// OwnedName is name, for a command that cannot be used on the roster.
+// OwnedName is Name, for a command that cannot be used on the roster.
 func (sh *Shell) OwnedName(typed string) (string, error) {
 	if typed == record.RosterName {
 		return "", exit.Errorf(exit.Usage, "the roster is changed with \"ark roster\"")
@@ -17,7 +17,7 @@ func (sh *Shell) OwnedName(typed string) (string, error) {
 // Name makes what was typed canonical, and warns if it could be taken for another name.
 func (sh *Shell) Name(typed string) (string, error) { return sh.nameBy(record.Canonical, typed) }
 
-// NameToRead is name for one that may be newer than this program's tables of Unicode.
+// NameToRead is Name for one that may be newer than this program's tables of Unicode.
 func (sh *Shell) NameToRead(typed string) (string, error) { return sh.nameBy(record.Readable, typed) }
 
 func (sh *Shell) nameBy(canonical func(string) (string, error), typed string) (string, error) {

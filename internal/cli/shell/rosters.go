@@ -36,6 +36,7 @@ func RosterWarnings(r *roster.Roster) []string {
 	return warnings
 }
 
+// KeptCheckpoints returns, for each shard, the number of the checkpoint from which a rescue restarts it.
 func KeptCheckpoints(change *cert.Certified) (numbers []uint64) {
 	for _, restart := range change.Rescue.Restarts {
 		numbers = append(numbers, restart.From)
@@ -54,6 +55,7 @@ func (r rescueView) String() string {
 		r.Roster, strings.ReplaceAll(strings.Trim(fmt.Sprint(r.From), "[]"), " ", ", "), OneLine(strings.Join(r.Signers, ", ")))
 }
 
+// ViewRescues returns the rescues that v knows, oldest first.
 func ViewRescues(v *cert.Verifier) []rescueView {
 	views := []rescueView{}
 	for _, change := range v.Rescues() {
@@ -91,6 +93,7 @@ func CheckUnicode(version string) error {
 		"Use the release that the operators will run, and write its version exactly.", record.UnicodeVersion, version)
 }
 
+// DescribeRules puts a roster's rules into words.
 func DescribeRules(r roster.Rules) string {
 	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nafter three times in a row, a seat may rejoin once in %s; names are judged by Unicode %s",
 		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode))

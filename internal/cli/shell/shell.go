@@ -127,6 +127,7 @@ func (sh *Shell) Printf(format string, args ...any) { fmt.Fprintf(sh.Stdout, for
 // Field prints a labelled value, which may have several lines.
 func (sh *Shell) Field(label string, value any) { PrintField(sh.Stdout, label, value) }
 
+// PrintField is Field for any writer.
 func PrintField(out io.Writer, label string, value any) {
 	for line := range strings.Lines(Printable(fmt.Sprint(value))) {
 		fmt.Fprintf(out, "  %-12s %s\n", label, strings.TrimSuffix(line, "\n"))
@@ -139,6 +140,7 @@ func (sh *Shell) Notef(format string, args ...any) {
 	fmt.Fprintf(sh.Stderr, "ark: "+format+"\n", args...)
 }
 
+// Warn notes each of some warnings.
 func (sh *Shell) Warn(warnings []string) {
 	for _, warning := range warnings {
 		sh.Notef("warning: %s", warning)
@@ -189,6 +191,7 @@ func (sh *Shell) flushOutput() {
 	}
 }
 
+// DroppedLines counts the lines of a server's output that were lost because nobody read them.
 func (sh *Shell) DroppedLines() (count float64) {
 	for _, s := range sh.spools {
 		count += float64(s.Dropped())

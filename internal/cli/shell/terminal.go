@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
+// ErrInterrupted means that Ctrl-C was pressed.
 var ErrInterrupted = errors.New("interrupted")
 
 // Attended reports whether a person has typed the command and reads its output. A script that is run from a terminal shares its

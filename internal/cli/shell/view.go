@@ -13,8 +13,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Views are what --json writes, and what the text is printed from.
-
+// A RecordView is a record as ark shows it. A view is what --json writes, and what the text is printed from.
 type RecordView struct {
 	Name      string            `json:"name"`
 	Version   uint64            `json:"version"`
@@ -58,6 +57,7 @@ func (o *OwnerView) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+// ViewRecord returns the view of a record.
 func ViewRecord(r *record.Record) *RecordView {
 	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
 	if !r.Owner.IsNobody() {
@@ -73,6 +73,7 @@ func ViewRecord(r *record.Record) *RecordView {
 	return view
 }
 
+// PrintRecord prints a record's owner and data, or the rules and seats of a roster.
 func (sh *Shell) PrintRecord(r *RecordView) {
 	if r.Operators == nil {
 		sh.Field("owner", DescribeOwner(&cmp.Or(r.Owner, new(OwnerView)).Owner))
@@ -89,6 +90,7 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 	}
 }
 
+// DescribeOwner lists an owner's keys, and says how many of them must sign.
 func DescribeOwner(o *record.Owner) string {
 	switch {
 	case o.IsNobody():
@@ -103,6 +105,7 @@ func DescribeOwner(o *record.Owner) string {
 	return text
 }
 
+// DescribeOperator gives an operator's name, addresses and keys.
 func DescribeOperator(o roster.Operator) string {
 	where := strings.Join(o.Addrs, ", ")
 	if len(o.Relays) > 0 {
@@ -111,6 +114,7 @@ func DescribeOperator(o roster.Operator) string {
 	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", OneLine(o.Name), OneLine(o.Country), OneLine(where), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
 }
 
+// A CertificateView is a certified record as ark shows it.
 type CertificateView struct {
 	Record     *RecordView `json:"record"`
 	Signers    []string    `json:"signers"`              // none for a name imported at genesis, or shown by a rescue
@@ -118,6 +122,7 @@ type CertificateView struct {
 	File       string      `json:"file,omitempty"`
 }
 
+// ViewCertificate returns the view of a certified record that is kept at path.
 func ViewCertificate(v *cert.Verifier, c *cert.Certified, path string) CertificateView {
 	view := CertificateView{Record: ViewRecord(c.Record), File: path}
 	quorum := c.Certificate
@@ -130,6 +135,7 @@ func ViewCertificate(v *cert.Verifier, c *cert.Certified, path string) Certifica
 	return view
 }
 
+// PrintCertificate prints a record, and who has certified it.
 func (sh *Shell) PrintCertificate(c CertificateView) {
 	sh.PrintRecord(c.Record)
 	signers := fmt.Sprintf("by %d operators: %s", len(c.Signers), strings.Join(c.Signers, ", "))
@@ -146,6 +152,7 @@ func (sh *Shell) PrintCertificate(c CertificateView) {
 	sh.Field("certificate", c.File)
 }
 
+// OperatorNames returns the names of the operators in some seats.
 func OperatorNames(r *roster.Roster, seats roster.Set) []string {
 	names := []string{}
 	for seat := range (seats & r.Size().All()).Seats() {
@@ -164,4 +171,5 @@ func Printable(text string) string {
 	}, text)
 }
 
+// OneLine is Printable for text that must not begin a new line.
 func OneLine(text string) string { return strings.Join(strings.Fields(Printable(text)), " ") }

@@ -1,0 +1,87 @@
+package serve
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+// A mirrorServer is a mirror's process: the mirror itself, and the web page, HTTP API and probes in front of it.
+type mirrorServer struct {
+	mirror.Config             // without FS, Listener and what a service provides
+	data, listen  string      // the directory, and the address for clients
+	http, admin   string      // addresses, which may be empty
+	https         *tls.Config // nil for plain HTTP
+
+	health atomic.Pointer[mirror.Health] // nil while the mirror starts
+}
+
+// runMirror serves until ctx ends or a part of the server fails.
+func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) (err error) {
+	dirs := make([]*disk.Dir, v.Shards())
+	for shard := range dirs {
+		dirs[shard], err = disk.OpenDir(ShardDir(m.data, shard))
+		if err != nil {
+			return err
+		}
+		defer dirs[shard].Close()
+	}
+	m.FS = func(shard int) disk.FS { return dirs[shard] }
+	m.Listener, err = net.Listen("tcp", m.listen)
+	if err != nil {
+		return err
+	}
+	defer m.Listener.Close()
+
+	if m.http != "" {
+		m.Limits = m.Limits.Among(2)
+	}
+	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
+	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
+	self, callers := ownAddr(m.Listener), m.Limits
+	a.Mirrors = append([]string{self.String()}, a.Mirrors...)
+	m.Limits.Trusted = append(m.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
+
+	headroom.Tune()
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		return a.serve(ctx, config.Log{}, func(s *service) error {
+			s.log.Info("starting", "registry", v.ID(), "addr", m.Listener.Addr().String(), "data", m.data)
+			s.warnOfSystem()
+			m.Log, m.Metrics, m.Watch = s.log, s.metrics, func(h mirror.Health) { m.health.Store(&h) }
+			s.tasks.Go(func() error { return mirror.Run(s.ctx, m.Config) })
+			if err := s.serveHTTP("web page, API and RDAP", m.http, httpapi.New(c, m.Seat), callers, m.https); err != nil {
+				return err
+			}
+			return s.serveProbes(m.admin, map[string]func() error{"/readyz": m.probe(mirror.Health.Serving), "/freshz": m.probe(mirror.Health.Proving)})
+		})
+	})
+}
+
+func (m *mirrorServer) probe(check func(mirror.Health) error) func() error {
+	return func() error {
+		if h := m.health.Load(); h != nil {
+			return check(*h)
+		}
+		return errors.New("starting")
+	}
+}
+
+// ownAddr is where this process can reach its own listener.
+func ownAddr(listener net.Listener) netip.AddrPort {
+	addr := listener.Addr().(*net.TCPAddr).AddrPort()
+	if addr.Addr().IsUnspecified() {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addr.Port())
+	}
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
