@@ -141,7 +141,7 @@ func TestAnOriginWithNoFinalDotIsAppliedOnce(t *testing.T) {
 		"it names a part of it":      {"$ORIGIN example.com.\n@ A 192.0.2.1\n$ORIGIN eu.example.com\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
 		"it is relative":             {"$ORIGIN example.com\n@ A 192.0.2.1\n$ORIGIN eu\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
 		"it is one label":            {"$ORIGIN eu\nwww A 192.0.2.2", "", "www.eu 300 A 192.0.2.2\n"},
-		"it follows a first record":  {"@ A 192.0.2.1\n$ORIGIN west.eu\nwww A 192.0.2.2", "example.com", top + "www.west.eu 300 A 192.0.2.2\n"},
+		"it follows a first record":  {"@ A 192.0.2.1\n$ORIGIN west.eu\nwww A 192.0.2.2", "example.com", top + "www.west.eu.a.ark. 300 A 192.0.2.2\n"},
 		"it is one label at the SOA": {"$ORIGIN corp\n@" + soa + "@ A 192.0.2.1", "", top},
 	} {
 		if got, err := zone.Import("a.ark", []byte(c.file), c.origin); err != nil || string(got.Data) != c.data || len(got.Omissions) > 0 {

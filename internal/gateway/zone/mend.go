@@ -99,6 +99,7 @@ type typedEntry struct {
 	blank  string   // the lines of space and comments that come before the entry
 	stored bool     // the entry is in the data that is being replaced
 	origin string   // in force for it
+	host   string   // whole, be it written or inherited
 
 	hostAt, typeAt int // indexes of words; -1 if there is none
 	rrtype         uint16

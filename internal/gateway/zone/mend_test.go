@@ -33,6 +33,7 @@ var mended = []struct {
 	{typed: "@ TXT hello world ; ours", want: `@ TXT "hello world" ; ours`},
 	{typed: "_dmarc TXT v=DMARC1; p=reject; rua=mailto:a@b.example;\n", want: "_dmarc TXT \"v=DMARC1; p=reject; rua=mailto:a@b.example;\"\n"},
 	{typed: "_dmarc TXT v=DMARC1 ; p=reject ; our policy", want: `_dmarc TXT "v=DMARC1 ; p=reject" ; our policy`},
+	{typed: "s._domainkey TXT k=rsa ; p=AAAA", want: `s._domainkey TXT "k=rsa ; p=AAAA"`},
 	{typed: "@ CAA 0 issue ca.example; account=1", want: `@ CAA 0 issue "ca.example; account=1"`},
 	{typed: "@ URI 1 1 https://a.example/x;y", want: `@ URI 1 1 "https://a.example/x;y"`},
 	{typed: "@ TXT 'v=DMARC1; p=none' ; ours", want: `@ TXT "v=DMARC1; p=none" ; ours`},
@@ -73,6 +74,8 @@ func TestSoundTextIsLeftAsItIs(t *testing.T) {
 		"x._ipp._tcp TXT txtvers=1 rp=queue \"note=Front Desk\"", "k TXT ( p=AAAA\n BBBB )", "@ TXT word ; a comment", `@ TXT "a" "b"; c=d`,
 		"@ TXT \"“Bienvenue”\u00a0– l’équipe\" ; caf\xe9", "@ WALLET BTC bc1q", "@ HINFO a b", "404 1h30m IN A 192.0.2.1", "in A 192.0.2.1",
 		"@ NS ns1\nns1 AAAA ::1", "x NS ns.y\ny NS ns.example.net.", "x NS ns\n* A 192.0.2.1", `x TYPE1 \# 4 c0000201`, `Front\032Desk._ipp._tcp TXT a`,
+		"@ TXT site-verification=abc ; owner=bob", `_dmarc TXT "v=DMARC1; p=none" ; tag=ours`, `@ TXT "v=spf1 -all"; by=bob`, `@ TXT "C:\\dir \"x\""`,
+		"300 60 A 192.0.2.1", "db01.dev A 192.0.2.1", "s._domainkey.eu TXT a", "_sip._tcp.www.eu TXT a",
 		"@ A 192.0.2.1\n MX 10 mail\n 60 IN TXT a", "@ MX 0 .", "@ CAA 0 issue \";\"", "",
 	} {
 		if got, warnings, err := Mend("a.ark", nil, []byte(typed)); err != nil || string(got) != typed || len(warnings) > 0 {
@@ -82,44 +85,55 @@ func TestSoundTextIsLeftAsItIs(t *testing.T) {
 }
 
 var unclear = map[string]string{
-	"@ MX 10 192.0.2.1":                  "not an address",
-	"www CNAME 2001:db8::1":              "not an address",
-	"www CNAME https://example.net/":     "not a URL",
-	"www CNAME example.net/x":            "not a valid name",
-	"@ TXT hello; world":                 "starts a comment",
-	"k TXT ( v=DKIM1; k=rsa;\n p=AAAA )": "starts a comment",
-	"@ HTTPS 1 . key65000=a;b":           "starts a comment",
-	`@ TXT "abc" # ours`:                 "double quotes",
-	`@ TXT "\"v=spf1 -all\""`:            "two pairs of quotes",
-	"@\x00 \x00A\x00":                    "UTF-16",
-	"@ TXT \x93abc\x94":                  "not UTF-8",
-	`@ TXT "\303\251"`:                   `\303 is not a byte`,
-	`@ HINFO "Intel Xeon"`:               "two strings",
-	`@ A \# 5 c000020100`:                "not exactly one A record",
-	`@ SRV \# 8 000000000000c000`:        "not exactly one SRV record",
-	"@ www A 192.0.2.1":                  "where a TTL or a type belongs",
-	"$TTL h":                             "where a TTL or a type belongs",
-	"$TTL 1 hour":                        "one number",
-	"@ 18446744073709551617 A 192.0.2.1": "where a TTL or a type belongs",
-	"@ A 192.0.2.1\nIN AAAA ::1":         "where the host belongs",
-	"$ORIGIN example.de\n@ A 192.0.2.1":  "--import",
-	"www.example.com A 192.0.2.1":        "--import",
-	"b.de A 192.0.2.1\nw.b.de TXT a":     "--import",
-	"@ HTTPS 1 . no-default-alpn":        "needs alpn",
-	"@ HTTPS 1 . alpn=":                  "alpn",
-	"@ SVCB 1 . mandatory=mandatory":     "each once",
-	"@ HTTPS 1 . docpath=x":              "key667",
-	"@ TXT v=DMARC1; p=none\u00a0":       "starts a comment",
-	"@ TXT a;b c":                        "starts a comment",
-	"@ HTTPS 0 b. port=1":                "priority 0",
-	"@ SVCB 1 . alpn=h2 dohpath=/q":      "the variable dns",
-	"@ DSYNC CDS 1 53 x":                 "TYPE66",
-	"@ NEWTYPE x":                        "TYPE4000",
-	"@ NS ns1\n@ NS ns2":                 "'ns1 A 192.0.2.53'",
-	"x NS ns":                            "has no address",
-	"x NS ns.y\ny NS ns.x":               "could never be resolved",
-	"x NS ns\nns CNAME ns.example.net.":  "is an alias",
-	"x CNAME y\ny CNAME x":               "leads back",
+	"@ MX 10 192.0.2.1":                     "not an address",
+	"www CNAME 2001:db8::1":                 "not an address",
+	"www CNAME https://example.net/":        "not a URL",
+	"www CNAME example.net/x":               "not a valid name",
+	"@ TXT hello; world":                    "starts a comment",
+	"k TXT ( v=DKIM1; k=rsa;\n p=AAAA )":    "starts a comment",
+	"@ HTTPS 1 . key65000=a;b":              "starts a comment",
+	`@ TXT "abc" # ours`:                    "double quotes",
+	`@ TXT "\"v=spf1 -all\""`:               "two pairs of quotes",
+	"@\x00 \x00A\x00":                       "UTF-16",
+	"@ TXT \x93abc\x94":                     "not UTF-8",
+	`@ TXT "\303\251"`:                      `\303 is not a byte`,
+	`@ HINFO "Intel Xeon"`:                  "two strings",
+	`@ A \# 5 c000020100`:                   "not exactly one A record",
+	`@ SRV \# 8 000000000000c000`:           "not exactly one SRV record",
+	"@ www A 192.0.2.1":                     "where a TTL or a type belongs",
+	"$TTL h":                                "where a TTL or a type belongs",
+	"$TTL 1 hour":                           "one number",
+	"@ 18446744073709551617 A 192.0.2.1":    "where a TTL or a type belongs",
+	"@ A 192.0.2.1\nIN AAAA ::1":            "where the host belongs",
+	"$ORIGIN example.de\n@ A 192.0.2.1":     "--import",
+	"www.example.com A 192.0.2.1":           "--import",
+	"b.de A 192.0.2.1\nw.b.de TXT a":        "--import",
+	"@ TXT a\nwww.b.de A 192.0.2.1":         "--import",
+	"@ TXT a\n_dmarc.b.io TXT a":            "--import",
+	"@ TXT a\ns._domainkey.b.io TXT a":      "--import",
+	"b.de A 192.0.2.1\nb.de MX 1 mx.b.de":   "--import",
+	"@ TXT a\nb.fr MX 1 mx.b.fr.":           "--import",
+	`_dmarc TXT "v=DMARC1"; p=reject`:       "starts a comment",
+	`s._domainkey TXT "k=rsa"; "p=AAAA"`:    "starts a comment",
+	`@ CAA 0 issue "ca.example"; account=1`: "starts a comment",
+	`@ TXT "C:\dir"`:                        `\d is not a byte`,
+	"@ A 192.0.2.1\n3600 IN MX 10 mail":     "looks like a TTL",
+	"@ HTTPS 1 . no-default-alpn":           "needs alpn",
+	"@ HTTPS 1 . alpn=":                     "alpn",
+	"@ SVCB 1 . mandatory=mandatory":        "each once",
+	"@ HTTPS 1 . docpath=x":                 "key667",
+	"@ TXT v=DMARC1; p=none\u00a0":          "starts a comment",
+	"@ TXT 'a;\xe6'":                        "starts a comment",
+	"@ TXT a;b c":                           "starts a comment",
+	"@ HTTPS 0 b. port=1":                   "priority 0",
+	"@ SVCB 1 . alpn=h2 dohpath=/q":         "the variable dns",
+	"@ DSYNC CDS 1 53 x":                    "TYPE66",
+	"@ NEWTYPE x":                           "TYPE4000",
+	"@ NS ns1\n@ NS ns2":                    "'ns1 A 192.0.2.53'",
+	"x NS ns":                               "has no address",
+	"x NS ns.y\ny NS ns.x":                  "could never be resolved",
+	"x NS ns\nns CNAME ns.example.net.":     "is an alias",
+	"x CNAME y\ny CNAME x":                  "leads back",
 
 	"@ URI 1 1 " + strings.Repeat("x", 256):    "at most 255 bytes",
 	"; " + strings.Repeat("x", record.MaxData): "room for 4096 bytes, and this is 4098",
@@ -137,7 +151,8 @@ func TestUnclearTextIsRefusedWithItsCause(t *testing.T) {
 func TestRecordsThatMayWorkGetOnlyAWarning(t *testing.T) {
 	for typed, cause := range map[string]string{
 		"@ NS ns1\n@ NS ns.example.net.":        "ns1.a.ark. of a.ark. has no address",
-		"@ TXT a\nwww.b.de A 192.0.2.1":         "means www.b.de.a.ark.",
+		"@ TXT a\napi.v1.dev A 192.0.2.1":       "means api.v1.dev.a.ark.",
+		"example.de A 192.0.2.1":                "means example.de.a.ark.",
 		"@ 60 A 192.0.2.1\n@ 5 A 192.0.2.2":     "which is 60",
 		"@ MX 1 m\nm CNAME mail.example.net.\n": "is a CNAME",
 	} {
@@ -171,6 +186,13 @@ func TestStoredLinesThatWereLeftOutHideNothing(t *testing.T) {
 func TestAddedLinesAreMendedInTheLightOfTheData(t *testing.T) {
 	got, _, err := MendLines("a.ark", []byte("web.de A 192.0.2.1"), []string{"a CNAME web.de", "b CNAME web.fr", "c CNAME web.it", "web.it A 192.0.2.1"})
 	if want := "a CNAME web.de|b CNAME web.fr.|c CNAME web.it|web.it A 192.0.2.1"; err != nil || strings.Join(got, "|") != want {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAHostBesideOneOfTheDataIsNotTakenForAnotherDomains(t *testing.T) {
+	const line = "app.eu.dev CNAME lb.eu.dev"
+	if got, _, err := MendLines("a.ark", []byte("lb.eu.dev A 192.0.2.1"), []string{line}); err != nil || got[0] != line {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // mendHosts mends each $ORIGIN and each record's host, and notes which hosts exist.
 func (m *mender) mendHosts() {
-	origin, host, shared := m.domain, m.domain, m.sharedDomain()
+	origin, host, shared, cited := m.domain, m.domain, m.sharedDomain(), m.citedDomains()
 	for _, e := range m.entries {
 		e.origin = origin
 		switch {
@@ -27,10 +27,11 @@ func (m *mender) mendHosts() {
 			origin = fmt.Sprintf("%.*s", maxSpelled+1, absolute(e.words[1], origin))
 		case e.hostAt >= 0:
 			if !e.stored {
-				m.mendHost(e, shared)
+				m.mendHost(e, shared, cited)
 			}
 			host = absolute(e.words[e.hostAt], origin)
 		}
+		e.host = host
 		m.learnHost(host, e.rrtype)
 	}
 }
@@ -105,19 +106,59 @@ func (m *mender) mendOrigin(e *typedEntry) {
 	}
 }
 
-func (m *mender) mendHost(e *typedEntry, sharedDomain bool) {
+// usualTTL matches the numbers that people give as a TTL, and hardly ever as a host.
+var usualTTL = regexp.MustCompile(`^(60|[369]00|1800|3600|7200|10800|14400|21600|28800|43200|86400|172800|604800)$`)
+
+func (m *mender) mendHost(e *typedEntry, sharedDomain bool, cited map[string]bool) {
 	m.mendSpelling(e, e.hostAt, false)
 	switch word, isRelative := dotless(e, e.hostAt); {
 	case e.words[e.hostAt] == "IN" && e.typeAt == 1:
 		m.refuse(e, `IN stands where the host belongs. Begin the line with a host, such as @, or write a host of that name as "in"`)
+	case e.hostAt == 0 && e.typeAt > 0 && usualTTL.MatchString(word) && !slices.ContainsFunc(e.words[1:e.typeAt], beginsWithDigit):
+		m.refuse(e, "%s stands where the host belongs, and looks like a TTL. Begin the line with a host, such as @, or give a host of that name a TTL too", word)
 	case !isRelative:
 	case Within(word+".", m.domain):
 		m.addDot(e, e.hostAt)
-	case m.domain == m.top && (sharedDomain || looksForeign(word, m.top)):
+	case m.domain != m.top:
+	case sharedDomain, cited[domainOf(word)], looksForeign(word, m.top):
 		m.refuseForeign(e, word)
-	case m.domain == m.top && looksWhole(word) && strings.Count(word, ".") > 1 && !strings.Contains(word, "_"):
+	case domainOf(word) != "" && !usualSubdomain.MatchString(word):
 		m.warn(e, "%.255s has no final dot, so it means %.255s", word, absolute(word, e.origin))
 	}
+}
+
+// usualSubdomain matches a host such as www.eu or db01.dev, whose first label is too short to be likely as somebody's domain.
+var usualSubdomain = regexp.MustCompile(`^(_[^.]*\.)*[^.]{1,4}\.[^.]+$`)
+
+// domainOf returns the domain of the Internet that a name would be in if it had a final dot, or "" if it would be in none.
+func domainOf(name string) string {
+	domain, err := publicsuffix.EffectiveTLDPlusOne(name)
+	if err != nil || !looksWhole(name) || strings.HasPrefix(domain, "_") {
+		return ""
+	}
+	return domain
+}
+
+// citedDomains returns the domains of the Internet that the text's targets lie in. A host that ends in one is most likely that domain's.
+func (m *mender) citedDomains() map[string]bool {
+	hosts, cited := map[string]bool{}, map[string]bool{}
+	for _, e := range m.entries {
+		if e.hostAt >= 0 {
+			hosts[strings.ToLower(e.words[e.hostAt])] = true
+		}
+	}
+	for _, e := range m.entries {
+		for _, field := range nameFields[e.rrtype] {
+			if field >= len(e.value()) {
+				break
+			}
+			if target := strings.ToLower(e.value()[field]); !hosts[target] && !m.mayExist(absolute(target, m.domain)) {
+				cited[domainOf(strings.TrimSuffix(target, "."))] = true
+			}
+		}
+	}
+	delete(cited, "")
+	return cited
 }
 
 // sharedDomain reports whether the text has several hosts, which all end in one domain of the Internet and lack a final dot.
@@ -126,11 +167,10 @@ func (m *mender) sharedDomain() bool {
 	for _, e := range m.entries {
 		if e.hostAt >= 0 {
 			host := strings.ToLower(e.words[e.hostAt])
-			domain, err := publicsuffix.EffectiveTLDPlusOne(host)
-			if err != nil || !looksWhole(host) || strings.HasPrefix(domain, "_") {
+			if domainOf(host) == "" {
 				return false
 			}
-			hosts[host], domains[domain] = true, true
+			hosts[host], domains[domainOf(host)] = true, true
 		}
 	}
 	return len(hosts) > 1 && len(domains) == 1
@@ -145,8 +185,12 @@ func looksForeign(host, top string) bool {
 	}
 	label, suffix, _ := strings.Cut(domain, ".")
 	_, ofICANN := publicsuffix.PublicSuffix(host)
-	return slices.Contains([]string{"com", "net", "org", "ark"}, suffix) || ofICANN && strings.Contains(suffix, ".") || label+"."+Apex == top
+	return slices.Contains([]string{"com", "net", "org", "ark"}, suffix) || ofICANN && strings.Contains(suffix, ".") || label+"."+Apex == top ||
+		hostOfADomain.MatchString(strings.TrimSuffix(host, domain))
 }
+
+// hostOfADomain matches what stands before a domain in the hosts that nearly every domain has.
+var hostOfADomain = regexp.MustCompile(`^(www|_dmarc|[^.]+\._domainkey)\.$`)
 
 // privateDomains are top-level domains that are in use, and are not in the public root.
 var privateDomains = []string{"ark", "example", "invalid", "localhost", "local", "internal", "lan", "test"}

@@ -100,6 +100,7 @@ func plainCharacters(line string) (_, comment string, odd rune) {
 var (
 	// tags matches what follows a semicolon in a list such as DMARC's, and stops at a part that is not a tag.
 	tags          = regexp.MustCompile(`^([ \t]*;[ \t]*[\w-]+[ \t]*=[^;\n"]*)+(;[ \t]*(\n|$))?|^;[ \t]*(\n|$)`)
+	touchingTag   = regexp.MustCompile(`^;[ \t]*"?[\w-]+=`)
 	unspaced      = regexp.MustCompile(`^(;[^\s";]+)+`)
 	inApostrophes = regexp.MustCompile(`^['‘’‚]([^"\n]*)['‘’]([ \t]*|[ \t]+;[^\n]*)(\n|$)`)
 	quotedTwice   = regexp.MustCompile(`^"(['‘` + curlyQuotes + `]|\\")[\w.-]+=`)
@@ -110,11 +111,21 @@ var (
 
 func isQuoted(word string) bool { return strings.HasPrefix(word, `"`) }
 
+// isTagList reports whether an entry's text is of a kind whose parts are set off by semicolons, as DMARC's, DKIM's and CAA's are. In any
+// other text, such as an SPF policy or a site's token, a semicolon after a space begins a comment.
+func isTagList(e *typedEntry, first string) bool {
+	first, _, _ = strings.Cut(strings.ToLower(strings.Trim(first, `"`)), " ")
+	return !spf.MatchString(first) && (strings.HasPrefix(first, "v=") || e.rrtype == dns.TypeCAA || strings.Contains("."+e.host, "._domainkey."))
+}
+
 // mendText puts quotes round a text that has none, and which runs from one word to the end of its entry. Without them each word would be a
 // string of its own, which readers join with no space, and a semicolon would begin a comment.
 func (m *mender) mendText(e *typedEntry, from int) {
 	words := e.words[from:]
 	if !slices.ContainsFunc(words, func(word string) bool { return !isQuoted(word) }) {
+		if len(words) > 0 && isTagList(e, words[0]) && touchingTag.MatchString(e.tail) {
+			m.refuseCut(e)
+		}
 		return
 	}
 	parts := []string{words[0]}
@@ -128,11 +139,15 @@ func (m *mender) mendText(e *typedEntry, from int) {
 		m.slips = append(m.slips, slip{line: e.line, entry: typed, why: why, mended: e.String()})
 	}
 	if found := inApostrophes.FindStringSubmatch(written + e.tail); found != nil {
+		if _, unchecked, _ := strings.Cut(found[1], ";"); strings.ContainsFunc(unchecked, isOddCharacter) {
+			m.refuseCut(e) // mendCharacters has taken that part for a comment.
+			return
+		}
 		quote(found[1], found[2]+found[3], "single quotes would be served as a part of the text")
 		return
 	}
 	isSPF, rest := spf.MatchString(words[0]), "" // An SPF policy has no semicolon, so one that follows it does begin a comment.
-	if !isSPF && (strings.HasPrefix(e.tail, ";") || policy.MatchString(written) || e.rrtype == dns.TypeCAA) {
+	if !isSPF && strings.HasPrefix(e.tail, ";") || isTagList(e, words[0]) {
 		if rest = tags.FindString(e.tail); rest == "" {
 			rest = unspaced.FindString(e.tail)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/miekg/dns"
 )
@@ -67,7 +68,8 @@ func (m *mender) mendValue(e *typedEntry) {
 	}
 	for _, word := range e.value() {
 		for _, escape := range anyEscape.FindAllString(word, -1) {
-			if number, err := strconv.Atoi(escape[1:]); err == nil && (len(escape) != len(`\DDD`) || number > 255) {
+			// No letter needs an escape, so the backslash in C:\dir or \n was meant as text, and would not be served.
+			if number, err := strconv.Atoi(escape[1:]); err == nil && (len(escape) != len(`\DDD`) || number > 255) || unicode.IsLetter(rune(escape[1])) {
 				m.refuse(e, `%s is not a byte: an escape has three decimal digits, up to \255, and a backslash itself is written \\`, escape)
 				return
 			}

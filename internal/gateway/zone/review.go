@@ -24,15 +24,22 @@ func Review(name string, before, data []byte) (warnings []string, err error) {
 	had, _ := Parse(name, before)
 	old := slices.Concat(had.flaws(name+"."), ignoredTTLs(name, before))
 	for _, f := range slices.Concat(records.flaws(name+"."), ignoredTTLs(name, data)) {
-		switch {
-		case slices.Contains(old, f):
-		case f.fatal:
-			err = errors.Join(err, errors.New(f.why))
-		default:
+		if !f.fatal && !slices.Contains(old, f) {
 			warnings = append(warnings, f.why)
 		}
 	}
-	return warnings, err
+	return warnings, records.CheckResolvable(name, had)
+}
+
+// CheckResolvable returns an error if a name's records have a delegation or an alias that could never be resolved, and those before had not.
+func (rs Records) CheckResolvable(name string, before Records) (err error) {
+	old := before.flaws(name + ".")
+	for _, f := range rs.flaws(name + ".") {
+		if f.fatal && !slices.Contains(old, f) {
+			err = errors.Join(err, errors.New(f.why))
+		}
+	}
+	return err
 }
 
 // A flaw is a fault in records that are each valid.
@@ -136,25 +143,4 @@ func ignoredTTLs(name string, data []byte) (flaws []flaw) {
 		}
 	}
 	return flaws
-}
-
-// ServersInOtherNames returns the name servers in a name's data that lie in other .ark names. Whoever owns such a name, or claims it,
-// decides what the delegation answers.
-func ServersInOtherNames(name string, data []byte) (hosts []string) {
-	records, _ := Parse(name, data)
-	for _, rr := range records {
-		if ns, ok := rr.(*dns.NS); ok && ns.Ns != Apex && Within(ns.Ns, Apex) && !Within(ns.Ns, name+".") && !slices.Contains(hosts, ns.Ns) {
-			hosts = append(hosts, ns.Ns)
-		}
-	}
-	return hosts
-}
-
-// CheckServer returns an error if a name's data gives no way to find the address of a name server inside that name.
-func CheckServer(name string, data []byte, host string) error {
-	records, _ := Parse(name, data)
-	if records.whyUnreachable(host, name+".", records.reachableCuts(name+".")) != "" {
-		return fmt.Errorf("%s gives the name server %s no address", name, host)
-	}
-	return nil
 }

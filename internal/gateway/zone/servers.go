@@ -1,0 +1,68 @@
+package zone
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// ServersInOtherNames returns the name servers in a name's data that lie in other .ark names. Whoever owns such a name, or claims it,
+// decides what the delegation answers.
+func ServersInOtherNames(name string, data []byte) (hosts []string) {
+	records, _ := Parse(name, data)
+	for _, rr := range records {
+		if ns, ok := rr.(*dns.NS); ok && ns.Ns != Apex && Within(ns.Ns, Apex) && !Within(ns.Ns, name+".") && !slices.Contains(hosts, ns.Ns) {
+			hosts = append(hosts, ns.Ns)
+		}
+	}
+	return hosts
+}
+
+// CheckServer returns an error if a name's data gives no way to find the address of a name server inside that name.
+func CheckServer(name string, data []byte, host string) error {
+	records, _ := Parse(name, data)
+	if records.whyUnreachable(host, name+".", records.reachableCuts(name+".")) != "" {
+		return fmt.Errorf("%s gives the name server %s no address", name, host)
+	}
+	return nil
+}
+
+// NewServers returns those of ServersInOtherNames that data has, and the data before it has not.
+func NewServers(name string, before, data []byte) []string {
+	old := ServersInOtherNames(name, before)
+	return slices.DeleteFunc(ServersInOtherNames(name, data), func(host string) bool { return slices.Contains(old, host) })
+}
+
+// An UnownedError means that a name server lies in a .ark name that has no owner. Whoever claimed that would answer for the delegation.
+type UnownedError struct{ Host string }
+
+func (e *UnownedError) Error() string {
+	if other := Registered(e.Host); record.WellSpelt(other) {
+		return fmt.Sprintf("the name server %s is in %s, which has no owner, and whoever claims that could answer in its place", e.Host, other)
+	}
+	return fmt.Sprintf("the name server %s cannot exist, since nobody can claim %s", e.Host, Registered(e.Host))
+}
+
+// CheckServerOwners returns an *UnownedError for the first of some hosts that nobody owns, and a warning for each that has no address.
+// lookup returns a name's newest record, or nil if it was never claimed. Its error is passed on.
+func CheckServerOwners(hosts []string, lookup func(name string) (*record.Record, error)) (warnings []string, _ error) {
+	for _, host := range hosts {
+		other := Registered(host)
+		if !record.WellSpelt(other) {
+			return warnings, &UnownedError{host}
+		}
+		newest, err := lookup(other)
+		if err != nil {
+			return warnings, fmt.Errorf("%s, which has the name server %s, cannot be read: %w", other, host, err)
+		} else if newest.Free() {
+			return warnings, &UnownedError{host}
+		}
+		if err := CheckServer(other, newest.Data, host); err != nil {
+			warnings = append(warnings, err.Error()+", so it cannot be asked until it has one")
+		}
+	}
+	return warnings, nil
+}
