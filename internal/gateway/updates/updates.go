@@ -18,6 +18,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -257,10 +258,12 @@ func (s *Server) save(ctx context.Context, u *update) error {
 		if err := s.checkStamps(ctx, u, from); err != nil {
 			return nil, err
 		}
-		if data, clashing, err = u.apply(from); err == nil && bytes.Equal(data, from.Data) {
+		if data, clashing, err = u.apply(from); err != nil {
+			return nil, err
+		} else if bytes.Equal(data, from.Data) {
 			return nil, errNoChange
 		}
-		return data, err
+		return data, s.checkServers(ctx, zone.NewServers(u.name, from.Data, data))
 	}
 	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: u.name, Keys: s.cfg.Keys, Revise: revise, Redo: true}); {
 	case errors.Is(err, errNoChange):
@@ -278,6 +281,24 @@ func (s *Server) save(ctx context.Context, u *update) error {
 		s.cfg.Log.Warn("a record is left out, since a CNAME cannot stand beside another record", "record", rr.String(), "secret", u.signer.Name)
 	}
 	return nil
+}
+
+// checkServers refuses a delegation to a server in a .ark name that anybody could claim.
+func (s *Server) checkServers(ctx context.Context, hosts []string) error {
+	warnings, err := zone.CheckServerOwners(hosts, func(name string) (*record.Record, error) {
+		found, err := s.cfg.Registry.Lookup(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return found.Record, nil
+	})
+	for _, warning := range warnings {
+		s.cfg.Log.Warn("a delegation may not work", "why", warning)
+	}
+	if errors.As(err, new(*zone.UnownedError)) {
+		return authority.Refuse(dns.RcodeRefused, "%w", err)
+	}
+	return err
 }
 
 var errBusy = errors.New("too many requests are waiting")

@@ -198,6 +198,12 @@ func TestNsupdate(t *testing.T) {
 		{"all", "zone c.ark|del c.ark", "NOTAUTH"},
 		{"all", add + "|add a.ark 5 NS ns.example.org", "REFUSED"},
 		{"all", `add \$ORIGIN.a.ark 5 TXT hi`, base + `\036origin 5 TXT "hi"` + "\n"},
+		{"all", "add x.a.ark 5 NS ns.x.a.ark", "REFUSED"},
+		{"all", "add x.a.ark 5 NS ns.x.a.ark|add ns.x.a.ark 5 A 192.0.2.9", base + "x 5 NS ns.x.a.ark.\nns.x 5 A 192.0.2.9\n"},
+		{"all", "add x.a.ark 5 NS ns.unclaimed.ark", "REFUSED"},
+		{"all", "add x.a.ark 5 NS ns.no--name.ark", "REFUSED"},
+		{"all", "add x.a.ark 5 NS ns.b.ark", base + "x 5 NS ns.b.ark.\n"},
+		{"all", "del www.a.ark|add www.a.ark 5 CNAME ftp.a.ark", "REFUSED"},
 		{"all", "add a.ark 5 SOA a. b. 9999 9 9 9 9", "REFUSED"},
 		{"all", "add a.ark 5 SOA a. b. 1 9 9 9 9|add www.a.ark 5 SOA a. b. 9999 9 9 9 9|" + add, added},
 		{"all", "prereq yxrrset a.ark NS|prereq yxrrset a.ark NS localhost.|" + add, added},
@@ -665,4 +671,22 @@ func TestAnUpdateIsNotAppliedAgainThoughTheDirectoryIsLostAndTheClockSetBack(t *
 	o := setBack()
 	o.expect(t, signedAt(adding("lan.a.ark. 5 A 192.0.2.1"), "acme", at), "NOERROR NOERROR")
 	o.expect(t, signed(adding("y.a.ark. 5 TXT later"), "all"), "NOERROR NOERROR")
+}
+
+func TestDeletingTheTopHostLeavesItsDelegation(t *testing.T) {
+	w := newWorld(t)
+	delegated := "@ NS ns.example.net.\n@ DS 1 13 2 " + strings.Repeat("ab", 32) + "\n"
+	w.set(delegated)
+	addr, _ := w.serve(Config{})
+	deleting := func(rrtypes ...uint16) []byte {
+		m := new(dns.Msg).SetUpdate("a.ark.")
+		for _, rrtype := range rrtypes {
+			m.RemoveRRset([]dns.RR{&dns.ANY{Hdr: dns.RR_Header{Name: "a.ark.", Rrtype: rrtype}}})
+		}
+		return signed(m, "all")
+	}
+	w.expect(dial(t, "tcp", addr), deleting(dns.TypeANY), "NOERROR")
+	w.expectData(delegated)
+	w.expect(dial(t, "tcp", addr), deleting(dns.TypeNS, dns.TypeDS), "NOERROR")
+	w.expectData("")
 }
