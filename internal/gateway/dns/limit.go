@@ -129,6 +129,10 @@ func (s *server) limit(q *query) (within bool) {
 		}
 	}
 	if q.cookie != nil {
+		asksForCookie := len(q.reply.Question) == 0 && q.reply.Rcode == dns.RcodeSuccess
+		if asksForCookie && len(q.cookie) > clientCookieSize && !s.cookies.valid(q.cookie, q.from.addr, now) {
+			q.reply.Rcode = dns.RcodeBadCookie
+		}
 		q.cookie = s.cookies.issue(q.cookie, q.from.addr, now)
 	}
 	switch {

@@ -106,3 +106,27 @@ func TestRealClientsGetThroughTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueryWithNoQuestionGetsACookie(t *testing.T) {
+	addr := start(t, Config{Client: new(fake)})
+	expect := func(rcode int, cookies ...string) (issued string) {
+		t.Helper()
+		m := new(dns.Msg).SetEdns0(maxUDP, false)
+		for _, cookie := range cookies {
+			m.IsEdns0().Option = append(m.IsEdns0().Option, &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: cookie})
+		}
+		reply := exchange(t, "udp", addr, m)
+		for _, option := range reply.IsEdns0().Option {
+			issued = option.(*dns.EDNS0_COOKIE).Cookie
+		}
+		if reply.Rcode != rcode || len(cookies) > 0 && (len(issued) != 48 || issued[:16] != cookies[0][:16]) {
+			t.Errorf("the cookies %q get\n%v", cookies, reply)
+		}
+		return issued
+	}
+	const own = "0123456789abcdef"
+	expect(dns.RcodeFormatError)
+	expect(dns.RcodeSuccess, expect(dns.RcodeSuccess, own))
+	expect(dns.RcodeSuccess, expect(dns.RcodeBadCookie, own+own+own))
+	expect(dns.RcodeSuccess, own, "00") // Only the first counts.
+}

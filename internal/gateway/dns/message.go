@@ -89,7 +89,7 @@ func (q *query) open(offerRecursion bool) bool {
 	badOPT := edns.Unmask(&request)
 	opt := request.IsEdns0()
 	if opt != nil {
-		wellFormed = q.readOptions(opt) && badOPT == nil
+		wellFormed = q.readOptions(opt) && badOPT == nil && wellFormed
 	}
 	if q.from.transport != overUDP {
 		q.room = dns.MaxMsgSize
@@ -99,6 +99,8 @@ func (q *query) open(offerRecursion bool) bool {
 		q.reply.Rcode = dns.RcodeNotImplemented
 	case opt != nil && opt.Version() != 0: // A later version may have other rules for its options.
 		q.reply.Rcode = dns.RcodeBadVers
+	case wellFormed && len(request.Question) == 0 && q.cookie != nil: // It asks only for a cookie (RFC 7873, section 5.4).
+		return false
 	case !wellFormed || len(request.Question) != 1:
 		q.reply.Rcode = dns.RcodeFormatError
 	default:

@@ -80,14 +80,17 @@ func Unmask(m *dns.Msg) (err error) {
 }
 
 func usedOptions(data []byte) (options []dns.EDNS0, wellFormed bool) {
-	for len(data) >= optionHead {
+	for hasCookie := false; len(data) >= optionHead; {
 		end := optionHead + int(binary.BigEndian.Uint16(data[2:]))
 		if end > len(data) {
 			return nil, false
 		}
 		switch binary.BigEndian.Uint16(data) {
 		case dns.EDNS0COOKIE:
-			options = append(options, &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(data[optionHead:end])})
+			if !hasCookie { // Any but the first is ignored (RFC 7873, section 5.2).
+				options = append(options, &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(data[optionHead:end])})
+			}
+			hasCookie = true
 		case dns.EDNS0PADDING:
 			options = append(options, new(dns.EDNS0_PADDING))
 		}

@@ -56,7 +56,7 @@ func TestOpenRDAP(t *testing.T) {
 
 func TestOnlyAMalformedNameIsABadRequest(t *testing.T) {
 	for name, want := range map[string]int{
-		"example.com": 404, "Example.COM.": 404, "www.example.ark": 404, "bücher.de": 404, "xn--bcher-kva.de": 404,
+		"ark": 404, "ARK.": 404, "com.": 404, "example.com": 404, "Example.COM.": 404, "www.example.ark": 404, "bücher.de": 404, "xn--bcher-kva.de": 404,
 		"": 400, "a..ark": 400, "-a.ark": 400, "@roster": 400, "a%20b.com": 400, strings.Repeat("x", 64) + ".com": 400,
 	} {
 		reply := httptest.NewRecorder()

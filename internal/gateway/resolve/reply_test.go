@@ -162,3 +162,20 @@ func TestACompressedTargetIsPassedOnWhole(t *testing.T) {
 		t.Errorf("it is passed on as %q, with the error %v", packet, err)
 	}
 }
+
+func TestAnUpstreamThatDoesNotRecurseDeniesNothing(t *testing.T) {
+	r := resolverBehind(t, func(_ string, reply *dns.Msg) {
+		reply.Ns = []dns.RR{&dns.NS{Hdr: header(".", dns.TypeNS), Ns: "a.root-servers.net."}}
+	})
+	q := Question{Name: "example.org.", Type: dns.TypeTXT}
+	if whole, err := r.Resolve(t.Context(), q, nil); err == nil {
+		t.Errorf("its referral is passed on as\n%v", whole)
+	}
+	second := resolverBehind(t, func(name string, reply *dns.Msg) {
+		reply.RecursionAvailable, reply.Answer = true, []dns.RR{&dns.TXT{Hdr: header(name, dns.TypeTXT), Txt: []string{"hi"}}}
+	})
+	r.Upstream.fixed = append(r.Upstream.fixed, second.Upstream.fixed...)
+	if whole, err := r.Resolve(t.Context(), q, nil); err != nil || len(whole.Answer) != 1 {
+		t.Errorf("the next upstream has the answer, and the resolver gives %v, %v", whole, err)
+	}
+}

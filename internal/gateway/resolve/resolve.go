@@ -253,7 +253,12 @@ func (t *task) askUpstream(q Question) (*dns.Msg, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply, err := t.exchange(q.message(true), addrs, nil, func(*dns.Msg) bool { return true })
+	// A server that does not recurse for us sends a referral, or nothing. That would pass for a proof that the name has no such record.
+	useful := func(reply *dns.Msg) bool {
+		hasSOA := slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeSOA })
+		return reply.RecursionAvailable || reply.Authoritative || reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 || hasSOA
+	}
+	reply, err := t.exchange(q.message(true), addrs, nil, useful)
 	if err != nil {
 		return nil, fmt.Errorf("the upstream resolver: %w", err)
 	}
