@@ -237,9 +237,16 @@ func (j *judge) write(h *history, e *event) {
 		j.require(certifiedOutcomes, err == nil, "%v: %v", e, err)
 	}
 	if e.Call == "Claim" {
-		j.noOlderThan(claimIsCurrent, h, e, e.Start)
+		moment := e.Start
+		if e.Outcome == lost && slices.Equal(h.shown[e], []int{1}) {
+			moment -= rivalIsRecentFor
+		}
+		j.noOlderThan(claimIsCurrent, h, e, moment)
 	}
 }
+
+// rivalIsRecentFor is how long before a call of Claim the version 1 that it loses to may have been replaced.
+const rivalIsRecentFor = 30 * time.Second
 
 // certificate checks the proof that came with "saved" or "lost": it verifies, and it is of the write itself or of a rival.
 func (j *judge) certificate(e *event) error {

@@ -20,6 +20,8 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a retired key's checkpoint is refused between two keys": staleRefused(retiredKeysCountForNothing, "a key that has left the roster"),
 
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
+
+		"Claim loses to a version 1 that has only just been replaced": claimLoses(40, 1),
 	} {
 		s := newStory()
 		change(s)
@@ -41,6 +43,15 @@ func promises(list ...promise) []promise { return list }
 // outdated has one way of reading give version 1, long after version 2 was saved.
 func outdated(way via) func(*story) {
 	return func(s *story) { s.events["outdated"] = s.read(45, way, 1) }
+}
+
+// claimLoses has a call of Claim, at some second, be shown a version as the winner.
+func claimLoses(second, version int) func(*story) {
+	return func(s *story) {
+		e := s.events["claim again"]
+		e.Got, e.Proof = raw(s.v[version]), s.certify(s.v[version])
+		s.events["claim again"] = at(second, *e)
+	}
 }
 
 // staleRefused has the read in the outage be refused, in a window that is about some promise.
@@ -137,9 +148,8 @@ var lies = []lie{
 	{"a lookup is older than a gateway's answer", promises(freshLookups), func(s *story) {
 		s.events["update"].Outcome, s.events["news"], s.events["old"] = unknown, s.read(82, viaDNS, 3), s.read(84, viaGo, 2)
 	}},
-	{"Claim loses to a record that has been replaced", promises(claimIsCurrent), func(s *story) {
-		s.events["claim again"].Got, s.events["claim again"].Proof = raw(s.v[1]), s.certify(s.v[1])
-	}},
+	{"Claim loses to a record that has been replaced", promises(claimIsCurrent), claimLoses(85, 2)},
+	{"Claim loses to a version 1 that was replaced long ago", promises(claimIsCurrent), claimLoses(85, 1)},
 	{"a mirror answers from an old disk", promises(mirrorsCatchUpFirst), func(s *story) { s.events["caught up"].Got = raw(s.v[2]) }},
 	{"a mirror that is alone calls an old disk new", promises(mirrorsCatchUpFirst), aloneOnAnOldDisk(seconds(90))},
 	{"an operator answers from an old disk", promises(oldOperatorsCatchUpFirst), func(s *story) {
