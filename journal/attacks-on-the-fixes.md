@@ -96,9 +96,9 @@ It also counted what the referee's excuses pass over, in seeds 9,000,001 to 9,00
 | The referee passes over | Times | Why it stays |
 |---|---|---|
 | a quorum that needs a retired key | 4,962 | Readers refuse it. None was of an epoch in which an honest operator still took part, but for those that had missed or lost the changes |
-| a statement by an operator that knows only a roster of which the adversary has more than four keys | 47 | That case [cannot be closed](../docs/threat-model.md#retired-keys). All were from forged ledgers |
+| a statement by an operator that knows only a roster of which the adversary has more than four keys | 47 | That case [cannot be closed](../docs/security.md#retired-keys). All were from forged ledgers |
 | a batch by an operator that retired keys may have misled | 1,677 | It counts among the four. **But this excuse would have covered both convictions**, so the referee now demands that no batch of a forged epoch could convict its signer. Random runs try neither attack, and only the scripts do |
-| an old disk that votes | 6, of which 4 were a fifth fault and ended the run | No protocol can [tell it from a restart](../docs/threat-model.md#a-rollback-that-nobody-can-see) |
+| an old disk that votes | 6, of which 4 were a fifth fault and ended the run | No protocol can [tell it from a restart](../docs/security.md#a-restored-machine) |
 | an answer to a peek whose checkpoint has a retired signer | 67 | The ledger has no other proof until its next checkpoint |
 | a rival change of roster that a deceived operator passes on | 1 | Its peers refuse it |
 
@@ -267,7 +267,7 @@ It attacked 931e9e6, in the simulator, and mostly without retired keys. It found
 | One liar made every plan of a rescue panic | [twin-of-the-first-change](bugs/twin-of-the-first-change.md) |
 | The cure of largest-numbers missed the height of a lock | [largest-numbers](bugs/largest-numbers.md) |
 
-No promise broke in 4,000 storms that were harsher than the usual ones. Another 1,500 ended in a rescue, with lying surveys. No saved write that an honest survey showed was lost unlisted. In 41 of them one was lost that no honest survey showed, [as a rescue may](../docs/threat-model.md#a-rescue).
+No promise broke in 4,000 storms that were harsher than the usual ones. Another 1,500 ended in a rescue, with lying surveys. No saved write that an honest survey showed was lost unlisted. In 41 of them one was lost that no honest survey showed, [as a rescue may](../docs/security.md#a-rescue).
 
 ## Not yet attacked
 

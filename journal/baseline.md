@@ -11,7 +11,7 @@ On 32 vCPUs of an Intel Xeon (model 207), with `wan.json` and each workload's 4 
 | `steady.json` | 0.5 | 285 | 332 | | 23.0 |
 
 At 0.6 of the landrush it held in one run of three, and at the full rate in none of six: it did not slow down, but stopped.
-See [overload.md](overload.md) and [bottlenecks.md](bottlenecks.md) for why, and [the first design's figures](../docs/reports/first-design.md) for
+See [overload.md](overload.md) and [bottlenecks.md](bottlenecks.md) for why, and [the first design's figures](reports/first-design.md) for
 the last commit beside it.
 
 Note that at a load it can hold, the baseline is as quick as the last commit, and its lookups are 20 ms quicker, since it gathered

@@ -4,7 +4,7 @@
 packets, crowds, determined liars and all the workloads. To compare a later design, run both in turn on one machine.
 ([The older baseline](baseline.md) is where the first protocol itself began.)
 
-The [reports that we kept](../docs/reports/baseline) were made while that benchmark was being built, so **none is from 9d29f01 itself**. Each
+The [reports that we kept](reports/baseline) were made while that benchmark was being built, so **none is from 9d29f01 itself**. Each
 file's name ends in its commit. All are of the first protocol, and of one run on 16 shared cores of an AMD EPYC.
 
 | Commit, oldest first | Reports | Told in | How it differs from the baseline |

@@ -11,7 +11,7 @@ commit in turn; its host's other tenants still moved results by a factor of two 
 | 577e5d9 → 78c005e | 1 | 3867, 4981, 5603 → 1376, 1909, 991 | 3 |
 
 In every run with a p99 of seconds, a large share of the claims was refused as well. The final commit is in
-[the first design's figures](../docs/reports/first-design.md).
+[the first design's figures](reports/first-design.md).
 
 ## 1. Repair traffic, and the fixed cost of batches
 

@@ -2,7 +2,7 @@
 
 What was wrong in the earlier builds, how it was found, and why nothing had caught it. None of those found in the operator's code gave two
 certificates, a lost write or a stale read. They were stalls and ways to exhaust it, which is also where the model is blind.
-[A later review](README.md#the-bugs-of-d98578b) found bugs that gave all three.
+[A later review](bugs/README.md) found bugs that gave all three.
 
 ## Found on paper, before the code
 
@@ -122,7 +122,7 @@ Putting that number in each frame would have saved the file, but a trim would th
 and liars can complete a proof for one seat alone. So they stole up to 78% of lone claims, and held up updates for 20 to 26 s. Now only a certificate lets a seat stay out.
 The review's attacks were then run again, once each, with 13 real operators in one process on 6 cores: three ways of stealing took 0 of 200 claims each, and ten attacked updates took 0.9 to 1.0 s. What the extra bundles and pledges cost in a landrush has not been measured.
 
-The review also found that one liar can hold up a recovery, and [thefts that follow from the design](../docs/reports/second-core.md#how-claims-have-been-stolen). Those stayed open until [the third core](third-core.md).
+The review also found that one liar can hold up a recovery, and [thefts that follow from the design](reports/second-core.md#how-claims-have-been-stolen). Those stayed open until [the third core](third-core.md).
 
 ## Looked at and left
 
@@ -130,6 +130,6 @@ The review also found that one liar can hold up a recovery, and [thefts that fol
   with a bad signature, and its vote is then the fifth for the others. That needs a free name, which anyone may claim anyway.
 - Whoever sends many claims to only some operators makes them wait for the rest to fetch the bodies, and that wait counts as
   load. On a world-wide network with few other writes, it could have claims shed. Argued on paper, and not measured.
-- A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#overload-and-floods).
+- A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/security.md#overload-and-floods).
 - One client can use up the slots kept for versions that come early. An owner who writes twice in quick succession may
   then be told to try again.

@@ -545,8 +545,8 @@ The reader wrote none of it, and read up to 452546b. "Fails" means that the code
 ### `spread` is wrong, and is not yet replaced
 
 This is from the documents and the schedule; the reader did not run it. Three liars and a newcomer are four faults, and the rollback is a fifth unless the newcomer is in by then. That is 21 s after the change is submitted, and for 7 of those
-no 9 honest operators can hear each other. The wipe gives the rollback 16 s in the same way. Nothing promises either time: [the only limit](../docs/promises.md) on a return is 60 s. Beyond four faults
-[the registry may stop](../docs/threat-model.md#a-wiped-operator-with-4-silent). So a failed run shows no broken promise. Nor does it clear the system, since it cannot tell a newcomer that needs 25 s from one that is stuck.
+no 9 honest operators can hear each other. The wipe gives the rollback 16 s in the same way. Nothing promises either time: [the only limit](../docs/testing.md) on a return is 60 s. Beyond four faults
+[the registry may stop](../docs/security.md#too-few-operators). So a failed run shows no broken promise. Nor does it clear the system, since it cannot tell a newcomer that needs 25 s from one that is stuck.
 
 A replacement that is as strict keeps the seed, the liars, the rates, the flags, every fault and every check, and differs only in this:
 
@@ -835,7 +835,7 @@ A verdict is by reading unless it says what was run.
 | The script `unready` demands 503 of `/freshz`, and no longer of `/readyz` | The same demand of [another probe](bugs/blind-mirror.md), and a new one of `/readyz` |
 | A shard that changes have outrun; a relay that makes way; `mirror-rescue.txtar` | The first state can no longer be reached, which its successor demands. The second mechanism is gone, and its case is put to the panel. The third now demands a refusal where it took a warning |
 | `arkcheck` refuses a certificate from before a rescue only if the client knew of the rescue. It forgives what a rescue has listed | That is the protocol's rule. The old judge could pass no run with a rescue, and judges all others as before |
-| The wide check's `five-old-disks` demands that the registry waits. `mirrors-old-alone` allows an old answer over HTTP that gives its true age | The first is stricter for a plain restore. **It no longer tries five rollbacks that no machine can see**, which [no protocol survives](../docs/threat-model.md#a-rollback-that-nobody-can-see). The second was in no plan before |
+| The wide check's `five-old-disks` demands that the registry waits. `mirrors-old-alone` allows an old answer over HTTP that gives its true age | The first is stricter for a plain restore. **It no longer tries five rollbacks that no machine can see**, which [no protocol survives](../docs/security.md#a-restored-machine). The second was in no plan before |
 
 ### As strict, or stricter
 

@@ -51,7 +51,7 @@ The counts are `arkcheck`'s comparisons in those 20 histories.
   The likely cause is that all 9 starved operators must validate a draft of tens of thousands of slots in one round, and that timers grow without bound. From round 17 a recovering coordinator is waited for, too.
   The failed run's own rounds were not seen, so nothing was changed. **The later passes are no cure**: in them, recovery still took 98 to 119 s. Worth trying: smaller drafts in late rounds, and always skipping a coordinator that itself says that it is not live.
   *Later: those guesses were [mostly wrong](stalled-checkpoints.md).*
-- **`spread` stopped for good, with five operators that had no memory.** That is [the documented limit](../docs/threat-model.md#a-wiped-operator-with-4-silent). The newcomer was not yet in when the rollback came, 21 s after the change was submitted, since each shard made only 5 checkpoints
+- **`spread` stopped for good, with five operators that had no memory.** That is [the documented limit](../docs/security.md#too-few-operators). The newcomer was not yet in when the rollback came, 21 s after the change was submitted, since each shard made only 5 checkpoints
   in the whole run. The wipe followed, and the gang's two seats rejoin as if wiped when their attack ends. The run was interrupted during its last lookups. Its schedule trusts to timing to stay within four faults, so `spread-rollback` and `spread-wipe` were written, which cannot have more than four lasting faults.
   They are weaker, in that no run has both a wipe and a rollback beside a newcomer. `ousting` lost a rollback for the same reason, before it was first run.
   A second reader confirmed the five faults from the logs, but **did not rule out a bug before them**: the newcomer went uncleared for 17 s beside only four, which looks like the stall above. Nor are the two schedules

@@ -57,6 +57,6 @@ A claim costs each of five seats three messages and their acknowledgements, and 
 |---|---|
 | Standalone mirrors | take the lookups only. A one-shot client has just the genesis file, which lists no seat's relays, so it writes to operators |
 | Readers gather for 50 ms and not 25 | not built. It would spare a third of the asks, by calculation, and cost every lookup 12 ms |
-| **Three shards** | chosen. They divide handshakes, lookups and the loop alike. The full crowd then [holds](../docs/reports/second-core.md#the-crowd) |
+| **Three shards** | chosen. They divide handshakes, lookups and the loop alike. The full crowd then [holds](reports/second-core.md#the-crowd) |
 
 With every writer one-shot, 20,000 handshakes a second for each of five seats, the generator ran out of sockets and 3 to 7% had no outcome. Listing relays in the genesis file is what we would try next.

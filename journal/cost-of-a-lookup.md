@@ -41,7 +41,7 @@ It goes to the operators only when it is more than two checkpoints behind. In th
 | One upstream, asked again after the usual doubling rests, for one second | 29 copies. A liar's followers all went to the operators, and others rested while their upstream already had the pages |
 | Two seconds, short rests, and a second upstream in another city | 14 copies, with a p99 of 334 ms. But operators remember four checkpoints, and by calculation a mirror with dead upstreams would lag by more, and answer nothing. So the limit counts checkpoints, and not time |
 
-**3. Questions.** A name in a question is now the first 12 bytes of its hash. An operator demands the highest version among the names with that prefix, so a collision can only [delay](../docs/threat-model.md#names-that-share-a-prefix).
+**3. Questions.** A name in a question is now the first 12 bytes of its hash. An operator demands the highest version among the names with that prefix, so a collision can only [delay](../docs/security.md#names-that-share-a-prefix).
 An ask of this crowd has 3.3 names, so its nonce adds 5 bytes to each. Certified mirrors [ask far operators twice](lookup-tail.md) while liars leave none to spare, which makes 31 bytes of 19. Uncertified mirrors never do.
 
 | Not built | |

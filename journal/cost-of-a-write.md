@@ -10,7 +10,7 @@ The third, with 3,300 races a second, still tips into overload, and 1 to 3% of a
 
 Each of these comparisons had a fresh virtual machine with 32 vCPUs (AMD EPYC), on a host with other tenants. The two commits ran in turn, three times each.
 Figures are medians, with the range. f409fe9 also has all else that changed meanwhile, such as pledges and earlier refusals.
-[Every run](../docs/reports/redesign/landrush-1-cost.txt) is kept, with an earlier comparison that was worse.
+[Every run](reports/redesign/landrush-1-cost.txt) is kept, with an earlier comparison that was worse.
 
 | p99 in ms, unless marked | 764b7f5 | f409fe9 |
 |---|---|---|

@@ -9,7 +9,7 @@ protocol of [the baseline for the redesign](before-the-redesign.md).
 
 One run each, on 16 vCPUs of a virtual AMD EPYC whose other 16 were overloaded by other work throughout. Operators, clients and the network
 share those 16, so the scales are small, and every run that says "short of CPU" measures the machine as well as the protocol. No run had a
-violation. The [reports](../docs/reports/baseline) are cut down: they have no histograms, and do not merge.
+violation. The [reports](reports/baseline) are cut down: they have no histograms, and do not merge.
 
 **A crowd that only sits there.** No liars, 100 claims and 500 lookups a second for 15 s, emulated delays, and the default limits. The
 clients were in five processes (`--part`), since one could hold only 20,000 sockets.

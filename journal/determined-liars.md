@@ -38,7 +38,7 @@ named by their aim. This page is their result against the first protocol: [the b
 One machine, shared with other work: 16 CPUs of an AMD EPYC, with `--wan wan.json --network packets --loss 0.1` under BBR, `--scale 0.02`,
 13 clients and 64 mob addresses. Each figure is of **one run**. The attack runs had 16 CPUs set aside for them, and kept 13 to 15 busy. The
 controls, `--liar none`, shared theirs with a heavy load, so their latencies are too high; the first phase of each attack run is the better
-comparison. The reports are in [docs/reports/baseline](../docs/reports/baseline), without their series and histograms.
+comparison. The reports are in [reports/baseline](reports/baseline), without their series and histograms.
 
 **`siege.json` at 00bde47**, with a `replace-key` of liar 10 added at 30 s. The attack covers phases 2 and 3.
 
@@ -154,7 +154,7 @@ The causes below are from reading the code, and were not profiled.
 ### In full, at 28ad972
 
 Both workloads failed, at `--scale 0.05`. The siege and the control have a `replace-key` of seat 10 added at 30 s. The figures are of the second phase, but for the last four rows.
-The reports are in [docs/reports/baseline](../docs/reports/baseline).
+The reports are in [reports/baseline](reports/baseline).
 
 | | No liars | `siege.json` | `heist.json` |
 |---|---|---|---|

@@ -8,7 +8,7 @@ Everything ran on 16 cores of a shared virtual machine (AMD EPYC, 32 cores, a lo
 
 ## The promises
 
-[docs/promises.md](../docs/promises.md) has the list, and [the last check](fault-check-third-core.md) says how it was tried. No promise has been added since 49cbd4f, but these things now stand between a client and the old ones:
+[docs/testing.md](../docs/testing.md) has the list, and [the last check](fault-check-third-core.md) says how it was tried. No promise has been added since 49cbd4f, but these things now stand between a client and the old ones:
 
 | What is new | What must still hold | Runs |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **At 2b6dcc1, no promise was broken and nothing stalled**, on one machine or on separate ones with power cuts. The check began at
 af1dc12; three fixes of stalls came in meanwhile, so it was repeated. The checker wrote none of the system, read only its documents
-and tests, listed the [promises](../docs/promises.md) afresh, and built from clean exports. Every run is reported, and none was repeated to make it pass.
+and tests, listed the [promises](../docs/testing.md) afresh, and built from clean exports. Every run is reported, and none was repeated to make it pass.
 
 ## One machine
 

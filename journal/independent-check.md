@@ -1,7 +1,7 @@
 # The independent check
 
 **The problem.** Tests by a system's authors share their misreadings. `cmd/arkcheck` was written from the promises, the
-documents and `go doc` of the public packages. [docs/promises.md](../docs/promises.md) has what it checks and what was run.
+documents and `go doc` of the public packages. [docs/testing.md](../docs/testing.md) has what it checks and what was run.
 
 ## Decisions
 

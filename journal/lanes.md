@@ -52,7 +52,7 @@ This is how it stood at f9cc9f5. [The siege](siege.md) has what was found next, 
 
 Thirteen operators and thirteen load machines, 4 virtual cores each, in 8 sites with the round trips of `wan.json` averaged between them; BBR, 0.1% loss, and packets of 60 kB, which flatter TCP.
 The load's addresses were trusted, and **the mob had only the liars' four addresses, not 64**. The workloads ran at their full rates, but with 25 s of attack and not 60. Single runs; p99 in ms.
-The reports are in [docs/reports/redesign](../docs/reports/redesign).
+The reports are in [reports/redesign](reports/redesign).
 
 | During the attack | Lone claim | Contested | Update | Victim's update | Lookup | Without an outcome |
 |---|--:|--:|--:|--:|--:|---|

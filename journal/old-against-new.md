@@ -6,7 +6,7 @@ The old protocol is 9d29f01. The redesign has lanes, bundles and notices; each s
 Each comparison had a fresh virtual machine that ran nothing else: 32 vCPUs (AMD EPYC), 126 GiB, Go 1.26.8. Its host had other tenants.
 All 13 operators, the clients and the network share those cores. The delays are `wan.json`'s, packets go under BBR, and the 4 liars are
 the workloads' careless ones, so **nothing here measures the determined attacks that the redesign is for**.
-Figures are medians, with the range of the three runs. Every run is in [docs/reports/redesign](../docs/reports/redesign).
+Figures are medians, with the range of the three runs. Every run is in [reports/redesign](reports/redesign).
 The history covered 1% of the names, and no run had a violation. But for the last section, the forwarder's lateness was kept only where its p99 passed 10 ms.
 
 ## The crowd, at a tenth: too much for one machine
@@ -99,7 +99,7 @@ The third command, after [the work on a write's cost](cost-of-a-write.md). The d
 | between operators for a write, kB | | 8.5 |
 
 **The redesign still loses here, by about three times**, and not twelve. Half a second of that is the wait, and the rest is the phase of three-way races on a full machine. One old run collapsed too, so neither has much to spare.
-With [machines of their own](../docs/reports/second-core.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.
+With [machines of their own](reports/second-core.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.
 
 ## The landrush over packets, again
 

@@ -74,7 +74,7 @@ is to blame. The buffers tripled memory at scale 0.1 for no measured gain, so th
 
 Commit f8aaa12, on a quiet 32-vCPU virtual machine (AMD EPYC, family 25, model 1): the writes of `landrush.json` at the full rate,
 with its phases cut to 8 s, 50,000 names preloaded, and no lookups or liars on either side. The two took turns, three times; these are
-the medians, and [every run and the commands](../docs/reports/comparisons.md) are kept. Every write completed. The log ran with
+the medians, and [every run and the commands](reports/comparisons.md) are kept. Every write completed. The log ran with
 `--gossip 1s`, which in one short trial at this rate beat both its default and `--big-buffers` (p99 843, 1634 and 2141 ms).
 Our silent operators are killed as the load starts, so the rest must find that out; the log's never start, and its clients are told.
 
@@ -168,6 +168,6 @@ So few cores cannot check 20,000 signatures a second 13 times, so the large reco
 Short blocks cost about 30 ms when blocks are small, perhaps because a peer must wait for any client's packet that was lost, and gain 330 to 800 ms at the median when they are large. The rate of gossip no longer matters.
 
 All of `claims.json` at 0.05 had a worst p99 of 833 and 871 ms in two runs, and 1,405 and 1,428 ms with the four silent. Every write completed. In the run of 871 the forwarder was 39 ms late at its p99, and in the others 3 ms at most.
-On [separate machines](../docs/performance.md#claims-alone), at the full rate and with these settings, it took 3,257 ms, and 3,128 with the four silent. It was not tuned again there.
+On [separate machines](reports/third-core.md#claims-alone), at the full rate and with these settings, it took 3,257 ms, and 3,128 with the four silent. It was not tuned again there.
 
 Besides [what flattered it before](#where-the-comparison-flatters-the-log), each city has one client that is already connected. The workload's 832 clients and its one-shot quarter, whose handshakes count in our figures, are ignored.

@@ -3,7 +3,7 @@
 The third core met its aim for a landrush only while nothing went wrong. Offer it more, kill its leader or attack it, and it collapsed and stayed down. This page tells of the causes, in the order in which we found them.
 Nearly all were one fault in different places: **something sent more when things were late.**
 
-The figures are single runs on separate machines, in [the usual setting](../docs/performance.md), as the code changed. Unless a row says otherwise, the workloads were shortened and had almost no lookups.
+The figures are single runs on separate machines, in [the usual setting](reports/third-core.md), as the code changed. Unless a row says otherwise, the workloads were shortened and had almost no lookups.
 Only the ends of this path are commits: it began at 49cbd4f, and be6ddb1 has all but the last two sections.
 
 ## What a machine can carry

@@ -9,7 +9,7 @@ that the headline is several times as long once the kernel meets a real delay. A
 
 `landrush.json --scale 0.25` with its four liars, on the first protocol, before its redesign. [The baseline](before-the-redesign.md) is a later commit, with the same protocol. All 13 operators, the load and the forwarder shared 16 cores of an AMD EPYC
 virtual machine, whose other 16 cores were overloaded by other work. TCP was BBR, since this machine allows a namespace no other default. The reports are in
-[docs/reports/baseline](../docs/reports/baseline), without their series, histograms and cities.
+[reports/baseline](reports/baseline), without their series, histograms and cities.
 
 | Commit | Network | Worst claim p99 in phases 1, 2, 3 (ms) | Claims refused, of 250,000 | Forwarder: cores; lateness p99 |
 |---|---|---|--:|---|

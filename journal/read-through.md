@@ -20,7 +20,7 @@ Each has a test that fails without its fix.
 ## What changed, and does the same
 
 - A script over the syntax tree listed every `if` whose header calls or assigns. Effects now stand on a line of their own, except in the usual `if err := f(); err != nil` and its like.
-- Words that had a second meaning lost it: *lane*, *entry* and *claim* in `mirror`, *agenda* and *fresh* in `client`, *window* in `relay`, and others. [The list of words](../ARCHITECTURE.md#the-words) has the field's own beside each.
+- Words that had a second meaning lost it: *lane*, *entry* and *claim* in `mirror`, *agenda* and *fresh* in `client`, *window* in `relay`, and others. [The list of words](../ARCHITECTURE.md#glossary) has the field's own beside each.
 - `codec` became public, since 32 public methods take its type. No public signature now has an internal one.
 - Comments were made plain, a few long functions in `cli` were split, and what `deadcode` found was deleted.
 

@@ -1,6 +1,6 @@
 # The redesign, checked from the outside
 
-Someone who wrote none of the code listed what the design, the README and the [threat model](../docs/threat-model.md) promise, recorded what clients sent and got back while
+Someone who wrote none of the code listed what the design, the README and the [threat model](../docs/security.md) promise, recorded what clients sent and got back while
 operators failed under load, and checked the records. **No promise of safety broke.** Two things fall short of "a fault costs only time": beside four thieves, a fifth fault
 costs claimants their names; and five faults at once can leave the registry stopped. Both are outside what is promised, and both are [below](#what-falls-short).
 
@@ -66,7 +66,7 @@ The counts are `arkcheck`'s comparisons in seeds 101 to 109. The other runs add 
   In seeds 101 to 103 the liars took 50 names of which a second version had been sent first.
 - **The first *Roster* run stalled, and had not recovered two minutes after its load ended.** The machine's load was 130, and a change of key that later took 1 to 4 s took 24. So the newcomer was not yet in when another
   operator was rolled back. With 3 liars that is five faults, and both were still recovering at the end. Some writes went on, and the second change was certified at 113 s, but no fresh lookup was answered from 30 s to 80 s, and only a quarter at the end.
-  This is like [the documented limit](../docs/threat-model.md#a-wiped-operator-with-4-silent), and [the cause](recovery.md#why-two-recovering-operators-were-never-let-in) was traced later. The last listings showed 2,753 of the 5,199 names with a certified record, none of them out of date, and say nothing of the rest.
+  This is like [the documented limit](../docs/security.md#too-few-operators), and [the cause](recovery.md#why-two-recovering-operators-were-never-let-in) was traced later. The last listings showed 2,753 of the 5,199 names with a certified record, none of them out of date, and say nothing of the rest.
   The schedule was replaced by two in which liars and lost memories cannot exceed four. [A review](changed-tests.md#the-roster-schedule) found those weaker than they need be, and added a third.
 - **A backlog clears slowly.** In *Split*, on starved cores, about half of the claims or more had no outcome. On the virtual machines 1,986 and 1,442 operations had no outcome in 30 s, of 1.6 million each, and 27,309 and 30,692 were refused.
 

@@ -81,7 +81,7 @@ It found no way to cause or replay a rescue, to carry over a forgery, or to pass
 
 ## What falls short
 
-[The threat model](../docs/threat-model.md#a-rescue) lists it. The worst is a change of roster that is certified just as the disks are lost, and that no survivor knows of. Three cures were weighed, and none is simple:
+[The threat model](../docs/security.md#a-rescue) lists it. The worst is a change of roster that is certified just as the disks are lost, and that no survivor knows of. Three cures were weighed, and none is simple:
 
 - Building on the signed change fails, since liars can have it certified with other signatures, and so under another digest.
 - Letting a rescue overrule a change of the same version is safe if its signers are seated in both. But rosters are asked for and named by version alone, so that client would never ask for it.

@@ -2,11 +2,11 @@
 
 Every operator had a virtual machine of its own: AMD EPYC (family 26, model 2), 4 GiB for each core, on hosts shared with others.
 The load ran in 13 parts on about 7 machines of 8 cores. Delays came from `--wan wan.json`; fsync was on, and every answer
-was verified. The commands are those of [the benchmark](../docs/benchmark.md#separate-machines).
+was verified. The commands are those of [the benchmark](../cmd/arklab/README.md#separate-machines).
 
 The network is tunnelled, which costs each machine some CPU. "On N cores" means `taskset` and `GOMAXPROCS` on a larger machine,
 so the tunnel had other cores. The machines differ: at one load the slowest operator uses up to twice the CPU of the fastest.
-**Each row is one run.** Latencies are p99 in ms. The merged reports are in [docs/reports/machines](../docs/reports/machines), as
+**Each row is one run.** Latencies are p99 in ms. The merged reports are in [reports/machines](reports/machines), as
 `NAME.COMMIT.json`, with the workload and each server's CPU added, and the histograms of single seconds left out.
 
 ## 40 million names

@@ -9,7 +9,7 @@ not a large one.
 
 Thirteen operators on 4 virtual cores each, and thirteen machines of 2 cores for the load, in 8 sites with the round trips of `wan.json` averaged between them. BBR, 0.1% loss, and packets of 60 kB, which flatter TCP.
 The traffic goes through a tunnel that runs on those same cores, and an operator never got more than about 2.7 of them. Every client and each of the mob's 64 addresses met the default limits (`--stated-addresses`).
-The workloads ran at a quarter, with 100,000 names and 15 s of attack, which is not scaled. So the attack's first seconds weigh four times as much in a p99 as they would in the workload's 60. All are single runs; the last ones' reports are in [docs/reports/redesign](../docs/reports/redesign), without their histograms.
+The workloads ran at a quarter, with 100,000 names and 15 s of attack, which is not scaled. So the attack's first seconds weigh four times as much in a p99 as they would in the workload's 60. All are single runs; the last ones' reports are in [reports/redesign](reports/redesign), without their histograms.
 
 ## Which moves hurt
 

@@ -6,7 +6,7 @@ The second core's last commit is b4d1bb4. This page says why it lost, where its 
 ## Why the second core lost
 
 It protected a claim with a head start, and settled each race in rounds of its own. Both rested on timers. Each failure under load got a timer or a limit of its own, until there were 122, and
-[the pages that tell of them](README.md#the-second-core) are a history of cures for cures. After all that, [an independent review](../docs/reports/second-core.md#on-a-real-network) found this:
+[the pages that tell of them](README.md#the-second-core) are a history of cures for cures. After all that, [an independent review](reports/second-core.md#on-a-real-network) found this:
 
 | | The second core | The cause |
 |---|---|---|
@@ -18,7 +18,7 @@ It protected a claim with a head start, and settled each race in rounds of its o
 No tuning removes any of these causes. The third core removes each: a cipher in place of the head start, one log in place of the rounds, and an epoch in place of the wait for slots.
 It has about 6,100 lines and 30 timers and limits, of which only the patience with a leader ever changes.
 
-**What we gave up.** There is a leader now, who can [slow claims and decide races](../docs/threat-model.md#a-lying-leader). Every claim must be opened by every operator, even one of 300 for the same name,
+**What we gave up.** There is a leader now, who can [slow claims and decide races](../docs/security.md#a-lying-leader). Every claim must be opened by every operator, even one of 300 for the same name,
 so a claim that loses costs 15 kB between operators where it used to cost almost nothing. And a quiet registry is no longer free: the log and the checkpoints tick on.
 
 ## Why the log is not CometBFT
@@ -26,7 +26,7 @@ so a claim that loses costs 15 kB between operators where it used to cost almost
 We had [built the same writes on CometBFT](ordered-log.md), and tuned it. With emulated delays on one machine, no loss, no TLS and no sealing, its worst p99 at 20,000 claims a second was 914 to 1,373 ms, and 1,368 to 1,418 ms with four operators silent.
 With the silent four in neighbouring seats it was 2.0 to 6.7 s. Sealing would add a step after each block, and then a step for the certificate, since a block of envelopes proves no outcome.
 
-We then ran both on [the same separate machines](../docs/performance.md#claims-alone), with loss and ordinary packets. CometBFT, in one run each, took 3,257 ms, and 3,128 with four operators silent. The third core, sealing included, took 729 to 1,056 ms, and 1,044 to 1,097 beside four liars.
+We then ran both on [the same separate machines](reports/third-core.md#claims-alone), with loss and ordinary packets. CometBFT, in one run each, took 3,257 ms, and 3,128 with four operators silent. The third core, sealing included, took 729 to 1,056 ms, and 1,044 to 1,097 beside four liars.
 
 The difference is in the design. CometBFT has one block in flight, so a write waits for the last block before its own begins. Its proposer changes with every block, so each silent operator costs a timeout in every round of 13.
 And a block holds the writes themselves, so the proposer must send all 17 MB/s of them to twelve peers. Our tuned copy works round those last two, by skipping silent proposers and by having clients send to every operator, but it cannot work round the first. Our log keeps its leader, has up to 128 blocks in flight, and orders only receipts. That part, package `order`, knows nothing of names.
@@ -50,7 +50,7 @@ Those four kept moving the target of their fetch to the newest decision, and so 
 
 ## On real machines
 
-All of these are single runs of [claims.json](../workloads/claims.json), in the setting of [performance.md](../docs/performance.md), as the code changed. The figure is the worst p99 of any class of claim in any phase.
+All of these are single runs of [claims.json](../workloads/claims.json), in the setting of [performance.md](reports/third-core.md), as the code changed. The figure is the worst p99 of any class of claim in any phase.
 
 | Without liars | p99, ms |
 |---|--:|

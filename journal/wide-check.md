@@ -1,6 +1,6 @@
 # The wide check, beside the fixes
 
-[The promises](../docs/promises.md) were checked on real processes while the bugs of the review of d98578b were being fixed. Its author wrote none of the registry's code.
+[The promises](../docs/testing.md) were checked on real processes while the bugs of the review of d98578b were being fixed. Its author wrote none of the registry's code.
 Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b28f9, two or three clusters often shared those cores, which is more than the limits of seconds allow for.
 
 ## What it found
@@ -121,7 +121,7 @@ That reader also held the check against each promise, and found these gaps, whic
 - **A mirror could have refused every write over HTTP, and all of RDAP** (P48). No server was ever seen to say that it is not ready (P47).
 - **One bad leader had the 15 s that four had** (P41). They now have 4.8 and 10.2 s. `leaders` has not been run since, but its steps with seed 4101 took at most 1.1 and 6.7 s.
 
-None of the new checks has found a bug. [The gaps that are left](../docs/promises.md#where-a-check-is-weaker-than-its-promise) are listed with the promises.
+None of the new checks has found a bug. [The gaps that are left](../cmd/arkcheck/README.md#where-a-check-is-weaker-than-its-promise) are listed with the promises.
 
 **A new client falls behind while the roster changes every few seconds.** In `years` with seed 4103, on cores that were short, 121 of the 388 lookups by clients with only the genesis file were refused at their deadline, and most of those that came after the 200th change. Old clients had 1.3% refused.
 Once the changes had stopped, a new client's first lookup took 0.4 s. With seed 4102, which got as far as change 146, it was 4 of 204. No check has a limit on it.

@@ -16,4 +16,4 @@ and an operator mends either file from the other as it starts. Mirrors keep none
 
 **Tried against it.** A second reader killed 13 real operators under load, five times, and then damaged all their directories. The checkpoint had a bad byte, or was gone, or had a bad byte beside four spares that were out of date; or the spares were emptied at two thirds of them. Claims were saved again within 4 s, none of 137 was lost, and nobody was accused.
 
-**What is left.** If both files are damaged at every operator, it still takes a rescue. That is [a limit](../../docs/threat-model.md#damage-at-every-operator), since repair is promised for four operators at once. An earlier build ignores the spare, so after a spell under one it is out of date until the next start. If the other file is damaged just then, the ledger opens as an old one would, and catches up.
+**What is left.** If both files are damaged at every operator, it still takes a rescue. That is [a limit](../../docs/security.md#damage-at-every-operator), since repair is promised for four operators at once. An earlier build ignores the spare, so after a spell under one it is out of date until the next start. If the other file is damaged just then, the ledger opens as an old one would, and catches up.

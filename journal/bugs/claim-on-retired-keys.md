@@ -16,4 +16,4 @@
 **Tried against it.** First by its author, by reading. `set` and `transfer` ask nothing after their certificate has verified. Each repetition takes another change of roster, so a server cannot cause them at will.
 A second reader found that both clients still [trusted a release](claim-on-an-old-release.md) from before the change.
 
-**What is left.** After a forged certificate, the lookup shows a name that is still free. That is part of being [deceived by retired keys](../../docs/threat-model.md#retired-keys).
+**What is left.** After a forged certificate, the lookup shows a name that is still free. That is part of being [deceived by retired keys](../../docs/security.md#retired-keys).

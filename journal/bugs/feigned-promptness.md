@@ -15,4 +15,4 @@ Giving it to every other view still left 71 s: the liars spent the longest patie
 
 **Tried against it.** 162 runs had the slow operator in every seat, six sets of seats for the liars, and three delays for their complaints. The worst took 50 s, and is the third test.
 
-**What is left.** An operator cannot tell this attack from four liars who lead on a network that has just become quick, so no rule makes both short. With an honest operator further than a second away, the same attack can pass 60 s. That is [a limit](../../docs/threat-model.md#a-lying-leader).
+**What is left.** An operator cannot tell this attack from four liars who lead on a network that has just become quick, so no rule makes both short. With an honest operator further than a second away, the same attack can pass 60 s. That is [a limit](../../docs/security.md#a-lying-leader).

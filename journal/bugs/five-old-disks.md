@@ -35,6 +35,6 @@ It did find that the keep could [block a rescue](apply-halts-again.md), and, by 
 
 **A further attempt** ran 3,000 random lives of eight starts on real files, with snapshots put back, wipes, moves, and a failure at each write of a start or a move. There was no false alarm. It and a reading found [four ways past the keep](past-the-keep.md), which are closed.
 
-**What is left.** A snapshot that takes back the keep and the files' times together, as that of a whole machine does. Nothing on that machine can show it, and [the threat model](../../docs/threat-model.md#a-rollback-that-nobody-can-see) says why the peers cannot always.
+**What is left.** A snapshot that takes back the keep and the files' times together, as that of a whole machine does. Nothing on that machine can show it, and [the threat model](../../docs/security.md#a-restored-machine) says why the peers cannot always.
 The same goes for a snapshot of the data alone that is younger than the keep's last note to reach the disk before a power cut, which is about half a minute. The times of creation have been tried only on ext4 and XFS.
 An old disk that is attached again beside a keep that was made since is recognised only if the clocks of the two machines were roughly right.

@@ -16,4 +16,4 @@ In the random runs the adversary now keeps every retired key, and forges with th
 
 **Tried against it.** A second reader ran the first test's script with seven retired keys, with the first leader as the victim, and with three liars and four victims in turn. No ledger took the theft. The script cannot run with a liar in seat 0. No new attack was written, and the core's code was not read.
 
-**What is left.** An operator that has only an old roster is deceived until one honest peer reaches it, and counts among the 4 afterwards. [The threat model](../../docs/threat-model.md#retired-keys) says why that cannot be closed.
+**What is left.** An operator that has only an old roster is deceived until one honest peer reaches it, and counts among the 4 afterwards. [The threat model](../../docs/security.md#retired-keys) says why that cannot be closed.

@@ -18,4 +18,4 @@ An upgrade after a rescue was not tried.
 
 **A later attack** went round the scope with [a twin of a true rescue](twin-of-a-rescue.md).
 
-**What is left.** What an operator signed on a forged chain under an earlier release still counts, since old signatures must stay good. An operator on a forged chain does not leave it by itself, and [no rule could let it](../../docs/threat-model.md#forged-branches).
+**What is left.** What an operator signed on a forged chain under an earlier release still counts, since old signatures must stay good. An operator on a forged chain does not leave it by itself, and [no rule could let it](../../docs/security.md#forged-branches).

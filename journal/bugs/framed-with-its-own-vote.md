@@ -17,4 +17,4 @@ but the operator cast the ninth vote itself, and so ended the epoch in favour of
 
 A second reader worked through a seat that changes its key twice, a key that returns, and a rescue, and found no way to a ninth vote. That was reasoning too.
 
-**What is left.** Two deceived operators can take each other one roster further, and so on. The second [counts among the four](../../docs/threat-model.md#retired-keys-and-operators). A rule that allowed for any number would end all evidence for good at the fifth change of key.
+**What is left.** Two deceived operators can take each other one roster further, and so on. The second [counts among the four](../../docs/security.md#retired-keys-and-operators). A rule that allowed for any number would end all evidence for good at the fifth change of key.

@@ -6,7 +6,7 @@
 
 **The cause.** A source could have an eighth of each queue, however full it was. A forwarded claim, a stale lookup, a large reply and the proof of an old outcome all cost the caller what a lookup does.
 
-**The fix.** No source gets more places than stay free. Forwarded claims make at most 125 connections a second to one seat. The outcome of an update is shown only up to 256 versions back, and is paid for as history. [The threat model](../../docs/threat-model.md#what-a-request-costs) has every price.
+**The fix.** No source gets more places than stay free. Forwarded claims make at most 125 connections a second to one seat. The outcome of an update is shown only up to 256 versions back, and is paid for as history. [The threat model](../../docs/security.md#what-a-request-costs) has every price.
 
 **Tests.** Those of `internal/gateway/httpapi/costs_test.go`.
 

@@ -12,7 +12,7 @@ If it is shown a second branch that nine offline keys have signed, it verifies n
 **Tests.** `TestARescueCannotBeGraftedOntoAnOrdinaryChange`, `TestAForgedBranchIsFoundOutByAnyHonestServer`, `TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken`, `TestAMirrorOnAForgedBranchStopsOnceItHearsAnHonestOperator`, `cert/rivals_test.go`, and the vectors whose verdict is `forked`.
 
 **The cost.** Availability. With nine offline keys of an old roster, one liar can now stop a reader, a gateway or a mirror that has the true chain, unless its `genesis.rosters` reaches past that roster. Before, such a reader was safe, and one that heard the liar first was deceived for good.
-[No rule can tell the two apart](../../docs/threat-model.md#forged-branches), and a wrong answer is the worse. Each new connection also fetches the changes that were not handed out, at a few kilobytes each.
+[No rule can tell the two apart](../../docs/security.md#forged-branches), and a wrong answer is the worse. Each new connection also fetches the changes that were not handed out, at a few kilobytes each.
 
 **Tried against it.** The first cure stopped only the record of an ordinary change. The record of a true rescue still worked. So did a whole forged branch that copies the true operators and version, under which every honest answer verifies: that is why a reader compares even when nothing fails.
 Letting a restart lapse with its signers was no help against that, since the forger keeps its own offline keys seated.

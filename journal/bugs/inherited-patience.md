@@ -12,4 +12,4 @@
 
 **The cost.** On a network whose speed comes and goes, more honest leaders are deposed before one has the time that it needs.
 
-**What is left.** If trouble that has deposed three leaders or more ends just as liars come to lead, some of them have a long patience, and a claim took 12 to 27 s. [The threat model](../../docs/threat-model.md#a-lying-leader) says why no rule avoids that.
+**What is left.** If trouble that has deposed three leaders or more ends just as liars come to lead, some of them have a long patience, and a claim took 12 to 27 s. [The threat model](../../docs/security.md#a-lying-leader) says why no rule avoids that.

@@ -14,4 +14,4 @@
 
 **The cost.** Up to 32 bytes for each exception, from an operator to a mirror, in a new last field of the message.
 
-**Tried against it.** Only by its author, and by reading. To use up the places now takes hundreds of real names whose certificates do not come, which is [a mob that owns names](../../docs/threat-model.md#overload-and-floods).
+**Tried against it.** Only by its author, and by reading. To use up the places now takes hundreds of real names whose certificates do not come, which is [a mob that owns names](../../docs/security.md#overload-and-floods).

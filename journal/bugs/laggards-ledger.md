@@ -25,7 +25,7 @@ Let four operators be down, and a fifth be between its old key and its new one. 
 Now let those eight be four liars and four laggards, who have been shown the same change, and let the other five be out of the reader's reach. The reader gets bytes that it cannot tell from the first, so it must take both or neither.
 
 To take neither would bring back stale-between-keys, which needs no liar. To take both gives the attacker little that it did not have. Unless that reader heard an honest server during the handover itself, the liars could have kept the change from it, and
-[passed the same ledger off as fresh](../../docs/threat-model.md#retired-keys).
+[passed the same ledger off as fresh](../../docs/security.md#retired-keys).
 
 `TestAReaderThatHasOnlyHeardOfAChangeRefusesTheLaggardsLedger` in the simulator showed it.
 

@@ -14,7 +14,7 @@
 
 **Tried against it.** The other listeners were read for the same fault.
 
-**A second reader** weighed taking the trust from the other two listeners. That would put all of a proxy's callers in one budget, which any of them could spend, and would limit the machine's own programs. [No server can tell apart callers whose addresses it does not see](../../docs/threat-model.md#what-a-request-costs), so this is a limit.
+**A second reader** weighed taking the trust from the other two listeners. That would put all of a proxy's callers in one budget, which any of them could spend, and would limit the machine's own programs. [No server can tell apart callers whose addresses it does not see](../../docs/security.md#what-a-request-costs), so this is a limit.
 
 **What is left.** The mirror's own port still trusts its machine, and a DNS gateway trusts loopback, since programs on that machine are their usual clients. The documents say that a proxy there must do the limiting.
 

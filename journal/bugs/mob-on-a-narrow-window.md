@@ -12,4 +12,4 @@
 
 **Tried against it.** The first cure gave way twice. The spare room was proposed by the reader who broke that, and so is not covered by that attack.
 
-**What is left.** By arithmetic, 240 addresses with the smallest envelopes fill the narrowest window and its spare room, and cannot be told from a crowd. Honest claims then get in by chance. That is [a limit](../../docs/threat-model.md#overload-and-floods).
+**What is left.** By arithmetic, 240 addresses with the smallest envelopes fill the narrowest window and its spare room, and cannot be told from a crowd. Honest claims then get in by chance. That is [a limit](../../docs/security.md#overload-and-floods).

@@ -15,4 +15,4 @@ It keeps its last headers, and stops on any that contradicts them, whether in a 
 **The cost.** Every restart ends an epoch, and so does a newcomer that the others did not need at once. Liars who pulse and do not vote can stop the log for 4 s when a needed operator restarts. In the simulator fresh lookups are back within 5 s of each of three blackouts in a row. [After a fourth](interrupted-rejoin.md) they wait for about 20 s.
 The workload `thieves`, which kills all nine honest operators beside four liars, had 5.1% of its lookups refused where it had 1.0%, in one run of each. The wait for the grant is the likely cause.
 
-**What is left.** An operator that is needed for a quorum, on a perfect copy of an earlier machine. [The threat model](../../docs/threat-model.md#a-rollback-that-nobody-can-see) proves that no protocol can tell that from a restart.
+**What is left.** An operator that is needed for a quorum, on a perfect copy of an earlier machine. [No protocol can tell that from a restart](../impossible.md#a-restored-disk), so it has since been made to [wait for a person](five-snapshots.md).

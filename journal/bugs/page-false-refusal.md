@@ -14,4 +14,4 @@
 
 **A later attack** read every way in which an honest mirror can give the fifth 422, and found [recall-refused](recall-refused.md).
 
-**What is left.** A client that has not heard of a change still counts the retired key, as [every reader does](../../docs/threat-model.md#retired-keys).
+**What is left.** A client that has not heard of a change still counts the retired key, as [every reader does](../../docs/security.md#retired-keys).

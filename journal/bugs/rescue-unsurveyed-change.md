@@ -16,4 +16,4 @@
 
 **An independent attempt to break it** looked, by reading, at an operator that holds a change of which the plan is a rival. `apply` refuses it and changes no roster, so it has to join as one that took no part. Nothing else was found.
 
-**What is left.** A certified change that no source knows of: see [the threat model](../../docs/threat-model.md#a-rescue).
+**What is left.** A certified change that no source knows of: see [the threat model](../../docs/security.md#a-rescue).

@@ -21,4 +21,4 @@ All three then judged 1,754 further cases: 500 random sequences of true and forg
 
 **A later attack** ran 700 random mixes of true changes, forged branches and rescues through the Go, JavaScript and Python verifiers. All three agreed. In Go, each ended on the true chain or at a fork once it had the true list, and recalled the same state. It found [padded-change](padded-change.md) by reading.
 
-**What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../../docs/threat-model.md#retired-keys). Longer forgeries are [grafted-rescue](grafted-rescue.md).
+**What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../../docs/security.md#retired-keys). Longer forgeries are [grafted-rescue](grafted-rescue.md).

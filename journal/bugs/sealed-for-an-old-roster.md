@@ -20,7 +20,7 @@ that no name has. The check is where envelopes are handed to seats, so it covers
 | The four nearest seats sit on the lookup | 2.0 s | 33 | 6 |
 | Their relays do, and there are 13 | 2.8 to 2.9 s | 56 | 14 |
 
-In a small landrush on one machine, a new client's claim [took about 0.4 s longer](../../docs/performance.md#what-the-fixes-cost), so those miss the aim of 0.75 s. A client that keeps on claiming renews its proof every 3 s and never waits, and `ark claim --at` gets one beforehand.
+In a small landrush on one machine, a new client's claim [took about 0.4 s longer](../reports/third-core.md#what-the-fixes-cost), so those miss the aim of 0.75 s. A client that keeps on claiming renews its proof every 3 s and never waits, and `ark claim --at` gets one beforehand.
 Claims now depend on lookups: while those are shed, `Submit` is refused and `Save` waits.
 
 **Tried against it.** A proof that has lapsed, an answer to a nonce that the caller chose, a client that reaches one seat, and a registry that sheds lookups.
@@ -32,4 +32,4 @@ So a claim that takes over 3 s costs a lookup every 3 s, and is not hedged while
 
 **A later attack** read, in Go and JavaScript, for a hedge or a new sealing that leaves without a proof, a proof from a caller's own nonce, and a proof across a change of roster. It found nothing.
 
-**What is left.** A claim is as secret as a lookup is fresh. Nine keys of the only roster that a client knows can forge the proof, if they answer before any honest server: see [the threat model](../../docs/threat-model.md#retired-keys).
+**What is left.** A claim is as secret as a lookup is fresh. Nine keys of the only roster that a client knows can forge the proof, if they answer before any honest server: see [the threat model](../../docs/security.md#retired-keys).

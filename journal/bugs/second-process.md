@@ -25,4 +25,4 @@ If two run all the same, an operator that finds its seat granted a request which
 **An independent attempt to break it** found that a copy of both directories, as `rsync` makes for a standby, did not ask the peers, and started beside the first process. Now every start without a log of its own asks, which costs a start after a lost disk up to 2 s too.
 The script `keep` has that case. And the guide's "as in the ceremony, but without `init`" started the new machine before the move, so that `rsync` would have written into a running operator's directory. It now says where to stop.
 
-**What is left.** Someone who runs one key twice against the guide, while the first process is cut off or restarting, can still get it convicted. [The threat model](../../docs/threat-model.md#a-key-that-runs-twice) shows that no software can rule that out.
+**What is left.** Someone who runs one key twice against the guide, while the first process is cut off or restarting, can still get it convicted. [The threat model](../../docs/security.md#a-key-that-runs-twice) shows that no software can rule that out.

@@ -5,7 +5,7 @@ Neither has been run again on separate machines. At 0f1c99e each ran once more, 
 
 **Found by** the lab's own attack on separate machines, before the review of d98578b.
 
-**How it showed.** On separate machines, under [siege.json](../../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../../docs/benchmark.md#a-siege-on-one-machine), which exits non-zero if a demand fails:
+**How it showed.** On separate machines, under [siege.json](../../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../../cmd/arklab/README.md#a-siege-on-one-machine), which exits non-zero if a demand fails:
 
     sudo arklab bench workloads/siege.json --wan wan.json --network packets --loss 0.1 \
         --scale 0.03 --lanes 0.03 --floods 0.03 --link 7.3 --start-at $(($(date +%s) + 15)) --outlast
@@ -110,7 +110,7 @@ Beside a mob of 64 addresses, an honest stranger that wants much gets a sixty-fi
   `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` showed such a ban. We have not shown that it is the only cause.
 
 **What is left besides.** Liars can still end epochs, which [slows claims](endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
-So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run. It is [a limit](../../docs/threat-model.md#overload-and-floods): no default suits every link, and a lower one would refuse lookups that a wide link can carry.
+So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run. It is [a limit](../../docs/security.md#overload-and-floods): no default suits every link, and a lower one would refuse lookups that a wide link can carry.
 
 ## Two later cures
 

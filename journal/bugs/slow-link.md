@@ -23,4 +23,4 @@ An aim of 1.5 s, or room for two windows' worth of waiting claims, left one or b
 **The cost.** A seat cannot tell a slow leader from a full link. Under a leader that held each block for 750 ms, 3,000 claims a second were saved of the 20,000 offered, and the rest were refused. A change of leader in a landrush now refuses claims too. A seat has at most 0.6 s of its lane uncertified, which is some 2,800 claims a second when a claim takes 0.85 s.
 
 **What is left.** None of this has run on separate machines. When a link falls to a tenth at full load, in the simulator, no claim is saved and its queue does not drain. A count of that queue's bytes showed why: after the first seconds the peers sent next to nothing, and clients 5 to 20 MB/s, to a link of 3.
-Simulated clients have no congestion control, and no seat can hold back what is sent to it, so that is [a full link](../../docs/threat-model.md#overload-and-floods). With those clients kept away, the queue drained within 6 s, and about 2,000 claims a second were saved for a minute, though an honest leader fell every 2 or 3 s. That is `TestRushBesideALinkThatFallsToATenth`.
+Simulated clients have no congestion control, and no seat can hold back what is sent to it, so that is [a full link](../../docs/security.md#overload-and-floods). With those clients kept away, the queue drained within 6 s, and about 2,000 claims a second were saved for a minute, though an honest leader fell every 2 or 3 s. That is `TestRushBesideALinkThatFallsToATenth`.

@@ -13,4 +13,4 @@ It spoke in an epoch of the true roster in which it had spoken before, and its t
 
 **The cost.** Nothing.
 
-**What is left.** An operator that holds such a twin keeps it, as it [must any forged chain](../../docs/threat-model.md#forged-branches). Nobody but its author has attacked this fix.
+**What is left.** An operator that holds such a twin keeps it, as it [must any forged chain](../../docs/security.md#forged-branches). Nobody but its author has attacked this fix.

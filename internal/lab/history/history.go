@@ -1,5 +1,5 @@
 // Package history is the file that both checkers read: what clients sent and got back, and what was done to the cluster
-// meanwhile. It uses nothing of the registry's, so that arkcheck stays independent. docs/benchmark.md describes the format.
+// meanwhile. It uses nothing of the registry's, so that arkcheck stays independent. cmd/arklab/README.md describes the format.
 //
 // Each line is a write or a fresh lookup, so a checker that knows only those can read any history. Every other event rides
 // in the field "also" of a line near it.

@@ -1,5 +1,5 @@
 // Package wide checks the promises on a whole deployment: real "ark" processes on hosts of their own, several shards, mirrors,
-// relays and gateways, with the lab's liars among them. See docs/promises.md.
+// relays and gateways, with the lab's liars among them. See cmd/arkcheck/README.md.
 //
 // A plan describes a cluster, and names the episodes that a script is to put it through. All the while a load of owners and
 // readers writes what it sends and gets back into a recording. The judge then reads that recording, and nothing else.

@@ -72,10 +72,10 @@ func TestEveryEpisodeIsInAPlan(t *testing.T) {
 }
 
 func TestTheDocumentListsEveryPromise(t *testing.T) {
-	document := string(get(os.ReadFile("../../../docs/promises.md")))
+	document := string(get(os.ReadFile("../../../docs/testing.md")))
 	for p := promise(1); p <= floodsStarveNobody; p++ {
 		if !strings.Contains(document, fmt.Sprintf("| %v |", p)) {
-			t.Errorf("docs/promises.md has no row for %v", p)
+			t.Errorf("docs/testing.md has no row for %v", p)
 		}
 	}
 }

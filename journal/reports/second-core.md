@@ -1,13 +1,13 @@
 # The second core's figures
 
-These are the figures of protocol version 1, which [the third core](../../journal/third-core.md) replaced, long before the bugs of d98578b were fixed. They are kept as they were written, so "today" and "the latest" mean its last days.
-[performance.md](../performance.md) has the present ones.
+These are the figures of protocol version 1, which [the third core](../third-core.md) replaced, long before the bugs of d98578b were fixed. They are kept as they were written, so "today" and "the latest" mean its last days.
+[performance.md](third-core.md) has the present ones.
 
 **On a real network the registry misses its target.** With packets of 1,500 bytes and one shard, claims took [up to 5.9 s with no liars, and 25 s with them](#on-a-real-network), and the full crowd did not get through.
 The best run of the full crowd took 1.5 s at p99, with packets of 60 kB, three shards and 4 careless liars. Most figures here are of one run.
 
 Times are p99 in milliseconds, unless marked. Fsync was on, and every answer was verified. No run gave a wrong answer. The reports of the runs on separate machines, but for those of the next section, are in [reports/redesign](redesign), with their commits in their names. Those of the latest runs on one machine were not kept.
-[benchmark.md](../benchmark.md) says how to make more, and [the first design's figures](first-design.md) are kept apart.
+[arklab's manual](../../cmd/arklab/README.md) says how to make more, and [the first design's figures](first-design.md) are kept apart.
 
 | Setting | |
 |---|---|
@@ -48,7 +48,7 @@ Each of 3 shards had 13 machines of 8 cores, and there were no standalone mirror
 | Update | 800 | 700 | 758 | 758 | 754 |
 | Lookup | 450 | 311 | 444 | 354 | 379 |
 
-![The p99 of each second through the bell](../img/bell.png)
+![The p99 of each second through the bell](img/bell.png)
 
 Taken apart, **some clients miss the limits**. One-shot clients took 532 for a lookup, 852 for an update and 1,499 for a claim. The worst city took 598 for a lookup and 893 for an update.
 
@@ -61,7 +61,7 @@ A shard's process used about 2.4 cores and 0.7 GiB, and the kernel needs nearly 
 | With short phases | 1,458 | lookups 664 |
 | Operators pinned to 4 cores | 1,835 | lookups 844 |
 | Every writer one-shot, short phases, a tenth of the lookups | **6,554, void** | 2.6% of claims had no outcome, and the generator ran out of sockets |
-| One shard on 6 cores | **collapsed** | it held a quarter of the crowd (1,778, with a wait of 650 ms), and tipped at 0.4. [Why](../../journal/cost-of-a-crowd.md#the-full-crowd) |
+| One shard on 6 cores | **collapsed** | it held a quarter of the crowd (1,778, with a wait of 650 ms), and tipped at 0.4. [Why](../cost-of-a-crowd.md#the-full-crowd) |
 
 ## The target, and the highest rates
 
@@ -74,11 +74,11 @@ Apart, at c7b1b8c, with 8 cores a machine and one run each. No claim was prepare
 | 40,000 lone claims a second | 1 | 1,196 | | | |
 | 100,000 lone claims a second | 3 | 1,319 | | | |
 
-With 40 million names a shard's process took 2.0 GiB and 3.4 GB of disk. The aim of 80,000 claims a second for one shard is missed: [its one loop](../../journal/cost-of-a-write.md#counting-by-the-bundle) is three quarters full at 40,000.
+With 40 million names a shard's process took 2.0 GiB and 3.4 GB of disk. The aim of 80,000 claims a second for one shard is missed: [its one loop](../cost-of-a-write.md#counting-by-the-bundle) is three quarters full at 40,000.
 
 ## On one machine
 
-Three runs of each, in turn with [the first design](../../journal/old-against-new.md) where it is shown. A void headline had too many claims without an outcome.
+Three runs of each, in turn with [the first design](../old-against-new.md) where it is shown. A void headline had too many claims without an outcome.
 
 | | Headline | The first design (9d29f01) |
 |---|---|---|
@@ -92,7 +92,7 @@ A write costs an operator 79 to 82 µs, against an aim of 50, and 8.5 kB between
 
 ## A blip, and overload
 
-![The p99 of each second through a blip and through a siege](../img/blip-and-siege.png)
+![The p99 of each second through a blip and through a siege](img/blip-and-siege.png)
 
 Apart, at 0baf316, one run each.
 
@@ -101,7 +101,7 @@ Apart, at 0baf316, one run each.
 
 ## Under attack
 
-The lab's [determined liars](../../journal/determined-liars.md) and a mob of 64 addresses, beside a quarter of the workloads' load. [The threat model](#where-the-timely-promises-stand) has the thefts and the stronger attacks, and [a later run](#on-a-real-network) on separate machines was far worse.
+The lab's [determined liars](../determined-liars.md) and a mob of 64 addresses, beside a quarter of the workloads' load. [The threat model](#where-the-timely-promises-stand) has the thefts and the stronger attacks, and [a later run](#on-a-real-network) on separate machines was far worse.
 
 | `siege.json` | Lone claims | Refused | Contested | Updates | Lookups |
 |---|--:|--:|--:|--:|--:|
@@ -113,11 +113,11 @@ The lab's [determined liars](../../journal/determined-liars.md) and a mob of 64 
 Together, an honest operator took 742 to 832 MiB, against about 360 without liars. Apart it took about 1.2 GB.
 
 **A mob alone** leaves owners their limits: updates took 383 to 573 and lookups 293 to 360, with nothing refused, in six runs together at c77dad5 and ed26652. Those had emulated delays and no packets, and
-the mob attacks only 5 of the 13 operators. [The runs](../../journal/siege.md#a-mob-alone).
+the mob attacks only 5 of the 13 operators. [The runs](../siege.md#a-mob-alone).
 
 ## Not measured
 
-On this design: three shards with packets of 1,500 bytes between machines; anything under load since seats began to bundle and pledge in spite of a proof; five minutes on a ledger larger than memory; the curve for mirrors; and [the ordered log](../../journal/ordered-log.md) on real packets.
+On this design: three shards with packets of 1,500 bytes between machines; anything under load since seats began to bundle and pledge in spite of a proof; five minutes on a ledger larger than memory; the curve for mirrors; and [the ordered log](../ordered-log.md) on real packets.
 
 ## Thefts and freezes
 
@@ -126,8 +126,8 @@ On this design: three shards with packets of 1,500 bytes between machines; anyth
 **The latest run is the worst.** At 5d46f13, on separate machines of 8 cores with packets of 60 kB, the lab's `delay`, `freeze`, `exhaust` and `steal` ran together beside 3,200 claims a second. Updates took 21 s at p99 and lookups 7 s.
 Of the lone claims, 58% were refused and **881 were stolen**. Half were still refused in the 20 s after the attack stopped.
 
-The table has earlier runs of the lab's [determined liars](../../journal/determined-liars.md) and a mob of 64 addresses, for 15 to 25 s, beside a quarter or 0.4 of the workloads' load, over real TCP with world-wide delays and 0.1% loss.
-*Apart*, each operator had a machine of 4 to 6 cores, and packets had 60 kB, which flatters TCP. *Together*, operators, liars and load shared 32 cores, and needed 26 of them before any attack. [The journal](../../journal/siege.md#where-it-stands) has the details.
+The table has earlier runs of the lab's [determined liars](../determined-liars.md) and a mob of 64 addresses, for 15 to 25 s, beside a quarter or 0.4 of the workloads' load, over real TCP with world-wide delays and 0.1% loss.
+*Apart*, each operator had a machine of 4 to 6 cores, and packets had 60 kB, which flatters TCP. *Together*, operators, liars and load shared 32 cores, and needed 26 of them before any attack. [The journal](../siege.md#where-it-stands) has the details.
 
 | Attack | Apart, one run each | Together |
 |---|---|---|
@@ -149,5 +149,5 @@ The low counts in that table are true only of the lab's own thieves. An independ
 | Liars delay one of a connected client's links by 250 ms | **Every claim was stolen** | Open. The head start is a timer |
 | They keep notices standing for a dictionary, and claim a name when someone asks for it | **260 of 260** | Open: notices were free |
 | They race the next claim of a released name | **40 of 40** | Open: such a claim has no notice |
-| They complete a proof at the client's honest seats alone, which then stayed quiet | 60% and 78% of lone claims of secret names, in two runs, where the nearest seat lied; 23% over all cities; 63% from the browser | [Mended](../../journal/bugs.md#found-by-an-independent-review): 0 of 200, with the Go client |
+| They complete a proof at the client's honest seats alone, which then stayed quiet | 60% and 78% of lone claims of secret names, in two runs, where the nearest seat lied; 23% over all cities; 63% from the browser | [Mended](../bugs.md#found-by-an-independent-review): 0 of 200, with the Go client |
 | They do the same to an update | It waited 20 to 26 s, and lookups of the name were refused | Mended: it takes 1 s |

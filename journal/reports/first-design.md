@@ -1,6 +1,6 @@
 # The first design's figures
 
-**All that follows is of the design with a panel and receipts, up to 9d29f01**, long before the bugs of d98578b were fixed. [performance.md](../performance.md) has the present design's. Latencies are in milliseconds.
+**All that follows is of the design with a panel and receipts, up to 9d29f01**, long before the bugs of d98578b were fixed. [performance.md](third-core.md) has the present design's. Latencies are in milliseconds.
 
 ## What these figures leave out
 
@@ -27,12 +27,12 @@ thousands of operations a second. For separate clients under the default limits:
 - A claim by a new client takes 1.0 s, or 1.6 s with 4 operators silent, and costs 78 kB, and 540 µs more at each operator.
 - A lookup by a new client, among liars, has a p99 of 1.2 s. A lone reader's answer is 3.3 kB, not the 866 bytes below. A mirror stops at 4,450 HTTP requests a second.
 
-The benchmark now has such a crowd, and [its own runs](../../journal/crowds.md) agree: the p99 of 100 claims a second is 315 ms among 3,000 connected clients, and 28 s among 6,000.
+The benchmark now has such a crowd, and [its own runs](../crowds.md) agree: the p99 of 100 claims a second is 315 ms among 3,000 connected clients, and 28 s among 6,000.
 
 **The liars were weak.** Most were convicted within a second and were then only silent, and each tried at most 20 thefts a second. Liars who leave
-no evidence can [freeze names, stall every write and steal claims](../../journal/determined-liars.md).
+no evidence can [freeze names, stall every write and steal claims](../determined-liars.md).
 
-The benchmark now has all three, and [its reports](../../journal/before-the-redesign.md) are kept.
+The benchmark now has all three, and [its reports](../before-the-redesign.md) are kept.
 
 ## On one machine
 
@@ -67,7 +67,7 @@ latency rises, as in run 1; then writes are shed, and the p99 of the rest is abo
 
 ### Against the baseline
 
-`landrush.json` in full, [the baseline](../../journal/baseline.md) and the new code in turn, on a 32-vCPU AMD EPYC virtual machine that ran nothing
+`landrush.json` in full, [the baseline](../baseline.md) and the new code in turn, on a 32-vCPU AMD EPYC virtual machine that ran nothing
 else. We did it twice, because the first time its host was short of CPU: our vCPUs waited 130 to 890 s a run, against 1 to 18 the second time. The reports of these runs were not kept.
 
 | Host | Commit | Headline p99 of each run | Refused, of 6,010,000 | Unresolved |
@@ -82,13 +82,13 @@ The baseline's percentiles flatter it, since they leave out all that it never co
 
 ### Latency against load
 
-![Latency against load](../img/latency-load.png)
+![Latency against load](img/latency-load.png)
 
 Without lookups the machine holds 30,000 claims a second, half of them contested (d3422e2, one run, 6 s at each rate).
 
 ### Through a failure
 
-![Latency through a failure](../img/latency-failure.png)
+![Latency through a failure](img/latency-failure.png)
 
 No liars; 20,000 claims and 100,000 lookups a second; operators 0, 3, 6 and 9 fail at 10 s. One run each, at d3422e2, the last at af1dc12.
 
@@ -106,7 +106,7 @@ The aim is to complete 80% of the rate held when offered twice that, and to reco
 the machine completed 17,800. That is 89% of the 20,000 before it, but 71% of the 25,000 or so that we take it to hold. It refused the rest
 within the clients' 2 s of retries, left nothing unresolved, and was back to its usual latency 5 s after the load dropped (d3422e2, one
 run). On separate machines it was 90% with one core each and 48% with four, and recovery took 7 to 10 s.
-[The journal](../../journal/overload.md) has the cause, and what we would try next.
+[The journal](../overload.md) has the cause, and what we would try next.
 
 ### What an operation costs
 
@@ -127,8 +127,8 @@ the kernel, TLS and the emulated network. The least is calculated from this mach
 ## On separate machines
 
 Virtual machines with AMD EPYC processors, one for each operator. Each figure is one run, on the commit named in
-[the journal](../../journal/separate-machines.md), which also has the runs that went worse. None was repeated on the last commit, but for
-the power cuts in [the final check](../../journal/final-check.md).
+[the journal](../separate-machines.md), which also has the runs that went worse. None was repeated on the last commit, but for
+the power cuts in [the final check](../final-check.md).
 
 | | Aim | Measured |
 |---|---|---|
@@ -140,7 +140,7 @@ the power cuts in [the final check](../../journal/final-check.md).
 | 325 machines, 24 shards, no liars | | 96,000 claims a second at a p99 of 975. Within 600 only to 48,000; lookups **missed**, at about 540 |
 | 1,000 machines: **an estimate** | | 128,000 to 896,000 claims a second, depending on the machine |
 
-![Scaling](../img/scaling.png)
+![Scaling](img/scaling.png)
 
 ## Against an ordered log
 
@@ -153,4 +153,4 @@ The same writes on CometBFT, tuned, three runs each in turn on a quiet 32-vCPU A
 | Operators' CPU for a write | 820 µs | **670 µs** |
 
 Ours is faster in every class. It uses more CPU and about 1.6 times the bytes, and is far more code.
-[The journal](../../journal/ordered-log.md) and [reports/comparisons.md](comparisons.md) have every run.
+[The journal](../ordered-log.md) and [reports/comparisons.md](comparisons.md) have every run.

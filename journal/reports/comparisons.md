@@ -7,7 +7,7 @@ Latencies are p50 / p99 / max in ms; phases count from 1.
 
 ## Ours against an ordered log
 
-Commit f8aaa12; discussed in [the journal](../../journal/ordered-log.md). Writes only, at the full rate: 484,000 in 24 s.
+Commit f8aaa12; discussed in [the journal](../ordered-log.md). Writes only, at the full rate: 484,000 in 24 s.
 
     jq '.preload_names=50000 | .liars=[] | .phases[] |= (.seconds=8 | .lookups_per_s=0)' workloads/landrush.json > w.json
     jq '.faults=[{at_s:0, do:"kill", operators:[1,4,7,10]}]' w.json > silent.json
