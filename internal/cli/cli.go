@@ -51,11 +51,10 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	flags.StringVar(&h.GenesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
 	// --mirror sends lookups to a mirror of one's choice, and finds a registry whose addresses have all changed
 	// (journal/bugs/all-keys-changed.md). It is off because the genesis file names servers already. Give it if you run a mirror nearby, or
-	// those no longer answer. No gain was measured.
+	// those no longer answer.
 	flags.StringSliceVar(&h.Mirrors, "mirror", nil, "`address` of a mirror to try before those in the genesis file")
 	flags.DurationVar(&h.Timeout, "timeout", 15*time.Second, "how long to wait for the registry")
-	// --json only changes the form of the output. It is off because the usual reader is a person; give it in scripts. No gain was measured,
-	// and no journal entry discusses it.
+	// --json only changes the form of the output. Give it in scripts.
 	flags.BoolVar(&h.JSON, "json", false, "write results, errors and logs as JSON")
 
 	owning, reading, serving, governing := own.New(h), read.New(h), serve.New(h), govern.New(h)

@@ -17,7 +17,7 @@ import (
 )
 
 // showBugs is the variable that lets a marked test fail in the open. It is unset by default so that the suite passes while a bug is open;
-// set it to work on that bug. No gain was measured, and no journal entry discusses it.
+// set it to work on that bug.
 const showBugs = "ARK_SHOW_BUGS"
 
 // Expect marks the calling test as expected to fail, with output that contains the symptom. The name is the bug's name in

@@ -44,8 +44,7 @@ type Operator struct {
 
 // Log says what is logged, and how.
 type Log struct {
-	// Level only chooses how much is logged. Debug is off because it says much; turn it on to follow a fault. No gain was measured, and no
-	// journal entry discusses it.
+	// Level only chooses how much is logged. Debug is off because it says much; turn it on to follow a fault.
 	Level  slog.Level `toml:"level"`
 	Format string     `toml:"format"`
 }

@@ -329,8 +329,7 @@ The plan of a rescue that was called off would give up all writes since. So give
 	home.RegisterKeys(cmd, &keyFiles)
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
-	// there to sign. Give it while the parties compare fingerprints. No gain was measured; journal/rescue.md says why they should compare
-	// first, and does not discuss the flag.
+	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
 	return cmd
 }

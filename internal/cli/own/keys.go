@@ -75,7 +75,7 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 		},
 	}
 	// --remove lets a program read the key unattended. It is off because whoever copies the file then has the key. Give it when the key
-	// moves to a service, such as "ark updates". No gain was measured, and no journal entry discusses it.
+	// moves to a service, such as "ark updates".
 	cmd.Flags().BoolVar(&remove, "remove", false, "store the key without a passphrase")
 	return cmd
 }

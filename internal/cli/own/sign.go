@@ -42,7 +42,7 @@ names the first. That is noted in a .signed file beside the key, and in --home.`
 	}
 	home.RegisterKeys(cmd, &f.keyFiles)
 	// --review lets a draft be read with no risk of signing it. It is off because the command is there to sign, and shows the draft first
-	// anyway. Give it for a draft that somebody else has made. No gain was measured, and no journal entry discusses it.
+	// anyway. Give it for a draft that somebody else has made.
 	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
 	// --yes lets a script sign with no terminal. It is off because a thief who has one key needs only one careless signature. Give it only
 	// for a draft that has been reviewed. See journal/safe-defaults.md.

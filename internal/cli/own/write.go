@@ -28,8 +28,7 @@ type writeFlags struct {
 
 func (f *writeFlags) register(cmd *cobra.Command) {
 	f.registerSigning(cmd)
-	// --out only makes another copy of what the home keeps anyway. Give it to hand the certificate to somebody. No gain was measured, and
-	// no journal entry discusses it.
+	// --out only makes another copy of what the home keeps anyway. Give it to hand the certificate to somebody.
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "also write the certificate to this `file`")
 	cmd.MarkFlagsMutuallyExclusive("out", "propose")
 }
@@ -37,8 +36,7 @@ func (f *writeFlags) register(cmd *cobra.Command) {
 func (f *writeFlags) registerSigning(cmd *cobra.Command) {
 	home.RegisterKeys(cmd, &f.keyFiles)
 	// --propose lets a name's keys stay on other machines, or offline. It is off because the write then takes two more steps, "ark sign"
-	// and "ark submit". Give it for a cold key, or for an owner whose keys several people hold. No gain was measured, and no journal entry
-	// discusses it.
+	// and "ark submit". Give it for a cold key, or for an owner whose keys several people hold.
 	cmd.Flags().StringVar(&f.propose, "propose", "", "only write a draft to this `file`, for \"ark sign\" on other machines")
 }
 

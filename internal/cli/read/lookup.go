@@ -59,8 +59,7 @@ claimed a moment ago, it says so, and stops. A script gets that with --private.`
 	cmd.Flags().BoolVar(&f.allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "write the record's certificate to this `file`")
 	// --proof saves a lookup for somebody else to check, and --challenge shows them that it was made after they chose that text. They are
-	// off because the command has checked the lookup itself. Give both to prove to another who owns a name now. No gain was measured, and
-	// no journal entry discusses them.
+	// off because the command has checked the lookup itself. Give both to prove to another who owns a name now.
 	cmd.Flags().StringVar(&f.proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
 	cmd.Flags().StringVar(&f.challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
 	cmd.MarkFlagsMutuallyExclusive("proof", "allow-stale")

@@ -162,7 +162,7 @@ checkpoints conflict, which takes more than 4 liars.`,
 		},
 	}
 	// --links and --lanes only add tables to the output. They are off because those are long; give them to find a slow link or a seat that
-	// floods. No gain was measured, and no journal entry discusses them.
+	// floods.
 	cmd.Flags().BoolVar(&links, "links", false, "also show the round trip from each operator to each other")
 	cmd.Flags().BoolVar(&lanes, "lanes", false, "also show how much of each seat's lane waits at each operator")
 	return cmd

@@ -48,7 +48,7 @@ give the other party a text that they could not have foreseen, for their --chall
 		},
 	}
 	// --challenge keeps an old proof from passing for a new one. It is off because certificates, and lookups made without that text, then
-	// fail. Give it when you chose the text for somebody's "ark lookup --proof". No gain was measured, and no journal entry discusses it.
+	// fail. Give it when you chose the text for somebody's "ark lookup --proof".
 	cmd.Flags().StringVar(&challenge, "challenge", "", "fail unless the files hold only lookups that were made after this `text` was known")
 	// --offline needs no network. It is off because a seller's old certificate then passes. Give it to check what a name once was, and never
 	// who owns it. See journal/safe-defaults.md.

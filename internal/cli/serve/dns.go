@@ -53,8 +53,7 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5300", "`address` for UDP and TCP")
 	flags.StringVar(&f.key, "dnssec-key", "", "the gateway's key `file`, made if need be (default: in --home)")
 	// --anchor writes the files with which a resolver validates the gateway's answers. It is off because only the user knows where a
-	// resolver will look for them. Give it when one does. No gain was measured; journal/dns.md tries the resolvers' recipes, and does not
-	// discuss the flag.
+	// resolver will look for them. Give it when one does. journal/dns.md tries the resolvers' recipes.
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off

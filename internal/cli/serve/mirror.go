@@ -59,8 +59,7 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
 	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
 	// --tls-cert and --tls-key keep the web page from being altered on its way to a browser. They are off because they need a certificate.
-	// Give them to a public mirror that has no proxy to do that. No journal entry discusses them, and journal/mirrors-for-crowds.md notes
-	// that HTTPS was not measured.
+	// Give them to a public mirror that has no proxy to do that.
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "a PEM `file` with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("key", "warrant")
