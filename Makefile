@@ -4,13 +4,15 @@ RACE   := .ci/race -timeout 20m
 export PATH := $(PATH):/usr/sbin
 
 # These packages' tests read no real clock, and take every core that they can get.
-CLOCKLESS := ./cert/... ./seal/... ./internal/core/... ./internal/lab/sim/... ./internal/server/catchup/... ./internal/store/...
+CLOCKLESS := ./cert/... ./seal/... ./internal/core/... ./internal/lab/sim/... ./internal/layout/... ./internal/server/catchup/... ./internal/store/...
 # Most other tests start a registry, whose clients give up in real time. They run apart from those, and few at once. Left to
 # itself, go test would run as many packages as there are cores, and in each of them as many tests. See journal/steady.md.
 CLOCKED := $$(go list ./... | grep -vxF "$$(go list $(CLOCKLESS))")
 FEW     := $(shell echo -p $$(( $(CORES) < 16 ? 1 : $(CORES) / 8 )) -parallel $$(( $(CORES) < 4 ? $(CORES) : 4 )))
 
-.PHONY: build release test deps lint model test-go test-mutations test-race test-js test-python
+PARTS := deps lint model test-clockless test-clocked test-mutations test-race test-js test-python
+
+.PHONY: build release quick test test-go $(PARTS)
 .NOTPARALLEL:
 
 build:
@@ -20,7 +22,18 @@ build:
 release:
 	deploy/release/build
 
-test: deps lint model test-go test-mutations test-race test-js test-python
+# Catches most mistakes in under a minute. Run it after each change.
+quick:
+	.ci/quick
+
+# Runs the parts in turn until one fails, and then prints how long each took.
+test:
+	@for part in $(PARTS); do \
+		began=$$(date +%s); $(MAKE) --no-print-directory $$part; status=$$?; \
+		times="$$times $$part $$(( $$(date +%s) - began ))"; \
+		test $$status = 0 || break; \
+	done; \
+	printf '%-16s %5d s\n' $$times; exit $$status
 
 deps: js/node_modules/.package-lock.json
 	go mod download
@@ -40,8 +53,12 @@ lint:
 model:
 	spec/check
 
-test-go:
+test-go: test-clockless test-clocked
+
+test-clockless:
 	$(GOTEST) $(CLOCKLESS)
+
+test-clocked:
 	$(GOTEST) $(FEW) $(CLOCKED)
 
 # Breaks the core on purpose, one rule or mechanism at a time, and demands that a test notices.
@@ -53,8 +70,8 @@ test-race:
 	$(RACE) ./internal/lab/inproc
 	$(RACE) ./internal/store/ledger -run Warming
 	$(RACE) ./seal -run AtOnce
-	$(RACE) -short ./internal/server/catchup/... ./internal/store/wal/...
-	$(RACE) -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/server/mirror/...
+	$(RACE) -short ./internal/cli/spool/... ./internal/server/catchup/... ./internal/store/wal/...
+	$(RACE) -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/owner/... ./internal/server/mirror/...
 
 test-js:
 	cd js && npm test
