@@ -10,7 +10,7 @@ import (
 
 // Whoever has a quorum of an old roster's keys can make a branch that leaves the true chain of rosters there. Which branch a
 // Verifier is shown first is up to the attacker, so that must not decide what it believes. "Retired keys" in docs/protocol.md has
-// the rule, and docs/threat-model.md the proof that no rule does better.
+// the rule, and journal/impossible.md the proof that no rule does better.
 
 var (
 	// ErrRivalRoster means that a change is not the one already known for its version, and gives no reason to doubt that one.

@@ -1,4 +1,4 @@
-// Command arklab runs .ark registries with liars and faults, loads them, and checks their promises. See docs/benchmark.md.
+// Command arklab runs .ark registries with liars and faults, loads them, and checks their promises. See cmd/arklab/README.md.
 package main
 
 import (

@@ -110,7 +110,7 @@ const (
 	Folded = "1" // the rest
 )
 
-// A Report is the result of a run. docs/benchmark.md explains each field.
+// A Report is the result of a run. cmd/arklab/README.md explains each field.
 type Report struct {
 	Workload string   `json:"workload"`
 	Scale    float64  `json:"scale"`

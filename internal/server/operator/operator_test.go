@@ -35,7 +35,7 @@ func TestEventsGetAsMuchTimeAsTheLastTickTook(t *testing.T) {
 	})
 }
 
-// The rules and the link are those of the siege on one machine, in docs/benchmark.md.
+// The rules and the link are those of the siege on one machine, in cmd/arklab/README.md.
 func TestNarrowLanesAreNotKeptWarmForMoreThanTheirLinkCarries(t *testing.T) {
 	const peers, link = 12, 7_300_000
 	usual, narrow := roster.DefaultRules(), roster.Rules{ClaimBytes: 120_000, UpdateBytes: 15_000}

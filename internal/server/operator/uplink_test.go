@@ -61,7 +61,7 @@ func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request 
 }
 
 // Beside four silent liars every write waits for this operator's votes, and those wait behind whatever it sends to strangers. The first link is
-// that of the siege on one machine, in docs/benchmark.md. The second is narrower than the rules lead the operator to expect.
+// that of the siege on one machine, in cmd/arklab/README.md. The second is narrower than the rules lead the operator to expect.
 func TestStrangersCannotFillALinkThatSuitsTheRules(t *testing.T) {
 	for _, link := range []float64{7_300_000, 500_000} {
 		synctest.Test(t, func(t *testing.T) {
