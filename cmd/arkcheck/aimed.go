@@ -153,7 +153,7 @@ func (s *schedule) newKeyInBlackout() {
 	})
 }
 
-// rekeyLeader follows "A new key for the same operator" in docs/operating.md.
+// rekeyLeader follows "A new key for the same operator" in docs/recovery.md.
 func (s *schedule) rekeyLeader(and string, meanwhile func()) {
 	seat := s.leaders(1)[0]
 	s.note("give the leader %d a new key%s", seat, and)

@@ -29,7 +29,7 @@ func (a *App) RosterCommand() *cobra.Command {
 	submit.Flags().BoolVar(&a.own.Handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
 	return shell.Group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
 of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.
-docs/operating.md has the whole procedure.`,
+docs/recovery.md has the whole procedure.`,
 		a.rosterShowCommand(), a.rosterProposeCommand(), a.rosterAmendCommand(), sign, submit)
 }
 

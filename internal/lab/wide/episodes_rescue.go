@@ -28,7 +28,7 @@ func (s *script) rescueInChange() {
 	})
 }
 
-// followRescueRunbook does what docs/operating.md says, and leaves the operators ready to start. The liars take part as the honest
+// followRescueRunbook does what docs/recovery.md says, and leaves the operators ready to start. The liars take part as the honest
 // do. The mirrors, the gateways and the clients are told nothing.
 func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	e := event{Kind: kindRescue, Start: lostAt}

@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// changeRoster follows docs/operating.md: it submits a change, and waits until every shard is in a new epoch.
+// changeRoster follows docs/recovery.md: it submits a change, and waits until every shard is in a new epoch.
 func (s *script) changeRoster(draft func(*roster.Roster) (record.Content, error), meanwhile func()) bool {
 	present := s.observer.Verifier().Roster()
 	change := s.signOffline(get(draft(present)), present)

@@ -27,7 +27,7 @@ func (l *Load) Foremost(ctx context.Context) (foremost client.Status) {
 // Roster returns the newest roster that the observer knows.
 func (l *Load) Roster() *roster.Roster { return l.clients[Observer].Verifier().Roster() }
 
-// ChangeRoster submits a change until it is certified, calls meanwhile, and waits for a new epoch, as docs/operating.md says to.
+// ChangeRoster submits a change until it is certified, calls meanwhile, and waits for a new epoch, as docs/recovery.md says to.
 // Failing at either is recorded as a lack of progress.
 func (l *Load) ChangeRoster(ctx context.Context, change *record.Record, meanwhile func()) bool {
 	window := history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: change.Name, Note: "a change of roster"}
