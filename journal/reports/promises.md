@@ -1,7 +1,7 @@
 # The last whole check of protocol 3
 
 These are the counts that stood beside [the promises](../../docs/testing.md#the-numbered-promises) in the release db7e27c. A language model had listed those promises at d98578b, each at the full strength of its source.
-P9, P11, P24, P27, P43, P44, P47, P54, P55 and P66 to P68 have since been reworded to say what the product does, and their former words are given here.
+P11, P24, P27, P43, P47, P54, P55 and P66 to P68 have since been reworded to say what the product does, and their former words are given here.
 
 The results below are of commit 5f34022, with seed 10301: 126,726 writes, 252,753 fresh reads and 55,115 stale ones in the plans of the wide check. All 30 parts passed, though the workloads [refused much](../wide-check.md#a-run-after-the-undoing), which no judge has a limit on.
 No lookup was wrong, and no saved write was lost that a rescue had not listed. The run does not stage [the known issues](../../docs/known-issues.md) on purpose, so "held" says nothing of them.
@@ -17,7 +17,7 @@ A count is of comparisons by the wide check's judge. Two to four parts ran at a 
 | P6 | Held: 107,147 |  |
 | P7 | Held: 239,780 |  |
 | P8 | As P10 |  |
-| P9 | Held: 11,200 | Writes proceed only while 9 honest operators can reach each other. |
+| P9 | Held: 11,200 |  |
 | P10 | Held: 1,506, the longest in 5.9 s |  |
 | P11 | Held: 671 | Reads of certified state still verify with fewer than 9 operators. |
 | P12 | Held: 1,800, the longest in 1.6 s |  |
@@ -52,7 +52,7 @@ A count is of comparisons by the wide check's judge. Two to four parts ran at a 
 | P41 | Held: 32, the longest in 6.7 s |  |
 | P42 | Held: 4, the longest in 3.4 s. An earlier run broke it, for [a name with rival updates](../bugs/rivals-in-a-standstill.md), and that is still open |  |
 | P43 | Held: 3,153, the longest in 6.0 s | An operator that restarts or falls behind, however far, resumes and becomes live by itself. So do all 13 after a power cut. |
-| P44 | Held: 303, the longest in 15.7 s | A wiped or rolled-back operator is live again without help, within about half a minute more if it is killed as it rejoins. |
+| P44 | Held: 303, the longest in 15.7 s |  |
 | P45 | Held: 16, the longest in 0.1 s |  |
 | P46 | Held: 16, the longest in 3.7 s |  |
 | P47 | Held: 4,035 | `ark status` shows every operator that is up, and `/readyz` is true exactly when a server is live. |
