@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,7 +84,9 @@ func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
 			<-asked
 			cancel()
 		}()
-		_, err := c.Claim(impatient, "a.ark", sole(alice), nil, alice)
+		// Only a key that always signs alike leaves a winner in need of a lookup.
+		seed := alice.Seed()
+		_, err := c.Claim(impatient, "a.ark", sole(alice), nil, must(record.NewSigner(ed25519.NewKeyFromSeed(seed[:]))))
 		if _, refused := errors.AsType[*client.RefusedError](err); refused || !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Fatal(err)
 		}
