@@ -5,10 +5,12 @@ import codecs
 import json
 import sys
 from pathlib import Path
+from typing import Any
 
 from .files import CERTIFICATE, LOOKUP, check_file, hand_over
 from .genesis import read_genesis
 from .live import look_up, look_up_stale
+from .registry import Registry
 from .verdicts import Rejected, require
 from .wire import NAME
 
@@ -26,6 +28,21 @@ def describe_block(kind, block):
     if kind == LOOKUP:
         return {"was": describe(block.name, block.answer.items[0].record), "nonce": block.nonce.hex()}
     return {"convicts": block.headers[0].seat}
+
+
+def check_owners(registry: Registry, blocks: list[tuple[str, Any]]) -> None:
+    """A certificate stays valid after its name is sold, so each name must still have the owner that the file shows."""
+    def owner(record: Any) -> tuple[int, list[bytes]]:
+        return (record.threshold, list(record.keys)) if record else (0, [])
+
+    shown = [(block.record.name, block.record) for kind, block in blocks if kind == CERTIFICATE]
+    shown += [(block.name, block.answer.items[0].record) for kind, block in blocks if kind == LOOKUP]
+    try:
+        newest = {name: look_up(registry, name) for name in dict(shown)}
+    except ConnectionError as error:
+        raise ConnectionError(f"only a lookup shows who owns a name now; to check what it once was, add --offline: {error}") from error
+    for name, record in shown:
+        require(owner(record) == owner(newest[name]), f"the owner of {name.decode()} has changed since, so this is no proof of who owns it")
 
 
 def read(path, limit=384 << 20):
@@ -47,7 +64,11 @@ def main():
     # --stale still shows a record while fewer than 9 operators answer. It is off because that record may name a former owner. Give it in an
     # outage, when an old answer is better than none. No gain was measured; see journal/bugs/stale-between-keys.md.
     lookup.add_argument("--stale", action="store_true", help="for an outage: show a certified record that is not proven fresh")
-    commands.add_parser("verify").add_argument("file", type=Path)
+    verify = commands.add_parser("verify")
+    verify.add_argument("file", type=Path)
+    # --offline needs no network. It is off because a seller's old certificate then passes. Give it to check what a name once was, and never
+    # who owns it. See journal/safe-defaults.md.
+    verify.add_argument("--offline", action="store_true", help="do not look the names up, so that a former owner's certificate passes too")
     args = parser.parse_args()
     if args.command == "lookup" and not NAME.fullmatch(args.name):
         parser.error("the name is not canonical")
@@ -61,7 +82,11 @@ def main():
         elif args.command == "lookup":
             results = [{"fresh": describe(args.name, look_up(registry, args.name))}]
         else:
-            results = [describe_block(*block) for block in check_file(registry, read(args.file).decode("latin-1"))]
+            text = read(args.file).decode("latin-1")
+            if not args.offline:
+                check_owners(registry, check_file(registry, text))
+            # The lookups may have brought a change of roster that retires the file's signers.
+            results = [describe_block(*block) for block in check_file(registry, text)]
         require(results, "the file proves nothing")
     except (Rejected, OSError) as error:
         sys.exit(f"arkverify: {error}")

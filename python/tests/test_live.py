@@ -90,8 +90,25 @@ class Live(unittest.TestCase):
         self.ark("lookup", "nobody", "--proof=absent.proof", allowing=NO_OWNER)
         expected = {f"{self.name}.cert": ("certified", 1), "newest.cert": ("certified", 2), "present.proof": ("was", 2), "absent.proof": ("was", 0)}
         for file, (kind, version) in expected.items():
-            [result] = self.arkverify("verify", self.dir / file)
+            [result] = self.arkverify("verify", "--offline", self.dir / file)
             self.assertEqual(result[kind]["version"], version, file)
+            self.assertEqual(until(lambda: self.arkverify("verify", self.dir / file)), [result])
+
+    def test_a_former_owners_certificate_passes_only_offline(self):
+        name = self.claim_a_name()
+        certificate = self.dir / f"{name}.cert"
+        until(lambda: self.arkverify("verify", certificate))
+        self.ark("keygen", "buyer.key")
+        self.ark("transfer", name, "--to=buyer.pub", "--yes")
+        command = [sys.executable, "-m", "arkverify", self.genesis, "verify", certificate]
+
+        def is_superseded():
+            done = subprocess.run(command, cwd=ROOT / "python", capture_output=True, text=True)
+            self.assertEqual((done.returncode, done.stdout), (1, ""))
+            return "has changed since" in done.stderr
+
+        until(is_superseded)
+        self.assertEqual(len(self.arkverify("verify", "--offline", certificate)), 1)
 
     def test_evidence_convicts_only_liars(self):
         def gathered():
