@@ -17,6 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 const (
@@ -35,11 +36,24 @@ type Certificate struct {
 
 // LoadCertificate reads two PEM files.
 func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := loadPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("the TLS certificate: %w", err)
 	}
 	return &Certificate{certFile: certFile, keyFile: keyFile, pair: &pair}, nil
+}
+
+// loadPair is tls.LoadX509KeyPair, which would read a file of any size.
+func loadPair(certFile, keyFile string) (tls.Certificate, error) {
+	chain, err := files.ReadText(certFile, files.MaxSmall)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := files.ReadText(keyFile, files.MaxSmall)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(chain, key)
 }
 
 // Current is a tls.Config.GetCertificate. It keeps the last good pair while the two files do not match, as happens in the
@@ -49,7 +63,7 @@ func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	defer c.mu.Unlock()
 	if time.Since(c.read) > time.Second {
 		c.read = time.Now()
-		if pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile); err == nil {
+		if pair, err := loadPair(c.certFile, c.keyFile); err == nil {
 			c.pair = &pair
 		}
 	}

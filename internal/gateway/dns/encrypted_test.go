@@ -8,10 +8,12 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +22,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // selfSigned returns a certificate for a host, followed by its key.
@@ -85,4 +88,16 @@ func TestTLSAndHTTPS(t *testing.T) {
 			return conn.ConnectionState().PeerCertificates[0].DNSNames[0] == "renewed.test"
 		})
 	})
+}
+
+func TestAKeyFilePastItsLimitIsNotRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "image")
+	must(0, os.WriteFile(path, make([]byte, files.MaxSmall+1), 0o600))
+	_, ofKey := LoadKey(path)
+	_, ofCertificate := LoadCertificate(path, path)
+	for _, err := range []error{ofKey, ofCertificate} {
+		if !errors.As(err, new(*files.TooLargeError)) {
+			t.Error(err)
+		}
+	}
 }
