@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -129,46 +127,35 @@ func explainRecords(err error) error {
 	return exit.Errorf(exit.Usage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", shell.Printable(err.Error()))
 }
 
-// serverPatience bounds the wait in checkServers, since a draft may be written on a machine that is offline.
-const serverPatience = 5 * time.Second
+// draftPatience bounds a draft's wait in checkServers, since it may be written on a machine that is offline.
+const draftPatience = 5 * time.Second
 
 // checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
-// this one. It looks up only the servers' names, which the data is about to make public.
-func (a *App) checkServers(ctx context.Context, name string, before, data []byte) error {
-	old := zone.ServersInOtherNames(name, before)
-	hosts := slices.DeleteFunc(zone.ServersInOtherNames(name, data), func(host string) bool { return slices.Contains(old, host) })
+// this one. It looks up only the servers' names, which the data is about to make public. Only a draft goes on without an answer.
+func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
+	hosts := zone.NewServers(name, before, data)
 	if len(hosts) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, serverPatience))
+	patience := a.Timeout
+	if f.propose != "" {
+		patience = min(patience, draftPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var unowned error
 	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
-		for _, host := range hosts {
-			other := zone.Registered(host)
-			if _, err := record.Readable(other); err != nil {
-				unowned = fmt.Errorf("the name server %s cannot exist: %w", host, err)
-				return nil
-			}
-			found, err := c.Lookup(ctx, other)
-			switch {
-			case err != nil:
-				return err
-			case found.Record == nil || found.Record.Owner.IsNobody():
-				unowned = fmt.Errorf("the name server %s is in %s, which has no owner. Whoever claims that would answer for %s.\n"+
-					"Correct the server's name, or claim %[2]s first, and soon: this lookup has shown it to the operators", host, other, name)
-				return nil
-			}
-			if err := zone.CheckServer(other, found.Record.Data, host); err != nil {
-				a.Notef("warning: %v, so it cannot be asked until it has one", err)
-			}
+		warnings, err := zone.CheckServerOwners(ctx, c, hosts)
+		if a.warnOfRecords(warnings); err != nil {
+			return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
 		}
 		return nil
 	})
-	if unowned != nil {
-		return exit.Errorf(exit.Usage, "nothing was written, since %w", unowned)
-	} else if err != nil {
-		a.Notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s: %v", strings.Join(hosts, ", "), name, err)
+	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
+		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect the server's name, or claim its name first, and soon: a lookup shows it to the operators.", unowned)
 	}
-	return nil
+	if err != nil && f.propose != "" {
+		a.Notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s", strings.Join(hosts, ", "), name)
+		return nil
+	}
+	return err
 }

@@ -73,3 +73,30 @@ func TestADelegationToANameThatAnybodyCouldClaimIsRefused(t *testing.T) {
 		t.Error(output)
 	}
 }
+
+func TestAFileWhoseRecordsAllNeedMendingIsNotTakenForAnEmptyOne(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ TXT first")
+	for file, want := range map[string]string{
+		"; ours\r@ A 192.0.2.1\r":           "; ours\n@ A 192.0.2.1\n",
+		"$ORIGIN .\nshop.ark A 192.0.2.2\n": "$ORIGIN .\nshop.ark. A 192.0.2.2\n",
+		"@\u00a0A\u00a0192.0.2.3\n":         "@ A 192.0.2.3\n",
+	} {
+		clitest.Must(0, os.WriteFile(u.File("zone"), []byte(file), 0o600))
+		if u.Want(exit.OK, "set", "shop", "--file", u.File("zone")); dataOf(u, "shop.ark") != want {
+			t.Errorf("%q is saved as %q", file, dataOf(u, "shop.ark"))
+		}
+	}
+}
+
+func TestOnlyADraftGoesOnIfItsNameServersOwnerCannotBeLookedUp(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Cluster.Stop(0, 1, 2, 3)
+	claim := []string{"claim", "shop", "@ NS ns.host.ark.", "--timeout", "100ms"}
+	if output := u.Want(exit.Unavailable, claim...); !strings.Contains(output, "host.ark") {
+		t.Error(output)
+	}
+	if output := u.Want(exit.OK, append(claim, "--key", u.File("owner.key"), "--propose", u.File("draft.json"))...); !strings.Contains(output, "could not check") {
+		t.Error(output)
+	}
+}

@@ -62,7 +62,6 @@ func TestANameIsNotTransferredToAKeyThatNobodyIsKnownToHold(t *testing.T) {
 	}
 	clitest.Must(0, os.Remove(u.File("lost.key")))
 	clitest.Must(0, os.WriteFile(u.File("replaced.key"), clitest.Must(os.ReadFile(u.File("bob.key"))), 0o600))
-	clitest.Must(keyfile.GenerateEncrypted(u.File("locked.key"), func(string) (string, error) { return "secret", nil }))
 	bob, lost := u.File("bob.pub"), u.File("lost.pub")
 
 	for _, to := range [][]string{
@@ -78,7 +77,7 @@ func TestANameIsNotTransferredToAKeyThatNobodyIsKnownToHold(t *testing.T) {
 	mine := clitest.Must(keyfile.Public(u.File("owner.pub"))).Checksummed()
 	u.Want(exit.OK, "transfer", "shop", "--yes", "--to", mine+","+lost, "--threshold", "1")
 	u.Want(exit.OK, "transfer", "shop", "--yes", "--to", bob)
-	u.Want(exit.OK, "transfer", "shop", "--key", u.File("bob.key"), "--to", u.File("locked.pub"), "--propose", u.File("draft.json"))
+	u.Want(exit.OK, "transfer", "shop", "--key", u.File("bob.key"), "--to", u.File("owner.pub"), "--propose", u.File("draft.json"))
 	u.Want(exit.OK, "transfer", "shop", "--key", u.File("bob.key"), "--yes", "--to", lost, "--unproven")
 	u.WantVersion(u.Cluster.Client(), 4)
 }

@@ -133,7 +133,7 @@ func (a *App) ClaimCommand() *cobra.Command {
 			if f.released && f.propose == "" {
 				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
-			if err := a.checkServers(cmd.Context(), ch.Name, nil, ch.Data); err != nil {
+			if err := a.checkServers(cmd.Context(), &f.writeFlags, ch.Name, nil, ch.Data); err != nil {
 				return err
 			}
 			if at != "" {
@@ -186,7 +186,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := a.checkServers(cmd.Context(), ch.Name, nil, ch.Data); err != nil {
+			if err := a.checkServers(cmd.Context(), &f, ch.Name, nil, ch.Data); err != nil {
 				return err
 			}
 			if !empty && data.file != os.DevNull { // Nobody names that file by accident.
@@ -216,6 +216,9 @@ func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 	hasFile := f.file != "" || f.imported != ""
 	if hasFile {
 		data = f.inFile // Lines that were typed beside the file must not hide that it is empty.
+	}
+	if f.file != "" && !f.raw { // By the letter, a file with other line ends or curly quotes may have no records.
+		data, _, _ = zone.Mend(from.Name, nil, data)
 	}
 	switch {
 	case isBlank(data) && !isBlank(from.Data):

@@ -101,7 +101,7 @@ func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 			if err := a.checkData(name, from.Data, data); err != nil {
 				return nil, err
 			}
-			return data, a.checkServers(cmd.Context(), name, from.Data, data)
+			return data, a.checkServers(cmd.Context(), &f, name, from.Data, data)
 		}
 		return a.write(cmd.Context(), &f, ch)
 	}
@@ -174,7 +174,7 @@ func (a *App) edit(ctx context.Context, f *writeFlags, name string) error {
 		if data, err = a.mendData(name, from.Data, data); err != nil {
 			return nil, err
 		}
-		return data, a.checkServers(ctx, name, from.Data, data)
+		return data, a.checkServers(ctx, f, name, from.Data, data)
 	}
 	err := a.write(ctx, f, ch)
 	if err != nil && path != "" && !emptied {

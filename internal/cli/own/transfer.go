@@ -33,7 +33,7 @@ func (a *App) TransferCommand() *cobra.Command {
 		Long: `Hand a name, with its data, to a new owner. Only the new owner can hand it back, so this shows what
 will happen, and asks. The recipient runs "ark request", and you name that file with --request, which
 proves that their keys work. --to is for keys that are at hand: named with --key, in your SSH agent,
-or in a file beside their .pub file.` + handoverHelp + rerunHelp,
+or in a file beside their .pub file, whose passphrase is then asked for.` + handoverHelp + rerunHelp,
 		Example: "  ark transfer example --request example.request\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -78,9 +78,17 @@ func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 	if err != nil {
 		return recipient, false, err
 	}
-	atHand := record.PublicKeys(signers)
-	for _, arg := range append(slices.Clone(to.keys), keyfile.PublicPath(a.DefaultKey())) {
-		if key, err := keyfile.Public(arg); err == nil && isAtHand(key, arg) {
+	atHand, args := record.PublicKeys(signers), append(slices.Clone(to.keys), keyfile.PublicPath(a.DefaultKey()))
+	for _, arg := range args {
+		if key, err := keyfile.Public(arg); err == nil && isAtHand(key, arg, keepLocked) {
+			atHand = append(atHand, key)
+		}
+	}
+	// An encrypted file does not show which key it holds, and its passphrase may be forgotten. So it counts only once it has been opened.
+	for _, arg := range args {
+		key, err := keyfile.Public(arg)
+		isNeeded := err == nil && slices.Contains(recipient.Keys, key) && !slices.Contains(atHand, key) && !recipient.CanSign(atHand)
+		if isNeeded && !allowUnproven && isAtHand(key, arg, a.AskPassphrase) {
 			atHand = append(atHand, key)
 		}
 	}
@@ -89,24 +97,18 @@ func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 	}
 	if !allowUnproven {
 		return recipient, true, exit.Errorf(exit.Usage, "nothing was written, since nothing here shows that the new owner can sign, and a name that goes to a lost key is gone.\n"+
-			"Have the recipient run \"ark request\", and name that file with --request. If you have tested the keys yourself, add --unproven.")
+			"Have the recipient run \"ark request\", and name that file with --request. A key here counts only if its passphrase opens it.\nIf you have tested the keys yourself, add --unproven.")
 	}
 	return recipient, true, nil
 }
 
-var errLocked = errors.New("the key has a passphrase")
+func keepLocked(string) (string, error) { return "", errors.New("the key has a passphrase") }
 
 // isAtHand reports whether the private half of a key, which was read from a path, is in that file, beside it, or in the SSH agent.
-// A file with a passphrase is not opened: it is taken for the key of the .pub file that was written with it.
-func isAtHand(key record.PublicKey, path string) bool {
+func isAtHand(key record.PublicKey, path string, ask keyfile.Prompt) bool {
 	stem := strings.TrimSuffix(path, ".pub")
-	return slices.ContainsFunc([]string{path, stem + ".key", stem}, func(candidate string) bool {
-		locked := false
-		signer, err := keyfile.Open(candidate, func(string) (string, error) { locked = true; return "", errLocked })
-		if locked {
-			public, err := keyfile.Public(candidate) // An SSH key shows its public half without the passphrase.
-			return err != nil || public == key
-		}
+	return slices.ContainsFunc(slices.Compact([]string{path, stem, stem + ".key"}), func(candidate string) bool {
+		signer, err := keyfile.Open(candidate, ask)
 		return err == nil && signer.Public() == key
 	})
 }

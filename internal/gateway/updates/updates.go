@@ -285,13 +285,7 @@ func (s *Server) save(ctx context.Context, u *update) error {
 
 // checkServers refuses a delegation to a server in a .ark name that anybody could claim.
 func (s *Server) checkServers(ctx context.Context, hosts []string) error {
-	warnings, err := zone.CheckServerOwners(hosts, func(name string) (*record.Record, error) {
-		found, err := s.cfg.Registry.Lookup(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		return found.Record, nil
-	})
+	warnings, err := zone.CheckServerOwners(ctx, s.cfg.Registry, hosts)
 	for _, warning := range warnings {
 		s.cfg.Log.Warn("a delegation may not work", "why", warning)
 	}

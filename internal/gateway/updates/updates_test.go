@@ -174,6 +174,7 @@ func TestNsupdate(t *testing.T) {
 		{"all", "add X.A.ark 5 MX 1 Mail.A.ark", base + "x 5 MX 1 mail.a.ark.\n"},
 		{"all", `add x.a.ark 5 TXT "a;\"(\010$" b`, base + `x 5 TXT "a;\"(\010$" "b"` + "\n"},
 		{"all", `add *.a.ark 5 TYPE4000 \# 2 beef`, base + `* 5 TYPE4000 \# 2 beef` + "\n"},
+		{"all", `add x.a.ark 5 TYPE4000 \# 0`, base + `x 5 TYPE4000 \# 0` + "\n"},
 		{"all", "add www.a.ark 60 A 192.0.2.2", base},
 		{"all", "add www.a.ark 9 A 192.0.2.3", top + alias + "www 9 A 192.0.2.1\nwww 9 A 192.0.2.2 ; spare\nwww 9 A 192.0.2.3\n"},
 		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2 ; spare\n"},

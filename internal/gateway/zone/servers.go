@@ -1,11 +1,13 @@
 package zone
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -46,21 +48,26 @@ func (e *UnownedError) Error() string {
 	return fmt.Sprintf("the name server %s cannot exist, since nobody can claim %s", e.Host, Registered(e.Host))
 }
 
+// A Registry makes verified lookups. It is a *client.Client.
+type Registry interface {
+	Lookup(ctx context.Context, name string) (*client.Result, error)
+}
+
 // CheckServerOwners returns an *UnownedError for the first of some hosts that nobody owns, and a warning for each that has no address.
-// lookup returns a name's newest record, or nil if it was never claimed. Its error is passed on.
-func CheckServerOwners(hosts []string, lookup func(name string) (*record.Record, error)) (warnings []string, _ error) {
+// Any other error is that of a lookup.
+func CheckServerOwners(ctx context.Context, registry Registry, hosts []string) (warnings []string, _ error) {
 	for _, host := range hosts {
 		other := Registered(host)
 		if !record.WellSpelt(other) {
 			return warnings, &UnownedError{host}
 		}
-		newest, err := lookup(other)
+		found, err := registry.Lookup(ctx, other)
 		if err != nil {
 			return warnings, fmt.Errorf("%s, which has the name server %s, cannot be read: %w", other, host, err)
-		} else if newest.Free() {
+		} else if found.Record.Free() {
 			return warnings, &UnownedError{host}
 		}
-		if err := CheckServer(other, newest.Data, host); err != nil {
+		if err := CheckServer(other, found.Record.Data, host); err != nil {
 			warnings = append(warnings, err.Error()+", so it cannot be asked until it has one")
 		}
 	}
