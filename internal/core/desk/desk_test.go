@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
@@ -128,10 +129,11 @@ func TestASeatSendsNothingWhileItsOwnBundleWaitsForTheRoad(t *testing.T) {
 func TestOneSourceGetsHalfTheRoomUntilNineHaveStoredItsBundles(t *testing.T) {
 	r, greedy, modest := newRig(t), new(client), new(client)
 	claim, taken := r.Claim("example"), -1
+	r.QueueAim = time.Hour // so that the room keeps its size while these claims queue
 	for ; len(greedy.refusals) == 0; taken++ {
 		r.submit(greedy, r.sealer.Seal(claim))
 	}
-	if want := r.desk.capacity(lanes.Claims, r.Room) / 2 / seal.SignatureCost; taken != want {
+	if want := r.desk.roomFor(lanes.Claims) / 2 / seal.SignatureCost; taken != want {
 		t.Fatalf("one source had room for %d claims, and should have had it for %d", taken, want)
 	}
 	if r.submit(modest, r.sealer.Seal(claim)); len(modest.refusals) > 0 {
@@ -146,6 +148,24 @@ func TestOneSourceGetsHalfTheRoomUntilNineHaveStoredItsBundles(t *testing.T) {
 	r.bundled()
 	if r.submit(greedy, r.sealer.Seal(claim)); len(greedy.refusals) != 2 {
 		t.Fatalf("the room should have come back with the ninth receipt, and no sooner; the refusals are %v", greedy.refusals)
+	}
+}
+
+// The seat's own lane is held up here, as it is by a full road, and the window is wide.
+func TestTheRoomFollowsTheRateAtWhichItsQueueMoves(t *testing.T) {
+	r := newRig(t)
+	claim, late := r.Claim("example"), new(client)
+	for range 1000 {
+		r.submit(new(client), r.sealer.Seal(claim))
+	}
+	r.Pass(r.QueueAim)
+	if r.submit(late, r.sealer.Seal(claim)); len(late.refusals) > 0 {
+		t.Fatal("a short wait had a claim refused")
+	}
+	r.Pass(r.Room)
+	r.bundled()
+	if r.submit(late, r.sealer.Seal(claim)); len(late.refusals) == 0 {
+		t.Fatal("a claim was let into a queue that would take seconds to drain")
 	}
 }
 

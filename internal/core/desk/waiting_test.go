@@ -63,7 +63,7 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 			for range 5 {
 				r.bundled()
 			}
-			if r.Counters.Bundled != uint64(len(updates)/2) || len(c.refusals) > 0 {
+			if r.Counters.Bundled != uint64((len(updates)+1)/2) || len(c.refusals) > 0 {
 				t.Fatalf("of %d updates, %d were bundled and %d refused", len(updates), r.Counters.Bundled, len(c.refusals))
 			}
 			if r.carry(); r.carry() != uint64(len(updates)) {
@@ -73,11 +73,17 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	}
 }
 
-// Owners ask for a quarter of the lane, and one operator that a quorum needs is slow for three seconds, so that no bundle gets nine receipts.
-func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment(t *testing.T) {
+func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment(t *testing.T) { stallUpdates(t, 40) }
+
+func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds(t *testing.T) {
 	knownbug.Expect(t, "updates-refused-in-a-stall", "were refused, though the lane")
+	stallUpdates(t, 75)
+}
+
+// stallUpdates has owners ask for a quarter of the lane, while one operator that a quorum needs is slow for some turns of 80 ms, so that no
+// bundle gets nine receipts.
+func stallUpdates(t *testing.T, turns int) {
 	r := newRig(t)
-	const turns = 40
 	perTurn := r.desk.capacity(lanes.Updates, 4*r.BundleEvery) / seal.SignatureCost / 4
 	updates, owners := make([]*record.Record, turns*perTurn), make([]client, turns*perTurn)
 	for i := range updates {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
 )
@@ -46,16 +47,41 @@ func besiegeNarrowWindows(t *testing.T, mob mobster, size int, script func(w *wo
 }
 
 // A mob with the smallest envelopes cannot be told from a crowd, so honest claims get in by chance. A larger one that has got in must
-// then be bundled, and not make way for the mob's next.
+// then be bundled, and not make way for the mob's next. So claims are offered until ten have got in, and none is offered again.
 func TestAttackByDisplacingEveryLargerClaim(t *testing.T) {
 	besiegeNarrowWindows(t, 200, seal.SignatureCost, func(w *world) {
-		for range 10 {
+		var taken []*applicant
+		for tries := 0; len(taken) < 10; tries++ {
+			w.assume(tries < 5000)
 			content := w.content(w.coin(0), nil)
 			content.Data = make([]byte, 2000)
-			w.insistAt(w.referee.meet(must(content.Sign(w.cast.id, nil, w.cast.owners...)), true), w.honest())
+			a, m, e := new(applicant), oneOf(w, w.serving()...), w.seal(w.referee.meet(must(content.Sign(w.cast.id, nil, w.cast.owners...)), true))
+			m.turn(0, func() {
+				if m.node.Submit(a, []seal.Envelope{e}, nil); a.refusals == 0 {
+					taken = append(taken, a)
+				}
+			})
+			w.pass(w.upTo(40 * ms))
 		}
-		w.await(w.unanswered)
+		w.pass(w.limits.RequestLife)
+		if slices.ContainsFunc(taken, func(a *applicant) bool { return a.refusals > 0 || a.outcomes == 0 }) {
+			w.violate("a claim that had got in was not certified")
+		}
 	})
+}
+
+// An applicant is a source of one claim, and counts what it is told.
+type applicant struct{ refusals, outcomes int }
+
+func (a *applicant) Source() desk.Source { return a }
+
+func (a *applicant) Send(m wire.Message) {
+	switch m.(type) {
+	case *wire.Refusal:
+		a.refusals++
+	case *wire.Outcome:
+		a.outcomes++
+	}
 }
 
 // The liar has been sent the claims too, and shows them to each operator in a bundle that no other has. They must still be given room
