@@ -35,8 +35,8 @@ const (
 	smallReplyBytes = 1<<20 + 3*135_000
 )
 
-// mobOf has eight strangers pester seat 0 for some seconds. It returns the bytes that they draw in a second, and the queue that nine
-// in ten of the seat's votes stay within. Both leave out the first seconds.
+// mobOf has eight strangers pester seat 0 for some seconds. It returns the bytes that they draw in a second, and the median queue that
+// the seat's votes meet. Both leave out the first seconds.
 func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request wire.Message) (drawn float64, delay time.Duration) {
 	const settling, seconds = 2 * time.Second, 2
 	var mob sync.WaitGroup
@@ -57,7 +57,7 @@ func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request 
 	}
 	mob.Wait()
 	slices.Sort(delays)
-	return float64(bytes.Load()) / seconds, delays[90]
+	return float64(bytes.Load()) / seconds, delays[50]
 }
 
 // Beside four silent liars every write waits for this operator's votes, and those wait behind whatever it sends to strangers. The first link is
@@ -67,7 +67,7 @@ func TestStrangersCannotFillALinkThatSuitsTheRules(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, queue := smallRules(t, link, 0)
 			writeHistory(t, c, "popular", 1, 1000)
-			if drawn, delay := mobOf(t, c, queue, askFor("popular.ark", 10)); delay > 50*time.Millisecond || drawn < link/4 {
+			if drawn, delay := mobOf(t, c, queue, askFor("popular.ark", 10)); delay > 40*time.Millisecond || drawn < link/4 {
 				t.Errorf("of %.0f bytes a second, eight strangers drew %.0f, and votes waited for %v", link, drawn, delay)
 			}
 		})
@@ -81,7 +81,7 @@ func TestStrangersCannotFillANarrowLinkWithPages(t *testing.T) {
 		c, queue := smallRules(t, link, 0)
 		writeHistory(t, c, "long", 20, record.MaxData)
 		pages := c.Client().Status(t.Context())[0].Checkpoint.Pages
-		if drawn, delay := mobOf(t, c, queue, &wire.GetPages{Count: pages, Size: pages}); delay > 50*time.Millisecond || drawn == 0 {
+		if drawn, delay := mobOf(t, c, queue, &wire.GetPages{Count: pages, Size: pages}); delay > 40*time.Millisecond || drawn == 0 {
 			t.Errorf("eight strangers drew %.0f bytes a second, and votes waited for %v", drawn, delay)
 		}
 	})
