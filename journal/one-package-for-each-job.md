@@ -1,0 +1,41 @@
+# One package for each job, and a quick check
+
+## The command line
+
+**The problem.** A design review counted 189 methods on one type, `cli.app`, which served owners, readers, server operators and governors.
+Any of them could reach any other, so nothing said where a new line belonged.
+
+**What was chosen.** The review proposed `own`, `serve` and `govern` over one shell. A graph of which file used which name showed two more seams.
+The commands that read share only the home's notes with those that write, so they are `read`. One shell would have had 58 methods, so output
+(`shell`, 27) is apart from the home directory (`home`, 31). The four types of commands have 24 to 44 methods each. `govern` imports `own` and
+`serve`, since a change of roster is a draft, and a rescue opens an operator's directory.
+
+The tests could have stayed in the root package, which needs no harness to be exported. That would have exported some 30 names for tests alone. So the
+tests are beside their code, and each package gives `clitest` the whole tree of commands from an external test file, which avoids an import cycle.
+
+**What went wrong.** The declarations were moved by a program, which made two faults that compiled:
+
+- Exporting the fields `key` and `genesis` of an operator's setup hid the paths `Key` and `Genesis` of the configuration that it embeds. Two messages
+  would have formatted the private key in place of its path. Other uses failed to compile, which led to a search for every hidden name.
+- `ark sign` copied the `app` to print a draft on standard error. The copy then shared its shell, so the result went there too. A script test found it.
+
+The names of the 144 tests and the help of all 62 commands were the same before and after.
+
+**Durable files.** The DNS gateway's key is written by `files`, and `files` and `disk` share one way to sync a directory. `disk.WriteFile` stays: it works
+through the interface behind which the tests put faults, in a directory that one process has locked.
+
+## The layout as a test
+
+`internal/layout` reads the table in ARCHITECTURE.md. A list in the test would have been simpler, but the table had already drifted: `cmd/arkcheck`
+stood below packages that it imports, and six packages and the model had no row. The check of the core goes by names and not by types, so it
+would miss a method that reads the clock, such as `wire.Age.Time`.
+
+## make quick
+
+The first version had the fast unit tests, 49 seeds and one scenario for each subject. It took 99 s of processor time. Its tests of the core,
+the simulator, the client and the servers were tried on every eighth mutation of the simulator's list, and caught only 6 of the first 15. So the scenarios
+that judge a mutation and take under a second were added. With them it runs the judge of 97 of the 188 mutations. The seeds judge another 40, and may need
+more than 49 to catch one. That is a count, and the mutations were not run again.
+
+It then took 121 s of processor time with a warm build cache and `-count=1`, in one run. That was 60 s by the clock on four cores, which it shared with
+other work on a machine with a load average near 300.
