@@ -89,7 +89,7 @@ func (r *rush) mustKeepQueuesShort(limit time.Duration) {
 
 // Updates and lookups wait in that queue too.
 func TestRushKeepsTheQueueOnAFullLinkShort(t *testing.T) {
-	playRush(t, followers, func(r *rush) { r.mustKeepQueuesShort(250 * ms) })
+	playRush(t, followers, func(r *rush) { r.mustKeepQueuesShort(160 * ms) })
 }
 
 // The liars give every receipt and endorsement at once, so only the log waits for the slow operator.

@@ -17,10 +17,17 @@ type mobster int
 func (m mobster) Source() desk.Source { return m }
 func (m mobster) Send(wire.Message)   {}
 
+// withNarrowWindows has the seats allow a claim only 1.2 s, although an operator is 900 ms away and back. They then keep their windows as narrow as
+// a full link would make them.
+func withNarrowWindows(s setting) setting {
+	s.limits.FinishWithin, s.limits.FetchAfter = 600*ms, 700*ms
+	return s
+}
+
 // One honest operator is far away, and the liars are silent, so the windows are narrow. Twenty of the largest envelopes then fill a
 // desk. A mob of 64 brings such envelopes to every desk, and must not keep out those who ask for less.
 func TestAttackByAMobOnNarrowWindows(t *testing.T) {
-	s := usual(13, followers)
+	s := withNarrowWindows(usual(13, followers))
 	s.segment = 0
 	play(t, s, func(w *world) {
 		w.adversary.silence()

@@ -14,7 +14,7 @@ import (
 // besiegeNarrowWindows plays a script while one honest operator is far away, the liar is silent, and a mob keeps every desk full of
 // envelopes of some size. The lanes are a quarter of the usual, and so the mob stands for one that is four times as large.
 func besiegeNarrowWindows(t *testing.T, mob mobster, size int, script func(w *world)) {
-	s := usual(4, setOf(3))
+	s := withNarrowWindows(usual(4, setOf(3)))
 	s.segment = 0
 	s.rules.ClaimBytes /= 4
 	play(t, s, func(w *world) {
