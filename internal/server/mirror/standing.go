@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -14,7 +15,7 @@ const reviewEvery, stampEvery = time.Second, time.Minute
 
 var stampFormat = disk.Format{Kind: "ledger-stamp", Version: 1}
 
-// A stamp says that the ledger was up to date at some time. The registry has no clock, so without one a server that starts during an
+// A stamp says that the ledger was up to date at some time. Without one, a server that starts during an
 // outage could not tell its readers whether its disk is a minute old or a year.
 type stamp struct{ checkpoint, unix uint64 }
 
@@ -53,6 +54,16 @@ func (s *Service) keepStanding(ctx context.Context) {
 func (s *Service) Standing() (current time.Time, unfit error) {
 	s.followRoster()
 	return s.lookout.review()
+}
+
+// Greeting returns the checkpoint to show in a handshake, or nil. A client takes it for proof of the roster that certified it, so
+// it is withheld once the server knows of a later roster.
+func (s *Service) Greeting() *cert.CertifiedCheckpoint {
+	k := s.Ledger.Checkpoint()
+	if k == nil || k.Time == 0 || k.Certificate == nil || k.Certificate.Members[0].Header.Roster != s.Verifier.Roster().Version() {
+		return nil
+	}
+	return k
 }
 
 // followRoster is where a Service acts on a change of roster. All that it has been told until then may have come from keys that were
