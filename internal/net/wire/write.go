@@ -81,6 +81,7 @@ const (
 	Void      // an envelope held no claim of this shard
 	Frozen    // a rescue keeps the slot for a certificate from before it
 	NotFrozen // it keeps none for the certificate in a Restore
+	NoIndex   // the mirror keeps no index of keys
 )
 
 var reasons = [...]error{
@@ -100,6 +101,7 @@ var reasons = [...]error{
 	Void:          errors.New("the envelope holds no claim of this shard"),
 	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it"),
 	NotFrozen:     errors.New("no rescue has frozen this version for that certificate"),
+	NoIndex:       errors.New("the mirror keeps no index of keys"),
 }
 
 func (r Reason) known() bool { return int(r) < len(reasons) }
