@@ -10,8 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The registry has no index from keys to names. So the home directory notes each name that is its user's, with the public
-// keys that they have used for it.
+// A mirror's index of keys can leave a name out, and has none that its owner has lost. So the home directory notes each name that is
+// its user's, with the public keys that they have used for it.
 
 // NoteMine adds to the keys that the user is known to hold for a name.
 func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/ark-registry/ark/cert"
@@ -38,6 +39,7 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 		defer dirs[shard].Close()
 	}
 	m.FS = func(shard int) disk.FS { return dirs[shard] }
+	m.IndexDir = func(shard int) string { return filepath.Join(ShardDir(m.data, shard), "index-of-keys") }
 	m.Listener, err = net.Listen("tcp", m.listen)
 	if err != nil {
 		return err

@@ -50,6 +50,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
+	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
 	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(advise)))

@@ -76,6 +76,50 @@ paths:
                   records: { $ref: "#/components/schemas/Records" }
                   older: { $ref: "#/components/schemas/Older" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/keys/{key}/names:
+    get:
+      operationId: namesOfKey
+      summary: The names whose owner includes a key
+      description: |
+        A key has two lists: the names that it has signed a version of since it became an owner, and those that it was merely
+        given, which anybody can do. A page takes 100 names from the mirror's index, and shows those that a fresh lookup bears
+        out. So a page may be short, or empty, and still have a `next`.
+
+        This answer carries no proof. Look each name up with a nonce of your own, and check that its owner includes the key.
+        Nothing proves that a list is whole: a mirror can leave a name out, and lists a new one a few seconds late. To be
+        surer, ask several. The status is 503 while the index is being built, and 501 if the server has none.
+      parameters:
+        - { name: key, in: path, required: true, schema: { $ref: "#/components/schemas/Key" } }
+        - name: given
+          in: query
+          description: List the names that the key has not signed for, in place of those that it has.
+          schema: { type: boolean, default: false }
+        - name: after
+          in: query
+          description: Begin after this name.
+          schema: { type: string }
+      responses:
+        "200":
+          description: A page of names, in the order of their bytes.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [names]
+                properties:
+                  names:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, version, signed]
+                      properties:
+                        name: { type: string }
+                        version: { type: integer, format: int64 }
+                        signed: { type: boolean, description: Whether the mirror has found the key's signature in the name's versions. }
+                  next: { type: string, description: The path of the next page. The last page has none. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/claims:
     post:
       operationId: claim
