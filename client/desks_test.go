@@ -29,10 +29,13 @@ type desks struct {
 
 	mu           sync.Mutex
 	roster       *roster.Roster
-	announced    uint64        // the version of the roster that seats name in their statements
-	latency      time.Duration // from a bundle to its certificate
-	proofTakes   time.Duration // how long a seat takes to prove the roster
-	proofs       [13]int       // that each seat has been asked for
+	announced    uint64                    // the version of the roster that seats name in their statements
+	latency      time.Duration             // from a bundle to its certificate
+	proofTakes   time.Duration             // how long a seat takes to prove the roster
+	proofsShed   time.Time                 // until when the seats are too busy for that
+	reading      bool                      // the seats answer other lookups too, at once
+	proofs       [13]int                   // that each seat has been asked for
+	greeting     *cert.CertifiedCheckpoint // that every seat shows in its handshakes, or nil
 	conduct      map[int]func(*offer)
 	offers       []*offer
 	certificates map[record.Digest]*certificate // by the digest of what was submitted
@@ -130,7 +133,9 @@ func (d *desks) dial(ctx context.Context, addr string) (net.Conn, error) {
 
 func (d *desks) serve(seat int, raw net.Conn) {
 	generous := func(transport.Remote) transport.Limits { return transport.Generous }
-	conn, err := transport.NewAcceptor(d.genesis.ID(), d.keys[seat], []int{0}, generous).Accept(context.Background(), raw)
+	acceptor := transport.NewAcceptor(d.genesis.ID(), d.keys[seat], []int{0}, generous)
+	acceptor.Staple(func(int) *cert.CertifiedCheckpoint { return d.greeting })
+	conn, err := acceptor.Accept(context.Background(), raw)
 	if err != nil {
 		return
 	}
@@ -148,6 +153,10 @@ func (d *desks) serve(seat int, raw net.Conn) {
 		}
 		if ask, ok := m.(*wire.Ask); ok && seeksProof(m) {
 			d.prove(seat, conn, ask)
+			continue
+		}
+		if ask, ok := m.(*wire.Ask); ok && d.reading {
+			conn.Send(&wire.Answer{ID: ask.ID, Answer: noneClaimed(d.genesis.ID(), 1, d.keys[:9], &ask.Ask)})
 			continue
 		}
 		switch m := m.(type) {
@@ -177,6 +186,10 @@ func (d *desks) prove(seat int, conn transport.Conn, ask *wire.Ask) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.proofs[seat]++
+	if time.Now().Before(d.proofsShed) {
+		conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded, RetryMS: 500})
+		return
+	}
 	answer := &wire.Answer{ID: ask.ID, Answer: noneClaimed(d.genesis.ID(), d.announced, d.keys[:9], &ask.Ask)}
 	time.AfterFunc(d.proofTakes, func() { conn.Send(answer) })
 }
@@ -269,12 +282,17 @@ func (d *desks) certify(r *record.Record) *cert.Certified {
 		d.announced = r.Version
 		d.mu.Unlock()
 	}
-	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+	return &cert.Certified{Record: r, Certificate: d.quorum(0, cert.EarlyEntry(r))}
+}
+
+// quorum has the first nine seats of the first roster say an entry.
+func (d *desks) quorum(shard int, entry cert.Entry) *cert.Quorum {
+	q := &cert.Quorum{Entry: entry}
 	for seat := range 9 {
-		batch := cert.NewBatch(d.genesis.ID(), d.keys[seat], cert.Header{Roster: 1, Seat: seat, Number: 1}, []cert.Entry{q.Entry})
+		batch := cert.NewBatch(d.genesis.ID(), d.keys[seat], cert.Header{Shard: shard, Roster: 1, Seat: seat, Number: 1}, []cert.Entry{q.Entry})
 		q.Members = append(q.Members, batch.Signed(0).Member)
 	}
-	return &cert.Certified{Record: r, Certificate: q}
+	return q
 }
 
 // stream submits an update at intervals for some time, and returns how long each took.

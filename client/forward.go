@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -73,6 +74,25 @@ func (s *server) dialAlone(ctx context.Context) (transport.Conn, error) {
 	addr, _ := s.address(sh.connector.routeTo(s))
 	dialer := transport.Dialer{Registry: sh.verifier.ID(), TCP: sh.dialTCP}
 	return dialer.DialSeat(ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
+}
+
+// Checkpoint looks nobody's name up only if the shard's proof is getting old, so a crowd of callers costs one lookup in some seconds.
+func (c forwarder) Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
+	sh := c.shards[shard]
+	if p := sh.proof.Load(); p.lifeLeft(c.verifier.Roster(), time.Now()) >= proofLife/2 {
+		return p.checkpoint, nil
+	}
+	overdue := func(cause error) error { return unavailable(cause) }
+	return wait(ctx, overdue, func(done func(*cert.CertifiedCheckpoint, error)) func(error) {
+		sh.reads.begin(&lookup{hash: sh.nobodysName(), isProof: true, done: func(result *Result, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			done(result.answer.Checkpoint, nil)
+		}})
+		return func(error) {} // The lookup may go on, and leaves its proof for the next caller.
+	})
 }
 
 func (c forwarder) NearestSeat(shard int) int {

@@ -132,14 +132,14 @@ func TestAClaimGoesToNoFurtherSeatOnceItsProofHasLapsed(t *testing.T) {
 // Whoever chose a nonce may have had it answered long ago.
 func TestAnAnswerToSomebodyElsesNonceProvesNoRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStage(t, 4)
-		c := s.Client()
-		must(c.LookupWithNonce(s.ctx, "other.ark", [16]byte{1}))
-		s.direct(func(_ int, _ transport.Conn, m wire.Message) bool { return seeksProof(m) })
-		ctx, cancel := context.WithTimeout(s.ctx, 12*time.Second)
+		d := newDesks(t, 50*ms)
+		d.reading, d.proofTakes = true, 30*time.Second
+		c := d.client()
+		must(c.LookupWithNonce(t.Context(), "other.ark", [16]byte{1}))
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
 		defer cancel()
-		_, err := c.Save(ctx, claim(s.Cluster, "a.ark", alice))
-		if wantRefused(t, err, client.ErrUnavailable); ctx.Err() == nil || len(seen[*wire.Submit](s)) > 0 {
+		_, err := c.Save(ctx, d.claim("a.ark"))
+		if wantRefused(t, err, client.ErrUnavailable); ctx.Err() == nil || len(d.seen()) > 0 {
 			t.Fatal("the claim should have waited until its deadline, and never left")
 		}
 	})
@@ -184,18 +184,11 @@ func TestOneSeatIsEnoughToProveTheRosterAndToClaim(t *testing.T) {
 
 func TestAClaimThatWillNotWaitIsShedWithItsProof(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStage(t, 4)
-		until := time.Now().Add(3 * time.Second)
-		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
-			shed := seeksProof(m) && time.Now().Before(until)
-			if shed {
-				conn.Send(&wire.Refusal{ID: m.(*wire.Ask).ID, Reason: wire.Overloaded, RetryMS: 500})
-			}
-			return shed
-		})
-		_, err := s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+		d := newDesks(t, 50*ms)
+		d.proofsShed = time.Now().Add(3 * time.Second)
+		_, err := d.client().Submit(t.Context(), d.claim("a.ark"))
 		wantRefused(t, err, client.ErrOverloaded)
-		must(s.Client().Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
+		must(d.client().Save(t.Context(), d.claim("a.ark")))
 	})
 }
 

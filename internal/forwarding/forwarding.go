@@ -19,6 +19,8 @@ type Forwarder interface {
 	// read the claim to tell, so it is for the claimant to turn to other seats. An error is a *client.UnknownError, or a
 	// *client.RefusedError with the seat's own word.
 	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (Reply, error)
+	// Checkpoint returns a shard's checkpoint from a fresh answer of the last few seconds. The shard must exist.
+	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
 	// NearestSeat returns the nearest of a shard's seats that the client is connected to, or any seat if there is none.
 	NearestSeat(shard int) int
 	// CertifiedMirrors asks each operator which of its mirrors are running, and returns those whose warrants verify, by seat.

@@ -55,6 +55,9 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
 	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(advise)))
 	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
+	for shard := range c.Verifier().Shards() {
+		endpoints.Handle(fmt.Sprint("/v1/checkpoints/", shard), only(http.MethodGet, a.share(new(sharedAnswer), a.checkpointOf(shard))))
+	}
 	endpoints.Handle("/v1/status", only(http.MethodGet, a.share(&a.status, a.gatherStatus)))
 	endpoints.Handle("/v1/evidence", only(http.MethodGet, a.share(&a.evidence, a.gatherEvidence)))
 	endpoints.Handle("/v1/genesis", only(http.MethodGet, endpoint(func(*http.Request) (any, error) { return c.Verifier().Genesis(), nil })))

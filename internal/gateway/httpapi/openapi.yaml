@@ -230,6 +230,21 @@ paths:
           description: The mirrors, by seat.
           content: { application/json: { schema: { $ref: "#/components/schemas/Mirrors" } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/checkpoints/{shard}:
+    get:
+      operationId: checkpoint
+      summary: A certified checkpoint of the last few seconds
+      description: |
+        If it verifies for the shard, is certified under the newest roster that you know, and has a time within 30 s of your clock,
+        you may seal a claim for that roster at once. Otherwise prove the roster by looking up a random name of the shard.
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/Roster"
+      responses:
+        "200":
+          description: The checkpoint.
+          content: { application/json: { schema: { $ref: "#/components/schemas/LatestCheckpoint" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/status:
     get:
       operationId: status
@@ -373,6 +388,13 @@ components:
         older: { $ref: "#/components/schemas/Older" }
     Records: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Record" } }
     Older: { type: string, description: The path of the next page. The last page has none. }
+    LatestCheckpoint:
+      type: object
+      additionalProperties: false
+      required: [checkpoint, roster_changes]
+      properties:
+        checkpoint: { type: string, format: byte, description: An encoded `CertifiedCheckpoint`. }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
     Mirrors:
       type: object
       additionalProperties: false

@@ -139,3 +139,14 @@ func (a *api) gatherMirrors(ctx context.Context) (map[string]any, error) {
 	}
 	return map[string]any{"mirrors": views}, err
 }
+
+// checkpointOf gathers a shard's newest checkpoint, with which a browser can seal a claim without waiting for a lookup.
+func (a *api) checkpointOf(shard int) func(context.Context) (map[string]any, error) {
+	return func(ctx context.Context) (map[string]any, error) {
+		k, err := forwarding.Through(a.client).Checkpoint(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		return map[string]any{"checkpoint": codec.Append(nil, k)}, nil
+	}
+}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
@@ -28,6 +30,25 @@ func certifiedGateways(t *testing.T) (*inproc.Cluster, []gateway) {
 // toSeat returns the body that posts an update for one seat alone.
 func toSeat(r *record.Record, seat int) string {
 	return strings.Replace(submission(r.Bytes()), "{", fmt.Sprintf(`{"seat": %d, `, seat), 1)
+}
+
+func TestAMirrorShowsEachShardsRecentCheckpoint(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster, gateways := certifiedGateways(t)
+		for range 3 {
+			time.Sleep(time.Minute)
+			for shard := range 2 {
+				var reply struct{ Checkpoint []byte }
+				call(t, gateways[0], fmt.Sprint("GET /v1/checkpoints/", shard), "", 200, &reply)
+				k := new(cert.CertifiedCheckpoint)
+				err := errors.Join(codec.Decode(reply.Checkpoint, k), cert.NewVerifier(cluster.Genesis).Checkpoint(k, shard))
+				if age := time.Since(time.UnixMilli(int64(k.Time))); err != nil || age < 0 || age > 15*time.Second {
+					t.Errorf("shard %d's checkpoint is %v old: %v", shard, age, err)
+				}
+			}
+		}
+		call(t, gateways[0], "GET /v1/checkpoints/2", "", 404, new(any))
+	})
 }
 
 func TestASeatsMirror(t *testing.T) {
