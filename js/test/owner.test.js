@@ -27,6 +27,7 @@ const newVerifier = () => ({
   roster: { version: 1, shards: 1, operators: seated },
   certified: parseRecord,
   answer: (_, bytes) => ({ record: parseRecord(bytes) }),
+  checkpoint: (bytes) => JSON.parse(Buffer.from(bytes)),
   follow() {
     this.roster = { ...this.roster, version: this.roster.version + 1 };
     return true;
@@ -59,14 +60,15 @@ const after = (ms, reply) => new Promise((wake) => setTimeout(wake, ms, reply));
 /**
  * Returns a Client on a simulated clock, of which serve(call, calls) answers every request but those for mirrors, and the lookups of
  * other names than coveted.ark, which prove(url) answers, and those for history, which show the first of `history` that has the digest.
- * A call is {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
+ * Requests for a checkpoint are answered by greet(). A call is {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
  */
-function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine), history = [] } = {}) {
+function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine), greet = () => refusal(404), history = [] } = {}) {
   const calls = [];
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
   t.mock.method(globalThis, 'fetch', async (url, { body = '{}', signal }) => {
     const [, host, path] = url.match(/https:..(\w+).v1.(\w+)/);
     if (path === 'mirrors') return Response.json({ mirrors: warrants.slice(0, host === 'gateway' ? shown : known) });
+    if (path === 'checkpoints') return Promise.race([greet(), new Promise((_, fail) => signal.addEventListener('abort', () => fail(signal.reason)))]);
     if (path === 'names' && !url.includes('coveted')) return prove(url);
     if (url.includes('/history/')) return pageOf(history.find(({ digest }) => url.endsWith(digest)));
     calls.push({ at: Date.now(), host, path, body: JSON.parse(body) });
@@ -446,4 +448,41 @@ test('a lookup asks for the canonical name, however it is spelt', async (t) => {
   for (const typed of ['coveted', 'Coveted.ark', 'coveted.ark.']) await client.lookup(typed);
   await assert.rejects(client.lookup('not a name'), /not a canonical name/);
   assert.deepEqual(asked, Array(3).fill('coveted.ark'));
+});
+
+const greeting = (age, { shard = 0, roster = 1 } = {}) => {
+  const checkpoint = { shard, time: Date.now() - age, certificate: { members: [{ header: { roster } }] } };
+  return Response.json({ checkpoint: base64.encode(utf8(JSON.stringify(checkpoint))) });
+};
+
+for (const [what, greet, lookups] of [
+  ['29 s old', () => greeting(29_000), 0],
+  ['29 s ahead', () => greeting(-29_000), 0],
+  ['31 s old', () => greeting(31_000), 1],
+  ['31 s ahead', () => greeting(-31_000), 1],
+  ['of another shard', () => greeting(0, { shard: 1 }), 1],
+  ['of another roster', () => greeting(0, { roster: 2 }), 1],
+  ['not to be verified', () => Response.json({ checkpoint: 'AA==' }), 1],
+  ['never sent', silence, 1],
+]) {
+  test(`a claim needs ${lookups} lookups if the gateway's checkpoint is ${what}`, async (t) => {
+    const prove = t.mock.fn(() => proof(mine));
+    const { claim, calls } = simulate(t, () => proof(mine), { greet, prove });
+    assert.equal((await claim()).record.digest, mine.digest);
+    assert.deepEqual([prove.mock.callCount(), to('claims', calls).length], [lookups, 1]);
+  });
+}
+
+test('an envelope goes to no further seat once its checkpoint is not recent', async (t) => {
+  const { claim, calls } = simulate(t, silence, { greet: () => greeting(29_000 + Date.now()), prove: () => refusal(503) });
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.ok(calls.length > 1 && calls.every(({ at }) => at <= 1000), calls.map(({ at }) => at).join());
+});
+
+test('no lookup follows the certificate of the very record that the call has signed', async (t) => {
+  let bytes;
+  const { client, finish, calls } = simulate(t, () => proof({ bytes }));
+  const outcome = await finish(client.claim('coveted', me, utf8(''), [owner], { beforeSend: (signed) => (bytes = signed) }));
+  assert.equal(outcome.record.digest, parseRecord(bytes).digest);
+  assert.deepEqual(calls.map(({ path }) => path), ['claims']);
 });

@@ -44,7 +44,7 @@ func TestOwning(t *testing.T) {
 	b.click("#claim")
 	b.photograph("claiming")
 	b.outcome("Saved.*lighthouse.ark version 1 is certified by 9 of 13.*threw away [0-9]+ forged")
-	b.holds(`/^Seal it, send it.*✓Seal it, send it.*Saved/.test(shown)`)
+	b.holds(`/^Seal it, send it.*Saved/.test(shown) && !shown.includes('Check who holds')`)
 	first := d.newest("lighthouse.ark")
 	if !first.Owner.Equal(record.Sole(alice.Public())) {
 		t.Fatal("the owner is", first.Owner)
