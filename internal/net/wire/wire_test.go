@@ -103,8 +103,6 @@ func TestEveryFieldTravels(t *testing.T) {
 			older := *m
 			older.Age = 0
 			raw = encode(&older)
-		case *Pulse:
-			raw = raw[:len(raw)-len(m.Outset)]
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {
