@@ -245,6 +245,8 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			Intact: func() bool {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
 			},
+			Vouched:   data.Vouched,
+			Boot:      custody.Boot(),
 			Grant:     (*node.Grant)(data.Grant(node.GrantLife)),
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },

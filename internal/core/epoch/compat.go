@@ -7,13 +7,13 @@ import "github.com/ark-registry/ark/roster"
 
 // untimedWait reports whether a seat's request is ignored. It may rejoin three times in quick succession.
 func (e *Epoch) untimedWait(seat int, now Moment, current *roster.Roster) bool {
-	return e.untimedTurn(seat, now, current) > now.Checkpoints+2*uint64(current.Rules.RejoinCheckpoints)
+	return !now.Timed && e.untimedTurn(seat, now, current) > now.Checkpoints+2*uint64(current.Rules.RejoinCheckpoints)
 }
 
 // untimedTurn returns the checkpoint at which the rules' pace lets a seat rejoin again, or 0 if that has come.
 func (e *Epoch) untimedTurn(seat int, now Moment, current *roster.Roster) uint64 {
 	last := e.Rejoins[seat].Granted
-	if next := last + uint64(current.Rules.RejoinCheckpoints); !now.Timed && last != 0 && next > now.Checkpoints {
+	if next := last + uint64(current.Rules.RejoinCheckpoints); last != 0 && next > now.Checkpoints {
 		return next
 	}
 	return 0

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -143,8 +142,8 @@ func (n *Node) isSureOfOutset() bool {
 
 // mayTakeGrant reports whether an unproven operator may rely on the grant in its state. One whose disk may be old may have signed the true
 // end, and a second end could let it in as the ninth. So at a change of key it waits for a checkpoint of the new roster, which has the grant too.
-func (n *Node) mayTakeGrant(e *epoch.Epoch) bool {
-	return !n.handsOver() || !n.world.Verifier.Retired(n.snapshot.Checkpoint.Certificate) || !n.signer.Lost && n.mayTrustDisk(e)
+func (n *Node) mayTakeGrant() bool {
+	return !n.handsOver() || !n.world.Verifier.Retired(n.snapshot.Checkpoint.Certificate) || !n.signer.Lost && n.mayTrustDisk()
 }
 
 // knowsTrueEnd reports whether a newcomer has proof that its checkpoint is the one end of the roster before. A certificate without the

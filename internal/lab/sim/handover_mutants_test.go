@@ -13,7 +13,7 @@ var handovers = []mutation{
 	{"standing at an end without having been admitted", handoverGo, theAttack("ByAnOldDiskAsTheNinthAtASecondEnd"), []string{
 		"n.signer.StandsIn(e.Roster, e.Number) && ", ""}},
 	{"taking a grant from an end that a retired key may have forged", memoryGo, theAttack("ByGrantingAnOldDiskAtASecondEnd"), []string{
-		" && n.mayTakeGrant(e)", ""}},
+		" && n.mayTakeGrant()", ""}},
 	{"folding its way to a second end", fileGo, theAttack("ByOtherBlocksForOneWhoSignedTheTrueEnd"), []string{
 		"f.signer.Bars(next.update.Checkpoint.Entry())", "false"}},
 	{"endorsing more after the end of its roster", concludeGo, theAttack("ByARivalAfterAHandoverWithNobodysWord"), []string{

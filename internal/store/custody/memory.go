@@ -28,6 +28,9 @@ const MemoryVariable = "ARK_RUNTIME_DIR"
 
 func memoryDir() string { return cmp.Or(os.Getenv(MemoryVariable), "/dev/shm") }
 
+// Boot names this boot of the machine. It is zero on a system that keeps no notes.
+func Boot() record.Digest { return bootID() }
+
 var memoFormat = disk.Format{Kind: "memo", Version: 1}
 
 // A Trust is what speaks for a log. That a log is the one which the last run left is not enough, since that run may have begun on an
