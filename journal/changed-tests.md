@@ -1174,3 +1174,31 @@ The twelfth attacker, who wrote none of it, read these and the next.
 | `TestChangesOfRosterDoNotTakeAPlanBack` and one case of `TestAPlanGivesUpNoCheckpointThatItWasShownUnlessToldTo` replace five keys, and let their plans go on without the surveys of those | As strict, since the rule is new and no old demand is dropped. At first every scene had that excuse, which hid a rule that demands too much. The checker asked for it to be kept to these two |
 | `TestAPartyHaltsForItsOwnOldKey` became `TestOnlyAPartyThatHasLostItsKeyHaltsForItWithAnother` | Stricter. The old case must now be refused |
 | `TestAForgedBranchIsFoundOutWhateverItsLength` has a step with `Evidence` | Stricter. The old steps are kept |
+
+## The tests that changed with restarts, the race and handovers
+
+These verdicts are from the diff since db7e27c, and were made apart from the changes. Four replacements were weaker than they had to be, and have been mended.
+
+| Change | Verdict |
+|---|---|
+| In the simulator nobody vouches for a disk that has been put back | **Was weaker.** The scenarios' text was unchanged, but their old disks no longer voted, so they never reached the rules that they were about. Only two had been given a false vouch. All that put back a log have one now, through `replaceAndVouch`, and pass |
+| `TestAPulseOfABuildThatNamesNoOutsetIsRead` is removed with the code that read such pulses | **Was weaker.** It also demanded that no pulse decodes from a part of its end, and the general test of that still left out a pulse's last 32 bytes. It leaves out none now |
+| In `wrong-clocks` a gateway's clock jumped by 110 s, where it was 19 minutes | **Was weaker.** Signatures are shorter, so a gateway may be only two minutes behind, but it may still be twenty ahead. It jumps up to 19 minutes ahead and 110 s back, and one run of the episode broke no promise |
+| The mutation "being content with blocks that peers pass on" | **Was not caught.** Its rule is gone. What [replaces it](bugs/rigged-race.md) has a mutation that the same test catches |
+| About 45 scenarios, `age`, `calm`, and tests of the operator and the client have the outgoing party pass on its end, or vouch for the newcomer | The demands are unchanged, and a person helps where the promise now needs one. What happens with no call has tests of its own |
+| The tests of `two-ends`, `dropped-replacement`, `leaving-a-rival`, `laggards-ledger` and `five-snapshots` are no longer expected to fail | Stricter, since the old ones had never passed. Those of the last two demand what they did. The others ask less of progress where five keys are faulty, and add demands of safety |
+| `TestAttackByFramingAnOperatorWithItsOwnVote` has one more forged checkpoint | As strict. The attacker needs it to reach the same state |
+| `TestASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules` goes through `Apply` | As strict, with the same numbers |
+| The two mutations of `KeepsWaiting` are removed with it | As strict. Both of their tests remain |
+| `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore`, `TestAttackOnReadsOfTheLedgerBesideTheCore` and `playSecondEnd` no longer rest on a seed's luck | As strict, by reading. Only the staging differs |
+| `TestAttackByChargingCopiesToTheRoad` sends its update only to honest seats | As strict about the road. The limit of 500 ms is the same |
+| `TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted` holds up the grant by losing votes. The tests of Unicode vouch for their disks | As strict. The assertions are the same |
+| A directory with no stamp is not set aside, in package custody and in keep.txtar | The rule has changed, and the case is now pinned as one that nothing speaks for. It cannot vote either way |
+| ceremony.txtar, dev-copied.txtar and the rest of keep.txtar | Stricter. Steps and refusals are added |
+| A rescue's scenes declare absent seats lost, and counts of names leave out or include the markers | As strict. The waiting has three tests of its own |
+| "five ahead of the log against four in the fold" carries one record, where it was two | The rule has changed. The slot is still listed, and `TestWhatIsFrozen` demands the freezing of such a case |
+| The model's worlds with old disks have `falseWord` | As strict, since that is how they behaved. The new world without it has no repeated `init`, which is a false word too |
+| The wide check's administrator vouches after a boot, and `ready` needs an operator to be proven | Stricter where few machines boot or a process merely restarts, since nobody helps there |
+| The wide check lets a stale read be refused between a seat's two keys | Weaker by the new promise, and only for that reason in that outage. Three cases pin the bounds |
+| The wide check lets `Claim` lose to a version 1 that was replaced up to 30 s before | Weaker by the new promise. Cases pin any other version, and a longer time |
+| The wide check no longer excuses a repeated claim that takes a released name back | Stricter |

@@ -12,7 +12,7 @@ The five came back on the copies, beside the first four. Lost writes were seen 1
 **The fix.** The burden is reversed. An operator that nine others cannot let in votes from its disk only if [a note in the machine's memory](../note-in-memory.md) or its administrator speaks for that disk. No timeout takes their place, since a partition can outlast any.
 
 **What failed.** A first draft also let an operator vote once all twelve peers had answered. But a vote that only liars have heard is in no honest answer, and can still complete a certificate. In 500 seeds of the simulator an old disk voted beside a full set of liars twice before that draft, and once with it.
-The answers now count only for a log that has signed nothing since the founding or a rescue.
+A second draft counted the answers only for a log that had signed nothing, and [that gave way too](unsigned-log.md).
 
 **The cost.** If five seats are freshly booted or down at once, writes and fresh lookups wait for people, even if all 13 return.
 
