@@ -19,18 +19,21 @@ const (
 	// time of day, so this is built with an edited copy of the package time.
 	arkWithWrongClock = "ark-with-wrong-clock"
 	wrongBy           = "ARKCHECK_CLOCK_WRONG_BY"
+	behindBy          = "ARKCHECK_CLOCK_MOST_BEHIND"
 
 	readsTheClock = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	jumps         = "\tsec += wrongBy * (mono/3e9%3 - 1)\n"
+	jumps         = "\tsec += max(wrongBy*(mono/3e9%3-1), -mostBehind)\n"
 	readsWrongBy  = `package time
 
 import "syscall"
 
-var wrongBy = func() int64 {
-	text, _ := syscall.Getenv("` + wrongBy + `")
+var wrongBy, mostBehind = secondsIn("` + wrongBy + `"), secondsIn("` + behindBy + `")
+
+func secondsIn(variable string) int64 {
+	text, _ := syscall.Getenv(variable)
 	seconds, _ := atoi(text)
 	return int64(seconds)
-}()
+}
 `
 )
 
