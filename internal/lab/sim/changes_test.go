@@ -115,7 +115,7 @@ func deceiveWhileCutOff(t *testing.T, losesLedger bool) {
 			disk := victim.disk.Clone()
 			disk.Remove("ledger-pages")
 			disk.Remove("ledger-checkpoint")
-			victim.replaceDisk(disk)
+			victim.replaceAndVouch(disk)
 		}
 
 		f.disregard(victim)
@@ -198,7 +198,7 @@ func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
 				if wiped {
 					disk := faultfs.NewMemory()
 					must(0, members.SaveRosters(disk, victim.verifier.Changes(1)))
-					victim.replaceDisk(disk)
+					victim.replaceAndVouch(disk)
 					w.until(func() bool { return victim.node != nil })
 				}
 				m := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: f.ledger.Checkpoint().Checkpoint}}

@@ -87,7 +87,7 @@ func TestAttackByDeletingTheOldestFilesOfALog(t *testing.T) {
 		for _, name := range segments[:len(segments)-1] {
 			disk.Remove(name)
 		}
-		victim.replaceDisk(disk)
+		victim.replaceAndVouch(disk)
 		w.until(func() bool { return victim.node != nil })
 		rival := w.sign(claim.Name, claim)
 		for range 20 {
@@ -175,14 +175,14 @@ func rollBackTwice(t *testing.T, paused roster.Set) {
 		late, reached := victim.backUp(), victim.last.Number
 
 		w.pause(paused)
-		victim.replaceDisk(early)
+		victim.replaceAndVouch(early)
 		w.referee.forgive(victim)
 		mend()
 		w.until(func() bool { return victim.last != nil })
 		w.pass(50 * ms)
 		w.assume(victim.last.Number < reached)
 
-		victim.replaceDisk(late)
+		victim.replaceAndVouch(late)
 		w.settle()
 	})
 }
@@ -202,7 +202,7 @@ func rollBackWhatOnePeerHasHeard(t *testing.T, paused roster.Set) {
 		})
 		w.claimed("a.ark")
 		w.pause(paused)
-		victim.replaceDisk(backup)
+		victim.replaceAndVouch(backup)
 		w.until(func() bool { return victim.node != nil })
 		victim.reminded = true // The referee makes no allowance.
 		w.pass(700 * ms)

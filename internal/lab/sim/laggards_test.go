@@ -100,7 +100,7 @@ func TestARollbackToBeforeAChangeAmongThreeLiars(t *testing.T) {
 		w.await(w.absent)
 		stop := keepWriting(w)
 		w.pass(time.Second)
-		victim.replaceDisk(backup)
+		victim.replaceAndVouch(backup)
 		w.await(w.absent)
 		stop()
 		w.settle()

@@ -85,7 +85,7 @@ func TestAttackByLosingTheLedgerOfANeededOperator(t *testing.T) {
 		disk := victim.disk.Clone()
 		disk.Remove("ledger-pages")
 		disk.Remove("ledger-checkpoint")
-		victim.replaceDisk(disk)
+		victim.replaceAndVouch(disk)
 		if w.pass(2 * w.limits.RejoinWithin); victim.status().State == wire.Live {
 			w.violate("%v takes part from before the frames that it has kept", victim)
 		}
@@ -111,7 +111,7 @@ func TestAttackByRestoringADiskThatWasRejoining(t *testing.T) {
 		w.await(w.absent)
 		w.claimed("b.ark")
 		epoch := m.status().Epoch
-		m.replaceDisk(backup)
+		m.replaceAndVouch(backup)
 		if w.await(w.absent); m.status().Epoch == epoch {
 			w.violate("%v takes part again in the same epoch", m)
 		}

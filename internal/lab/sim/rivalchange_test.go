@@ -119,6 +119,7 @@ func TestAttackByASuccessorThatHidesWhatAnOldDiskHasForgotten(t *testing.T) {
 		w.pass(10 * ms)
 		w.drop(func(_, _ *machine, m wire.Message) bool { return !is[*wire.Pulse](m) })
 		victim.replaceData(backup)
+		victim.doubtful = false // Somebody vouches for it, wrongly.
 		w.referee.forgive(victim)
 		if w.pass(10 * time.Second); victim.status().State == wire.Live {
 			w.violate("%v votes from an old disk, though nine peers that know better have answered it", victim)
