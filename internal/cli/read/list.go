@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
@@ -15,58 +15,56 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+type keySet map[record.PublicKey]bool
+
+func (s keySet) add(keys []record.PublicKey) {
+	for _, key := range keys {
+		s[key] = true
+	}
+}
+
 // countHeld returns how many of an owner's keys are among keys.
-func countHeld(owner record.Owner, keys []record.PublicKey) (held int) {
+func countHeld(owner record.Owner, keys keySet) (held int) {
 	for _, key := range owner.Keys {
-		if slices.Contains(keys, key) {
+		if keys[key] {
 			held++
 		}
 	}
 	return held
 }
 
-// maxLookupsAtOnce keeps an owner of many names within what a mirror allows one address.
-const maxLookupsAtOnce = 64
-
 // lookupAll returns each name's newest record, which is nil if it was never claimed, or why it cannot be read.
 func (a *App) lookupAll(ctx context.Context, c *client.Client, names []string) ([]*record.Record, []error) {
-	records, errs := make([]*record.Record, len(names)), make([]error, len(names))
-	var lookups errgroup.Group
-	lookups.SetLimit(maxLookupsAtOnce)
-	for i, name := range names {
-		lookups.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-			defer cancel()
-			result, err := c.Lookup(ctx, name)
-			errs[i] = err
-			if err == nil {
-				records[i] = result.Record
-			}
-			return nil
-		})
-	}
-	lookups.Wait()
-	return records, errs
+	return c.LookupAll(ctx, names, a.Timeout)
 }
 
 // A holding is one line of "ark list".
 type holding struct {
 	Name    string            `json:"name"`
-	State   string            `json:"state"` // yours, shared, not yours, free or unknown
+	State   string            `json:"state"` // yours, shared, given, not yours, free or unknown
 	Record  *shell.RecordView `json:"record"`
 	Comment string            `json:"comment,omitempty"`
 }
 
 func (a *App) ListCommand() *cobra.Command {
 	var extra []string
+	var maxGiven int
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "Show your names as they are now",
 		Long: `Look up each name that was written to, signed for or requested with this --home, and say whether it
-is yours. The registry has no index of owners. A name that was given to your default key elsewhere
-is listed once you have run "ark lookup" on it here.`,
-		Args: cobra.NoArgs,
+is yours. A name that was given to your default key elsewhere is listed once you have run "ark lookup"
+on it here.
+
+With --key, also find that key's names in the indexes of up to three mirrors, which learn the key.
+Each name is proven by a fresh lookup, so a mirror can leave one out but cannot invent one. Anybody can
+give a name to any key: those that your key has not signed for come last, as "given".`,
+		Example: "  ark list\n  ark list --key ~/.ark/owner.key",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if maxGiven < 0 {
+				return exit.Errorf(exit.Usage, "--max-given cannot be negative")
+			}
 			var keys []record.PublicKey
 			for _, arg := range extra {
 				key, err := a.PublicHalf(arg)
@@ -75,31 +73,31 @@ is listed once you have run "ark lookup" on it here.`,
 				}
 				keys = append(keys, key)
 			}
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.list(ctx, c, keys) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.list(ctx, c, keys, maxGiven) })
 		},
 	}
-	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, besides those that have been used here")
+	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, whose names to find through mirrors")
+	cmd.Flags().IntVar(&maxGiven, "max-given", defaultMaxGiven, "the greatest `number` of names to show that were merely given to a --key")
 	return cmd
 }
 
-func (a *App) list(ctx context.Context, c *client.Client, keys []record.PublicKey) error {
-	v := c.Verifier()
+func (a *App) list(ctx context.Context, c *client.Client, sought []record.PublicKey, maxGiven int) error {
+	found, failure := searchIndexes(ctx, c, sought, maxGiven)
+	v, keys := c.Verifier(), keySet{}
+	keys.add(sought)
 	names := a.MyNames(v)
 	for _, name := range names {
-		for _, key := range a.KeysFor(v, name) {
-			if !slices.Contains(keys, key) {
-				keys = append(keys, key)
-			}
-		}
+		keys.add(a.KeysFor(v, name))
 	}
-	records, errs := a.lookupAll(ctx, c, names)
+	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return found.records[name] != nil })
+	records, errs := a.lookupAll(ctx, c, unproven)
 	holdings, unread := []holding{}, 0
-	for i, name := range names {
-		h := holding{Name: name, State: "unknown"}
-		if errs[i] != nil {
-			h.Comment = errs[i].Error()
+	for _, name := range names {
+		h := holdingOf(name, found.records[name], keys)
+		if i, lookedUp := slices.BinarySearch(unproven, name); lookedUp && errs[i] != nil {
+			h = holding{Name: name, State: "unknown", Comment: errs[i].Error()}
 			unread++
-		} else {
+		} else if lookedUp {
 			h = holdingOf(name, records[i], keys)
 		}
 		if h.Comment == "" && h.Record != nil && !a.LastSeen(v, name).Is(h.Record.Version, h.Record.Digest) {
@@ -107,14 +105,43 @@ func (a *App) list(ctx context.Context, c *client.Client, keys []record.PublicKe
 		}
 		holdings = append(holdings, h)
 	}
-	a.Report(map[string]any{"names": holdings}, func() { a.printHoldings(holdings) })
+	for name := range found.records {
+		if _, knownHere := slices.BinarySearch(names, name); !knownHere {
+			holdings = append(holdings, found.holding(name, keys))
+		}
+	}
+	slices.SortFunc(holdings, compareHoldings)
+
+	report := map[string]any{"names": holdings}
+	if len(sought) > 0 {
+		report["index"] = found.indexView
+	}
+	if len(holdings) > 0 || failure == nil {
+		a.Report(report, func() { a.printHoldings(holdings, len(sought) > 0) })
+	}
+	if len(sought) > 0 {
+		if err := a.explain(found, failure, len(names), maxGiven); err != nil {
+			return err
+		}
+	}
 	if unread > 0 {
-		return exit.Errorf(exit.Unavailable, "%d of %d names cannot be read. See \"ark status\".", unread, len(names))
+		return exit.Errorf(exit.Unavailable, "%d of %d names cannot be read. See \"ark status\".", unread, len(holdings))
 	}
 	return nil
 }
 
-func holdingOf(name string, r *record.Record, keys []record.PublicKey) holding {
+// compareHoldings puts the names that were merely given last, so that junk does not bury the others.
+func compareHoldings(a, b holding) int {
+	switch aGiven, bGiven := a.State == "given", b.State == "given"; {
+	case aGiven == bGiven:
+		return strings.Compare(a.Name, b.Name)
+	case aGiven:
+		return 1
+	}
+	return -1
+}
+
+func holdingOf(name string, r *record.Record, keys keySet) holding {
 	if r == nil {
 		return holding{name, "free", nil, "never claimed"}
 	}
@@ -133,9 +160,12 @@ func holdingOf(name string, r *record.Record, keys []record.PublicKey) holding {
 	}
 }
 
-func (a *App) printHoldings(holdings []holding) {
+func (a *App) printHoldings(holdings []holding, searched bool) {
 	if len(holdings) == 0 {
 		a.Printf("No name is known to be yours here. To register one, use \"ark claim\".")
+		if !searched {
+			a.Printf("To find the names that a key holds already, use \"ark list --key\".")
+		}
 		return
 	}
 	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
