@@ -48,5 +48,5 @@ A smaller budget of handshakes would have saved more packets. But a peer that di
 
 - A router that queues each flow apart lets the pings through, as it does the votes, while bundles share the link with readers.
 - Nothing that an operator does can keep a flood of packets off its link. That takes a firewall that lets only peers and relays through.
-- A route that grows longer to eight peers at once passes for a queue for up to a minute. Readers then have 1/32 of their first allowance.
+- A route that grows longer to eight peers at once passes for a queue for up to a minute. Readers then have 1/8 of their first allowance.
 - Our one run on real processes was short of processor, and says nothing.
