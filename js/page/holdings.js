@@ -1,4 +1,4 @@
-// The names that this browser has seen its owner's keys hold. The registry has no index of owners, so the page keeps its own,
+// The names that this browser has seen its owner's keys hold. A mirror's index can leave a name out, so the page keeps its own list,
 // as `ark list` does. An entry is only a reminder: the page looks the name up again before it shows or signs anything.
 
 import { store, stored } from './storage.js';
