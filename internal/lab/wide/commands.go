@@ -102,7 +102,7 @@ func (l *load) cliWrite(verb, name, token string, args ...string) {
 	for run := range 3 {
 		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token, Rerun: run > 0}
 		code, _ := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
-		e.Outcome = cmp.Or(outcomeOfExit[code], undocumented)
+		e.Outcome, e.Duplicate = cmp.Or(outcomeOfExit[code], undocumented), code == exitDuplicate
 		if l.rec.add(e); e.Outcome != unknown {
 			return
 		}

@@ -174,5 +174,5 @@ func (s *script) fiveGoBack(how string, goBack func(...*node)) {
 		s.start(s.all()...)
 		s.sleep(10 * time.Second)
 	})
-	s.followRescueRunbook(lostAt)
+	s.followRescueRunbook(lostAt, list[4:9])
 }

@@ -3,7 +3,11 @@ package wide
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
 )
 
 // leaders returns the next n honest seats that are to lead shard 0.
@@ -54,4 +58,106 @@ func (s *script) leadersDeaf() {
 
 func (s *script) leadersMute() {
 	s.endure(s.spare(), func(seats []int) { must(s.cut(seats, allBut())) }, "no peer hears the next leaders %v")
+}
+
+// timeClaims makes one claim after another, at honest operators alone, until during returns. It returns how long each took, in rising order.
+func (s *script) timeClaims(during func()) (times []time.Duration) {
+	var addrs []string
+	for _, n := range honest(s.allOperators()) {
+		addrs = append(addrs, n.addr())
+	}
+	c := s.dialThrough(viaGo, addrs, dialAmong(addrs, s.newSource()))
+	defer c.Close()
+	claim := func() time.Duration {
+		name := s.nameIn(0)
+		s.keepApart(name)
+		r := s.sign(get(client.DraftClaim(name, nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil)
+		took, _ := s.until(stall, func() bool { return s.save(c, "timed", nil, r, writeLimit) == saved })
+		return took
+	}
+	claim() // The client connects.
+	var over atomic.Bool
+	var claiming sync.WaitGroup
+	claiming.Go(func() {
+		for ; len(times) == 0 || !over.Load(); time.Sleep(20 * time.Millisecond) {
+			times = append(times, claim())
+		}
+		slices.Sort(times)
+	})
+	defer claiming.Wait()
+	defer over.Store(true)
+	during()
+	return
+}
+
+// restartsCostAtMost is less than a leader costs who leaves without handing over.
+const restartsCostAtMost = time.Second
+
+// restartEach stops operators for some time, each as soon as the one before says that it is ready. Every request is owed an answer meanwhile,
+// no claim may be held up, and no epoch may end.
+func (s *script) restartEach(count int, down time.Duration, next func(turn int) *node, what string) {
+	s.sleep(2 * time.Second) // An epoch that the last episode has brought about is over by then.
+	before := s.epochs()
+	s.note("%s", what)
+	times := s.timeClaims(func() {
+		s.window(event{Kind: kindServed}, func() {
+			for turn := range count {
+				n := next(turn)
+				s.stop(n)
+				s.sleep(down)
+				s.start(n)
+				s.demandLive(restartedOperatorsReturn, "while "+what, n)
+			}
+		})
+	})
+	after, slowest := s.epochs(), slices.Max(times)
+	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || slices.Equal(before, after), 0, "restarts have ended the epochs %v, and begun %v", before, after)
+	s.rec.check(restartsHoldNothingUp, len(s.liars) > 0 || slowest < restartsCostAtMost, slowest, "the slowest of %d claims took %.2f s while %s", len(times), slowest.Seconds(), what)
+}
+
+// leadersStopped is the worst order for a rolling upgrade. Each stays down for a while, or a quick return would hide that it had not handed over.
+func (s *script) leadersStopped() {
+	s.restartEach(10, 2*restartsCostAtMost, func(int) *node { return s.operators[s.leaders(1)[0]][0] }, "whoever leads is restarted, ten times in a row")
+}
+
+// lateLeadersAdd is what a leader may add to every claim without being replaced. A claim is given as much again for its own way.
+const lateLeadersAdd = 250 * time.Millisecond
+
+// demandLittleDelay times claims for some 20 s. A few may wait while leaders are replaced, but the usual one only as long as a leader may be late.
+func (s *script) demandLittleDelay(step func()) {
+	times := s.timeClaims(func() {
+		for began := time.Now(); time.Since(began) < 20*time.Second; {
+			step()
+		}
+	})
+	// The median is by time, so that many quick claims cannot make up for a long spell of slow ones.
+	var total, sum, usual time.Duration
+	for _, took := range times {
+		total += took
+	}
+	for i := 0; sum <= total/2; i++ {
+		usual, sum = times[i], sum+times[i]
+	}
+	slowest := slices.Max(times)
+	s.rec.check(lateLeadersGainLittle, usual < 2*lateLeadersAdd && slowest < tolerated*oneBadLeader+grace, usual,
+		"of %d claims the usual one took %.2f s, and the slowest %.2f s, while %s", len(times), usual.Seconds(), slowest.Seconds(), s.latest)
+}
+
+// leaderFitful has the leader be late again and again, but never for the 1.2 s after which a silent one is replaced.
+func (s *script) leaderFitful() {
+	leader := s.ofSeats(s.leaders(1)...)
+	s.note("the leader %s runs for 100 ms after each pause of 800 ms", seatsOf(leader))
+	s.demandLittleDelay(func() {
+		s.pause(leader...)
+		s.sleep(800 * time.Millisecond)
+		s.start(leader...)
+		s.sleep(100 * time.Millisecond)
+	})
+}
+
+// leadersLate is for liars in the first seats, who are the first to lead.
+func (s *script) leadersLate() {
+	s.note("the liars %v are as late as they dare, and seat %d leads", s.liars, s.foremost(0).Leader)
+	s.demandLittleDelay(func() { s.sleep(time.Second) })
+	s.note("seat %d leads", s.foremost(0).Leader)
 }

@@ -14,16 +14,19 @@ import (
 )
 
 // wrongClocks leaves the clocks jumping for the rest of the run: the operators' by years, which outlasts the relays' warrants,
-// the mirrors' by weeks, and the gateways' by nearly as much as their signatures allow: twenty minutes ahead of a validator, and two behind.
+// the mirrors' by weeks, and the gateways' by nearly as much as DNSSEC allows.
 func (s *script) wrongClocks() {
 	const day = 24 * time.Hour
-	most := map[role]time.Duration{operator: 10 * 365 * day, mirror: 60 * day, gateway: 19 * time.Minute}
-	mostBehind := map[role]time.Duration{operator: most[operator], mirror: most[mirror], gateway: 110 * time.Second}
+	most := map[role]time.Duration{operator: 10 * 365 * day, mirror: 60 * day}
 	s.note("the clocks of all operators, mirrors and DNS gateways jump back and forth")
 	for _, n := range honest(slices.Concat(s.allOperators(), s.mirrors, s.gateways)) {
 		s.kill(n)
-		n.program, n.wrongBy = s.program(arkWithWrongClock), time.Duration(s.rng.Int64N(int64(2*most[n.role])))-most[n.role]
-		n.mostBehind = mostBehind[n.role]
+		// A gateway may be two minutes behind a validator, and twenty ahead.
+		n.program, n.wrongBy = s.program(arkWithWrongClock), skew{behind: 110 * time.Second, ahead: 19 * time.Minute}
+		if n.role != gateway {
+			by := time.Duration(s.rng.Int64N(int64(2*most[n.role]))) - most[n.role]
+			n.wrongBy = skew{by, by}
+		}
 		s.start(n)
 		s.demandLive(noClockIsTrusted, "with a wrong clock", n)
 	}

@@ -1,12 +1,22 @@
 package wide
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
 )
+
+// rescuing are the episodes that end in a rescue.
+var rescuing = []string{"rescue", "rescue-in-change", "five-old-disks", "five-snapshots"}
 
 // rescue has five honest operators lose their disks at once. If it can be spared, a sixth is sometimes down, and takes no part.
 func (s *script) rescue() {
@@ -16,7 +26,7 @@ func (s *script) rescue() {
 	s.wipe(s.ofSeats(victims...)...)
 	s.note("%v lose their disks, and %v are down", victims, absent)
 	s.wait(2 * time.Second)
-	s.followRescueRunbook(lostAt, absent...)
+	s.followRescueRunbook(lostAt, victims, absent...)
 }
 
 // rescueInChange has the disks lost as soon as a change of roster is certified, while the shards are taking it up.
@@ -30,7 +40,7 @@ func (s *script) rescueInChange() {
 
 // followRescueRunbook does what docs/recovery.md says, and leaves the operators ready to start. The liars take part as the honest
 // do. The mirrors, the gateways and the clients are told nothing.
-func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
+func (s *script) followRescueRunbook(lostAt time.Duration, forgetful []int, absent ...int) {
 	e := event{Kind: kindRescue, Start: lostAt}
 	parties := s.ofSeats(allBut(absent...)...)
 	s.stop(parties...)
@@ -65,6 +75,7 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	}
 	s.rec.add(e)
 	s.abandon(e.GivenUp)
+	s.afterwards = func() { s.restoreFrozen(e.GivenUp, slices.Concat(forgetful, absent, s.liars)) }
 	s.owed = rescuesKeepOrList
 	s.note("a rescue is applied, which gives up writes of %d names", len(e.GivenUp))
 }
@@ -98,4 +109,66 @@ func (s *script) givenUp(planFile string) map[string]uint64 {
 		}
 	}
 	return first
+}
+
+// keepCertificate stores the first certificate of each version, as an owner's home does.
+func (l *load) keepCertificate(encoded []byte) {
+	c := new(cert.Certified)
+	if l.certificates == nil || c.UnmarshalBinary(encoded) != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	name, version := c.Record.Name, c.Record.Version
+	if l.certificates[name] == nil {
+		l.certificates[name] = map[uint64]*cert.Certified{}
+	}
+	if l.certificates[name][version] == nil {
+		l.certificates[name][version] = c
+	}
+}
+
+// restoreFrozen is what owners do with "ark renew" after a rescue, once a rival has tried to take the name. A saved write that the plan has
+// listed must come back, unless each of its signers is among those who cannot be relied on to have shown it.
+func (s *script) restoreFrozen(givenUp map[string]uint64, unreliable []int) {
+	c, restored := s.dial(viaNew), 0
+	defer c.Close()
+	for _, name := range slices.Sorted(maps.Keys(givenUp)) {
+		for version := givenUp[name]; ; version++ {
+			s.mu.Lock()
+			old := s.certificates[name][version]
+			s.mu.Unlock()
+			if old == nil {
+				break
+			}
+			s.lookup(c, kindRead, name) // The client hears of the rescue.
+			if !errors.Is(c.Verifier().Certified(old), cert.ErrRescued) {
+				break
+			}
+			if version == 1 {
+				s.save(c, "rival", nil, s.sign(get(client.DraftClaim(name, nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil), lookupLimit)
+			}
+			err := s.restoreOne(c, old)
+			owed := old.Certificate == nil || slices.ContainsFunc(old.Certificate.Members, func(m cert.Member) bool { return !slices.Contains(unreliable, int(m.Header.Seat)) })
+			s.rec.check(rescuesKeepOrList, err == nil || !owed, 0, "%s version %d was saved, and an honest signer has its disk, but it is not restored: %v", name, version, err)
+			if err != nil {
+				break
+			}
+			restored++
+		}
+	}
+	s.note("owners have restored %d saved writes of the %d names that the rescue has listed", restored, len(givenUp))
+}
+
+// restoreOne records a success as a saved write, which must then be in the final history.
+func (s *script) restoreOne(c *caller, old *cert.Certified) error {
+	ctx, cancel := context.WithTimeout(s.ctx, stall)
+	defer cancel()
+	e := event{Kind: kindWrite, Via: c.via, Call: "Restore", Name: old.Record.Name, Sent: old.Record.Bytes(), Known: c.Verifier().Roster().Version(), Start: s.rec.now(), Outcome: saved}
+	certified, err := c.Restore(ctx, old)
+	if err == nil {
+		e.Got, e.Proof = [][]byte{certified.Record.Bytes()}, get(certified.MarshalBinary())
+		s.rec.add(e)
+	}
+	return err
 }

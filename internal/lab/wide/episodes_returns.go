@@ -4,6 +4,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/miekg/dns"
 )
 
 // A client asks every server for a stale answer, and keeps the newest. So does a mirror's HTTP port. One server that answers from
@@ -88,4 +90,33 @@ func (s *script) primaryOld() {
 		s.sleep(8 * time.Second)
 		s.recover()
 	}
+}
+
+// primaryServesAloneFor is how long docs/dns.md lets a primary serve a zone that nine operators have not confirmed, with its --interval.
+const primaryServesAloneFor = 5*time.Minute + 2*time.Second
+
+// primaryCutOff leaves the zone's primary with its secondary alone. If it went on answering, the secondary would never expire.
+func (s *script) primaryCutOff() {
+	code := func() int {
+		asker := dns.Client{Net: "tcp", Timeout: lookupLimit, Dialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(secondaryAddr)}}}
+		reply, _, err := asker.Exchange(new(dns.Msg).SetQuestion("ark.", dns.TypeSOA), s.primary.addr())
+		if err != nil {
+			return -1
+		}
+		return reply.Rcode
+	}
+	demand := func(want int, when string) {
+		got := code()
+		_, err := fetchTransfer(s.primary.addr(), 0)
+		s.rec.check(cutOffPrimariesStop, got == want && (err == nil) == (want == dns.RcodeSuccess), 0, "the primary answers with code %d, and a transfer with %v, %s", got, err, when)
+	}
+	must(s.sever([]int{s.primary.host}, hostsOf(s.all())))
+	s.note("the primary reaches no other server")
+	s.sleep(primaryServesAloneFor - prompt)
+	demand(dns.RcodeSuccess, "shortly before its time is up")
+	s.sleep(prompt + grace)
+	demand(dns.RcodeServerFailure, "after its time is up")
+	must(s.heal())
+	s.until(stall, func() bool { return code() == dns.RcodeSuccess })
+	demand(dns.RcodeSuccess, "a minute after the cut has healed")
 }

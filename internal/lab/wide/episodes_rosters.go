@@ -3,7 +3,10 @@ package wide
 import (
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/client"
@@ -69,20 +72,69 @@ func (s *script) replace() { s.replaceSeat(s.honestSeats(1)[0], s.trouble) }
 
 // replaceSeat gives a seat to a newcomer at another address. The seat's relay keeps the old key's warrant until it is restarted.
 func (s *script) replaceSeat(seat int, meanwhile func()) {
+	successor, newcomers := s.startNewcomers(seat)
+	s.handOver(seat, successor, newcomers, meanwhile)
+}
+
+func (s *script) startNewcomers(seat int) (successor roster.Operator, newcomers []*node) {
 	successor, file := s.newKey(seat)
 	successor.Addrs = nil
-	var newcomers []*node
 	for _, old := range s.operators[seat] {
 		n := &node{role: operator, name: old.name + "n", host: seat, port: old.port + 10, seat: seat, shard: old.shard, lab: s.lab, program: old.program, wrongBy: old.wrongBy, keyFile: file}
 		newcomers, successor.Addrs = append(newcomers, n), append(successor.Addrs, n.addr())
 	}
 	s.start(newcomers...)
+	return successor, newcomers
+}
+
+func (s *script) handOver(seat int, successor roster.Operator, newcomers []*node, meanwhile func()) {
 	s.note("seat %d goes to a newcomer", seat)
 	if s.changeRoster(func(r *roster.Roster) (record.Content, error) { return r.Replace(seat, successor) }, meanwhile) {
 		s.demandLive(changesComplete, "after: "+s.latest, newcomers...)
 		s.stop(s.operators[seat]...)
 		s.operators[seat] = newcomers
 	}
+}
+
+var endInLog = regexp.MustCompile(` end=([0-9a-f]{64})`)
+
+// handoverWaits gives an honest seat to a newcomer while four others are down, so that only eight staying seats can show it where the old
+// roster ended. It must wait and say so, also with a false digest. With the one from the outgoing operator's log it must be the ninth.
+func (s *script) handoverWaits() {
+	list := s.honestSeats(1 + s.spare())
+	outgoing := s.operators[list[0]]
+	s.kill(s.ofSeats(list[1:]...)...)
+	s.note("kill %v", list[1:])
+	s.sleep(3 * time.Second)
+	successor, newcomers := s.startNewcomers(list[0])
+	tell := func(n *node, end string) {
+		s.stop(n)
+		n.trueEnd = end
+		s.start(n)
+	}
+	demandWaiting := func() {
+		all(newcomers, func(n *node) bool {
+			took, ok := s.until(stall, func() bool { _, said := n.readiness(); return strings.Contains(said, "awaits true-end") })
+			return s.rec.check(newcomersAwaitTheTrueEnd, ok, took, "%s took %.1f s to ask for the true end (%t)", n.name, took.Seconds(), ok)
+		})
+		s.window(event{Kind: kindParted, Promise: newcomersAwaitTheTrueEnd}, func() { s.sleep(8 * time.Second) })
+	}
+	s.handOver(list[0], successor, newcomers, func() {
+		demandWaiting()
+		s.note("the newcomer is given a false end")
+		for _, n := range newcomers {
+			tell(n, strings.Repeat("1", 64))
+		}
+		demandWaiting()
+		s.note("the newcomer is given the true end, and %v are still down", list[1:])
+		for shard, n := range newcomers {
+			ends := endInLog.FindAllSubmatch(get(os.ReadFile(s.log(outgoing[shard]))), -1)
+			if s.rec.check(newcomersAwaitTheTrueEnd, len(ends) > 0, 0, "%s has logged no end", outgoing[shard].name) {
+				tell(n, string(ends[len(ends)-1][1]))
+			}
+		}
+	})
+	s.demandProgress(newcomersAwaitTheTrueEnd, stall, "after: "+s.latest)
 }
 
 // outageInChange gives a seat a new key while four others are down, and is slow to start that key. That leaves eight.
@@ -93,7 +145,7 @@ func (s *script) outageInChange() {
 	s.sleep(6 * time.Second)
 	s.rekeySeat(list[0], func() {})
 	s.note("%v are down, and seat %d is between its old key and its new one", list[1:], list[0])
-	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing}, func() { s.sleep(15 * time.Second) })
+	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing, Known: s.observer.Verifier().Roster().Version()}, func() { s.sleep(15 * time.Second) })
 	s.demandStatus("while " + s.latest)
 }
 

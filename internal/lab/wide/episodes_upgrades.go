@@ -101,21 +101,10 @@ func (s *script) upgradeInTurn() {
 	}
 }
 
-// rollingRestart stops and starts every honest operator as an upgrade would, each as soon as the one before says that it is ready.
-// Every request is owed an answer meanwhile, and no epoch may end for it.
+// rollingRestart stops and starts every honest operator as an upgrade would.
 func (s *script) rollingRestart() {
-	s.sleep(2 * time.Second) // An epoch that the last episode has brought about is over by then.
-	before := s.epochs()
-	s.note("every operator is restarted in turn")
-	s.window(event{Kind: kindServed}, func() {
-		for _, n := range honest(s.allOperators()) {
-			s.stop(n)
-			s.start(n)
-			s.demandLive(restartedOperatorsReturn, "while "+s.latest, n)
-		}
-	})
-	after := s.epochs()
-	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || slices.Equal(before, after), 0, "restarts have ended the epochs %v, and begun %v", before, after)
+	list := honest(s.allOperators())
+	s.restartEach(len(list), 0, func(turn int) *node { return list[turn] }, "every operator is restarted in turn")
 }
 
 func (s *script) epochs() (byShard []uint64) {

@@ -123,6 +123,11 @@ func (h *history) candidates(e *event) (versions []int) {
 	return versions
 }
 
+// wasOvertaken reports whether the version after n had been sent by some moment. A liar's may have been sent at any time.
+func (h *history) wasOvertaken(n int, moment time.Duration) bool {
+	return n+1 < len(h.versions) && h.versions[n+1].offered <= moment
+}
+
 // newestBefore returns the sighting of the newest version that anybody had been shown by some moment.
 func (h *history) newestBefore(moment time.Duration) sighting {
 	if i, _ := slices.BinarySearchFunc(h.sightings, moment, func(s sighting, at time.Duration) int { return cmp.Compare(s.End, at) }); i > 0 {

@@ -226,9 +226,12 @@ func (j *judge) write(h *history, e *event) {
 	}
 	switch e.Outcome {
 	case saved:
+		if e.Duplicate {
+			j.require(trueExitCodes, e.Rerun, "%v names another run, though it is the first", e)
+		}
 		j.require(cmp.Or(gateway, nothingIsLost), landed > 0, "%v is not in the final history", e)
 	case lost:
-		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.isNewClaim(), "%v is version %d all the same", e, landed)
+		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.isNewClaim() && h.wasOvertaken(landed, e.End), "%v is version %d all the same", e, landed)
 	case refused:
 		j.require(cmp.Or(gateway, refusedIsRefused), landed == 0 || h.versions[landed].mayLand, "%v is version %d all the same", e, landed)
 	}
@@ -294,7 +297,11 @@ func (j *judge) duringWindow(h *history, e, w *event) {
 	case kindParted:
 		if e.Kind == kindWrite { // An old certificate may be shown again, but none may be made.
 			made := len(h.shown[e]) > 0 && h.versions[h.shown[e][0]].offered >= w.Start
-			j.require(writesNeedAQuorum, e.End > w.End || !made, "%v, while %s", e, w.Note)
+			p := writesNeedAQuorum
+			if w.Promise == newcomersAwaitTheTrueEnd {
+				p = w.Promise
+			}
+			j.require(p, e.End > w.End || !made, "%v, while %s", e, w.Note)
 		}
 	}
 }
@@ -324,5 +331,8 @@ func (j *judge) duringOutage(e, w *event) {
 		// Between a seat's two keys every checkpoint is of a roster that has lost one, and a reader who knows that must refuse it.
 		betweenKeys := w.Promise == retiredKeysCountForNothing && e.Outcome == refused && strings.Contains(e.Note, "has left the roster")
 		j.require(staleReadsInOutages, e.Outcome == answered || betweenKeys, "%v, while %s", e, w.Note)
+		if w.Promise == retiredKeysCountForNothing && e.Via != viaTransfer && e.Known >= w.Known && e.End <= w.End {
+			j.require(retiredKeysCountForNothing, e.Outcome != answered, "%v rests on a roster that has lost a key, while %s", e, w.Note)
+		}
 	}
 }

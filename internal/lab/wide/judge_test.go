@@ -19,6 +19,8 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 
 		"a retired key's checkpoint is refused between two keys": staleRefused(retiredKeysCountForNothing, "a key that has left the roster"),
 
+		"a reader who has not heard of the new key is answered": betweenKeysFor(1),
+
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 
 		"Claim loses to a version 1 that has only just been replaced": claimLoses(40, 1),
@@ -59,6 +61,13 @@ func staleRefused(about promise, why string) func(*story) {
 	return func(s *story) {
 		e := s.events["stale"]
 		s.events["outage"].Promise, e.Outcome, e.Got, e.Note = about, refused, nil, why
+	}
+}
+
+// betweenKeysFor puts the outage before the first checkpoint of roster 2, and has a reader who knows some roster be answered in it.
+func betweenKeysFor(known uint64) func(*story) {
+	return func(s *story) {
+		s.events["outage"].Promise, s.events["outage"].Known, s.events["stale"].Known = retiredKeysCountForNothing, 2, known
 	}
 }
 
@@ -177,6 +186,10 @@ var lies = []lie{
 	{"the winner is told that it lost", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["set"].Outcome = lost }},
 	{"a call of Claim is saved, and called lost", promises(lostIsLost), savedAndCalledLost(claimByLibrary)},
 	{"a command's claim is saved, and called lost", promises(trueExitCodes), savedAndCalledLost(claimByCommand)},
+	{"a claim that is run again is called lost, though the name is as it asks", promises(trueExitCodes), func(s *story) {
+		s.events["slow claim"] = at(15, event{Kind: kindWrite, Via: viaCLI, Call: "claim", Rerun: true, Token: "token-1", Outcome: lost})
+	}},
+	{"a first run says that another has made its change", promises(trueExitCodes), func(s *story) { s.events["bob's claim"].Duplicate = true }},
 	{"an edit that is run again is called lost", promises(trueExitCodes), savedAndCalledLost(event{Via: viaCLI, Call: "set", Rerun: true})},
 	{"Claim loses to its own record", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["claim again"].Token = "token-2" }},
 	{"a command exits with 0 to no effect", promises(trueExitCodes), withoutEffect(viaCLI)},
@@ -191,6 +204,10 @@ var lies = []lie{
 	{"nothing can be read in an outage", promises(staleReadsInOutages), func(s *story) { e := s.events["stale"]; e.Outcome, e.Got = refused, nil }},
 	{"a read is refused between two keys, for another reason", promises(staleReadsInOutages), staleRefused(retiredKeysCountForNothing, "busy")},
 	{"a retired key is blamed in a plain outage", promises(staleReadsInOutages), staleRefused(0, "a key that has left the roster")},
+	{"a reader who knows of a new key is answered under the old one", promises(retiredKeysCountForNothing), betweenKeysFor(2)},
+	{"a record is certified while a newcomer awaits the true end", promises(newcomersAwaitTheTrueEnd), func(s *story) {
+		s.events["waiting"] = &event{Kind: kindParted, Promise: newcomersAwaitTheTrueEnd, Start: seconds(99), End: seconds(105)}
+	}},
 	{"DNS is silent in an outage", promises(promptServfail), func(s *story) { s.events["servfail"].Outcome = unreachable }},
 	{"a lookup is refused while all is well", promises(lookupsPassBadMirrors), func(s *story) { s.events["read by dns"].Outcome = refused }},
 	{"a write is refused while all is well", promises(writesPassBadRelays), func(s *story) { s.events["refused"].Limit = writeLimit }},

@@ -50,6 +50,8 @@ type load struct {
 	warm   []string
 	newest map[string]*record.Record // of every name that is to be audited
 	apart  map[string]bool           // the names that only one episode writes to
+
+	certificates map[string]map[uint64]*cert.Certified // that writes have brought, by name and version, if the plan has a rescue
 }
 
 // A caller is a Go client.
@@ -63,6 +65,9 @@ func pick[T any](of []T) T { return of[intN(len(of))] }
 
 func newLoad(ctx context.Context, c *cluster) *load {
 	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), newest: map[string]*record.Record{}, apart: map[string]bool{}}
+	if slices.ContainsFunc(c.episodes, func(name string) bool { return slices.Contains(rescuing, name) }) {
+		l.certificates = map[string]map[uint64]*cert.Certified{}
+	}
 	l.observer = l.dial(viaGo)
 	for i := range 8 {
 		key := record.GenerateKey()
@@ -351,6 +356,7 @@ func (l *load) write(c *caller, e event, limit time.Duration, call func(context.
 		e.Got = [][]byte{certified.Record.Bytes()}
 		e.Proof, _ = certified.MarshalBinary() // The judge refuses a write with no proof.
 		l.learn(certified.Record)
+		l.keepCertificate(e.Proof)
 	}
 	l.rec.add(e)
 	return e.Outcome
@@ -387,7 +393,7 @@ func (l *load) anyRead(name string) {
 func (l *load) lookup(c *caller, kind kind, name string) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 	defer cancel()
-	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Start: l.rec.now(), Outcome: answered}, c.Lookup
+	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Roster().Version(), Start: l.rec.now(), Outcome: answered}, c.Lookup
 	if kind == kindStale {
 		ask, e.Limit = c.LookupStale, 3*lookupLimit
 	}

@@ -9,25 +9,25 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
 	ark    = "ark"
 	arklab = "arklab"
 	// arkWithWrongClock is ark, but the time of day that it reads jumps every 3 s: from too early to right, to too late, and back.
-	// The variable wrongBy says by how many seconds. Go reads the clock without the C library, and a namespace cannot change the
+	// The variables behindBy and aheadBy say by how many seconds. Go reads the clock without the C library, and a namespace cannot change the
 	// time of day, so this is built with an edited copy of the package time.
 	arkWithWrongClock = "ark-with-wrong-clock"
-	wrongBy           = "ARKCHECK_CLOCK_WRONG_BY"
-	behindBy          = "ARKCHECK_CLOCK_MOST_BEHIND"
+	behindBy, aheadBy = "ARKCHECK_CLOCK_BEHIND_BY", "ARKCHECK_CLOCK_AHEAD_BY"
 
 	readsTheClock = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	jumps         = "\tsec += max(wrongBy*(mono/3e9%3-1), -mostBehind)\n"
+	jumps         = "\tsec += wrongBy[mono/3e9%3]\n"
 	readsWrongBy  = `package time
 
 import "syscall"
 
-var wrongBy, mostBehind = secondsIn("` + wrongBy + `"), secondsIn("` + behindBy + `")
+var wrongBy = [3]int64{-secondsIn("` + behindBy + `"), 0, secondsIn("` + aheadBy + `")}
 
 func secondsIn(variable string) int64 {
 	text, _ := syscall.Getenv(variable)
@@ -36,6 +36,13 @@ func secondsIn(variable string) int64 {
 }
 `
 )
+
+// A skew is how far a clock jumps each way.
+type skew struct{ behind, ahead time.Duration }
+
+func (s skew) variables() []string {
+	return []string{fmt.Sprint(behindBy, "=", int(s.behind.Seconds())), fmt.Sprint(aheadBy, "=", int(s.ahead.Seconds()))}
+}
 
 func (p plan) programs() []string {
 	if slices.Contains(p.episodes, "wrong-clocks") {

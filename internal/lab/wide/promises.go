@@ -68,6 +68,11 @@ const (
 	auditPasses                promise = 69
 	liarsAreConvicted          promise = 70
 	floodsStarveNobody         promise = 71
+	restartsHoldNothingUp      promise = 72
+	lateLeadersGainLittle      promise = 73
+	newcomersAwaitTheTrueEnd   promise = 74
+	eachRunIsANewRequest       promise = 75
+	cutOffPrimariesStop        promise = 76
 )
 
 var titles = map[promise]string{
@@ -132,6 +137,11 @@ var titles = map[promise]string{
 	auditPasses:                "the audit passes",
 	liarsAreConvicted:          "careless liars are convicted",
 	floodsStarveNobody:         "one source's flood starves nobody",
+	restartsHoldNothingUp:      "a restart holds no claim up",
+	lateLeadersGainLittle:      "a late leader gains little",
+	newcomersAwaitTheTrueEnd:   "a newcomer awaits the true end",
+	eachRunIsANewRequest:       "each run of a command is a new request",
+	cutOffPrimariesStop:        "a primary that is cut off stops serving",
 }
 
 func (p promise) String() string { return fmt.Sprintf("P%d", int(p)) }
@@ -139,5 +149,5 @@ func (p promise) String() string { return fmt.Sprintf("P%d", int(p)) }
 // hurried are the promises whose checks allow only seconds. A machine that is short of processors breaks them with no fault in the registry.
 var hurried = []promise{
 	staleReadsInOutages, racesEnd, callsEndInTime, lookupsPassBadMirrors, writesPassBadRelays, badLeadersCostSeconds,
-	updatesNeedNoLeader, recoveryUnderLoad, statusShowsTheLive, promptServfail, floodsStarveNobody,
+	updatesNeedNoLeader, recoveryUnderLoad, statusShowsTheLive, promptServfail, floodsStarveNobody, restartsHoldNothingUp, lateLeadersGainLittle,
 }

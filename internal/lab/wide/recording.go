@@ -27,11 +27,13 @@ type event struct {
 
 	// Rerun says that a command has been run before with the same words, and had no outcome.
 	Rerun bool `json:",omitempty"`
+	// Duplicate says that a command has found its change saved by another run.
+	Duplicate bool `json:",omitempty"`
 
 	Got     [][]byte `json:",omitempty"` // oldest first
 	Earlier [][]byte `json:",omitempty"` // in the answer of History, the versions before that one, oldest first
 	Proof   []byte   `json:",omitempty"`
-	Known   uint64   `json:",omitempty"` // the roster that the client knew when it began
+	Known   uint64   `json:",omitempty"` // the roster that the client knew when it began, or that has yet to begin in a window
 	Digest  string   `json:",omitempty"` // in an answer without the record
 	Unowned bool     `json:",omitempty"` // all that the answer says is that the name has no owner
 

@@ -19,6 +19,8 @@ type script struct {
 	out    io.Writer
 	latest string  // the last thing that was done
 	owed   promise // by which the operators must return after this episode, if it is not that of a plain restart
+
+	afterwards func() // what is left of an episode once everything has recovered
 }
 
 var episodes = map[string]func(*script){
@@ -32,6 +34,7 @@ var episodes = map[string]func(*script){
 	"mirrors-power-cut": (*script).mirrorsPowerCut,
 	"relays-lonely":     (*script).relaysLonely,
 	"primary-old":       (*script).primaryOld,
+	"primary-cut-off":   (*script).primaryCutOff,
 	"gateways-paused":   (*script).gatewaysPaused,
 	"gateways-cut-off":  (*script).gatewaysCutOff,
 
@@ -68,10 +71,13 @@ var episodes = map[string]func(*script){
 	"rescue-in-change":          (*script).rescueInChange,
 	"rescue":                    (*script).rescue,
 
-	"leader-paused":  (*script).leaderPaused,
-	"leaders-deaf":   (*script).leadersDeaf,
-	"leaders-mute":   (*script).leadersMute,
-	"leaders-killed": (*script).leadersKilled,
+	"leader-paused":   (*script).leaderPaused,
+	"leaders-deaf":    (*script).leadersDeaf,
+	"leaders-mute":    (*script).leadersMute,
+	"leaders-killed":  (*script).leadersKilled,
+	"leaders-stopped": (*script).leadersStopped,
+	"leader-fitful":   (*script).leaderFitful,
+	"leaders-late":    (*script).leadersLate,
 
 	"blip":             (*script).blip,
 	"overload":         (*script).overload,
@@ -89,13 +95,15 @@ var episodes = map[string]func(*script){
 	"sleepers":         (*script).sleepers,
 	"long-sleepers":    (*script).longSleepers,
 	"outage-in-change": (*script).outageInChange,
+	"handover-waits":   (*script).handoverWaits,
 	"retired-keys":     (*script).retiredKeys,
 
-	"files":            (*script).files,
-	"second-processes": (*script).secondProcesses,
-	"wrong-requests":   (*script).wrongRequests,
-	"upgrade-in-turn":  (*script).upgradeInTurn,
-	"wrong-clocks":     (*script).wrongClocks,
+	"files":             (*script).files,
+	"repeated-commands": (*script).repeatedCommands,
+	"second-processes":  (*script).secondProcesses,
+	"wrong-requests":    (*script).wrongRequests,
+	"upgrade-in-turn":   (*script).upgradeInTurn,
+	"wrong-clocks":      (*script).wrongClocks,
 }
 
 // play runs the plan's episodes under load, and then audits every name. It stops at an episode from which the registry does not
@@ -111,6 +119,10 @@ func (s *script) play() {
 			if episodes[name](s); !s.recover() {
 				s.note("it has not recovered from %s, so these episodes are left out: %v", name, s.episodes[i+1:])
 				break
+			}
+			if s.afterwards != nil {
+				s.afterwards()
+				s.afterwards = nil
 			}
 			s.sleep(2 * time.Second)
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +74,7 @@ func TestEveryEpisodeIsInAPlan(t *testing.T) {
 
 func TestTheDocumentListsEveryPromise(t *testing.T) {
 	document := string(get(os.ReadFile("../../../docs/testing.md")))
-	for p := promise(1); p <= floodsStarveNobody; p++ {
+	for p := promise(1); p <= slices.Max(slices.Collect(maps.Keys(titles))); p++ {
 		if !strings.Contains(document, fmt.Sprintf("| %v |", p)) {
 			t.Errorf("docs/testing.md has no row for %v", p)
 		}
