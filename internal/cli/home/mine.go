@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -49,18 +50,30 @@ func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
 	}
 }
 
-// KeysFor returns the public keys that have been used here for a name.
-func (h *Home) KeysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
-	text, err := ReadNote(h.NamePath(v, name, "keys"), keysFormat)
-	if err != nil {
-		h.Notef("warning: %v", err)
-	}
-	for _, word := range strings.Fields(text) {
-		if key, err := record.ParsePublicKey(word); err == nil {
-			keys = append(keys, key)
+// KeysFor returns the keys that have been used here for any of some names, once each. To parse a key is to check a point of the curve,
+// which costs more than to read its note, so no key is parsed twice.
+func (h *Home) KeysFor(v *cert.Verifier, names ...string) []record.PublicKey {
+	texts, errs := make([]string, len(names)), make([]error, len(names))
+	parallel.For(len(names), len(names) > 1, func(i int) { texts[i], errs[i] = ReadNote(h.NamePath(v, names[i], "keys"), keysFormat) })
+	var words []string
+	known := map[string]bool{}
+	for i, text := range texts {
+		if errs[i] != nil {
+			h.Notef("warning: %v", errs[i])
+		}
+		for word := range strings.FieldsSeq(text) {
+			if !known[word] {
+				words, known[word] = append(words, word), true
+			}
 		}
 	}
-	return keys
+	keys := make([]record.PublicKey, len(words))
+	parallel.For(len(words), len(words) > 1, func(i int) {
+		if key, err := record.ParsePublicKey(words[i]); err == nil {
+			keys[i] = key
+		}
+	})
+	return slices.DeleteFunc(keys, func(key record.PublicKey) bool { return key == record.PublicKey{} })
 }
 
 // MyNames returns the names that NoteMine has been told of, in order, but for those that must not be looked up.

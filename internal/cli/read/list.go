@@ -11,7 +11,9 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -86,13 +88,13 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 	v, keys := c.Verifier(), keySet{}
 	keys.add(sought)
 	names := a.MyNames(v)
-	for _, name := range names {
-		keys.add(a.KeysFor(v, name))
-	}
+	keys.add(a.KeysFor(v, names...))
+	seen := make([]home.Sighting, len(names))
+	parallel.For(len(names), len(names) > 1, func(i int) { seen[i] = a.LastSeen(v, names[i]) })
 	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return found.records[name] != nil })
 	records, errs := a.lookupAll(ctx, c, unproven)
 	holdings, unread := []holding{}, 0
-	for _, name := range names {
+	for n, name := range names {
 		h := holdingOf(name, found.records[name], keys)
 		if i, lookedUp := slices.BinarySearch(unproven, name); lookedUp && errs[i] != nil {
 			h = holding{Name: name, State: "unknown", Comment: errs[i].Error()}
@@ -100,7 +102,7 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 		} else if lookedUp {
 			h = holdingOf(name, records[i], keys)
 		}
-		if h.Comment == "" && h.Record != nil && !a.LastSeen(v, name).Is(h.Record.Version, h.Record.Digest) {
+		if h.Comment == "" && h.Record != nil && !seen[n].Is(h.Record.Version, h.Record.Digest) {
 			h.Comment = "has a version that was not seen here"
 		}
 		holdings = append(holdings, h)
