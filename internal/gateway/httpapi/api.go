@@ -53,7 +53,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
-	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(advise)))
+	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(a.advise)))
 	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
 	for shard := range c.Verifier().Shards() {
 		endpoints.Handle(fmt.Sprint("/v1/checkpoints/", shard), only(http.MethodGet, a.share(new(sharedAnswer), a.checkpointOf(shard))))

@@ -122,6 +122,24 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 	})
 }
 
+func TestAdviceObjectsToANewNameServerInANameThatHasNoOwner(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, key := inproc.StartSimulated(t, inproc.Options{}).Client(), record.GenerateKey()
+		must(c.Claim(t.Context(), "host", record.Sole(key.Public()), []byte("ns A 192.0.2.53"), key))
+		g := serve(t, New(c, nil), admit.Default())
+		for _, edit := range []struct {
+			before, data string
+			objects      bool
+		}{{"", "@ NS ns.free.ark.", true}, {"", "@ NS ns.host.ark.", false}, {"@ NS ns.free.ark.", "@ NS ns.free.ark.", false}} {
+			var view adviceView
+			call(t, g, "POST /v1/advice", fmt.Sprintf(`{"name": "a", "before": %q, "data": %q}`, edit.before, edit.data), 200, &view)
+			if (view.Error != "") != edit.objects || len(view.Warnings) > 0 {
+				t.Errorf("%+v: got %+v", edit, view)
+			}
+		}
+	})
+}
+
 func TestStatus(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2})

@@ -201,7 +201,7 @@ paths:
               properties:
                 name: { type: string }
                 data: { type: string, description: Zone-file text of at most 4 KiB. }
-                before: { type: string, description: The data that the text is to replace. Give it to be sent `mended`. }
+                before: { type: string, description: The data that the text is to replace. Give it to be sent `mended` and to have the owners of new name servers looked up. }
       responses:
         "200":
           description: What `ark set` would say of the data.
