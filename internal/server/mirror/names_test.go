@@ -1,9 +1,11 @@
 package mirror_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -25,4 +27,37 @@ func TestRequestsForNamesAreChargedToTheirSource(t *testing.T) {
 		}
 	}
 	t.Fatal("no request is refused")
+}
+
+// The operators are rescued from disks that lack a name which the running mirror has indexed. The mirror's own reply is judged, since a
+// client would drop that name whatever the mirror said.
+func TestTheIndexFollowsARescueThatGivesANameUp(t *testing.T) {
+	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 1, IndexDir: t.TempDir()}), record.GenerateKey()
+	claim := func(name string, want ...string) {
+		must(cluster.Client().Claim(t.Context(), name, record.Sole(key.Public()), nil, key))
+		conn := must(transport.Dialer{Registry: cluster.Genesis.ID(), TCP: cluster.Dial}.Dial(t.Context(), cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+		defer conn.Close()
+		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			conn.Send(&wire.GetNames{Key: key.Public(), Limit: 10})
+			reply := must(conn.Recv())
+			if m, ok := reply.(*wire.Names); ok && slices.Contains(m.Names, name) {
+				if !slices.Equal(m.Names, want) {
+					t.Fatalf("the mirror lists %v, want %v", m.Names, want)
+				}
+				return
+			} else if time.Since(began) > 3*time.Minute {
+				t.Fatalf("the mirror never lists %s: %+v", name, reply)
+			}
+		}
+	}
+	claim("kept.ark", "kept.ark")
+	var older [][]*faultfs.Memory
+	for _, disks := range cluster.Disks {
+		older = append(older, []*faultfs.Memory{disks[0].Clone()})
+	}
+	claim("lost.ark", "kept.ark", "lost.ark")
+	cluster.Stop(0, 1, 2, 3)
+	copy(cluster.Disks, older)
+	cluster.Rescue(0, 1, 2, 3)
+	claim("new.ark", "kept.ark", "new.ark")
 }
