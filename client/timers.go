@@ -24,6 +24,9 @@ const (
 	// A proven seat could delay every write by nearly provenHedgeAfter and never be found out. So one write in checkEvery is a spot
 	// check, which is hedged after hedgeAfter all the same. Spot checks are at least hedgeAfter apart.
 	checkEvery = 32
+	// reorderWait is how long a seat still has for a write, once it has answered one that it was sent hedgeAfter later. The outcomes that
+	// end a stall come together and in any order, and none of those writes should be hedged.
+	reorderWait = 80 * time.Millisecond
 	// witnessWait is how long the other seats that held a write are listened to after its outcome, to learn which of them
 	// bundled it. It covers a round trip to the farthest, and a lost packet.
 	witnessWait = time.Second

@@ -74,6 +74,27 @@ func TestRecentCertificatesAreDroppedAtAChangeOfRoster(t *testing.T) {
 	}
 }
 
+// A client would seal its claim for the roster that certified the checkpoint.
+func TestNoClientIsGreetedWithACheckpointOfARosterThatHasBeenReplaced(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	l, first := g.Open(fs), g.Roster().Record
+	s := NewService(ServiceConfig{Verifier: g.Verifier, Ledger: l, FS: fs})
+	change, err := first.Next().Sign(g.ID(), first, g.OfflineKeys...)
+	g.Must(err)
+	update, err := l.Prepare([]*record.Record{change})
+	g.Must(err)
+	update.Checkpoint.Time = 1
+	g.Must(l.Commit(update, g.Certify(&update.Checkpoint)))
+	k, items, err := l.Prove([]record.NameHash{change.Slot().Name})
+	g.Must(err)
+	if s.Greeting() == nil {
+		t.Fatal("there is no greeting under the newest roster")
+	}
+	if g.Must(g.Verifier.Follow(&cert.Certified{Record: change, Checkpoint: k, Path: items[0].Path})); s.Greeting() != nil {
+		t.Error("the greeting is of the roster before")
+	}
+}
+
 // A mirror gives such a ledger up, but an operator's Service has no say in its ledger.
 func TestNothingIsShownFromACheckpointThatIsNotCredible(t *testing.T) {
 	g := ledgertest.New(t, 1)
