@@ -31,9 +31,9 @@ func TestNoLookupFollowsAClaimThatIsWonOrLost(t *testing.T) {
 			}}
 		})})
 		time.Sleep(settleClocks)
-		claim := func() {
+		claim := func(c *client.Client) {
 			key := record.GenerateKey()
-			if _, err := cluster.Client().Claim(t.Context(), "a.ark", sole(key), nil, key); err == nil {
+			if _, err := c.Claim(t.Context(), "a.ark", sole(key), nil, key); err == nil {
 				won.Add(1)
 			} else if errors.Is(err, client.ErrLost) {
 				lost.Add(1)
@@ -41,11 +41,12 @@ func TestNoLookupFollowsAClaimThatIsWonOrLost(t *testing.T) {
 		}
 		var race sync.WaitGroup
 		for range 5 {
-			race.Go(claim)
+			c := cluster.Client()
+			race.Go(func() { claim(c) })
 		}
 		race.Wait()
 		time.Sleep(time.Minute) // The winner is then shown by a path to a checkpoint.
-		if claim(); won.Load() != 1 || lost.Load() != 5 || lookups.Load() != 0 {
+		if claim(cluster.Client()); won.Load() != 1 || lost.Load() != 5 || lookups.Load() != 0 {
 			t.Errorf("%d won and %d lost, with %d lookups", won.Load(), lost.Load(), lookups.Load())
 		}
 	})
