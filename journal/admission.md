@@ -30,6 +30,31 @@ A halved link can carry about 60% of this rush, and less once refused clients tr
 - **D** holds receipts, the log and the fold each to its own constant. Constants that allow for distance are too loose for a queue.
 - **B** is C with a gauge, and was kept.
 
+## With real clients and liars
+
+These ran on a simulated clock, at a scale of 0.04 with `-submit`, from shortened workloads in which 3% of writers are newcomers. Cells are claims' p99 in seconds and the share refused, in the first seconds of the attack and then in the rest.
+
+| | Before | After |
+|---|---|---|
+| `dally`, `shun`, `bypass` and `straggle`: 4 s, then 8 | 2.65, 0.4%; 1.43, 0 | 2.08, 0; 1.31, 0 |
+| Again | 6.62, 50%; 3.49, 25%, and four leaders fell | 1.68, 0; 1.30, 0 |
+| Again | 2.33, 0.1%; 1.50, 0 | 1.71, 0; 1.28, 0 |
+| `lure` | | 2.74, 0; 1.56, 0 |
+| `churn` | | 1.45, 0; 1.52, 0 |
+| `starve` | | 3.03, 0; 3.26, 4.9% |
+| All of `delay`: 8 s, then 12 | 13.4, 60%; 5.5, 36%, and four fell | 6.0, 10%; 7.2, 24% |
+| The same, with lanes a quarter wider | | 8.8, 28%; 4.7, 11%, and four fell |
+| Five operators pause for 5 s: the third second after it, and the fourth | 2.26, 0; 1.48, 0 | 2.44, 0.2%; 1.25, 0 |
+| Twice the road: refused, and refusals that took over 1 s | 32%, 17% | 32%, 15% |
+
+The last two rows are of a draft with the same gauge and a slightly different least window. Neither case changed: the registry was already back 3 s after a pause on wide links, and slow refusals come from the client, which backs off between seats.
+
+**All of `delay` is still far from its aim.** In those 20 s the liars end five or six epochs, and each end has every desk bundle again what it holds, on a road that `starve` has filled. No window can cure that.
+
+On real processes, `claims.json` in small gave 2.3, 12.0 and 2.8 s before, and 3.1, 1.7 and 7.7 after. The machine was so busy that the load was late in all six, so they show nothing.
+
+A seat might wait for a peer's bundle of a hedged write unless that peer has lately let it down, which would halve the bundling of updates. Beside `lure` that gave 1.57 s against 1.56, and beside all of `delay` 23% refused against 24%. It was not kept.
+
 ## The rules that were kept, and what each gained
 
 1. **The gauge.** A peer's queue is how much longer its receipts for this seat's bundles take than the quickest that it has given. The ninth shortest counts, which liars can shorten but not lengthen. The window steers that to 150 ms.

@@ -37,6 +37,7 @@ of the cores busy. The times are those of uncontested claims, in ms. *Before* an
 | `litter`, `bypass` | and keeps those reports from the leader | | 930 / 1,290 |
 | `nag` | claims to have missed everything. The links carry 51 MB/s, against 19 | 880 / 1,060 | |
 | `starve` | fills its lanes, for five of the honest only, and refuses copies. Lanes at a fifth of their rate | 1,670 / 2,950 | 2,130 / 2,880 |
+| `straggle` | one gives its receipts late, to pass for an honest operator with a long queue. It came with [the gauge](admission.md), and gains nothing while the log is within its time | | |
 | `lure` | shows a client's write to too few, and claims the credit for it. Updates: p99 2,180 | 1,000 / 3,380 | |
 | `land` | a mob fills every desk with hollow envelopes. Lanes at a tenth | 960 / 1,190 | |
 | all of `delay` | lanes at a tenth, and a liar leads first | | 3,060 / 6,520, and 5 views |

@@ -23,6 +23,16 @@ These are single runs on a simulated clock, of a shortened `readers.json` at a s
 
 Before the readers came, claims took 1.05 s at 6 MB/s, and 1.75 to 1.97 at 4.5, where writes alone nearly fill the leader's link. So at 4.5 there is nothing to spare, and the two runs with steering differ by whether a leader fell.
 
+The final code, with the windows of [admission](admission.md) and newcomers who seal at once, ran three times at 6 MB/s, beside three runs of the old:
+
+| | Claims' p99 | Failed | Views | Lookups refused | Refusals after 1 s |
+|---|--:|--:|--:|--:|--:|
+| Before | 6.88, 6.03, 6.23 | 9.0, 8.1, 5.6% | 2 each | 4.5, 5.0, 5.6% | 35, 30, 36% |
+| After | **1.01, 0.91, 0.84** | 0 | 0 | 1.9, 1.9, 0% | 10, 18%, none refused |
+
+One run of the whole workload on real processes, at a scale of 0.03 with `--link 6`, gave claims 1.17 s with none failed. It refused 3.9% of lookups, and 15% of the refusals took over a second.
+**So refusals are still not all prompt.** By reading, the slow ones are those of a reader that has fewer than five refusals, because liars among its servers stay silent.
+
 ## What was tried
 
 | | |
@@ -31,6 +41,7 @@ Before the readers came, claims took 1.05 s at 6 MB/s, and 1.75 to 1.97 at 4.5, 
 | An aim of 10 ms | Claims' p99 was 9.4 s at 7 MB/s, against 1.7 at 5 ms, on real processes |
 | The kernel's shortest round trip as the base | It works on Linux alone, and not on a simulated clock, so no test could see the rule. The quickest ping does as well |
 | Pings on the channel of copies | A copy would be ahead of them. They have a connection of their own |
+| A floor of 1/32 of the first allowance | On a machine that was short of processor the pings were late, and 17 and 61% of a few lookups were refused in two runs of six. Claims that needed those took 8 to 12 s. The floor is 1/8 |
 | Forgetting the allowance as soon as readers rest | By reading, a mob could rest for a second and fill the link again. It fades by 2% in each step |
 
 **Refusals were slow**, because a reader needs the word of five operators, and each of those is left alone for a while after it has refused. So one name went round for seconds before five had refused that very name.
@@ -49,4 +60,3 @@ A smaller budget of handshakes would have saved more packets. But a peer that di
 - A router that queues each flow apart lets the pings through, as it does the votes, while bundles share the link with readers.
 - Nothing that an operator does can keep a flood of packets off its link. That takes a firewall that lets only peers and relays through.
 - A route that grows longer to eight peers at once passes for a queue for up to a minute. Readers then have 1/8 of their first allowance.
-- Our one run on real processes was short of processor, and says nothing.

@@ -37,4 +37,7 @@ But four operators that mark a claim bad and one that is late look the same whet
 In one run each, that cure let the rush fall to between 11,000 and 18,000 claims a second, the slowest taking 3 s. Without it the rush stayed at 20,000, and 0.7 s.
 By arithmetic, a mob that took care not to be refused would hold the windows at their least, which is about 3,000 claims a second. That needs no honest operator to be slow, and so is a far cheaper attack than the one that it cures.
 
+**[The gauge](../admission.md) does not close it.** The liars' receipts are prompt and the log is quick, so the slow operator looks just like a liar who poses as one. A late claim in doubt narrows a window by twice its cost,
+against up to twice that a quick one widens it. With that, 27% of the honest claims had no answer in the same test, and the rest took 7.2 s. By arithmetic a weight of eight would close it, and would let one liar and a mob with a fifth of the rush throttle the rest.
+
 `TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` shows what is open, and is expected to fail.

@@ -1,10 +1,10 @@
 # Updates are refused when a needed operator is slow for a moment
 
-**It is open.** A cure was built, and undone. Nothing is lost, and no answer is wrong. `ark` and the Go client's `Save` try again by themselves, but `Submit` and `Update` give up.
+**It is open, and has shrunk.** A cure was built, and undone. Nothing is lost, and no answer is wrong. `ark` and the Go client's `Save` try again by themselves, but `Submit` and `Update` give up.
 
 **Found by** [the short siege](siege.md), which failed at 0f1c99e by one of the victims' 88 updates. In that run 19 of 1,800 updates were refused.
 
-**The cause.** An update holds its room at a seat until nine operators have stored its bundle, and a seat has room for 0.6 s of its lane. Beside four silent liars, one slow operator holds up every seat's bundles, and clients then hedge to more seats.
+**The cause.** An update holds its room at a seat until nine operators have stored its bundle, and a seat has room for 0.9 s of its lane. Beside four silent liars, one slow operator holds up every seat's bundles, and clients then hedge to more seats.
 So all are soon full, and say "overloaded", though the lanes are mostly idle.
 
 **What was tried, and undone.** Every update that found no room kept its place and waited, up to 10 s of the lane, and sources took turns. In the first form of that, [the fourteenth attack](../attacks-on-the-fixes.md#the-fourteenth) had a mob starve an owner, which was mended.
@@ -23,4 +23,7 @@ In `thieves` it took 11.8 s, where it had taken 3.6 and 4.9, and 140 updates had
 
 A queue that keeps itself going is worse than a refusal. A cure would first have to stop seats from bundling each other's hedges, which they do so that liars cannot hold an update back.
 
-**The test.** `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` in internal/core/desk is expected to fail.
+**What has shrunk it.** The default lanes of updates are three times as wide as in those runs, and the room is 0.9 s of a lane where it was 0.6. So the same load fills a seat in 4.5 times as long.
+Beside all of `delay`, on a simulated clock, no update of 2,000 a second was refused, where 25 to 36% had been. [Having seats wait for each other's hedges](../admission.md) was tried too, and gained nothing.
+
+**The tests.** In internal/core/desk, `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` passes, and `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds` is expected to fail.
