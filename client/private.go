@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"math/bits"
+	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -24,25 +26,57 @@ func (c *Client) WasClaimed(ctx context.Context, name string) (bool, error) {
 	if err != nil {
 		return false, &RefusedError{Reason: err}
 	}
-	hash := record.HashName(name)
+	claimed, _, err := c.wasClaimed(ctx, record.HashName(name))
+	return claimed, err
+}
+
+// checkpointPoll is how often ClaimedByNow asks whether there is a new checkpoint.
+const checkpointPoll = 200 * time.Millisecond
+
+// ClaimedByNow is WasClaimed, but does not miss a claim that was saved just before the call. It says false only of a checkpoint that has
+// appeared since the call began, and whose agreed time is not before that moment. An idle registry takes some seconds to make one.
+//
+// That is as good as this machine's clock, and so is less than a Lookup's proof. It is enough to decide that there is nothing to write to.
+func (c *Client) ClaimedByNow(ctx context.Context, name string) (bool, error) {
+	name, err := record.Readable(name)
+	if err != nil {
+		return false, &RefusedError{Reason: err}
+	}
+	hash, began := record.HashName(name), uint64(time.Now().UnixMilli())
+	sh := c.shardOf(hash)
+	claimed, first, err := c.wasClaimed(ctx, hash)
+	for checked := first; err == nil && !claimed && (checked.Number <= first.Number || checked.Time < began); {
+		if err := c.sleep(ctx, checkpointPoll); err != nil {
+			return false, unavailable(err)
+		}
+		var results []*Result
+		if results, err = sh.lookupHashes(ctx, sh.crowd(hash, 0, 0)); err == nil && results[0].answer.Checkpoint.Number > checked.Number {
+			claimed, checked, err = c.wasClaimed(ctx, hash)
+		}
+	}
+	return claimed, err
+}
+
+// wasClaimed also returns the checkpoint that shows a name to be absent.
+func (c *Client) wasClaimed(ctx context.Context, hash record.NameHash) (bool, *cert.CertifiedCheckpoint, error) {
 	sh := c.shardOf(hash)
 	// A path in the tree of names ends where fewer than two names are left. Up to there it is also the path of every hash that begins in
 	// the same way, so the path of a made-up hash can prove that the name is absent. The first answer only shows how deep the tree is.
 	results, err := sh.lookupHashes(ctx, sh.crowd(hash, 0, 0))
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
 	for depth := bits.Len64(results[0].answer.Checkpoint.Names) + 2; depth <= 8*len(hash)/2; depth += crowdBits {
 		if results, err = sh.lookupHashes(ctx, sh.crowd(hash, max(0, depth-crowdBits), depth)); err != nil {
-			return false, err
+			return false, nil, err
 		}
 		for _, r := range results {
 			if leaf, err := r.item.Path.Check(r.answer.Checkpoint.Root, hash); err == nil {
-				return leaf.Slot.Version > 0, nil
+				return leaf.Slot.Version > 0, r.answer.Checkpoint, nil
 			}
 		}
 	}
-	return true, nil // Nobody can find another name that shares half of a hash.
+	return true, nil, nil // Nobody can find another name that shares half of a hash.
 }
 
 // crowd makes up hashes in this shard. They all have the first bits of hash, as many as are told, and from there to depth they

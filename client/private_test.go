@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -65,6 +66,26 @@ func TestWasClaimedIsRightAndTellsNoServerTheName(t *testing.T) {
 		must(c.Lookup(ctx, names[2]))
 		if _, told := asked.Load(cert.PrefixOf(record.HashName(names[2]))); !told {
 			t.Error("the spy does not see even an ordinary lookup")
+		}
+	})
+}
+
+func TestClaimedByNowMissesNoSavedClaimAndEndsInAnIdleRegistry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, cluster, c := start(t, inproc.Options{Mirrors: 1})
+		for i := range 5 {
+			name := fmt.Sprintf("name-%d.ark", i)
+			time.Sleep(time.Duration(i) * 3100 * time.Millisecond)
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			if must(c.ClaimedByNow(ctx, name)) {
+				t.Errorf("%s is claimed too soon", name)
+			}
+			t.Logf("the answer for a free name took %v", time.Since(began))
+			if must(c.Submit(ctx, claim(cluster, name, alice))); !must(c.ClaimedByNow(ctx, name)) {
+				t.Errorf("the claim of %s is missed", name)
+			}
 		}
 	})
 }

@@ -64,6 +64,9 @@ func (im *Import) add(r *record.Record) error {
 	return im.flush()
 }
 
+// Has reports whether a name has been added.
+func (im *Import) Has(name record.NameHash) bool { return im.tree.Get(name).Leaf.Slot.Version > 0 }
+
 func (im *Import) flush() error {
 	pages := im.binder.pages
 	im.binder.pages = nil
