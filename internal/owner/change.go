@@ -41,6 +41,8 @@ type Change struct {
 	// Resembles is for a Set whose Revise would do harm if it were applied to its own result, as an undo would. It reports whether
 	// the last of some versions, which are a name's history up to that one, could be the work of the same request.
 	Resembles func(history []*record.Record) bool
+	// Exact says that the data must be saved byte for byte, and so cannot be given the comment that tells one writer's record from another's.
+	Exact bool
 	// Confirmed says that a person will see the version that the change is made to, and agree, so that it is no blind repetition.
 	Confirmed bool
 	// ReplacesData is handed back in the Result, even after a crash. It says that the caller has seen or given all of the new data.

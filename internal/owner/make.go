@@ -82,6 +82,7 @@ func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, e
 	if err := ch.prepare(from, from != nil && ch.canSignFor(from.Owner)); err != nil {
 		return nil, err
 	}
+	ch.mark(from)
 	result, err := t.signAndSend(ctx, &ch, from)
 	if err == nil && result.Status == Lost && !mayRedo && ch.isNeedlessAt(from) {
 		// Nothing was signed that could have lost, and the name was as asked during the request.
@@ -98,7 +99,7 @@ func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.R
 	if ch.Verb == Claim && ch.From == 0 && !released {
 		return new(client.Result), nil // A lookup would tell the operators which name is wanted.
 	}
-	current, err := t.w.Registry.Lookup(ctx, t.name)
+	current, err := t.w.Lookup(ctx, t.name)
 	switch {
 	case err != nil:
 		return nil, &ReadError{Name: t.name, Cause: err}
@@ -106,6 +107,18 @@ func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.R
 		return nil, &client.RefusedError{Reason: client.ErrNotCertified}
 	}
 	return current, nil
+}
+
+// Lookup is the Registry's, but keeps a name to itself if Claimed says that it is free. That result has no record, and no proof.
+func (w *Writer) Lookup(ctx context.Context, name string) (*client.Result, error) {
+	if w.Claimed != nil {
+		if claimed, err := w.Claimed(ctx, name); err != nil {
+			return nil, err
+		} else if !claimed {
+			return &client.Result{Name: name}, nil
+		}
+	}
+	return w.Registry.Lookup(ctx, name)
 }
 
 // prepare completes the data of a change to a name that has an owner, and has it approved. Nobody is asked to edit or to confirm
@@ -157,8 +170,14 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 		return nil, t.failed(version, err)
 	}
 	result.ReplacesData = ch.ReplacesData
-	if result.Status == Lost || slices.Contains(sent, result.Certified.Record.Digest()) {
+	if slices.Contains(sent, result.Certified.Record.Digest()) {
 		return result, nil
+	}
+	if result.Status == Lost {
+		if next, err := ch.contentAfter(from); err != nil || !ch.mayBeMarked() || !ch.isMadeBy(result.Certified.Record, next) {
+			return result, nil
+		}
+		result.Overtaken = len(result.Certified.Later) > 0
 	}
 	return t.attribute(ch, result)
 }

@@ -42,6 +42,9 @@ type Writer struct {
 	// stored, and a write whose outcome is unknown may take effect after the next has been asked for. That suits a gateway whose
 	// protocol already has its callers read before they retry.
 	Dir func(name string) string
+	// Claimed reports whether a name has ever been claimed, without telling any server the name. If it is nil, a change to a free name
+	// begins with a lookup, from which a server can guess the name and claim it first.
+	Claimed func(ctx context.Context, name string) (bool, error)
 	// Limit bounds each wait for the registry. It is applied afresh after Change.Revise and Change.Approve, which may wait for a person.
 	Limit func(context.Context) (context.Context, context.CancelFunc)
 	// Notify is told why a write is taking longer than usual. The version is 0 for Waiting.

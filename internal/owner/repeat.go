@@ -39,7 +39,7 @@ func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Rec
 	}
 	next, err := ch.contentAfter(base)
 	switch {
-	case err != nil || !successor.Record.SameContent(&next):
+	case err != nil || !ch.isMadeBy(successor.Record, next):
 		return nil, stale
 	case !ch.canSignFor(next.Signer(base)): // A stranger is not told that somebody else's write could be theirs.
 		return nil, &NotOwnerError{ch.Name, next.Signer(base)}

@@ -26,6 +26,7 @@ type change struct {
 	check     func(from *record.Record) error           // may object to replacing a version
 	showsData bool                                      // revise shows the owner all of the data, in an editor
 	redoable  bool                                      // as Redo in owner.Change
+	exact     bool                                      // as Exact in owner.Change
 	requested bool                                      // the new owner has signed a request
 	unproven  bool                                      // nothing shows that the new owner can sign
 }
@@ -35,7 +36,7 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
 		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
-		Redo: ch.redoable, Resembles: ch.resembles, Confirmed: handsOver && !w.flags.yes,
+		Redo: ch.redoable, Exact: ch.exact, Resembles: ch.resembles, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
 		Approve:      func(from *record.Record, next *record.Content) error { return w.approve(ch, from, next) },
 		Hold:         w.hold,

@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
@@ -131,7 +132,7 @@ func explainRecords(err error) error {
 const draftPatience = 5 * time.Second
 
 // checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
-// this one. It looks up only the servers' names, which the data is about to make public. Only a draft goes on without an answer.
+// this one. It does not give such a name away. Only a draft goes on without an answer.
 func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
 	hosts := zone.NewServers(name, before, data)
 	if len(hosts) == 0 {
@@ -144,14 +145,18 @@ func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, befo
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
-		warnings, err := zone.CheckServerOwners(ctx, c, hosts)
+		claimed := c.ClaimedByNow
+		if f.propose != "" {
+			claimed = c.WasClaimed // The wait for a checkpoint could outlast a draft's patience, and leave only a warning.
+		}
+		warnings, err := zone.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, claimed)}, hosts)
 		if a.warnOfRecords(warnings); err != nil {
 			return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
 		}
 		return nil
 	})
 	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
-		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect the server's name, or claim its name first, and soon: a lookup shows it to the operators.", unowned)
+		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect the server's name, or claim its name first.", unowned)
 	}
 	if err != nil && f.propose != "" {
 		a.Notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s", strings.Join(hosts, ", "), name)

@@ -177,7 +177,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if len(args) == 1 && data.file == "" && data.imported == "" && !empty {
 				return exit.Errorf(exit.Usage, "give the new data as lines, or with --file. To remove it all, use --empty.")
 			}
-			ch := change{Verb: set}
+			ch := change{Verb: set, exact: data.raw}
 			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err

@@ -88,6 +88,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
 		writes := &owner.Writer{Registry: c, Dir: func(string) string { return w.path("") }, Limit: w.limit, Notify: a.showEvent}
+		writes.Claimed = a.unlessKnown(c, c.ClaimedByNow)
 		if a.Handover {
 			writes.Registry = handingOver{c}
 		}
@@ -105,6 +106,17 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		}
 		return err
 	})
+}
+
+// unlessKnown spares a private question about a name that the home directory shows to have been claimed.
+func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (bool, error)) func(context.Context, string) (bool, error) {
+	return func(ctx context.Context, name string) (bool, error) {
+		seen, _ := a.LastSeenEver(c.Verifier(), name)
+		if name == record.RosterName || seen.Version > 0 || len(a.FilesOf(c.Verifier(), name, "*.cert")) > 0 {
+			return true, nil
+		}
+		return ask(ctx, name)
+	}
 }
 
 // handingOver saves a change of roster whose seat stays live.
