@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -20,6 +22,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -94,6 +97,7 @@ type importer struct {
 	shards  []*ledger.Import
 	waiting []*record.Record
 	names   int
+	servers sync.Map // for each name server in another .ark name, a name that is delegated to it
 }
 
 const (
@@ -121,6 +125,9 @@ func (im *importer) run(ctx context.Context, dir string, paths []string) (digest
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	if err := im.checkServers(); err != nil {
+		return nil, err
+	}
 	for _, shard := range im.shards {
 		checkpoint, err := shard.Finish()
 		if err != nil {
@@ -129,6 +136,23 @@ func (im *importer) run(ctx context.Context, dir string, paths []string) (digest
 		digests = append(digests, checkpoint.Digest())
 	}
 	return digests, nil
+}
+
+// checkServers fails if a claim delegates to a server in a .ark name that is not imported, and so would be anybody's to claim. An owner who
+// enrols offline cannot know who else does, so this is the first moment at which that can be told.
+func (im *importer) checkServers() error {
+	var faults []string
+	for host, name := range im.servers.Range {
+		hash := record.HashName(zone.Registered(host.(string)))
+		if !im.shards[hash.Shard(len(im.shards))].Has(hash) {
+			faults = append(faults, fmt.Sprintf("%s: %v", name, &zone.UnownedError{Host: host.(string)}))
+		}
+	}
+	if len(faults) == 0 {
+		return nil
+	}
+	slices.Sort(faults)
+	return exit.Errorf(exit.Invalid, "%s\nImport the server's name too, or have the claims that name that server enrolled again without it.", strings.Join(faults, "\n"))
 }
 
 func (im *importer) read(ctx context.Context, path string) error {
@@ -214,6 +238,9 @@ func (im *importer) flush() error {
 			for i, err := range record.VerifyAll(im.genesis.EnrolmentID(), chunk, make([]*record.Record, len(chunk))) {
 				if err != nil {
 					return exit.Errorf(exit.Invalid, "%s: %w", chunk[i].Name, err)
+				}
+				for _, host := range zone.ServersInOtherNames(chunk[i].Name, chunk[i].Data) {
+					im.servers.LoadOrStore(host, chunk[i].Name)
 				}
 			}
 			return nil

@@ -36,6 +36,16 @@ func TestAnImportThatHasFailedCanBeRepeatedInItsDirectory(t *testing.T) {
 	u.Want(exit.OK, append(command, claims)...)
 }
 
+func TestAnImportRefusesANameServerInANameThatItLacks(t *testing.T) {
+	u := clitest.NewUser(t)
+	clitest.Must(0, os.WriteFile(u.File("shop"), []byte(u.Want(exit.OK, "genesis", "enrol", "shop", "@ NS ns.host.ark.")), 0o600))
+	command := []string{"genesis", "import", "--ledger", u.File("imported"), "--out", u.File("final.json"), u.File("shop")}
+	if output := u.Want(exit.Invalid, command...); !strings.Contains(output, "shop.ark: the name server ns.host.ark. is in host.ark") {
+		t.Errorf("it says:\n%s", output)
+	}
+	u.Want(exit.OK, append(command, claimsFile(u, "host", "host"))...)
+}
+
 // claimsFile writes large claims of some names to a file for an import, and returns its path.
 func claimsFile(u *clitest.User, file string, names ...string) string {
 	var lines strings.Builder

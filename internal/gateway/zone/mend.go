@@ -21,6 +21,7 @@ func Mend(name string, before, typed []byte) (data []byte, warnings []string, er
 	if err != nil {
 		return nil, nil, err
 	}
+	m.had, _ = Parse(name, before)
 	m.mend()
 	warnings, unclear := m.report()
 	if unclear != nil {
@@ -42,7 +43,7 @@ func MendLines(name string, data []byte, lines []string) (mended, warnings []str
 		if err != nil {
 			return nil, nil, err
 		}
-		m.learnHosts(data)
+		m.had = m.learnHosts(data)
 		m.learnHosts([]byte(strings.Join(lines, "\n")))
 		m.mend()
 		told, unclear := m.report()
@@ -118,6 +119,7 @@ type mender struct {
 	rest    string // what follows the last entry
 	slips   []slip
 
+	had     Records         // of the data that the text replaces, or is added to
 	hosts   map[string]bool // the hosts that have records, and their ancestors
 	open    map[string]bool // the hosts under which any name may exist, by a wildcard, a delegation or a DNAME
 	octal   bool            // the text comes from Route 53

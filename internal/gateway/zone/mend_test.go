@@ -75,7 +75,7 @@ func TestSoundTextIsLeftAsItIs(t *testing.T) {
 		"@ TXT \"“Bienvenue”\u00a0– l’équipe\" ; caf\xe9", "@ WALLET BTC bc1q", "@ HINFO a b", "404 1h30m IN A 192.0.2.1", "in A 192.0.2.1",
 		"@ NS ns1\nns1 AAAA ::1", "x NS ns.y\ny NS ns.example.net.", "x NS ns\n* A 192.0.2.1", `x TYPE1 \# 4 c0000201`, `Front\032Desk._ipp._tcp TXT a`,
 		"@ TXT site-verification=abc ; owner=bob", `_dmarc TXT "v=DMARC1; p=none" ; tag=ours`, `@ TXT "v=spf1 -all"; by=bob`, `@ TXT "C:\\dir \"x\""`,
-		"300 60 A 192.0.2.1", "db01.dev A 192.0.2.1", "s._domainkey.eu TXT a", "_sip._tcp.www.eu TXT a",
+		"@ TXT a\napi.v1.dev A 192.0.2.1", "printer.lan A 192.0.2.1", "*.dev A 192.0.2.1", "300 60 A 192.0.2.1", "db01.dev A 192.0.2.1", "s._domainkey.eu TXT a", "_sip._tcp.www.eu TXT a",
 		"@ A 192.0.2.1\n MX 10 mail\n 60 IN TXT a", "@ MX 0 .", "@ CAA 0 issue \";\"", "",
 	} {
 		if got, warnings, err := Mend("a.ark", nil, []byte(typed)); err != nil || string(got) != typed || len(warnings) > 0 {
@@ -148,11 +148,31 @@ func TestUnclearTextIsRefusedWithItsCause(t *testing.T) {
 	}
 }
 
+func TestALoneHostThatMayBeAnotherDomainIsRefusedUnlessTheNameHasIt(t *testing.T) {
+	for _, host := range []string{"example.de", "bbc.de", "www.bbc.de", "mail.bbc.de", "o2.fr", "*.example.io", "_sip._tcp.example.nl"} {
+		line := host + " TXT a"
+		if _, _, err := Mend("a.ark", nil, []byte(line)); err == nil || !strings.Contains(err.Error(), "looks like another domain") {
+			t.Errorf("%s: %v", host, err)
+		}
+		if _, _, err := MendLines("a.ark", []byte("@ TXT a"), []string{line}); err == nil {
+			t.Errorf("%s is added", host)
+		}
+		if _, _, err := Mend("a.ark", nil, []byte(host+".a.ark. TXT a")); err != nil {
+			t.Errorf("%s, written whole: %v", host, err)
+		}
+	}
+	before := []byte("grafana.dev A 192.0.2.1")
+	if _, _, err := Mend("a.ark", before, []byte("grafana.dev A 192.0.2.2")); err != nil {
+		t.Errorf("a host of the name cannot be edited: %v", err)
+	}
+	if _, _, err := MendLines("a.ark", before, []string{"grafana.dev TXT a"}); err != nil {
+		t.Errorf("a host of the name cannot be added to: %v", err)
+	}
+}
+
 func TestRecordsThatMayWorkGetOnlyAWarning(t *testing.T) {
 	for typed, cause := range map[string]string{
 		"@ NS ns1\n@ NS ns.example.net.":        "ns1.a.ark. of a.ark. has no address",
-		"@ TXT a\napi.v1.dev A 192.0.2.1":       "means api.v1.dev.a.ark.",
-		"example.de A 192.0.2.1":                "means example.de.a.ark.",
 		"@ 60 A 192.0.2.1\n@ 5 A 192.0.2.2":     "which is 60",
 		"@ MX 1 m\nm CNAME mail.example.net.\n": "is a CNAME",
 	} {

@@ -48,12 +48,13 @@ func (m *mender) learnHost(host string, rrtype uint16) {
 	}
 }
 
-// learnHosts notes the hosts of other data of the same name.
-func (m *mender) learnHosts(data []byte) {
+// learnHosts notes the hosts of other data of the same name, and returns its records.
+func (m *mender) learnHosts(data []byte) Records {
 	records, _ := Parse(strings.TrimSuffix(m.top, "."), data)
 	for _, rr := range records {
 		m.learnHost(rr.Header().Name, rr.Header().Rrtype)
 	}
+	return records
 }
 
 // mayExist reports whether the text gives a name records, or may. A wildcard or delegation at the top says nothing, since it covers every name.
@@ -122,13 +123,21 @@ func (m *mender) mendHost(e *typedEntry, sharedDomain bool, cited map[string]boo
 	case m.domain != m.top:
 	case sharedDomain, cited[domainOf(word)], looksForeign(word, m.top):
 		m.refuseForeign(e, word)
-	case domainOf(word) != "" && !usualSubdomain.MatchString(word):
-		m.warn(e, "%.255s has no final dot, so it means %.255s", word, absolute(word, e.origin))
+	case mayBeForeign(word) && !m.had.Exists(absolute(word, e.origin)):
+		m.refuseForeign(e, word)
 	}
 }
 
-// usualSubdomain matches a host such as www.eu or db01.dev, whose first label is too short to be likely as somebody's domain.
-var usualSubdomain = regexp.MustCompile(`^(_[^.]*\.)*[^.]{1,4}\.[^.]+$`)
+// usualLabel matches the labels that hosts are commonly given, and that nobody would take for the name of their own domain.
+var usualLabel = regexp.MustCompile(`^(\*|www|web|api|app|cdn|static|assets|img|media|files|docs|blog|shop|admin|auth|login|status|git|ci|vpn|` +
+	`mail|smtp|imap|pop|mx|ftp|ns|dns|db|lb|gw|host|node|server|dev|test|qa|stage|staging|prod|v|eu|us|east|west|north|south)-?\d*$`)
+
+// mayBeForeign reports whether a relative host can as well be read as another domain, as bbc.de can. Many top-level domains are also usual
+// labels, so it takes a host such as www.eu or db01.dev for a subdomain, and so it does one that ends in a private domain such as lan.
+func mayBeForeign(host string) bool {
+	label, suffix, _ := strings.Cut(domainOf(host), ".")
+	return label != "" && !usualLabel.MatchString(label) && !slices.Contains(privateDomains, suffix)
+}
 
 // domainOf returns the domain of the Internet that a name would be in if it had a final dot, or "" if it would be in none.
 func domainOf(name string) string {
@@ -300,7 +309,7 @@ func (m *mender) fromOctal(name string) (_ string, isOctal bool) {
 // movedHost returns the way to write a host under top that it had under origin. It is relative, unless Mend would take that for a slip.
 func movedHost(name, origin, top string) string {
 	written := relative(name, origin)
-	if !dns.IsFqdn(written) && looksForeign(written, top) {
+	if !dns.IsFqdn(written) && (looksForeign(written, top) || mayBeForeign(written)) {
 		return written + "." + top
 	}
 	return written

@@ -132,13 +132,15 @@ func (rs Records) whyUnreachable(host, top string, reachable map[string]bool) st
 // ignoredTTLs finds the lines that ask for another TTL than that of their RRset, which has only one (RFC 2181, section 5.2).
 func ignoredTTLs(name string, data []byte) (flaws []flaw) {
 	_, found := findEntries(name, data, maxEntries)
+	records, _ := Parse(name, data)
 	for _, e := range found {
 		if e.rr == nil || !entryWithTTL.MatchString(e.text) {
 			continue
 		}
-		first := found[slices.IndexFunc(found, func(other dataEntry) bool { return other.rr != nil && sameSet(other.rr, e.rr) })].rr.Header()
-		if first.Ttl != e.rr.Header().Ttl {
-			flaws = append(flaws, flaw{why: fmt.Sprintf("%s: the %s records of %s share the TTL of their first line, which is %d",
+		set := records.Set(e.rr.Header().Name, e.rr.Header().Rrtype)
+		if len(set) > 0 && set[0].Header().Ttl != e.rr.Header().Ttl {
+			first := set[0].Header()
+			flaws = append(flaws, flaw{why: fmt.Sprintf("%s: the %s records of %s share one TTL, which is %d",
 				strings.Join(wordsOf(e.text), " "), typeName(first.Rrtype), first.Name, first.Ttl)})
 		}
 	}

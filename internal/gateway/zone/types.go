@@ -82,19 +82,22 @@ func typeWord(text string) string {
 	return ""
 }
 
+// scanBasic is scanRecord for what the library can read by itself.
+func scanBasic(text, origin string, ttl uint32) (dns.RR, error) {
+	scanner := dns.NewZoneParser(strings.NewReader("@ "+text+"\n"), origin, "")
+	scanner.SetDefaultTTL(ttl)
+	if rr, ok := scanner.Next(); ok {
+		return rr, nil
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, withoutPosition(err)
+	}
+	return nil, errors.New("not a record")
+}
+
 // scanRecord reads all of a record but its owner.
 func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
-	scan := func(text string) (dns.RR, error) {
-		scanner := dns.NewZoneParser(strings.NewReader("@ "+text+"\n"), origin, "")
-		scanner.SetDefaultTTL(ttl)
-		if rr, ok := scanner.Next(); ok {
-			return rr, nil
-		}
-		if err := scanner.Err(); err != nil {
-			return nil, withoutPosition(err)
-		}
-		return nil, errors.New("not a record")
-	}
+	scan := func(text string) (dns.RR, error) { return scanBasic(text, origin, ttl) }
 	rr, err := scan(withExactSeconds(text))
 	if err == nil {
 		return rr, nil
