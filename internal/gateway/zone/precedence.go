@@ -39,8 +39,8 @@ func reconcile(readings []reading) (records Records, problems []error) {
 		for i, r := range readings {
 			switch {
 			case r.rr == nil || r.extended != extended:
-			case r.rr.Header().Rrtype == dns.TypeDNAME && basic.existBelow(r.rr.Header().Name):
-				readings[i].err = fmt.Errorf("the DNAME record of %s would hide the records under it", r.rr.Header().Name)
+			case basic.hiddenBy(r.rr.Header()):
+				readings[i].err = fmt.Errorf("this %s record of %s would hide other records", typeName(r.rr.Header().Rrtype), r.rr.Header().Name)
 			default:
 				readings[i].err = kept.add(r.rr, rdata)
 			}
@@ -56,6 +56,13 @@ func reconcile(readings []reading) (records Records, problems []error) {
 	return records, problems
 }
 
-func (rs Records) existBelow(name string) bool {
-	return slices.ContainsFunc(rs, func(rr dns.RR) bool { return rr.Header().Name != name && Within(rr.Header().Name, name) })
+// hiddenBy reports whether a further record would be a DNAME or a new delegation over any of these.
+func (rs Records) hiddenBy(h *dns.RR_Header) bool {
+	switch h.Rrtype {
+	case dns.TypeDNAME:
+		return slices.ContainsFunc(rs, func(rr dns.RR) bool { return rr.Header().Name != h.Name && Within(rr.Header().Name, h.Name) })
+	case dns.TypeNS:
+		return rs.Exists(h.Name) && len(rs.Set(h.Name, dns.TypeNS)) == 0
+	}
+	return false
 }

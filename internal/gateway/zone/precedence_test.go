@@ -19,6 +19,7 @@ func TestAnExtendedRecordNeverDisplacesABasicOne(t *testing.T) {
 		{"www CSYNC 1 0 CAA A", alias, served},
 		{"www HTTPS 1 . ipv6hint=::ffff:192.0.2.1", alias, served},
 		{`www CNAME a\032b.example.`, "www A 192.0.2.1", "www.a.ark. 300 A 192.0.2.1"},
+		{`@ NS \110s.example.`, alias, served},
 		{`@ DNAME a\032b.example.`, alias, served},
 	} {
 		if alone, _ := Parse("a.ark", []byte(c[0])); len(alone) != 1 && !strings.Contains(c[0], " DS ") {
