@@ -81,7 +81,8 @@ func (c *Client) offerRestore(ctx context.Context, seat int, old *cert.Certified
 				return m
 			}
 		case *wire.Refusal:
-			if !m.Reason.Temporary() || m.Reason == wire.FutureVersion {
+			// A seat forgets the certificate when its epoch ends, and then calls the record frozen. It only has to be shown it again.
+			if !m.Reason.Temporary() && m.Reason != wire.Frozen || m.Reason == wire.FutureVersion {
 				return m
 			}
 		}

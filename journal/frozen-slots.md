@@ -46,3 +46,7 @@ If the stamp is damaged, or the rescue is older than stamps, the copy counts onl
 - A certificate needs five signers that are still seated, since retired keys can forge any other.
 - Versions come back in order. A buyer whose seller withholds the frozen version before keeps the name from everyone, but needs that record to get it. A `Certified` of that record with the buyer's as `later` would do, and no command builds one.
 - The models and the simulator have no frozen slots. The tests are in `internal/server/rescue`, on in-process operators.
+
+## A write that was called given up
+
+Under load, `ark renew` once said that a frozen version had been given up. A seat keeps what it has thawed only for its term, so one whose epoch has just ended refuses the record as frozen, and the client took that for final. It now shows the certificate again. That this was the cause of that one run is inferred: the run was not reproduced, but the refusal alone gives the same message.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -275,10 +277,33 @@ func TestPagesShowByThemselvesWhichRescueTheyFollow(t *testing.T) {
 	}
 }
 
+// A forgetful connection answers the first Restore of each record as a seat does whose epoch has ended since it saw the certificate.
+type forgetful struct {
+	transport.Conn
+	seen *sync.Map
+}
+
+func (f forgetful) Recv() (wire.Message, error) {
+	for {
+		m, err := f.Conn.Recv()
+		restore, ok := m.(*wire.Restore)
+		if !ok {
+			return m, err
+		}
+		if _, again := f.seen.LoadOrStore(restore.Certified.Record.Digest(), true); again {
+			return m, err
+		}
+		f.Send(&wire.Refusal{Record: restore.Certified.Record.Digest(), Reason: wire.Frozen})
+	}
+}
+
 // One honest operator has endorsed a claim and its sale, and a liar says that its own claim has won. The other two have lost their disks.
 func TestAFrozenWriteComesBackOnItsCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := inproc.StartSimulated(t, inproc.Options{Shards: 2})
+		c := inproc.StartSimulated(t, inproc.Options{Shards: 2, Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			seen := new(sync.Map)
+			return func(conn transport.Conn) transport.Conn { return forgetful{conn, seen} }
+		}})
 		id, owner, buyer, thief := c.Genesis.ID(), record.GenerateKey(), record.GenerateKey(), record.GenerateKey()
 		claimBy := func(key record.PrivateKey, data string) *record.Record {
 			return must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public()), Data: []byte(data)}.Sign(id, nil, key))
