@@ -20,9 +20,12 @@ A cell is the share of claims with no answer, their p99 in seconds, and the chan
 | All links are halved | 60%, 3.8 | 77%, 7.4, 5 views | 71%, 6.2, 4 views | 60%, 4.2, 1 view | 57%, 4.6, 1 view | 59%, 3.4 |
 | One is halved, and liars give receipts at once | 57%, 4.2 | 74%, 7.6, 1 view | 70%, 6.7, 4 views | 56%, 4.5 | 60%, 5.0 | 56%, 4.5 |
 | The same, and they endorse at once | 56%, 4.6 | 68%, 8.1, 2 views | 63%, 9.3, 4 views | 64%, 6.4, 2 views | 74%, 7.7, 4 views | 65%, 4.7, 4 views |
+| A needed operator is short of processor | 36%, 2.9 | 67%, 5.6 | 44%, 3.6 | 32%, 3.0 | 21%, 3.2 | 52%, 3.3 |
 | Twice the road, on links that it overfills | 71%, 5.1, 1 view | 73%, 8.8, 6 views | 74%, 8.4, 4 views | 71%, 6.4, 1 view | 67%, 7.9, 2 views | 66%, 5.0, 2 views |
 
 A halved link can carry about 60% of this rush, and less once refused clients try again.
+
+**B is worse than before in two rows.** It keeps a starved operator's queue short at the price of more refusals. And liars who hide a full link from it cost honest leaders their views, which they did not before.
 
 - **Z** aims at 1.8 s, with a window of up to 4 s. **A** leaves the time in the log out, and aims at 0.9 s for the rest. Both cure lateness, and both depose leaders on a full link.
   We had thought that the aim was what protected the links. It was mostly the window's small cap: a wide window lets a queue of a second build up before the first late claim is seen.
@@ -65,7 +68,7 @@ A seat might wait for a peer's bundle of a hedged write unless that peer has lat
    Reports come half as often once 80 are undecided, so that receipts last for four falls: without longer-lasting receipts 8 to 33% were still refused. Allowing 240 reports did the same, but let a liar store a quarter more junk, which `TestFloodsLeaveMemoryBounded` caught.
 4. **The size follows what is finished**, beyond 0.6 s of the lane. A fixed 0.9 s cost leaders beside flatterers in three seeds of five, and a fixed 1.2 s in the one that we ran.
 5. **The backstop** is 1.5 s, and more if nine receipts take longer with no queue than any round trip on earth.
-6. **The desk's room follows its queue.** A full road gives a seat half of its lane, so a full room took 1.7 s to drain, and that was most of the tail after a pause.
+6. **The desk's room follows its queue.** A full road gives a seat half of its lane, so by arithmetic a full room takes 1.7 s to drain. After a pause, claims waited 2 s at seats that were well.
 7. **A claim in doubt that is late counts twice**, since a mob's quick claim widens a window by up to twice its cost.
 
 ## What failed
@@ -73,7 +76,7 @@ A seat might wait for a peer's bundle of a hedged write unless that peer has lat
 | | |
 |---|---|
 | Shutting the window while claims are late, and leaving its size | It reopened sooner after a pause, which kept the paused operators' queues from draining. `TestRushAfterAPause` failed in four seeds of five, against none |
-| Narrowing only once in each spell of lateness | Four or five leaders fell when all links were halved |
+| Narrowing only once in each spell of lateness | Four leaders fell when, with an aim of 1.3 s, all links were halved |
 | Excusing every standstill, within a credit | Five paused operators are a standstill too, and then a full window met their backlog |
 | Timing the votes apart from the leader | Not built: a leader can make the votes late too, by showing its block late to one needed operator |
 | Smaller room by what has lately been finished | Nothing has been finished when a rush begins, so a burst was refused |
