@@ -14,7 +14,7 @@ No protocol can tell a restored disk from a good one, and also go on by itself a
 
 With no liars, the same argument covers five machines that are rolled back at once, which looks like a power cut. Only a counter that cannot be rolled back would tell the two apart.
 
-So the registry no longer goes on by itself there. [A note in the machine's memory](note-in-memory.md) is such a counter for a restart of the process, and after a boot a person must vouch. A machine that is resumed with its memory takes the note back too.
+So the registry does not go on by itself there. [A note in the machine's memory](note-in-memory.md) is such a counter for a restart of the process, and after a boot a person must vouch. A machine that is resumed with its memory takes the note back too.
 
 ## A key that runs twice
 
@@ -76,6 +76,6 @@ These are of the release that spoke protocol 3, or of earlier builds.
 
 - **Races.** Liars who did not lead won 127 of 150 three-way races in the lab, and all 150 when one of them led.
 - **A leader within 1.2 s**, before leaders were [judged against their peers](judging-the-leader.md), kept claims at about 2 s. Seats took that for overload, and in the simulator 3,000 claims a second were saved, of 20,000.
-- **Holding up a recovery.** Three liars who kept their lanes full of updates that were certified early, and kept those out of the log, stretched that to between 2.5 and 2.8 s, in five seeds of the simulator. With the liars merely silent it took 0.5 to 0.7 s. A claim that had to wait for one change of leader took 1.2 to 1.4 s in the same setting, so **the attack adds about one and a half changes of leader**.
+- **Holding up a recovery.** Three liars who kept their lanes full of updates that were certified early, and kept those out of the log, stretched the end of an epoch to between 2.5 and 2.8 s, in five seeds of the simulator. With the liars merely silent it took 0.5 to 0.7 s. A claim that had to wait for one change of leader took 1.2 to 1.4 s in the same setting, so **the attack adds about one and a half changes of leader**.
 - **After a restart of more than four**, beside three liars and on starved machines, fresh lookups [waited for 27 s and more](wide-check.md#two-stalls-explained).
 - **The strongest attack** is in [the runs of the third core](reports/third-core.md#under-attack).
