@@ -20,6 +20,9 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
+| [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
+| [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
+| [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
 | [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the fold begins |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
@@ -51,6 +54,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [mending-records](mending-records.md) | rewriting slips before they are signed, and reading stored data by the letter |
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
 | [page-for-owners](page-for-owners.md) | a page that loses nothing, and signs only at home |
+| [index-of-keys](index-of-keys.md) | finding a key's names, in an index that is trusted for nothing |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [dns-tolerance](dns-tolerance.md) | bearing with other DNS software, and shorter signatures |
 | [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |
@@ -61,6 +65,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [finding-relays](finding-relays.md) | how a client with only the genesis file stays off an operator's link |
 | [operator-check](operator-check.md) | measuring a stranger's machine and links, beside a live registry |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
+| [one-package-for-each-job](one-package-for-each-job.md) | how the command line is split, the test of the layout, and a quick check |
 
 ## Bugs
 
@@ -107,6 +112,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [fault-check-of-the-road](fault-check-of-the-road.md) | the same with relays, rest and overload: two broken promises of progress, and a fault of the lab |
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
+| [attack-on-restarts-and-the-race](attack-on-restarts-and-the-race.md) | an independent attack on restarts, the upgrade, handovers and the judging of leaders |
+| [check-of-the-defaults](check-of-the-defaults.md) | an independent check of the safer defaults: what gave, what held, and what remains |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |

@@ -359,3 +359,13 @@ Most of these came of [attacks on the fixes](../attacks-on-the-fixes.md), and so
 | [block-out-of-order](block-out-of-order.md) | A forged block whose reports were out of order crashed an operator |
 | [plan-of-an-earlier-halt](plan-of-an-earlier-halt.md) | The plan of a rescue that was called off could be signed later, and lost every write since |
 | [rescue-on-a-new-machine](rescue-on-a-new-machine.md) | After a rescue on a new machine the operator could not reach its data directory |
+
+## Found while protocol 4 was being built
+
+These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md).
+
+| | |
+|---|---|
+| [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
+| [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
+| [rigged-race](rigged-race.md) | A lying leader stayed in office while it added over a second to every claim |
