@@ -46,13 +46,38 @@ Refusing every host that ends in a top-level domain was considered, and lost: `a
 - **`$GENERATE 1-65535`** was refused in 0.03 s. A bare `ark renew` of 61 versions left the directory's size as it was. A command that waited on a pipe had ended after two SIGTERMs.
 - **`mayYetApply`** and the serial's arithmetic were read, and no case was found in which a refused update is applied, or a serial falls. No rescue was run.
 
+## A second round
+
+The check left four faults under the default settings.
+
+**A write gave a free name away**, since it began with a lookup. A home that has no certificate or sighting of the name asks `WasClaimed` first. That alone would refuse a write to a name that another home had claimed a moment before,
+so `ClaimedByNow` says "free" only of a checkpoint that is newer than the first it saw, and whose agreed time is not before the call. On the simulated clock, with four seats, that took 0.6 s, and up to 3.6 s at rest. The check of a name server's owner leaked in the same way, and asks likewise.
+The lookup that drops a pending record stays a proven one, since a wrong "free" there could lose a write.
+
+**A script's lookup still gives the name away.** Its exit code 4 promises freshness with no clock, and no present message gives that in private.
+
+| Idea | Why it fails |
+|---|---|
+| The path of a made-up neighbour | It proves absence from a checkpoint. The statements cover the neighbour's 12 bytes, and say nothing of a claim since then. |
+| Statements about a crowd of prefixes | A prefix has 96 bits, so no crowd covers one that it does not name. |
+| The checkpoint's time | It is as good as the reader's clock. One that is behind lets a mirror hide a saved claim. A write can bear that, since it then only refuses. |
+| Ask nine operators for their newest checkpoint, with a `Question` far ahead, and wait for a later one | The statement does not sign the question's checkpoint, so a mirror or a relay can lower it unseen. It could work only for a reader that reaches nine operators themselves. |
+
+The cure is a signed field in the statement, for the checkpoint that will hold all that the operator has endorsed. That is a new rule of the core, and costs the lookup of a free name a checkpoint's wait.
+
+**One key in an agent won a race several times.** Ed25519 hashes R into the challenge, so nobody can vary a signature without the secret, and the records can differ only in their content. With `--from`, such a key's data gets a comment with a random word,
+which is stored with the pending record, so a repetition after a kill still knows its own. Telling every such writer 11 would have failed each script that uses an agent. A release has no data, and that of a transfer, a revert or `--raw` is promised byte for byte, so those remain a limit, as do claims.
+
+**A line that had been left out could displace one that was served.** No old parser is needed: the records that only the newer one reads are a short list, and give way in any clash. Of 300,000 random texts of two to four records, the released parser served 195,148 records, and this one serves each with the same TTL.
+That comparison found a case that reading had missed, a delegation to `\110.net.` that hid its host's records. A record that is newly read still makes its host exist, so a wildcard stops answering for that host, as it must for new data.
+
+**A lone `bbc.de` was saved as a subdomain.** Its length cannot tell `bbc` from `www`. A list of usual labels can, and all other hosts that end in a public top-level domain are refused, unless the name has them already. That costs the owner of `grafana.dev` one longer spelling.
+`genesis enrol` cannot know who else enrols, so `genesis import` checks the name servers. The page's advice looks them up.
+
 ## What remains
 
-- **One key in an SSH agent, used from several homes at once:** all four were told "Saved" for one `--from`. Their records are the same bytes, so nothing can tell them apart. The change is made once, but it is no lock. The same holds for Go and HTTP writers that do not use `record.Uniquely`.
-- **A free name is still shown to the operators** by a lookup from a script or a pipe, and by `set`, `add` or `edit` of a name that was never claimed.
-- `example.de` alone is a subdomain with a warning, and `bbc.de` or `api.dev` one without. Octal escapes are read as decimal where both readings need an escape, as `\040` does, unless the file shows that it is from Route 53.
-- A stored line that the last release left out, such as a WALLET record, is now served, and wins over a later CNAME at the same host. Only `--raw`, a library or the page's "Sign anyway" could store that. To keep the old outcome would take the old parser. This was read, and not run.
-- The page and `genesis enrol` do not check who owns a name server's name.
+- A script's lookup, and some changes by a key in an agent, as above. Go and HTTP writers that do not use `record.Uniquely` cannot tell their record from a twin's.
+- Octal escapes are read as decimal where both readings need an escape, as `\040` does, unless the file shows that it is from Route 53.
 - A secondary that moves to another primary by a full transfer can go back in one shard until that primary's next look. This was read, and not run.
 - An update with an IPv4-mapped `ipv6hint` gets FORMERR.
 - Ansible 7.7 fails when it changes a subdomain's NS records, since it looks for them in the answer section, and RFC 1034 puts them in a referral.
