@@ -90,7 +90,8 @@ func (s *script) timeClaims(during func()) (times []time.Duration) {
 	return
 }
 
-// restartsCostAtMost is less than a leader costs who leaves without handing over.
+// restartsCostAtMost is about what a leader costs who leaves without handing over, so that limit alone would not show one. Most restarts
+// must therefore cost less than half of it.
 const restartsCostAtMost = time.Second
 
 // restartEach stops operators for some time, each as soon as the one before says that it is ready. Every request is owed an answer meanwhile,
@@ -110,9 +111,10 @@ func (s *script) restartEach(count int, down time.Duration, next func(turn int) 
 			}
 		})
 	})
-	after, slowest := s.epochs(), slices.Max(times)
+	after, slowest, usual := s.epochs(), slices.Max(times), times[max(0, len(times)-count/2)]
 	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || slices.Equal(before, after), 0, "restarts have ended the epochs %v, and begun %v", before, after)
-	s.rec.check(restartsHoldNothingUp, len(s.liars) > 0 || slowest < restartsCostAtMost, slowest, "the slowest of %d claims took %.2f s while %s", len(times), slowest.Seconds(), what)
+	s.rec.check(restartsHoldNothingUp, len(s.liars) > 0 || slowest < restartsCostAtMost && usual < restartsCostAtMost/2, slowest,
+		"the slowest of %d claims took %.2f s, and %d took %.2f s or more, while %s", len(times), slowest.Seconds(), count/2, usual.Seconds(), what)
 }
 
 // leadersStopped is the worst order for a rolling upgrade. Each stays down for a while, or a quick return would hide that it had not handed over.
