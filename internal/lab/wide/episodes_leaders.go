@@ -145,21 +145,24 @@ func (s *script) demandLittleDelay(step func()) {
 		"of %d claims the usual one took %.2f s, and the slowest %.2f s, while %s", len(times), usual.Seconds(), slowest.Seconds(), s.latest)
 }
 
-// leaderFitful has the leader be late again and again, but never for the 1.2 s after which a silent one is replaced.
+// leaderFitful has the leader be late again and again: first by a little less than it may be, and then by much more, though never for the
+// 1.2 s after which a silent one is replaced.
 func (s *script) leaderFitful() {
-	leader := s.ofSeats(s.leaders(1)...)
-	s.note("the leader %s runs for 100 ms after each pause of 800 ms", seatsOf(leader))
-	s.demandLittleDelay(func() {
-		s.pause(leader...)
-		s.sleep(800 * time.Millisecond)
-		s.start(leader...)
-		s.sleep(100 * time.Millisecond)
-	})
+	for _, late := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
+		leader := s.ofSeats(s.leaders(1)...)
+		s.note("the leader %s runs for %v after each pause of %v", seatsOf(leader), late/8, late)
+		s.demandLittleDelay(func() {
+			s.pause(leader...)
+			s.sleep(late)
+			s.start(leader...)
+			s.sleep(late / 8)
+		})
+	}
 }
 
 // leadersLate is for liars in the first seats, who are the first to lead.
 func (s *script) leadersLate() {
-	s.note("the liars %v are as late as they dare, and seat %d leads", s.liars, s.foremost(0).Leader)
+	s.note("the liars %v send everything late, and seat %d leads", s.liars, s.foremost(0).Leader)
 	s.demandLittleDelay(func() { s.sleep(time.Second) })
 	s.note("seat %d leads", s.foremost(0).Leader)
 }
