@@ -368,4 +368,6 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 |---|---|
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
+| [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
+| [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |
 | [rigged-race](rigged-race.md) | A lying leader stayed in office while it added over a second to every claim |

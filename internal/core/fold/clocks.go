@@ -28,12 +28,18 @@ func (k *Clocks) hear(r *wire.Report) {
 }
 
 // strike sets the time of a checkpoint. That goes back only where the roster changes. With three wrong clocks the liars could
-// otherwise put it far ahead, for good.
-func (k *Clocks) strike(size roster.Size, mayGoBack bool) {
-	if mayGoBack {
-		k.Time = 0
+// otherwise put it far ahead, for good. The clocks that are ahead of it are put back there too, or those that replaced liars have left
+// would add up with the new roster's liars.
+func (k *Clocks) strike(size roster.Size, rosterChanges bool) {
+	median := slices.Sorted(slices.Values(k.Seats[:size]))[(size-1)/2]
+	if !rosterChanges {
+		k.Time = max(k.Time, median)
+		return
 	}
-	k.Time = max(k.Time, slices.Sorted(slices.Values(k.Seats[:size]))[(size-1)/2])
+	k.Time = median
+	for seat := range k.Seats {
+		k.Seats[seat] = min(k.Seats[seat], max(median, 1)) // A seat that has been heard must not seem unheard.
+	}
 }
 
 func (k *Clocks) code(c *codec.Codec) {

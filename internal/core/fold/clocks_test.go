@@ -96,3 +96,20 @@ func TestAStateHasNoClocksInItsEncodingUntilAReportHasOne(t *testing.T) {
 		t.Errorf("it decodes as %+v: %v", again, err)
 	}
 }
+
+// No roster has more than four liars, but the first roster's have left their clocks behind, and their successors have yet to report.
+func TestTheClocksOfReplacedLiarsDoNotAddUpWithTheirSuccessors(t *testing.T) {
+	l := newLog(t)
+	l.setClocks(13, 100)
+	l.setClocks(4, 900)
+	for seat := range 5 {
+		l.decide(seat, wire.Report{Change: true})
+	}
+	l.endEpoch()
+	for seat := 4; seat < 8; seat++ {
+		l.decide(seat, wire.Report{Clock: 900})
+	}
+	if l.checkpoint(); l.State.Epoch.Roster != 2 || l.Clocks.Time != 100 {
+		t.Errorf("under roster %d the time is %d", l.State.Epoch.Roster, l.Clocks.Time)
+	}
+}
