@@ -14,7 +14,10 @@ import (
 // besiegeNarrowWindows plays a script while one honest operator is far away, the liar is silent, and a mob keeps every desk full of
 // envelopes of some size. The lanes are a quarter of the usual, and so the mob stands for one that is four times as large.
 func besiegeNarrowWindows(t *testing.T, mob mobster, size int, script func(w *world)) {
-	s := withNarrowWindows(usual(4, setOf(3)))
+	besiegeDesks(t, withNarrowWindows(usual(4, setOf(3))), mob, size, script)
+}
+
+func besiegeDesks(t *testing.T, s setting, mob mobster, size int, script func(w *world)) {
 	s.segment = 0
 	s.rules.ClaimBytes /= 4
 	play(t, s, func(w *world) {
@@ -67,6 +70,18 @@ func TestAttackByDisplacingEveryLargerClaim(t *testing.T) {
 		if slices.ContainsFunc(taken, func(a *applicant) bool { return a.refusals > 0 || a.outcomes == 0 }) {
 			w.violate("a claim that had got in was not certified")
 		}
+	})
+}
+
+// Under the usual limits the mob must not keep an insistent claimant out at all.
+func TestAttackByAMobOfTheSmallestClaims(t *testing.T) {
+	besiegeDesks(t, usual(4, setOf(3)), 200, seal.SignatureCost, func(w *world) {
+		for range 10 {
+			content := w.content(w.coin(0), nil)
+			content.Data = make([]byte, 2000)
+			w.insistAt(w.referee.meet(must(content.Sign(w.cast.id, nil, w.cast.owners...)), true), w.honest())
+		}
+		w.await(w.unanswered)
 	})
 }
 

@@ -15,6 +15,13 @@ import (
 //
 // If they strand that operator too, they keep the epoch's last block from it. Until it has resumed, only eight can complain.
 func endEpochs(t *testing.T, latency time.Duration, strand bool) {
+	// The first is just within what the race allows a leader, and the second just within the patience.
+	for _, lasting := range []time.Duration{1400 * ms, 1750 * ms} {
+		t.Run(lasting.String(), func(t *testing.T) { endEpochsAfter(t, lasting, latency, strand) })
+	}
+}
+
+func endEpochsAfter(t *testing.T, lasting, latency time.Duration, strand bool) {
 	s := usual(13, leaders)
 	s.rules = roster.DefaultRules()
 	play(t, s, func(w *world) {
@@ -32,7 +39,7 @@ func endEpochs(t *testing.T, latency time.Duration, strand bool) {
 		var withheld []*wire.Report
 		var epoch uint64
 		joined := w.now - 1500*ms
-		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1400*ms-7*latency }
+		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+lasting-7*latency }
 		var watch func()
 		watch = func() {
 			if s := victim.status(); s.State == wire.Live && s.Epoch != epoch {

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -125,8 +126,15 @@ func TestAttackOnAChangeOfRoster(t *testing.T) {
 // The log stands still, so nothing lapses, while the lying leader sends all that an operator might keep for later. This test weighs
 // the whole heap, so it does not run beside the others.
 func TestFloodsLeaveMemoryBounded(t *testing.T) {
+	// A lane's queue is a span of its time, so the bound goes by the lane. At the narrower one the limits hold 128 MiB, for three operators
+	// and their disks. A looser one would fill up too.
+	floodWithJunk(t, 500_000, 144<<20)
+	floodWithJunk(t, roster.DefaultRules().UpdateBytes, 168<<20)
+}
+
+func floodWithJunk(t *testing.T, updateBytes int, most uint64) {
 	s := usual(4, setOf(0))
-	s.rules.UpdateBytes = 500_000 // A lane's queue is a span of its time, so the bounds below are for this rate.
+	s.rules.UpdateBytes = updateBytes
 	perform(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)
@@ -157,7 +165,7 @@ func TestFloodsLeaveMemoryBounded(t *testing.T) {
 		if after > before+4<<20 {
 			w.violate("400 more rounds of junk have grown the heap from %d to %d bytes", before, after)
 		}
-		if after > idle+144<<20 { // The limits hold 128 MiB, for three operators and their disks. A looser one would fill up too.
+		if after > idle+most {
 			w.violate("the junk holds %d MiB", (after-idle)>>20)
 		}
 		w.network.heal()

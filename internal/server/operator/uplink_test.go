@@ -36,7 +36,8 @@ const (
 )
 
 // mobOf has eight strangers pester seat 0 for some seconds. It returns the bytes that they draw in a second, and the median queue that
-// the seat's votes meet. Both leave out the first seconds.
+// the seat's votes meet. Both leave out the first seconds. One ask is 28 ms of the narrowest link, so single votes may wait much longer
+// than the median, but nine in ten must stay within what a leader may be late by.
 func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request wire.Message) (drawn float64, delay time.Duration) {
 	const settling, seconds = 2 * time.Second, 2
 	var mob sync.WaitGroup
@@ -56,7 +57,9 @@ func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request 
 		delays[i] = queue()
 	}
 	mob.Wait()
-	slices.Sort(delays)
+	if slices.Sort(delays); delays[90] > 250*time.Millisecond {
+		t.Errorf("a tenth of the votes waited for %v", delays[90])
+	}
 	return float64(bytes.Load()) / seconds, delays[50]
 }
 
@@ -69,6 +72,36 @@ func TestStrangersCannotFillALinkThatSuitsTheRules(t *testing.T) {
 			writeHistory(t, c, "popular", 1, 1000)
 			if drawn, delay := mobOf(t, c, queue, askFor("popular.ark", 10)); delay > 40*time.Millisecond || drawn < link/4 {
 				t.Errorf("of %.0f bytes a second, eight strangers drew %.0f, and votes waited for %v", link, drawn, delay)
+			}
+		})
+	}
+}
+
+func TestStrangersCannotFillALinkWithLargeAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const link = 7_300_000
+		c, queue := smallRules(t, link, 0)
+		writeHistory(t, c, "popular", 1, 1000)
+		if drawn, _ := mobOf(t, c, queue, askFor("popular.ark", 50)); drawn < link/4 {
+			t.Errorf("eight strangers drew only %.0f bytes a second", drawn)
+		}
+	})
+}
+
+// The allowance is left to the steering here, and the mob holds it down by filling the link.
+func TestAMobOnANarrowLinkLeavesRoomForAModestReader(t *testing.T) {
+	for _, link := range []float64{7_300_000, 500_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := smallRules(t, link, 0)
+			writeHistory(t, c, "popular", 1, 1000)
+			var mob sync.WaitGroup
+			defer mob.Wait()
+			for host := range byte(8) {
+				mob.Go(func() { pester(lasting(t, 4*time.Second), c, 10+host, askFor("popular.ark", 10)) })
+			}
+			time.Sleep(2 * time.Second)
+			if served := len(pester(lasting(t, 2*time.Second), c, 9, askFor("popular.ark", 1))); served < 5 {
+				t.Errorf("on a link of %.0f, a reader of one name at a time was answered %d times in 2 s", link, served)
 			}
 		})
 	}
