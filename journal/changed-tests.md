@@ -1202,3 +1202,31 @@ These verdicts are from the diff since db7e27c, and were made apart from the cha
 | The wide check lets a stale read be refused between a seat's two keys | Weaker by the new promise, and only for that reason in that outage. Three cases pin the bounds |
 | The wide check lets `Claim` lose to a version 1 that was replaced up to 30 s before | Weaker by the new promise. Cases pin any other version, and a longer time |
 | The wide check no longer excuses a repeated claim that takes a released name back | Stricter |
+
+## The tests that changed with admission, sealing at once and the last cures
+
+These verdicts were made apart from the changes, from the diffs. Where one says that the old form passes, that form was run against the new code. Five replacements were weaker than they had to be, and have been mended.
+
+| Change | Verdict |
+|---|---|
+| The `TestRush…` tests and the workloads | None is eased. Since db7e27c their file only gives weights to two new messages and logs another seat, and no workload has changed. `TestRushKeepsTheQueueOnAFullLinkShort` is new, and its limit fell from 250 to 160 ms |
+| The tests of a narrow link go by the median queue, where they went by the ninth decile | **Was weaker.** Half of the votes could wait for any time. The ninth decile was 7 to 107 ms in 90 runs, so its old limit of 50 ms was wrong. It has one of 250 ms, beside the median's |
+| `TestStrangersCannotFillALinkThatSuitsTheRules` asks for 10 names at a time, where it was 50 | **Was weaker.** `TestStrangersCannotFillALinkWithLargeAsks` asks for 50. A queue on a real narrow link is a better measure than bytes on an endless one. Neither judges the first 2 s |
+| `TestAMobsLookupsFollowTheRules…` is renamed, and it and `TestStrangersCannotFillTheLinkWithOutcomesEither` set `reply_bytes` | The bounds are as tight or tighter. **Was weaker** in that no test had a modest reader beside a mob under the default. `TestAMobOnANarrowLinkLeavesRoomForAModestReader` has |
+| `TestFloodsLeaveMemoryBounded` pins the old lane of updates | **Was weaker.** Nothing bounded the memory under the default rules, where the junk holds 155 MiB. It runs under both, with 144 and 168 MiB |
+| `TestAttackByDisplacingEveryLargerClaim` judges only claims that have got in, and three tests of mobs narrow the windows by other limits | They reach their rule again. **Was weaker** in that no insistent claimant had to get in. The old forms of all three pass, and that of the first is back as `TestAttackByAMobOfTheSmallestClaims` |
+| `endEpochs` ends an epoch after 1.4 s, where it was 1.75 s, and a mutation moved to a new test | Another attack, and no harder or easier. The old form passes, and both run |
+| `feign` has a limit of time | Stricter in one test, and as strict in two |
+| The desk's tests take the room from `roomFor`, and round half of an odd count up | As strict. The counts are still exact |
+| `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` must pass, and a longer stall is expected to fail | Stricter |
+| The mutation "a window that never narrows" names `w.first` | As strict. That is the old widest size's place |
+| Two tests of sealing moved from real operators to stand-ins that show no checkpoint | As strict. The times and assertions are the same |
+| `TestAClaimThatCannotBeConfirmedIsUnknown` signs with a key that always signs alike, and `TestOwning` expects no step of confirming | As strict for the new rule. Each pins it |
+| The simulator's forgers call `fold.Bind` | As strict. Their forgeries would otherwise be turned away unexamined |
+| Scenarios call `replaceAndVouch`, the pulse's test covers all of it, and the mutations of detours and memory follow the code | Stricter |
+| The wide check judges reruns of a claim, stale reads between two keys, and restarts more closely | Stricter. `rolling-restart` keeps both of its demands, and gains one |
+| A transfer's test uses a plain key for its draft | As strict. The encrypted key has a test of its own, which demands more |
+| `TestAnUpdateThatIsHeldBackNeedsItsGrantsAndAPlace` is `…NeedsAPlace` | The rule has changed. The bound and the other secrets' freedom are still demanded |
+| `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` is `…IsRetiredOnlyIf…` | Stricter. It has the same four cases, for two kinds of verifier |
+
+Eighteen tests of db7e27c are gone by name. Four of them tested the memory of handovers or a short pulse, and went with that code. Each of the other fourteen has a successor in the tree. The verdicts on those of commands and of reads between two keys are in [the check of the defaults](check-of-the-defaults.md#the-changed-tests), and those on the three of laggards are in the section above.
