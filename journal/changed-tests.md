@@ -1225,6 +1225,9 @@ These verdicts were made apart from the changes, from the diffs. Where one says 
 | The simulator's forgers call `fold.Bind` | As strict. Their forgeries would otherwise be turned away unexamined |
 | Scenarios call `replaceAndVouch`, the pulse's test covers all of it, and the mutations of detours and memory follow the code | Stricter |
 | The wide check judges reruns of a claim, stale reads between two keys, and restarts more closely | Stricter. `rolling-restart` keeps both of its demands, and gains one |
+| `leader-fitful` has a second, shorter delay, and most restarts must cost under half a second | Stricter. The old delay and limit are kept |
+| `TestAFrozenWriteComesBackOnItsCertificate` has seats forget the first certificate | Stricter |
+| `example.de` is refused where it was warned of, and `api.v1.dev` gets no warning | The rule has changed, and both are pinned. The second is a warning less |
 | A transfer's test uses a plain key for its draft | As strict. The encrypted key has a test of its own, which demands more |
 | `TestAnUpdateThatIsHeldBackNeedsItsGrantsAndAPlace` is `…NeedsAPlace` | The rule has changed. The bound and the other secrets' freedom are still demanded |
 | `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` is `…IsRetiredOnlyIf…` | Stricter. It has the same four cases, for two kinds of verifier |
