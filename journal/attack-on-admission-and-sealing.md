@@ -8,7 +8,7 @@ This was done with the source in hand, apart from the work that it attacks, on t
 |---|---|---|
 | Four liars keep a replaced roster's epoch from ending, and go on signing checkpoints | Newcomers seal for the old roster without end, where 30 s is promised | [stalled-change](bugs/stalled-change.md) |
 | Replaced liars leave future clocks in the fold, and later liars add theirs | A checkpoint for a future time, with no honest clock wrong | The same page |
-| An operator is killed as it rejoins, and liars put its next request into a checkpoint | The registry waits for a person | [own-grant-forgotten](bugs/own-grant-forgotten.md) |
+| An operator is killed as it rejoins, and liars put its next request into a checkpoint | The registry waits for a person | [own-grant-forgotten](bugs/own-grant-forgotten.md). With a second kill it is [still open](bugs/killed-twice-while-rejoining.md) |
 
 ## Sealing at once
 
