@@ -53,6 +53,7 @@ func TestAPrimaryWithdrawsAZoneThatRetiredKeysHaveForged(t *testing.T) {
 		cluster.Wipe(seat)
 		must(0, operator.Init(cluster.Disks[seat][0]))
 	}
+	cluster.Vouch(0, 1, 2, 3) // as "ark operator init" does
 	cluster.Restart(0, 1, 2, 3)
 	must(0, cluster.AwaitLive(t.Context()))
 	truth, submitter := claim(), cluster.Client()

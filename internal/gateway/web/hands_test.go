@@ -121,7 +121,7 @@ func (b *browser) tap(selector string) {
 func (b *browser) tapTimes(selector string, times int) {
 	b.t.Helper()
 	b.expect(selector+":not(:disabled)", "")
-	b.holds(fmt.Sprintf(`document.querySelector(%q).checkVisibility()`, selector))
+	b.await(fmt.Sprintf(`document.querySelector(%q).checkVisibility()`, selector), "true") // A tab changes only after its tap has returned.
 	middle := `(e => (e.scrollIntoView({block: 'center'}), [e.getClientRects()[0]].flatMap(r => [r.x + r.width / 2, r.y + r.height / 2]).map(Math.round)))`
 	var x, y int
 	must(fmt.Sscanf(b.eval(fmt.Sprintf(`%s(document.querySelector(%q))`, middle, selector)), "%d,%d", &x, &y))
