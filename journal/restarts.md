@@ -35,7 +35,7 @@ In the simulator, with 20 ms between operators, no claim of a rolling upgrade in
 
 ## The ration
 
-Honest rejoins are now rare, so a seat's wait doubles, up to 600 checkpoints.
+Honest rejoins are now rare, so a seat's third in a day waits for 30 checkpoints, and later ones for 60.
 
 | Option | |
 |---|---|
@@ -47,4 +47,7 @@ The wait counts from the beginning of the epoch, and not from the seat's last re
 
 Nobody waits while the shard is idle, which removed the rule that kept a shard from resting while a seat was waiting. **A wrong guess:** "idle" was first "has no tally". But every epoch begins with none, so a request in a liar's first report would always have been due. It now also takes three checkpoints.
 
-**What it does not do.** Four liars have eight free ends, and then ends about 17, 34 and 68 s apart, four of each. The longest wait is reached only after half an hour. A benchmark of one minute therefore sees most of the old harm. Only a cheaper end of an epoch would change that.
+**Doubling up to 600 checkpoints was built, and taken back.** The check of the promises on real processes killed a wiped operator twice, each time just as its rejoin was granted. It waited 32 s and then 64 s, where it is promised a return within a minute. Each such kill costs a new rejoin, since the nonce dies with the process.
+Keeping a waiting request's nonce in the machine's memory would cure that, and [killed-twice-while-rejoining](bugs/killed-twice-while-rejoining.md) too. The wait could then double further. That is a new rule of safety, and has not been tried.
+
+**What it does not do.** Four liars have eight free ends, then four about 17 s apart, and then one every 35 s for ever, where they had one every 4 s. A benchmark of one minute sees most of the old harm. Only a cheaper end of an epoch would change that.

@@ -19,9 +19,9 @@ const (
 	// mostBytes is most of a gigabit link, and a seat sends its lane to every peer. Queues are sized by the rate, so a higher one
 	// would only let a liar fill the operators' memory.
 	mostBytes = 100_000_000
-	// MostRejoinCheckpoints is the longest that a seat waits to rejoin, which is some minutes. An operator that keeps rebooting answers
+	// mostRejoinCheckpoints is about ten minutes. An operator that keeps rebooting answers
 	// no reader until its wait is over, and a change of roster cannot be drafted without a fresh lookup.
-	MostRejoinCheckpoints = 600
+	mostRejoinCheckpoints = 600
 )
 
 var unicodeVersion = regexp.MustCompile(`^[1-9][0-9]*\.[0-9]+\.[0-9]+$`)
@@ -53,8 +53,8 @@ func (r Rules) checkAfter(before Rules) error {
 	switch {
 	case r.ClaimBytes > max(mostBytes, before.ClaimBytes), r.UpdateBytes > max(mostBytes, before.UpdateBytes):
 		return fmt.Errorf("%w: no rate may be raised above %d bytes a second", ErrBadRoster, mostBytes)
-	case r.RejoinCheckpoints > max(MostRejoinCheckpoints, before.RejoinCheckpoints):
-		return fmt.Errorf("%w: the wait before a seat rejoins may not be raised above %d checkpoints", ErrBadRoster, MostRejoinCheckpoints)
+	case r.RejoinCheckpoints > max(mostRejoinCheckpoints, before.RejoinCheckpoints):
+		return fmt.Errorf("%w: the wait before a seat rejoins may not be raised above %d checkpoints", ErrBadRoster, mostRejoinCheckpoints)
 	case r.Unicode != before.Unicode && !unicodeVersion.MatchString(r.Unicode):
 		return fmt.Errorf("%w: %q is not a version of Unicode, such as %s", ErrBadRoster, r.Unicode, record.UnicodeVersion)
 	}

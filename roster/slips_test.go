@@ -25,7 +25,7 @@ func TestASlipIsRefusedInANewRosterButNotInACertifiedOne(t *testing.T) {
 	for name, slip := range map[string]func(*Roster){
 		"a rate of claims that no link carries":  func(r *Roster) { r.Rules.ClaimBytes = mostBytes + 1 },
 		"a rate of updates that no link carries": func(r *Roster) { r.Rules.UpdateBytes = mostBytes + 1 },
-		"a long wait before a rejoin":            func(r *Roster) { r.Rules.RejoinCheckpoints = MostRejoinCheckpoints + 1 },
+		"a long wait before a rejoin":            func(r *Roster) { r.Rules.RejoinCheckpoints = mostRejoinCheckpoints + 1 },
 		"a version of Unicode that is cut short": func(r *Roster) { r.Rules.Unicode = "15.0" },
 		"two seats that move":                    func(r *Roster) { r.Operators[0].Addrs, r.Operators[1].Addrs = []string{"a:1"}, []string{"b:1"} },
 		"a move beside a change of hands":        func(r *Roster) { r.Operators[0].Addrs, r.Operators[1].OfflineKey = []string{"a:1"}, other.Public() },

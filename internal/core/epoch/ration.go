@@ -10,8 +10,8 @@ import (
 // A Ration is how often one seat has lately had an epoch ended for it.
 //
 // The end of an epoch holds up everybody's writes for a moment, and a liar can always say that it has lost its memory. An honest
-// operator needs a rejoin only after a reboot or a lost disk, which is rare. So a seat's first two requests are granted at once, and
-// each later one only when the epoch has lasted twice as long as for the one before.
+// operator needs a rejoin only after a reboot or a lost disk, which is rare. So a seat's first two requests are granted at once, its
+// third when the epoch has had the rules' RejoinCheckpoints, and each later one when it has had twice as many.
 type Ration struct {
 	Used uint8  // rejoins since the seat last had a quiet day
 	Last uint64 // the agreed time of the last of those
@@ -20,8 +20,8 @@ type Ration struct {
 const (
 	// rejoinsAtOnce is two, since an operator may be killed again as it comes back.
 	rejoinsAtOnce = 2
-	// mostUsed is where the count stops. The longest wait has been reached by then, whatever the rules say.
-	mostUsed = rejoinsAtOnce + 10
+	// mostUsed is where the wait stops doubling. An operator that is killed again and again as it rejoins must be back within a minute.
+	mostUsed = rejoinsAtOnce + 1
 	quietDay = uint64(24 * time.Hour / time.Millisecond)
 )
 
@@ -47,7 +47,7 @@ func (r Ration) wait(now Moment, rules roster.Rules) uint64 {
 	if used < rejoinsAtOnce {
 		return 0
 	}
-	return min(uint64(rules.RejoinCheckpoints)<<(used-rejoinsAtOnce), roster.MostRejoinCheckpoints)
+	return uint64(rules.RejoinCheckpoints) << (used - rejoinsAtOnce)
 }
 
 // isDue reports whether the epoch should end for the seats that are rejoining. All are let in together, so it takes only one whose wait

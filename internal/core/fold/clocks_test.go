@@ -55,7 +55,7 @@ func TestASeatsWaitDoublesAndStartsAfreshAfterAQuietDay(t *testing.T) {
 		defer l.endEpoch()
 		return l.Ended - e.Number
 	}
-	for nonce, want := range []uint64{1, 0, 30, 60, 120, 240, 480, 600, 600, 600, 600, 600, 600, 600} {
+	for nonce, want := range []uint64{1, 0, 30, 60, 60, 60} {
 		if got := waited(nonce); got != want {
 			t.Fatalf("the epoch has had %d checkpoints before request %d is due, and not %d", got, nonce+1, want)
 		}
@@ -87,7 +87,7 @@ func TestAStateHasNoClocksInItsEncodingUntilAReportHasOne(t *testing.T) {
 	l := newLog(t)
 	l.checkpoint()
 	untimed := codec.Append(nil, l.State)
-	l.Clocks.Seats[3], l.State.Epoch.Due, l.State.Epoch.Rations[2].Used = 5, true, 7
+	l.Clocks.Seats[3], l.State.Epoch.Due, l.State.Epoch.Rations[2].Used = 5, true, 3
 	timed, again := codec.Append(nil, l.State), new(State)
 	if len(untimed) != 6+16*17+50+2 || !bytes.HasPrefix(timed, untimed) {
 		t.Errorf("the state has %d bytes without clocks, and %d with them", len(untimed), len(timed))

@@ -32,8 +32,8 @@ func TestAttackByAskingToRejoinForMinutes(t *testing.T) {
 				w.pass(5 * ms)
 			}
 		}
-		// Two at once, and then after 10, 20, 40 and 80 checkpoints. It is still waiting for the seventh.
-		if w.assume(ends >= 5); ends > 7 {
+		// Two at once, and then after 10 checkpoints, and after every 20.
+		if w.assume(ends >= 5); ends > 20 {
 			w.violate("the liar has ended %d epochs", ends)
 		}
 		w.at(2).crash(0)
