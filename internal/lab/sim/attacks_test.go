@@ -66,11 +66,12 @@ func TestAttackByASnapshotWithoutPages(t *testing.T) {
 // The log is decided far beyond the last certified checkpoint, and an operator restarts. It must offer all of its reports again,
 // though they are more than it would keep of a peer's, and take longer to hear than its peers take to ask for them.
 func TestAttackByRestartingWithManyReports(t *testing.T) {
-	t.Run("while the others can end the epoch", func(t *testing.T) { restartWithManyReports(t, false) })
-	t.Run("while it is needed for that", func(t *testing.T) { restartWithManyReports(t, true) })
+	t.Run("while the others can end the epoch", func(t *testing.T) { restartWithManyReports(t, false, (*machine).crash) })
+	t.Run("while it is needed for that", func(t *testing.T) { restartWithManyReports(t, true, (*machine).crash) })
+	t.Run("with no rejoin", func(t *testing.T) { restartWithManyReports(t, true, (*machine).kill) })
 }
 
-func restartWithManyReports(t *testing.T, needed bool) {
+func restartWithManyReports(t *testing.T, needed bool, restart func(*machine, time.Duration)) {
 	s := usual(4, setOf(3))
 	s.limits.UndecidedReports = 12
 	play(t, s, func(w *world) {
@@ -89,7 +90,7 @@ func restartWithManyReports(t *testing.T, needed bool) {
 		if w.assume(victim.wordIn(0).reports > 80); needed {
 			w.adversary.silence()
 		}
-		victim.crash(0)
+		restart(victim, 0)
 		mend()
 		w.pass(time.Second)
 		w.adversary.silence()
@@ -299,6 +300,7 @@ func wipeWhatOnlyLiarsHaveHeard(t *testing.T, paused roster.Set) {
 		w.await(w.absent)
 		w.pause(paused)
 		victim.replaceDisk(faultfs.NewMemory())
+		victim.doubtful = false // Not even an administrator's word may let an empty disk vote.
 		mend()
 		w.settle()
 	})

@@ -116,8 +116,14 @@ func TestAttackByEndingEpochsWithoutADistantOperator(t *testing.T) {
 
 // The liars do not lead. They give no receipts, and spend all their rejoins as quickly as they can.
 func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) {
+	t.Run("under the default rules", func(t *testing.T) { endEpochsQuickly(t, roster.DefaultRules().RejoinCheckpoints) })
+	t.Run("with the shortest wait", func(t *testing.T) { endEpochsQuickly(t, 1) })
+}
+
+func endEpochsQuickly(t *testing.T, rejoinCheckpoints int) {
 	s := usual(13, setOf(9, 10, 11, 12))
 	s.rules = roster.DefaultRules()
+	s.rules.RejoinCheckpoints = rejoinCheckpoints
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		w.pass(10 * time.Second)

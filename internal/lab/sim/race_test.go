@@ -171,3 +171,17 @@ func TestAttackByFourLeadersWhoStallInTurn(t *testing.T) {
 		}
 	})
 }
+
+// No block reaches anybody. An operator that asked its peers for blocks all the same would fill a link that may be the cause.
+func TestNobodyAsksForBlocksFromPeersThatAreNoBetterOff(t *testing.T) {
+	attack(t, 0, func(w *world) {
+		w.drop(func(from, _ *machine, m wire.Message) bool {
+			if p, ok := m.(*wire.Progress); ok && p.Wants != 0 && from.seat != from.status().Leader {
+				w.violate("%v asks %013b for blocks", from, p.Wants)
+			}
+			return from.seat == 0 && is[*wire.Proposal](m)
+		})
+		w.mustWin(w.insist(w.sign("a.ark", nil)))
+		w.assume(w.at(1).status().View == 1)
+	})
+}
