@@ -9,6 +9,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 | | |
 |---|---|
+| [epochs-end-in-a-rush](epochs-end-in-a-rush.md) | Liars who end epochs have much of a landrush refused |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
