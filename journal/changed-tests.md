@@ -1233,3 +1233,10 @@ These verdicts were made apart from the changes, from the diffs. Where one says 
 | `TestACheckpointIsOutlivedOnlyIfItsRosterHasLostAKey` is `…IsRetiredOnlyIf…` | Stricter. It has the same four cases, for two kinds of verifier |
 
 Eighteen tests of db7e27c are gone by name. Four of them tested the memory of handovers or a short pulse, and went with that code. Each of the other fourteen has a successor in the tree. The verdicts on those of commands and of reads between two keys are in [the check of the defaults](check-of-the-defaults.md#the-changed-tests), and those on the three of laggards are in the section above.
+
+## The last changes of protocol 4
+
+A model that had not written them read these, and ran nothing. The wide check's five tightened judges, the scripts that catch five mutations again, and the vouch in the primary's test are as strict as before, or stricter. Two are looser, and were kept:
+
+- `TestAttackByAskingToRejoinForMinutes` allows 20 ends where it allowed 7, because the wait now doubles only once. The fold's own test pins each wait exactly.
+- A tap in a browser test waits for its target to be visible, where it demanded that at once. A tab changes only after the tap on it has returned, so the demand failed by chance. A target that stays hidden still fails the test.
