@@ -1240,3 +1240,5 @@ A model that had not written them read these, and ran nothing. The wide check's 
 
 - `TestAttackByAskingToRejoinForMinutes` allows 20 ends where it allowed 7, because the wait now doubles only once. The fold's own test pins each wait exactly.
 - A tap in a browser test waits for its target to be visible, where it demanded that at once. A tab changes only after the tap on it has returned, so the demand failed by chance. A target that stays hidden still fails the test.
+
+The judge of `arklab`'s histories demanded that a lost write is shown its own slot's record. The benchmark now calls `Client.Claim`, which shows a late loser the name's newest record, as its documentation says, and one run was failed for that. The judge accepts a later version for a lost claim only if the history has another record as version 1.

@@ -291,3 +291,20 @@ func TestTheTwoCheckersCannotBeShownDifferentRecords(t *testing.T) {
 		t.Error("a lookup whose digest is not its record's was accepted")
 	}
 }
+
+func TestOnlyAClaimThatHasLostMayBeShownALaterVersion(t *testing.T) {
+	s := newStory()
+	late := must(record.Content{Name: name, Version: 1, Owner: record.Sole(bob.Public())}.Sign(s.genesis.ID(), nil, bob))
+	s.events["late"] = s.write(45, late, s.v2)
+	if v := s.verdict(); len(v.Broken) > 0 {
+		t.Errorf("a loser that is shown the newest record breaks %q", v.Broken)
+	}
+	s.events["late"].Outcome = history.Saved
+	if s.verdict().Broken[Certified] == nil {
+		t.Error("a loser was told that it is saved")
+	}
+	s.events["late"] = s.write(45, s.v1, s.v2)
+	if s.verdict().Broken[Certified] == nil {
+		t.Error("the winner was told that it has lost")
+	}
+}

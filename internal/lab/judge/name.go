@@ -17,7 +17,7 @@ func (j *judge) name(name string, requests []request) {
 	records := j.oneRecord(requests)
 	j.ownerSigned(records)
 	j.secret(name, records)
-	j.certified(requests)
+	j.certified(requests, records)
 	j.refusals(requests, records)
 	j.freshness(requests)
 	j.durable(name, requests)
@@ -66,7 +66,7 @@ func (j *judge) secret(name string, records chain) {
 	}
 }
 
-func (j *judge) certified(requests []request) {
+func (j *judge) certified(requests []request, records chain) {
 	for _, r := range requests {
 		if !r.Decided() || r.Imported() && j.registry.HasImport() {
 			continue
@@ -76,8 +76,13 @@ func (j *judge) certified(requests []request) {
 		if err != nil {
 			continue
 		}
-		sameSlot := shown.Name == r.sent.Name && shown.Version == r.sent.Version && shown.Digest == r.newest().digest
-		if !sameSlot || (shown.Digest == r.sent.Digest) != (r.Outcome == history.Saved) {
+		// A claim that has lost may be shown the name's newest record. Another claim must then have the first version.
+		winner := shown
+		if r.Outcome == history.Lost && r.sent.Version == 1 && records[1] != nil && shown.Version > 1 {
+			winner = records[1]
+		}
+		sameSlot := shown.Name == r.sent.Name && winner.Version == r.sent.Version && shown.Digest == r.newest().digest
+		if !sameSlot || (winner.Digest == r.sent.Digest) != (r.Outcome == history.Saved) {
 			j.require(Certified, false, "%v sent %v, and the certificate is for %v", r, r.sent.Digest, shown.Digest)
 		}
 	}
