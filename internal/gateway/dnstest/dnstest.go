@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,9 +31,19 @@ func Recipe(t *testing.T, heading string, replace ...string) string {
 	return strings.NewReplacer(replace...).Replace(strings.ReplaceAll(block, "\n    ", "\n")) + "\n"
 }
 
+// moduleRoot is found before any test can leave its package's directory.
+var moduleRoot = func() string {
+	dir, _ := os.Getwd()
+	for {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil || dir == filepath.Dir(dir) {
+			return dir
+		}
+		dir = filepath.Dir(dir)
+	}
+}()
+
 func document(t *testing.T) string {
-	_, self, _, _ := runtime.Caller(0)
-	text, err := os.ReadFile(filepath.Join(filepath.Dir(self), "../../../docs/dns.md"))
+	text, err := os.ReadFile(filepath.Join(moduleRoot, "docs/dns.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
