@@ -131,8 +131,8 @@ func Rdata(rr dns.RR) []byte {
 	return wire[end-int(rr.Header().Rdlength) : end]
 }
 
-// visible leaves out what a DNAME or a delegation hides, and a DS that has no delegation.
-func (rs Records) visible() (kept Records, problems []error) {
+// visible leaves out what a DNAME or a delegation hides, and sets apart each DS that has no delegation.
+func (rs Records) visible() (kept, loneDS Records, problems []error) {
 	all := rs
 	rs = nil
 	for _, rr := range all {
@@ -146,18 +146,28 @@ func (rs Records) visible() (kept Records, problems []error) {
 		h := rr.Header()
 		switch cut := rs.Cut(h.Name); {
 		case cut == "" && h.Rrtype == dns.TypeDS:
-			problems = append(problems, fmt.Errorf("%s has a DS record but no NS record", h.Name))
+			loneDS = append(loneDS, rr)
 		case cut == "", cut == h.Name && (h.Rrtype == dns.TypeNS || h.Rrtype == dns.TypeDS), rs.isGlue(h):
 			kept = append(kept, rr)
 		default:
 			problems = append(problems, fmt.Errorf("the %v record of %s is hidden by the NS records of %s", dns.Type(h.Rrtype), h.Name, cut))
 		}
 	}
-	return kept, problems
+	return kept, loneDS, problems
 }
 
+// lackDelegations says why each of some DS records is left out.
+func (rs Records) lackDelegations() (problems []error) {
+	for _, ds := range rs {
+		problems = append(problems, fmt.Errorf("%s has a DS record but no NS record", ds.Header().Name))
+	}
+	return problems
+}
+
+func isAddress(h *dns.RR_Header) bool { return h.Rrtype == dns.TypeA || h.Rrtype == dns.TypeAAAA }
+
 func (rs Records) isGlue(h *dns.RR_Header) bool {
-	return (h.Rrtype == dns.TypeA || h.Rrtype == dns.TypeAAAA) && slices.ContainsFunc(rs, func(rr dns.RR) bool {
+	return isAddress(h) && slices.ContainsFunc(rs, func(rr dns.RR) bool {
 		ns, ok := rr.(*dns.NS)
 		return ok && ns.Ns == h.Name && rs.Cut(ns.Hdr.Name) == ns.Hdr.Name
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -46,11 +45,6 @@ func (e *UnownedError) Error() string {
 		return fmt.Sprintf("the name server %s is in %s, which has no owner, and whoever claims that could answer in its place", e.Host, other)
 	}
 	return fmt.Sprintf("the name server %s cannot exist, since nobody can claim %s", e.Host, Registered(e.Host))
-}
-
-// A Registry makes verified lookups. It is a *client.Client.
-type Registry interface {
-	Lookup(ctx context.Context, name string) (*client.Result, error)
 }
 
 // CheckServerOwners returns an *UnownedError for the first of some hosts that nobody owns, and a warning for each that has no address.

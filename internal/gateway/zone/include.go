@@ -1,0 +1,81 @@
+package zone
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ark-registry/ark/record"
+)
+
+const includeDirective = "$INCLUDE"
+
+// An Include is the line "$INCLUDE hosting-plan.ark 7". It lets the owner of another name, the manager, supply records without holding a
+// key that could give this name away. See Merge for which of them count, and Reader for when the line lapses.
+type Include struct {
+	Name  string `json:"name"`  // canonical
+	Since uint64 `json:"since"` // a version that Name had when the manager was appointed
+}
+
+// String returns the line, without its end.
+func (i Include) String() string { return fmt.Sprintf("%s %s %d", includeDirective, i.Name, i.Since) }
+
+// include reads the argument of an $INCLUDE line.
+func (p *parser) include(argument string) error {
+	name, version := cutWord(argument)
+	version = strings.TrimLeft(version, " ")
+	since, err := strconv.ParseUint(version, 10, 53) // Every verifier's language has integers of that size.
+	switch {
+	case !record.WellSpelt(name) || err != nil || version[0] == '0':
+		return errors.New(`$INCLUDE reads no file. It takes a .ark name, in lower case and with no final dot, and a version of that name, as in "$INCLUDE hosting-plan.ark 7". "ark appoint" writes the line`)
+	case name+"." == p.top:
+		return errors.New("a name cannot include itself")
+	case p.included != Include{}:
+		return errors.New("a name can have only one $INCLUDE line")
+	}
+	p.included = Include{name, since}
+	return nil
+}
+
+// cutInclude returns the argument of an entry, if that is an $INCLUDE line.
+func cutInclude(entry string) (argument string, found bool) {
+	first, rest := cutWord(entry)
+	return strings.TrimSpace(rest), strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
+}
+
+// IncludeOf returns the $INCLUDE line that counts in a name's data, if there is one. It parses no records, so it costs far less than Parse.
+func IncludeOf(name string, data []byte) (_ Include, found bool) {
+	if bytes.IndexByte(data, '$') < 0 || name == record.RosterName {
+		return Include{}, false
+	}
+	p, count := newParser(name), 0
+	for _, text := range entries(data) {
+		if argument, ok := cutInclude(text); ok && p.include(argument) == nil {
+			return p.included, true
+		}
+		if count++; count == maxEntries {
+			break
+		}
+	}
+	return Include{}, false
+}
+
+// WithoutInclude returns a name's data without any $INCLUDE line. Those that do not count go too, or a second would come into force.
+func WithoutInclude(data []byte) []byte {
+	lines := slices.Collect(bytes.Lines(data))
+	for at, text := range entries(data) {
+		if _, ok := cutInclude(text); ok {
+			clear(lines[at.first:at.end])
+		}
+	}
+	return bytes.Join(lines, nil)
+}
+
+// WithInclude returns a name's data with this $INCLUDE line in place of any other. The line comes first, where no open parenthesis can
+// swallow it.
+func WithInclude(data []byte, include Include) []byte {
+	return append(fmt.Appendln(nil, include), WithoutInclude(data)...)
+}

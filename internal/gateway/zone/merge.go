@@ -1,0 +1,79 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+)
+
+// MaxIncludedTTL bounds how long resolvers keep a manager's records after the owner has dismissed the manager.
+const MaxIncludedTTL = 3600
+
+// Merge returns the records that a name serves, given its own data and that of the name which it includes. Each text is parsed apart, with
+// this name as its origin, so no directive or open parenthesis in one can reach the other. An $INCLUDE line in the included text does
+// nothing. With no included text, the records are those of Parse.
+//
+// The owner's records win: every question that they answer has the same answer afterwards. The error lists what was left out of the
+// included text, and the records are usable all the same.
+func Merge(name string, data, included []byte) (Records, error) {
+	own := read(name, data)
+	if len(included) == 0 {
+		return own.records, nil
+	}
+	offered := read(name, included)
+	owners, problems := slices.Concat(own.records, own.loneDS), offered.problems
+	if offered.include != (Include{}) {
+		problems = append(problems, fmt.Errorf("%q does nothing in a name that is itself included", offered.include))
+	}
+	leaveOut := func(records Records, why func(*dns.RR_Header) string) Records {
+		return slices.DeleteFunc(records, func(rr dns.RR) bool {
+			h := rr.Header()
+			reason := why(h)
+			if reason != "" {
+				problems = append(problems, fmt.Errorf("the included %s record of %s %s", typeName(h.Rrtype), h.Name, reason))
+			}
+			return reason != ""
+		})
+	}
+	admitted := leaveOut(append(offered.records, offered.loneDS...), func(h *dns.RR_Header) string { return owners.objection(h, name+".") })
+	// The owner's DS record says that only the holder of its key may answer for a host. Records that stood there with no delegation would
+	// be signed by the gateway, and so get around that key.
+	undelegated := slices.DeleteFunc(slices.Clone(own.loneDS), func(ds dns.RR) bool { return len(admitted.Set(ds.Header().Name, dns.TypeNS)) > 0 })
+	admitted = leaveOut(admitted, func(h *dns.RR_Header) string {
+		if slices.ContainsFunc(undelegated, func(ds dns.RR) bool { return Within(h.Name, ds.Header().Name) }) {
+			return "would get around the owner's DS record"
+		}
+		return ""
+	})
+	for _, rr := range admitted {
+		rr.Header().Ttl = min(rr.Header().Ttl, MaxIncludedTTL)
+	}
+	merged, loneDS, hidden := append(owners, admitted...).visible()
+	return merged, errors.Join(slices.Concat(problems, hidden, loneDS.lackDelegations())...)
+}
+
+// objection says why an included record may not stand beside these, which are the owner's. It returns "" if it may.
+func (rs Records) objection(h *dns.RR_Header, top string) string {
+	for _, rr := range rs {
+		own := rr.Header()
+		sameHost, isAbove, isBelow := own.Name == h.Name, Within(own.Name, h.Name), Within(h.Name, own.Name)
+		ns, delegates := rr.(*dns.NS)
+		switch {
+		case sameHost && own.Rrtype == h.Rrtype:
+			return "would join the owner's"
+		case sameHost && (own.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME):
+			return "would put a CNAME beside another record, of which one is the owner's"
+		case h.Rrtype == dns.TypeNS && isAbove && !(sameHost && own.Rrtype == dns.TypeDS), h.Rrtype == dns.TypeDNAME && isAbove && !sameHost:
+			return "would hide the owner's records of " + own.Name
+		case delegates && (isBelow || ns.Ns == h.Name && isAddress(h) && len(rs.Addresses(h.Name)) > 0):
+			return "would join the owner's delegation of " + own.Name
+		}
+	}
+	// A wildcard answers only for hosts that do not exist, so any record at or under such a host would end that.
+	if encloser, missing := rs.Encloser(h.Name, top); missing != "" && rs.Exists("*."+encloser) {
+		return "would hide the owner's wildcard *." + encloser
+	}
+	return ""
+}
