@@ -13,6 +13,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -26,6 +27,19 @@ type Work struct {
 
 func (w Work) plus(v Work) Work {
 	return Work{w.Won + v.Won, w.Early + v.Early, w.Views + v.Views, w.Epochs + v.Epochs}
+}
+
+// flatten returns those of an operator's causes that have occurred, under names such as "lookups/link".
+func flatten(c operator.Causes) report.Counts {
+	flat := report.Counts{}
+	for kind, counts := range map[string]report.Counts{"views": c.Views, "complaints": c.Complaints, "writes": c.Writes, "lookups": c.Lookups} {
+		for why, count := range counts {
+			if count > 0 {
+				flat[kind+"/"+why] = count
+			}
+		}
+	}
+	return flat
 }
 
 // An Account is what one server has spent and done, in all its lives.
@@ -73,7 +87,7 @@ func (all Accounts) Usage() (cpu, bytes report.ByRole) {
 }
 
 // ReportWork adds to a report what the logs have done since the earlier accounts. An operator misses what happens while it is
-// down, so each figure is the highest that any honest operator of the shard has counted.
+// down, so each figure is the highest that any honest operator of the shard has counted. The causes are added up over the honest operators.
 func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 	var shards [roster.MaxShards]Work
 	for i, a := range all {
@@ -81,6 +95,11 @@ func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 			most, now, then := &shards[a.Shard], a.Work, earlier[i].Work
 			most.Won, most.Early = max(most.Won, now.Won-then.Won), max(most.Early, now.Early-then.Early)
 			most.Views, most.Epochs = max(most.Views, now.Views-then.Views), max(most.Epochs, now.Epochs-then.Epochs)
+			for cause, count := range a.Causes {
+				if before := earlier[i].Causes[cause]; count > before {
+					r.Causes.Add(report.Counts{cause: count - before})
+				}
+			}
 		}
 	}
 	for _, w := range shards {

@@ -45,6 +45,8 @@ func (p *process) total() Stats {
 	t.Work = p.past.Work.plus(p.stats.Work)
 	t.Lies.Add(p.past.Lies)
 	t.Lies.Add(p.stats.Lies)
+	t.Causes.Add(p.past.Causes)
+	t.Causes.Add(p.stats.Causes)
 	return t
 }
 

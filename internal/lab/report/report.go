@@ -139,6 +139,7 @@ type Report struct {
 	DecidingRound Counts         `json:"deciding_round"`
 	Views         uint64         `json:"views"` // that began during the run, in all shards together
 	Epochs        uint64         `json:"epochs"`
+	Causes        Counts         `json:"causes,omitempty"` // of views that ended, of complaints and of refusals
 	WonByLiars    uint64         `json:"won_by_liars"`
 	Stolen        uint64         `json:"stolen"`
 	PerWrite      PerWrite       `json:"per_write"`
@@ -178,6 +179,7 @@ func (r *Report) Merge(part *Report) error {
 	r.DecidingRound.Add(part.DecidingRound)
 	r.Views, r.Epochs = r.Views+part.Views, r.Epochs+part.Epochs
 	r.Counts.Add(part.Counts)
+	r.Causes.Add(part.Causes)
 	r.WonByLiars += part.WonByLiars
 	r.Convicted = append(r.Convicted, part.Convicted...)
 	slices.Sort(r.Convicted)

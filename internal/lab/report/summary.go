@@ -34,6 +34,9 @@ func (r *Report) Summary(w io.Writer) {
 	all := r.total()
 	line("\nlies            %v", r.Lies)
 	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[Early], r.DecidingRound[Folded], r.Views, r.Epochs)
+	if len(r.Causes) > 0 {
+		line("causes          %v", r.Causes)
+	}
 	line("liars           won %d names, stole %d; convicted by evidence: %v", r.WonByLiars, r.Stolen, r.Convicted)
 	line("counts          %v", r.Counts)
 	for _, c := range r.RosterChanges {

@@ -1,0 +1,35 @@
+package world
+
+// A Ground is why an operator complains of a leader.
+type Ground int
+
+const (
+	// Unseen is the ground of a view that nine others have ended, although this operator had no complaint.
+	Unseen    Ground = iota
+	Leaving          // The leader has said that it is about to be stopped.
+	Silent           // Nothing has been heard from it.
+	Deceitful        // It has sent a false block.
+	Late             // It has not proposed in time what nine operators have heard.
+	Undecided        // It has proposed in time, but the votes have not come. The fault may be the network's.
+	Grounds          // how many there are
+)
+
+func (g Ground) String() string {
+	return [Grounds]string{"unseen", "leaving", "silent", "deceitful", "late", "undecided"}[g]
+}
+
+// A Shortage is why a seat refuses a write as overloaded.
+type Shortage int
+
+const (
+	ClaimRoom  Shortage = iota // The seat's window, or its lane for claims, is full.
+	UpdateRoom                 // Its lane for updates is full.
+	Place                      // Too many writes await their outcomes at the seat.
+	Lapsed                     // The seat bundled the write, and the log never had nine receipts for it.
+	Expired                    // The write has waited for all of RequestLife.
+	Shortages                  // how many there are
+)
+
+func (s Shortage) String() string {
+	return [Shortages]string{"claim-room", "update-room", "place", "lapsed", "expired"}[s]
+}
