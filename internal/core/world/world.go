@@ -72,6 +72,10 @@ type Counters struct {
 	Rejoinings          uint64 // after it had lost its memory
 	Recaps              uint64 // in which it sent a peer again all that mattered
 
+	// ComplaintsBy counts the complaints by their ground, and ViewsBy the views that ended by that of the operator's last complaint in each.
+	ComplaintsBy, ViewsBy [Grounds]uint64
+	OverloadsBy           [Shortages]uint64 // the clients' writes that were refused as overloaded
+
 	Storing time.Duration // for which a frame was being written, so that nothing else could be said
 
 	Bundled  uint64 // items that this seat sent in bundles

@@ -16,7 +16,12 @@ func (s *Service) Collectors() []prometheus.Collector {
 	}
 	return []prometheus.Collector{
 		counter("lookups_answered_total", "Names answered with a proof of freshness.", &s.answered),
-		counter("lookups_refused_total", "Names refused.", &s.refused),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "ark_mirror_lookups_refused_total", Help: "Names refused."}, func() (names float64) {
+			for _, count := range s.Refused() {
+				names += float64(count)
+			}
+			return names
+		}),
 		counter("questions_total", "Questions put to the operators.", &s.asked),
 		gauge("operators_connected", "Operators that the mirror has a connection to.", s.connected),
 		gauge("checkpoint", "The number of the ledger's checkpoint, or -1 if it has none.", func() int {

@@ -127,7 +127,7 @@ func (q *question) end(reason wire.Reason) {
 // refuse ends some lookups, which are in the order of their asks.
 func (q *question) refuse(lookups []*lookup, reason wire.Reason) {
 	q.release(lookups)
-	q.refused.Add(uint64(len(lookups)))
+	q.refused[unanswered].Add(uint64(len(lookups)))
 	for i, e := range lookups {
 		if a := q.asks[e.ask]; i == 0 || lookups[i-1].ask != e.ask {
 			a.conn.Send(refusal(a.ID, reason))

@@ -87,11 +87,12 @@ type Service struct {
 	following sync.Mutex
 	roster    *roster.Roster // the newest that followRoster has acted on
 
-	answered, refused, asked atomic.Uint64 // names answered, names refused and questions asked
-	ration                   *ration
-	capacity, uplink         *capacity    // of the processor, and of the link
-	lastWait                 atomic.Int64 // how long the last question waited for its first answer
-	readAhead                atomic.Int64 // bytes of records that questions hold
+	answered, asked  atomic.Uint64            // names answered, and questions asked
+	refused          [obstacles]atomic.Uint64 // names
+	ration           *ration
+	capacity, uplink *capacity    // of the processor, and of the link
+	lastWait         atomic.Int64 // how long the last question waited for its first answer
+	readAhead        atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex
 	gathered  []*ask
@@ -161,8 +162,8 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Ask:
-		if reason, ok := s.admit(&ask{m, conn, source}); !ok {
-			s.refused.Add(uint64(len(m.Names)))
+		if reason, why, ok := s.admit(&ask{m, conn, source}); !ok {
+			s.refused[why].Add(uint64(len(m.Names)))
 			conn.Send(refusal(m.ID, reason))
 		}
 	case *wire.Peek:
@@ -242,30 +243,36 @@ func (s *Service) ready() bool {
 	return s.connected() >= s.Verifier.Size().Quorum() && s.Ledger.Checkpoint() != nil
 }
 
-func (s *Service) admit(a *ask) (wire.Reason, bool) {
+func (s *Service) admit(a *ask) (wire.Reason, obstacle, bool) {
 	switch {
 	case len(a.Names) == 0 || len(a.Names) > cert.MaxQuestion:
-		return wire.Malformed, false
+		return wire.Malformed, unfit, false
 	case !s.holds(a.Names...):
-		return wire.WrongShard, false
+		return wire.WrongShard, unfit, false
 	case !s.ready():
-		return wire.NotReady, false
+		return wire.NotReady, unfit, false
 	}
 	paid := a.source.Lookups.Take(len(a.Names))
 	if !paid {
-		return wire.Overloaded, false
+		return wire.Overloaded, sourceSpent, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	admitted := s.hasRoom(a) && s.ration.allows(a) && s.capacity.take(a) && s.uplink.take(a) // the last three charge for the ask
-	if !admitted {
-		return wire.Overloaded, false
+	switch { // The last three charge for the ask.
+	case !s.hasRoom(a):
+		return wire.Overloaded, noRoom, false
+	case !s.ration.allows(a):
+		return wire.Overloaded, rationed, false
+	case !s.capacity.take(a):
+		return wire.Overloaded, noProcessor, false
+	case !s.uplink.take(a):
+		return wire.Overloaded, noLink, false
 	}
 	s.names += len(a.Names)
 	a.source.Asking.Add(int64(len(a.Names)))
 	s.gathered = append(s.gathered, a)
 	s.loop.Wake()
-	return 0, true
+	return 0, 0, true
 }
 
 // hasRoom reports whether an ask can be taken on. No source may have more under way than is left for the others.
@@ -342,7 +349,7 @@ func (s *Service) shed(a *ask) bool {
 	s.mu.Lock()
 	s.names -= len(a.Names)
 	s.mu.Unlock()
-	s.refused.Add(uint64(len(a.Names)))
+	s.refused[noProcessor].Add(uint64(len(a.Names)))
 	a.conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.Overloaded, RetryMS: shedRetryMS})
 	return true
 }
