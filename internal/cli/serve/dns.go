@@ -18,6 +18,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/roster"
 )
@@ -26,6 +27,7 @@ type dnsFlags struct {
 	dns.Config
 	key, anchor, admin string
 	tlsCert, tlsKey    string
+	data               string
 	top                topFlags
 	clients            []string
 }
@@ -55,6 +57,9 @@ With --upstream it needs none: make it the machine's only name server.`,
 	// --anchor writes the files with which a resolver validates the gateway's answers. It is off because only the user knows where a
 	// resolver will look for them. Give it when one does. journal/dns.md tries the resolvers' recipes.
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
+	// --data has the gateway hold the ledger itself, so that a lookup costs it no proof to fetch and check. journal/dns-speed.md has the
+	// gain. It is off because it takes a mirror's disk, memory and traffic. Give it to a gateway that answers thousands of queries a second.
+	flags.StringVar(&f.data, "data", "", "keep a copy of all names in this `directory`, to answer more queries a second")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
 	// because an answer is then no longer proven fresh, and a full cache can take 400 MB (journal/bugs/dns-unlimited.md). Turn it on, for a
@@ -118,6 +123,16 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return err
 		}
 	}
+	var dirs shardDirs
+	if f.data != "" {
+		if err := CheckNoOperatorIn(f.data, c.Verifier().Shards()); err != nil {
+			return err
+		}
+		if dirs, err = openShardDirs(f.data, c.Verifier().Shards()); err != nil {
+			return err
+		}
+		defer dirs.close()
+	}
 	headroom.Tune()
 	var listening atomic.Bool
 	f.Ready = func(addr string) {
@@ -128,12 +143,17 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
 		f.Client, f.Roster, f.Log, f.Metrics = c, standingRoster(c.Verifier()), s.log, s.metrics
+		if dirs != nil {
+			local := mirror.NewLocal(mirror.LocalConfig{Verifier: c.Verifier(), FS: dirs.of, Log: s.log, Metrics: s.metrics})
+			s.tasks.Go(func() error { return local.Run(s.ctx) })
+			f.Client = dns.WithLedger(local, c)
+		}
 		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
 		return s.serveAdmin(f.admin, func() error {
 			if !listening.Load() {
 				return errors.New("starting")
 			}
-			return dns.Probe(s.ctx, c, c.Verifier().Shards(), cmp.Or(f.Timeout, dns.DefaultTimeout))
+			return dns.Probe(s.ctx, f.Client, c.Verifier().Shards(), cmp.Or(f.Timeout, dns.DefaultTimeout))
 		})
 	})
 }

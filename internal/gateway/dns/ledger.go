@@ -1,0 +1,35 @@
+package dns
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Ledger makes fresh lookups in a copy of the names that this process holds. It is a *mirror.Local.
+type Ledger interface {
+	Lookup(name record.NameHash, deadline time.Time, done func(*record.Record, error))
+}
+
+// WithLedger returns a Registry that looks names up in ledger. Whatever that refuses goes to remote, so a gateway answers while its copy
+// catches up, and when the operators will take no more from it.
+func WithLedger(ledger Ledger, remote Registry) Registry { return &ledgerFirst{remote, ledger} }
+
+type ledgerFirst struct {
+	Registry
+	ledger Ledger
+}
+
+func (r *ledgerFirst) LookupAsync(name string, deadline time.Time, done func(*client.Result, error)) {
+	r.ledger.Lookup(record.HashName(name), deadline, func(found *record.Record, err error) {
+		switch {
+		case err == nil:
+			done(&client.Result{Name: name, Record: found, Fresh: true}, nil)
+		case time.Now().Before(deadline):
+			r.Registry.LookupAsync(name, deadline, done)
+		default:
+			done(nil, err)
+		}
+	})
+}

@@ -1,0 +1,259 @@
+package mirror
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+var (
+	errNotCurrent = errors.New("the copy of the ledger is catching up, or too few operators can be reached")
+	errTooLate    = fmt.Errorf("%w: too few operators have vouched in time", cert.ErrNotFresh)
+)
+
+// LocalConfig describes a Local.
+type LocalConfig struct {
+	// Verifier is told of each change to the roster that the operators show. The caller stores those.
+	Verifier *cert.Verifier
+	FS       func(shard int) disk.FS // all that is kept there can be fetched again
+
+	// The rest may be nil.
+	Dial    transport.DialFunc
+	Wrap    func(transport.Conn) transport.Conn
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Local is a mirror whose only reader is its own process. It has checked its ledger against a certified checkpoint, so a lookup needs
+// no path in the tree, and only the operators' statements cross the network. Its lookups are fresh by the same rule as a client's.
+type Local struct {
+	mirror *standalone
+	shards []*localShard
+}
+
+// A localShard gathers the lookups of one shard.
+type localShard struct {
+	loop pace.Loop
+
+	mu       sync.Mutex
+	running  bool
+	gathered []waiter
+}
+
+// A waiter is one call of Lookup.
+type waiter struct {
+	name     record.NameHash
+	deadline time.Time
+	done     func(*record.Record, error) // nil once it has been called
+	position int                         // of the name in the ask
+}
+
+// NewLocal returns a Local, which refuses every lookup until it runs and has caught up.
+func NewLocal(cfg LocalConfig) *Local {
+	l := &Local{mirror: &standalone{verifier: cfg.Verifier, followers: map[int]*follower{}, Config: Config{
+		Genesis: cfg.Verifier.Genesis(), FS: cfg.FS, Limits: admit.Default(), Dial: cfg.Dial, Wrap: cfg.Wrap, Log: cfg.Log, Metrics: cfg.Metrics,
+	}}}
+	l.mirror.fillDefaults()
+	for range l.mirror.Shards {
+		l.shards = append(l.shards, &localShard{loop: pace.New()})
+	}
+	return l
+}
+
+// Run follows every shard until ctx ends. It returns an error if a ledger cannot be opened. If a disk fails after that, Run logs it, and
+// the lookups of that shard are refused from then on.
+func (l *Local) Run(ctx context.Context) error {
+	m := l.mirror
+	for _, shard := range m.Shards {
+		f, err := m.open(shard)
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		defer f.Ledger.Close()
+		m.followers[shard] = f
+	}
+	var running sync.WaitGroup
+	for shard, f := range m.followers {
+		running.Go(func() {
+			group, following := errgroup.WithContext(ctx)
+			group.Go(func() error { f.Run(following); return nil })
+			group.Go(func() error { return f.follow(following) })
+			group.Go(func() error { return m.repair(following, f) })
+			group.Go(func() error { l.shards[shard].run(following, f); return nil })
+			if err := group.Wait(); err != nil && ctx.Err() == nil {
+				f.Log.Error("the copy of the ledger has failed, and is out of use until a restart", "err", err)
+			}
+		})
+	}
+	running.Go(func() { m.seekOperators(ctx) })
+	running.Wait()
+	return nil
+}
+
+// Lookup calls done once, with a name's record, or with nil if the name has never been claimed. Unless there is an error, that is at
+// least as new as any write that was saved before Lookup was called. Lookup does not block, and done must not.
+func (l *Local) Lookup(name record.NameHash, deadline time.Time, done func(*record.Record, error)) {
+	sh := l.shards[name.Shard(len(l.shards))]
+	sh.mu.Lock()
+	if !sh.running {
+		sh.mu.Unlock()
+		done(nil, errNotCurrent)
+		return
+	}
+	sh.gathered = append(sh.gathered, waiter{name: name, deadline: deadline, done: done})
+	sh.mu.Unlock()
+	sh.loop.Wake()
+}
+
+// take returns the lookups that have been gathered, and says whether more may be.
+func (sh *localShard) take(running bool) []waiter {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	waiters := sh.gathered
+	sh.running, sh.gathered = running, make([]waiter, 0, len(waiters)+len(waiters)/4)
+	return waiters
+}
+
+func (sh *localShard) run(ctx context.Context, f *follower) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	sh.take(true)
+	defer func() { (&round{waiters: sh.take(false)}).fail(errNotCurrent) }()
+	source := admit.Unlimited()
+	sh.loop.Run(ctx, func(time.Time) (pause time.Duration, again bool) {
+		waiters := sh.take(true)
+		if f.state() != wire.Live || !f.ready() {
+			(&round{waiters: waiters}).fail(errNotCurrent)
+			return 0, false
+		}
+		for part := range slices.Chunk(waiters, cert.MaxQuestion) {
+			asking.Go(func() { (&round{waiters: part}).run(ctx, f.Service, source) })
+		}
+		return pace.After(len(waiters), time.Duration(f.lastWait.Load())/gatherShare), false
+	})
+}
+
+// A round is the lookups that share one ask. It takes the place of a reader's connection, of which a question uses only Send.
+type round struct {
+	transport.Conn
+	ask cert.Ask
+
+	mu      sync.Mutex
+	waiters []waiter
+	timer   *time.Timer // for the next deadline
+}
+
+// run puts the round's names to the operators, each once, and returns when every lookup has ended. No lookup may join a round after its
+// nonce has been drawn, since the statements could then be older than the lookup.
+func (r *round) run(ctx context.Context, s *Service, source *admit.Source) {
+	positions := make(map[record.NameHash]int, len(r.waiters))
+	r.ask.Names = make([]record.NameHash, 0, len(r.waiters))
+	for i := range r.waiters {
+		w := &r.waiters[i]
+		position, asked := positions[w.name]
+		if !asked {
+			position = len(r.ask.Names)
+			positions[w.name], r.ask.Names = position, append(r.ask.Names, w.name)
+		}
+		w.position = position
+	}
+	rand.Read(r.ask.Nonce[:])
+	a := &ask{Ask: &wire.Ask{Ask: r.ask}, conn: r, source: source}
+	if !s.ration.allows(a) {
+		r.Send(refusal(0, wire.Overloaded))
+		return
+	}
+	s.mu.Lock()
+	s.names += len(a.Names)
+	s.mu.Unlock()
+	source.Asking.Add(int64(len(a.Names)))
+	r.expire()
+	s.serve(ctx, []*ask{a})
+	r.fail(errTooLate)
+}
+
+// Send takes a question's refusal of the names that are still open.
+func (r *round) Send(m wire.Message) {
+	if refused, ok := m.(*wire.Refusal); ok {
+		r.fail(fmt.Errorf("%w: %v", cert.ErrNotFresh, refused.Reason))
+	}
+}
+
+func (w *waiter) end(found *record.Record, err error) {
+	if w.done != nil {
+		w.done(found, err)
+		w.done = nil
+	}
+}
+
+// fail ends every lookup that is still open.
+func (r *round) fail(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	for i := range r.waiters {
+		r.waiters[i].end(nil, err)
+	}
+}
+
+// deadlineGrain is how late a lookup may be told of its deadline. Each has its own, and the round would otherwise be searched once for each.
+const deadlineGrain = 10 * time.Millisecond
+
+// expire ends the lookups whose deadlines have passed, and sets a timer for the next.
+func (r *round) expire() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, next := time.Now(), time.Time{}
+	for i := range r.waiters {
+		switch w := &r.waiters[i]; {
+		case !w.deadline.After(now):
+			w.end(nil, errTooLate)
+		case w.done != nil && (next.IsZero() || w.deadline.Before(next)):
+			next = w.deadline
+		}
+	}
+	if !next.IsZero() {
+		r.timer = time.AfterFunc(max(next.Sub(now), deadlineGrain), r.expire)
+	}
+}
+
+// deliver ends the lookups that a question has settled with one checkpoint. A mirror's own checks only spare its readers a bad answer, so
+// the statements and the checkpoint are judged here by the reader's code. The verifier remembers their signatures, which makes that cheap.
+func (r *round) deliver(q *question, part []*lookup) {
+	answer := &cert.Answer{Path: q.tree.Path(0), Statements: q.statements, Checkpoint: part[0].checkpoint}
+	if _, err := q.Verifier.Answer(&r.ask, answer); err != nil {
+		r.fail(err)
+		return
+	}
+	fresh, quorum := make([]*lookup, len(r.ask.Names)), q.Verifier.Size().Quorum()
+	for _, e := range part {
+		if answer.Vouchers(e.item.Position, e.item.Version()).Len() >= quorum {
+			fresh[e.item.Position] = e
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.waiters {
+		if w := &r.waiters[i]; fresh[w.position] != nil {
+			w.end(fresh[w.position].item.Record, nil)
+		}
+	}
+}
