@@ -15,7 +15,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/server/mirror"
-	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 // A mirrorServer is a mirror's process: the mirror itself, and the web page, HTTP API and probes in front of it.
@@ -30,15 +29,12 @@ type mirrorServer struct {
 
 // runMirror serves until ctx ends or a part of the server fails.
 func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) (err error) {
-	dirs := make([]*disk.Dir, v.Shards())
-	for shard := range dirs {
-		dirs[shard], err = disk.OpenDir(ShardDir(m.data, shard))
-		if err != nil {
-			return err
-		}
-		defer dirs[shard].Close()
+	dirs, err := openShardDirs(m.data, v.Shards())
+	if err != nil {
+		return err
 	}
-	m.FS = func(shard int) disk.FS { return dirs[shard] }
+	defer dirs.close()
+	m.FS = dirs.of
 	m.IndexDir = func(shard int) string { return filepath.Join(ShardDir(m.data, shard), "index-of-keys") }
 	m.Listener, err = net.Listen("tcp", m.listen)
 	if err != nil {

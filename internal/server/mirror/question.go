@@ -444,6 +444,10 @@ func compareParts(a, b *lookup) int {
 
 func (q *question) deliver(part []*lookup) {
 	index := part[0].ask
+	if r, local := q.asks[index].conn.(*round); local {
+		r.deliver(q, part)
+		return
+	}
 	m := &wire.Answer{ID: q.asks[index].ID, Answer: cert.Answer{
 		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
 	}}
