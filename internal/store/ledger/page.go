@@ -28,7 +28,7 @@ func span(p place) (offset int64, length int) {
 	return int64(p >> lengthBits), int(p & (1<<lengthBits - 1))
 }
 
-// A page is a series of rows, and its hash as a leaf of the log's tree.
+// A page is a series of rows, and its hash as a leaf of the log's tree. If its checkpoint has a time, the first row is a stamp.
 type page struct {
 	rows []byte
 	hash record.Digest
@@ -42,6 +42,7 @@ func newPage(rows []byte) page {
 }
 
 // A row is the place of the name's version before (0 if there is none), the length of a record, and the record.
+// A stamp is a row with no record, and a time in place of that place.
 type row struct {
 	back place
 	raw  []byte
@@ -74,8 +75,18 @@ func cutBytes(buf []byte) (field, rest []byte, ok bool) {
 	return buf[n:][:length:length], buf[n:][length:], true
 }
 
-// eachRow visits the rows of a page, the first of which is at offset.
+// cutStamp returns a page's time and the size of its stamp, or zeros if it has none.
+func cutStamp(rows []byte) (time uint64, size int) {
+	if r, size, err := cutRow(rows); err == nil && len(r.raw) == 0 && r.back != 0 {
+		return r.back, size
+	}
+	return 0, 0
+}
+
+// eachRow visits the rows that hold records, in a page that begins at offset.
 func eachRow(rows []byte, offset int64, visit func(row, place) error) error {
+	_, stamp := cutStamp(rows)
+	rows, offset = rows[stamp:], offset+int64(stamp)
 	for len(rows) > 0 {
 		r, size, err := cutRow(rows)
 		if err != nil {
@@ -119,12 +130,16 @@ func follows(r *record.Record, prev cert.Leaf) error {
 
 // A binder puts rows into pages, filling each as far as it can.
 type binder struct {
-	start int64 // the offset of the open page
+	start int64  // the offset of the open page
+	time  uint64 // for every page's stamp, or 0 for none
 	open  []byte
 	pages []page
 }
 
 func (b *binder) add(r *record.Record, back place) tree.Entry {
+	if len(b.open) == 0 && b.time != 0 {
+		b.open = row{back: b.time}.appendTo(b.open)
+	}
 	used := len(b.open)
 	b.open = row{back, r.Bytes()}.appendTo(b.open)
 	if len(b.open) > MaxPage {

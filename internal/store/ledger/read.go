@@ -107,26 +107,31 @@ func (l *Ledger) paths(names []record.NameHash, items []cert.Item, ends []tree.E
 
 // History returns up to limit versions of a name, from one downwards. It returns none if it does not have that one.
 func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) {
+	history, _, err := l.history(from, limit)
+	return history, err
+}
+
+// history is History, and also returns the place of the oldest of those versions.
+func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record, oldest place, _ error) {
 	if l.Checkpoint() == nil {
-		return nil, ErrNotReady
+		return nil, 0, ErrNotReady
 	}
 	start := l.nearest(from)
 	if from.Version == 0 || start.Slot.Version < from.Version {
-		return nil, nil
+		return nil, 0, nil
 	}
-	var history []*record.Record
 	for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
 		r, back, err := l.log.readRecord(at, digest)
 		if err != nil {
 			l.log.suspect(later) // No digest covers the place that a row gives for the version before.
-			return nil, err
+			return nil, 0, err
 		}
 		if r.Version <= from.Version {
-			history = append(history, r)
+			history, oldest = append(history, r), at
 		}
 		later, at, digest = at, back, r.Prev
 	}
-	return history, nil
+	return history, oldest, nil
 }
 
 // HistoryReads returns how many records History would read. That may be many more than it returns, since it walks back to the first.

@@ -77,25 +77,6 @@ func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*
 	return matches(&p.tree, k)
 }
 
-// Page returns the records in one page of the checkpoint, oldest first.
-func (l *Ledger) Page(i uint64) (records []*record.Record, _ error) {
-	l.paging.RLock()
-	defer l.paging.RUnlock()
-	if k := l.Checkpoint(); k == nil || i >= k.Pages {
-		return nil, ErrIncomplete
-	}
-	rows, err := l.log.readPage(nil, i)
-	if err != nil {
-		return nil, err
-	}
-	err = eachRow(rows, l.log.start(i), func(row row, _ place) error {
-		r, err := record.Parse(row.raw)
-		records = append(records, r)
-		return err
-	})
-	return records, err
-}
-
 func (p *Replayer) row(row row, at place) error {
 	r, err := record.Parse(row.raw)
 	if err != nil {

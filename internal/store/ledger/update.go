@@ -21,16 +21,19 @@ type Update struct {
 	milestones []tree.Entry
 }
 
-// Prepare works out the checkpoint that adds records, and changes nothing. They must be sorted by slot, and each must
+// Prepare is PrepareAt for a checkpoint that has no time.
+func (l *Ledger) Prepare(records []*record.Record) (*Update, error) { return l.PrepareAt(records, 0) }
+
+// PrepareAt works out the checkpoint that adds records at an agreed time, and changes nothing. They must be sorted by slot, and each must
 // follow its name's version before.
-func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
+func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (*Update, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if l.rebuilding {
 		return nil, ErrStale
 	}
 	base := l.Checkpoint()
-	pages := binder{start: l.log.start(base.Pages)}
+	pages := binder{start: l.log.start(base.Pages), time: time}
 	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
 	for i := range l.tree.Warming(len(records), nameOf(records)) {
 		r := records[i]
@@ -58,7 +61,7 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
 	u.change = l.tree.Prepare(entries)
 	u.Checkpoint = cert.Checkpoint{
 		Shard: base.Shard, Number: base.Number + 1, Prev: base.Digest(), Listed: cert.ListDigest(slots),
-		Pages: base.Pages + uint64(len(u.pages)), LogRoot: l.log.rootWith(base.Pages, u.pages),
+		Pages: base.Pages + uint64(len(u.pages)), LogRoot: l.log.rootWith(base.Pages, u.pages), Time: time,
 	}
 	u.Checkpoint.Root, u.Checkpoint.Names = u.change.Root()
 	return u, nil
