@@ -31,6 +31,10 @@ type Change struct {
 	From uint64
 	// FromDigest is that version's digest, if the caller knows it. After a rescue a number may belong to another record.
 	FromDigest record.Digest
+	// Request is a word of the caller's that makes all changes to the name which have it one request, for a caller that cannot know From.
+	// Once a record has been signed for it, a repetition gets that record's outcome, whoever has settled it and whatever has become of
+	// the name since. That lasts until Turn.ForgetRequest, and needs a Writer.Store.
+	Request string
 
 	// Revise works out the data of a Set from the version that it is to follow. It returns ErrInapplicable, perhaps wrapped, if the
 	// change makes no sense for that version.

@@ -14,6 +14,9 @@ const maxRedos = 100
 
 // Make carries a change out. The caller passes the Result on, and then calls Reported.
 func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
+	if result, err := t.resume(ctx, &ch); result != nil || err != nil {
+		return result, err
+	}
 	for redos := 0; ; redos++ {
 		if err := t.begin(ctx); err != nil {
 			return nil, err
@@ -153,7 +156,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		store := func() error { return t.remember(signed, ch.ReplacesData) }
+		store := func() error { return t.remember(signed, ch.ReplacesData, ch.Request) }
 		if ch.Hold != nil {
 			return ch.Hold(ctx, store)
 		}
@@ -167,7 +170,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 		next := record.Content{Owner: ch.Owner}
 		return nil, &NotOwnerError{ch.Name, next.Signer(from)}
 	case err != nil:
-		return nil, t.failed(version, err)
+		return nil, t.failed(version, ch.Request, err)
 	}
 	result.ReplacesData = ch.ReplacesData
 	if slices.Contains(sent, result.Certified.Record.Digest()) {
@@ -185,7 +188,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 // attribute gives a status to a record that holds a change, and that this request has not signed.
 func (t *Turn) attribute(ch *Change, result *Result) (*Result, error) {
 	r := result.Certified.Record
-	switch untold, err := t.store.untold(r.Version); {
+	switch untold, err := t.store.read(untoldFile(r.Version)); {
 	case err != nil:
 		return nil, &UnknownError{Name: t.name, Version: r.Version, Cause: err}
 	case untold != nil && untold.signed.Digest() == r.Digest():

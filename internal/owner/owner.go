@@ -5,18 +5,21 @@
 //
 //   - A signed record is stored before it is sent, and stays stored until its outcome has been reported. The next write to the name
 //     settles that record first, so that it cannot take effect later.
-//   - Every Change is a new request, and is judged by the name as it then is. Only Change.From ties two requests together.
+//   - Every Change is a new request, and is judged by the name as it then is. Only Change.From and Change.Request tie two together.
 //   - A change that would do harm if it were made twice needs Change.From, unless the name's history shows that it has not been made.
 package owner
 
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -38,10 +41,10 @@ type Registry interface {
 // Only Registry is required.
 type Writer struct {
 	Registry Registry
-	// Dir returns the directory that holds a name's signed records. Processes that share it take turns too. If Dir is nil nothing is
-	// stored, and a write whose outcome is unknown may take effect after the next has been asked for. That suits a gateway whose
-	// protocol already has its callers read before they retry.
-	Dir func(name string) string
+	// Store holds the signed records. Processes that share its directory take turns too. A packed one carries thousands of writes a
+	// second. If Store is nil nothing is stored, and a write whose outcome is unknown may take effect after the next has been asked
+	// for. That suits a gateway whose protocol already has its callers read before they retry.
+	Store *namefiles.Store
 	// Claimed reports whether a name has ever been claimed, without telling any server the name. If it is nil, a change to a free name
 	// begins with a lookup, from which a server can guess the name and claim it first.
 	Claimed func(ctx context.Context, name string) (bool, error)
@@ -89,7 +92,7 @@ type Turn struct {
 	forget  func() error // what Reported has to do, or nil
 }
 
-// A queue is where the writers of one name in this process wait, so that only the first of them polls the directory's lock.
+// A queue is where the writers of one name in this process wait, so that only the first of them polls the store's lock.
 type queue struct {
 	head    chan struct{} // holds a value while somebody has the turn
 	writers int
@@ -102,14 +105,22 @@ func (w *Writer) Take(ctx context.Context, name string) (*Turn, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Turn{w: w, name: name, store: noStore{}, leave: leave}
-	if w.Dir != nil {
-		if t.store, err = openDir(ctx, w.Dir(name), waiting); err != nil {
-			leave()
-			return nil, err
-		}
+	s := store{w.Store, name}
+	unlock, err := s.lock(ctx, waiting)
+	if err != nil {
+		leave()
+		return nil, err
 	}
-	return t, nil
+	return &Turn{w: w, name: name, store: s, leave: func() { unlock(); leave() }}, nil
+}
+
+// Pending returns, in order, the names that have a record whose outcome has not been reported. A server settles them when it starts.
+func (w *Writer) Pending() ([]string, error) {
+	if w.Store == nil {
+		return nil, nil
+	}
+	found, err := w.Store.Scan(pendingFile)
+	return slices.Sorted(maps.Keys(found)), err
 }
 
 func (w *Writer) enqueue(ctx context.Context, name string, waiting func()) (leave func(), err error) {
@@ -160,18 +171,23 @@ func (t *Turn) Reported() error {
 
 // Close lets the name's next writer go on.
 func (t *Turn) Close() error {
-	defer t.leave()
-	return t.store.close()
+	t.leave()
+	return nil
 }
 
 // Settle sends the record that an earlier request left pending, and returns its outcome, which the caller passes on before it calls
 // Reported. The Result is nil if there is no such record, or if it can never be saved. Make, Draft and Send settle by themselves.
 func (t *Turn) Settle(ctx context.Context) (*Result, error) {
-	earlier, err := t.store.pending()
+	earlier, err := t.store.read(pendingFile)
 	if err != nil || earlier == nil {
 		t.settled = err == nil
 		return nil, err
 	}
+	return t.settle(ctx, earlier, true)
+}
+
+// settle sends the pending record, which is another request's or else the caller's own.
+func (t *Turn) settle(ctx context.Context, earlier *entry, isAnothers bool) (*Result, error) {
 	signed := earlier.signed
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
@@ -184,13 +200,13 @@ func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 		return nil, t.drop(signed)
 	}
 	if err != nil { // Even a refusal says nothing of the earlier attempt.
-		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
+		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: isAnothers, Cause: err}
 	}
 	result.Old, result.ReplacesData, t.forget = true, earlier.ReplacesData, t.store.forget
 	switch {
 	case result.Status == Lost:
 	case result.Certified.Record.Digest() == signed.Digest():
-		t.forget = func() error { return t.store.keepUntold(signed.Version) }
+		t.forget = func() error { return t.store.keepUntold(earlier) }
 	default:
 		result.Status = Duplicate
 	}
@@ -232,22 +248,22 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	if err := t.begin(ctx); err != nil {
 		return nil, err
 	}
-	if err := t.remember(signed, false); err != nil {
+	if err := t.remember(signed, false, ""); err != nil {
 		return nil, err
 	}
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
 	result, err := resultOf(t.w.Registry.SaveAfter(ctx, prev, signed))
 	if err != nil {
-		return nil, t.failed(signed.Version, err)
+		return nil, t.failed(signed.Version, "", err)
 	}
 	t.forget = func() error { return t.store.forgetAll(signed.Version) }
 	return result, nil
 }
 
-func (t *Turn) remember(signed *record.Record, replacesData bool) error {
+func (t *Turn) remember(signed *record.Record, replacesData bool, request string) error {
 	t.settled = false
-	if err := t.store.put(signed, replacesData); err != nil {
+	if err := t.store.put(signed, replacesData, filesFor(request)...); err != nil {
 		return &StoreError{err}
 	}
 	return nil
@@ -255,9 +271,9 @@ func (t *Turn) remember(signed *record.Record, replacesData bool) error {
 
 // failed returns the error for a write that has no certificate. A refused record has changed nothing, and must be forgotten, or the
 // next writer would send a record of which the owner was told that it had not been written.
-func (t *Turn) failed(version uint64, err error) error {
+func (t *Turn) failed(version uint64, request string, err error) error {
 	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
-		return errors.Join(err, t.store.forget())
+		return errors.Join(err, t.store.remove(pendingFile, requestFile(request)))
 	}
 	return &UnknownError{Name: t.name, Version: version, Cause: err}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -32,7 +33,7 @@ func start(t *testing.T) *client.Client {
 }
 
 func writerIn(dir string, r owner.Registry) *owner.Writer {
-	return &owner.Writer{Registry: r, Dir: func(name string) string { return filepath.Join(dir, name) }}
+	return &owner.Writer{Registry: r, Store: namefiles.New(dir, namefiles.Loose)}
 }
 
 func claimOf(name string) owner.Change {
@@ -58,7 +59,7 @@ func want(t *testing.T, status owner.Status, version uint64) func(*owner.Result,
 
 // crash runs a change as far as the moment at which its record is stored, and has yet to leave.
 func crash(t *testing.T, w *owner.Writer, ch owner.Change) {
-	dir := w.Dir(ch.Name)
+	dir := w.Store.Path(ch.Name, "")
 	var stored []byte
 	errCrash := errors.New("crash")
 	ch.Hold = func(_ context.Context, store func() error) error {
@@ -96,7 +97,7 @@ func TestManyWritesShareOneWriter(t *testing.T) {
 		})
 	}
 	all.Wait()
-	if left := must(filepath.Glob(filepath.Join(dir, "*", "*"))); len(left) > 0 {
+	if left := must(filepath.Glob(filepath.Join(dir, "*.ark", "*"))); len(left) > 0 {
 		t.Error("files are left:", left)
 	}
 }

@@ -2,14 +2,14 @@ package owner
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"time"
 
-	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -17,14 +17,18 @@ import (
 //
 // At most one record is pending, which means that its outcome has not been reported. If another request settles it and finds it saved,
 // it becomes untold: it is kept so that the request which signed it can still be told "saved", once, when it is repeated.
-type store interface {
-	pending() (*entry, error) // nil if there is none
-	put(signed *record.Record, replacesData bool) error
-	forget() error
-	keepUntold(version uint64) error
-	untold(version uint64) (*entry, error) // nil if there is none
-	forgetAll(version uint64) error        // the pending record, and the untold one of that version
-	close() error
+type store struct {
+	files *namefiles.Store // nil if nothing is stored
+	name  string
+}
+
+const pendingFile = "pending"
+
+func untoldFile(version uint64) string { return fmt.Sprintf("%d.untold", version) }
+
+// requestFile holds the last record that was signed for a Change.Request.
+func requestFile(request string) string {
+	return fmt.Sprintf("%.16x.request", sha256.Sum256([]byte(request)))
 }
 
 const entryFormat = "ark/pending/1"
@@ -38,23 +42,16 @@ type entry struct {
 	signed *record.Record
 }
 
-// A dirStore has the files "pending" and "N.untold" in a directory, which it keeps locked.
-type dirStore struct {
-	path string
-	lock *disk.Dir
-}
-
 // lockInterval is how often a writer tries the lock that another process holds.
 const lockInterval = 20 * time.Millisecond
 
-func openDir(ctx context.Context, path string, waiting func()) (store, error) {
-	if err := files.MakeDir(path); err != nil {
-		return nil, err
+func (s store) lock(ctx context.Context, waiting func()) (unlock func(), err error) {
+	if s.files == nil {
+		return func() {}, nil
 	}
 	for {
-		lock, err := disk.OpenDir(path)
-		if !errors.Is(err, disk.ErrInUse) {
-			return dirStore{path, lock}, err
+		if unlock, err := s.files.TryLock(s.name); unlock != nil || err != nil {
+			return unlock, err
 		}
 		if waiting(); !pause(ctx, lockInterval) {
 			return nil, ctx.Err()
@@ -62,38 +59,22 @@ func openDir(ctx context.Context, path string, waiting func()) (store, error) {
 	}
 }
 
-func (s dirStore) pendingPath() string { return filepath.Join(s.path, "pending") }
-
-func (s dirStore) untoldPath(version uint64) string {
-	return filepath.Join(s.path, fmt.Sprintf("%d.untold", version))
-}
-
-func (s dirStore) pending() (*entry, error)              { return readEntry(s.pendingPath()) }
-func (s dirStore) untold(version uint64) (*entry, error) { return readEntry(s.untoldPath(version)) }
-func (s dirStore) forget() error                         { return files.Remove(s.pendingPath()) }
-func (s dirStore) close() error                          { return s.lock.Close() }
-
-func (s dirStore) put(signed *record.Record, replacesData bool) error {
-	return files.WriteJSON(files.Replace, s.pendingPath(), entry{Format: entryFormat, Record: signed.Bytes(), ReplacesData: replacesData})
-}
-
-func (s dirStore) keepUntold(version uint64) error {
-	return s.lock.Rename(filepath.Base(s.pendingPath()), filepath.Base(s.untoldPath(version)))
-}
-
-func (s dirStore) forgetAll(version uint64) error {
-	return errors.Join(files.Remove(s.untoldPath(version)), s.forget())
-}
-
-func readEntry(path string) (*entry, error) {
-	e := new(entry)
-	err := files.ReadJSON(path, e)
-	switch {
-	case errors.Is(err, os.ErrNotExist):
+// read returns nil if there is no such file.
+func (s store) read(file string) (*entry, error) {
+	if s.files == nil {
 		return nil, nil
-	case err != nil:
+	}
+	text, err := s.files.Read(s.name, file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
-	case e.Format != entryFormat:
+	}
+	e, path := new(entry), s.files.Path(s.name, file)
+	if err := json.Unmarshal(text, e); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if e.Format != entryFormat {
 		return nil, fmt.Errorf("%s has the format %q, and this program knows only %q. The file has been left as it is", path, e.Format, entryFormat)
 	}
 	if e.signed, err = record.Parse(e.Record); err != nil {
@@ -102,13 +83,36 @@ func readEntry(path string) (*entry, error) {
 	return e, nil
 }
 
-// noStore is the store of a Writer that has no directory.
-type noStore struct{}
+func (s store) put(signed *record.Record, replacesData bool, files ...string) error {
+	text, err := json.Marshal(entry{Format: entryFormat, Record: signed.Bytes(), ReplacesData: replacesData})
+	if err != nil {
+		return err
+	}
+	return s.write(append(text, '\n'), files)
+}
 
-func (noStore) pending() (*entry, error)       { return nil, nil }
-func (noStore) put(*record.Record, bool) error { return nil }
-func (noStore) forget() error                  { return nil }
-func (noStore) keepUntold(uint64) error        { return nil }
-func (noStore) untold(uint64) (*entry, error)  { return nil, nil }
-func (noStore) forgetAll(uint64) error         { return nil }
-func (noStore) close() error                   { return nil }
+func (s store) remove(files ...string) error { return s.write(nil, files) }
+
+func (s store) write(data []byte, files []string) error {
+	if s.files == nil {
+		return nil
+	}
+	for _, file := range files {
+		if err := s.files.Stage(s.name, file, data); err != nil {
+			return err
+		}
+	}
+	return s.files.Commit(s.name)
+}
+
+func (s store) forget() error { return s.remove(pendingFile) }
+
+// forgetAll removes the pending record, and the untold one of a version.
+func (s store) forgetAll(version uint64) error { return s.remove(untoldFile(version), pendingFile) }
+
+func (s store) keepUntold(e *entry) error {
+	if err := s.put(e.signed, e.ReplacesData, untoldFile(e.signed.Version)); err != nil {
+		return err
+	}
+	return s.forget()
+}

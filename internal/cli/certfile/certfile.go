@@ -68,6 +68,11 @@ func Parse(path string) (file cert.File, err error) {
 	if err != nil {
 		return file, err
 	}
+	return ParseText(path, text)
+}
+
+// ParseText is Parse for a file that has been read. The path is for its errors.
+func ParseText(path string, text []byte) (file cert.File, err error) {
 	err = file.UnmarshalText(text)
 	switch {
 	case errors.Is(err, record.ErrProtocol1):

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ark-registry/ark/cert"
@@ -37,13 +38,14 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 		return err
 	}
 	defer c.Close()
+	defer h.Files(v).Close()
 	defer h.KeepRemembering(c.Verifier())()
 	err = use(ctx, c)
 	// What a write has sent may yet be saved, and its exit code must go on saying so.
 	if c.Verifier().Forked() != nil && exit.Of(err) != exit.Unknown {
 		return h.explainFork()
 	}
-	return err
+	return cmp.Or(err, h.unlisted)
 }
 
 // Briefly is like Connected, but lasts no longer than --timeout.

@@ -16,15 +16,18 @@
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
 //	ID/NAME/N.untold      the signed record of version N, which another command has found saved, until a run with --from is told so
 //	ID/NAME/pending       a signed record whose outcome is not known yet
+//	ID/NAME/X.request     the signed record of a row of "ark bulk", until the row has a result
+//	ID/NAME/X.row         that result
+//	ID/bulk/X             the word that ties the runs of "ark bulk" with one input together
+//	ID/packed/files.db    the files of ID/NAME that commands for many names have written; see package namefiles
+//	ID/locks/             empty files, through which commands take turns at a name
 package home
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -32,6 +35,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/heard"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -44,6 +48,13 @@ type Home struct {
 
 	Opened     map[string]record.Signer // the keys that have been read, by file
 	OnProgress func(client.Progress)    // client.Config.Progress for the command's write, if it makes one
+
+	// Form is how the command writes its files about names. One that sets it to Packed, before it uses any, must commit its notes.
+	Form   namefiles.Form
+	stores sync.Map // of *namefiles.Store, by registry
+
+	defaultPublic atomic.Pointer[record.PublicKey] // of DefaultKey, once it has been read
+	unlisted      error                            // why MyNames has left names out
 }
 
 // DefaultDir returns the directory to use without --home.
@@ -75,40 +86,28 @@ func (h *Home) ServerDir(v *cert.Verifier, chosen, name string) (string, error) 
 	return h.RegistryPath(v, name), files.MakeDir(h.RegistryPath(v))
 }
 
-// deviceName matches the names that Windows takes for devices, whatever follows the dot.
-var deviceName = regexp.MustCompile(`^(con|prn|aux|nul|com[0-9]|lpt[0-9])\.`)
+// FileName returns how a name is spelt at the start of a file's name.
+func FileName(name string) string { return namefiles.FileName(name) }
 
-// FileName returns how a name is spelt at the start of a file's name. That is _con.ark for con.ark on every system, so that a
-// home can move between them.
-func FileName(name string) string {
-	if deviceName.MatchString(name) {
-		return "_" + name
+// Files returns the files that the home has about the names of a registry.
+func (h *Home) Files(v *cert.Verifier) *namefiles.Store {
+	store, ok := h.stores.Load(v.ID())
+	if !ok {
+		store, _ = h.stores.LoadOrStore(v.ID(), namefiles.New(h.RegistryPath(v), h.Form))
 	}
-	return name
+	return store.(*namefiles.Store)
 }
 
 // NamePath names a file in a name's directory.
 func (h *Home) NamePath(v *cert.Verifier, name, file string) string {
-	return h.RegistryPath(v, FileName(name), file)
+	return h.Files(v).Path(name, file)
 }
 
-// FilesOf returns the files of a name in the home directory that match a pattern.
-func (h *Home) FilesOf(v *cert.Verifier, name, pattern string) (paths []string) {
-	matches, _ := fs.Glob(os.DirFS(h.NamePath(v, name, "")), pattern)
-	for _, match := range matches {
-		paths = append(paths, h.NamePath(v, name, match))
+// ShowsClaimed reports whether anything here shows that a name has been claimed, so that a lookup gives nothing away.
+func (h *Home) ShowsClaimed(v *cert.Verifier, name string) bool {
+	if seen, _ := h.LastSeenEver(v, name); name == record.RosterName || seen.Version > 0 {
+		return true
 	}
-	return paths
-}
-
-// NamesWith returns, in order, the names that have such a file.
-func (h *Home) NamesWith(v *cert.Verifier, pattern string) (names []string) {
-	entries, _ := os.ReadDir(h.RegistryPath(v))
-	for _, entry := range entries {
-		if name := strings.TrimPrefix(entry.Name(), "_"); len(h.FilesOf(v, name, pattern)) > 0 {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
+	certificates, _ := h.Files(v).Files(name, "*.cert")
+	return len(certificates) > 0
 }

@@ -1,7 +1,7 @@
 package home
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,37 +16,45 @@ import (
 
 // NoteMine adds to the keys that the user is known to hold for a name.
 func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) {
-	known := h.KeysFor(v, name)
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key record.PublicKey) bool { return slices.Contains(known, key) })
-	if len(keys) == 0 || name == record.RosterName {
+	if name == record.RosterName {
 		return
 	}
-	var text []byte
-	for _, key := range append(known, keys...) {
-		text = fmt.Appendln(text, key.Checksummed())
+	known, err := h.readNoteOn(v, name, "keys", keysFormat)
+	words := strings.Fields(known)
+	had := len(words)
+	for _, key := range keys {
+		if word := key.Checksummed(); !slices.Contains(words, word) {
+			words = append(words, word)
+		}
 	}
-	if err := WriteNote(h.NamePath(v, name, "keys"), keysFormat, text); err != nil {
+	if err == nil && len(words) > had {
+		err = h.writeNoteOn(v, name, "keys", keysFormat, []byte(strings.Join(words, "\n")+"\n"))
+	}
+	if err != nil {
 		h.Notef("warning: %s will be missing from \"ark list\": %v", name, err)
 	}
 }
 
 // NoteWanted marks a name for which a claim has been drafted, signed or sent here, and has no outcome.
 func (h *Home) NoteWanted(v *cert.Verifier, name string) {
-	if err := WriteNote(h.NamePath(v, name, "wanted"), wantedFormat, nil); err != nil {
+	if err := h.writeNoteOn(v, name, "wanted", wantedFormat, nil); err != nil {
 		h.Notef("warning: do not run \"ark list\" or \"ark watch\" until the claim of %s has an outcome: %v", name, err)
 	}
 }
 
-// stillSecret reports whether a name is wanted, and nothing here shows that it has been claimed. A lookup would give it away.
-func (h *Home) stillSecret(v *cert.Verifier, name string) bool {
-	return len(h.FilesOf(v, name, "wanted")) > 0 && len(h.FilesOf(v, name, "*.cert")) == 0 && h.LastSeen(v, name).Version == 0
-}
-
 // NoteIfMine notes a name whose owner includes the default key, as it may after a transfer made elsewhere.
 func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
-	key, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey()))
-	if err == nil && slices.Contains(r.Owner.Keys, key) {
-		h.NoteMine(v, r.Name, []record.PublicKey{key})
+	key := h.defaultPublic.Load()
+	if key == nil {
+		read, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey()))
+		if err != nil {
+			return
+		}
+		key = &read
+		h.defaultPublic.Store(key)
+	}
+	if slices.Contains(r.Owner.Keys, *key) {
+		h.NoteMine(v, r.Name, []record.PublicKey{*key})
 	}
 }
 
@@ -54,7 +62,7 @@ func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
 // which costs more than to read its note, so no key is parsed twice.
 func (h *Home) KeysFor(v *cert.Verifier, names ...string) []record.PublicKey {
 	texts, errs := make([]string, len(names)), make([]error, len(names))
-	parallel.For(len(names), len(names) > 1, func(i int) { texts[i], errs[i] = ReadNote(h.NamePath(v, names[i], "keys"), keysFormat) })
+	parallel.For(len(names), len(names) > 1, func(i int) { texts[i], errs[i] = h.readNoteOn(v, names[i], "keys", keysFormat) })
 	var words []string
 	known := map[string]bool{}
 	for i, text := range texts {
@@ -76,14 +84,25 @@ func (h *Home) KeysFor(v *cert.Verifier, names ...string) []record.PublicKey {
 	return slices.DeleteFunc(keys, func(key record.PublicKey) bool { return key == record.PublicKey{} })
 }
 
-// MyNames returns the names that NoteMine has been told of, in order, but for those that must not be looked up.
+// MyNames returns the names that NoteMine has been told of, in order, but for those that must not be looked up: a name that is wanted,
+// while nothing here shows that it has been claimed. If the home cannot be read whole, Connected ends with that error.
 func (h *Home) MyNames(v *cert.Verifier) []string {
-	return slices.DeleteFunc(h.NamesWith(v, "keys"), func(name string) bool {
-		secret := h.stillSecret(v, name)
-		if secret {
+	found, err := h.Files(v).Scan("keys", "wanted")
+	if h.unlisted = err; err != nil {
+		h.Notef("warning: names may be missing: %v", err)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
+		if !slices.Contains(found[name], "keys") {
+			return true
+		}
+		if !slices.Contains(found[name], "wanted") || h.LastSeen(v, name).Version > 0 {
+			return false
+		}
+		certificates, _ := h.Files(v).Files(name, "*.cert")
+		if len(certificates) == 0 {
 			h.Notef("%s is left out: its claim has no outcome here, and a lookup would give the name away.\n"+
 				"Make the claim again or, once you know that it is saved, run: ark lookup %[1]s", name)
 		}
-		return secret
+		return len(certificates) == 0
 	})
 }

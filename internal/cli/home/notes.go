@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/files"
 )
@@ -15,6 +16,10 @@ const seenFormat, keysFormat, wantedFormat = "ark/seen/1", "ark/keys/1", "ark/wa
 // ReadNote returns what follows a note's first line. A note that does not exist is empty.
 func ReadNote(path, format string) (string, error) {
 	text, err := files.Read(path, files.MaxJSON)
+	return noteBody(path, format, text, err)
+}
+
+func noteBody(path, format string, text []byte, err error) (string, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return "", nil
 	}
@@ -34,4 +39,18 @@ func WriteNote(path, format string, body []byte) error {
 		return err
 	}
 	return files.Replace(path, append([]byte(format+"\n"), body...), 0o644)
+}
+
+// readNoteOn is ReadNote for a note on a name, which may be packed.
+func (h *Home) readNoteOn(v *cert.Verifier, name, file, format string) (string, error) {
+	text, err := h.Files(v).Read(name, file)
+	return noteBody(h.NamePath(v, name, file), format, text, err)
+}
+
+// writeNoteOn is WriteNote for a note on a name.
+func (h *Home) writeNoteOn(v *cert.Verifier, name, file, format string, body []byte) error {
+	if _, err := h.readNoteOn(v, name, file, format); err != nil {
+		return err
+	}
+	return h.Files(v).Stage(name, file, append([]byte(format+"\n"), body...))
 }

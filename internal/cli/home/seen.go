@@ -39,7 +39,7 @@ func (h *Home) LastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescu
 
 // seenSince is LastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.
 func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sighting) {
-	text, _ := ReadNote(h.NamePath(v, name, seenFile(rescue)), seenFormat)
+	text, _ := h.readNoteOn(v, name, seenFile(rescue), seenFormat)
 	version, digest, hasDigest := strings.Cut(strings.TrimSpace(text), " ")
 	seen.Version, _ = strconv.ParseUint(version, 10, 64)
 	if hasDigest && seen.Digest.UnmarshalText([]byte(digest)) != nil {
@@ -53,7 +53,7 @@ func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sig
 // lookup has to work without a home that can be written to.
 func (h *Home) NoteSeen(v *cert.Verifier, r *record.Record) {
 	if r.Name != record.RosterName && h.LastSeen(v, r.Name) != (Sighting{r.Version, r.Digest()}) {
-		_ = WriteNote(h.NamePath(v, r.Name, seenFile(v.LastRescue())), seenFormat, fmt.Appendln(nil, r.Version, r.Digest()))
+		_ = h.writeNoteOn(v, r.Name, seenFile(v.LastRescue()), seenFormat, fmt.Appendln(nil, r.Version, r.Digest()))
 	}
 }
 

@@ -1,0 +1,61 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/store/namefiles"
+)
+
+// ReadCertificate reads one of a name's files of certificates, and verifies nothing in it.
+func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, error) {
+	path := h.NamePath(v, name, file)
+	if parsed, err := certfile.Parse(path); !errors.Is(err, fs.ErrNotExist) {
+		return parsed, err
+	}
+	text, err := h.Files(v).Read(name, file)
+	if err != nil {
+		return cert.File{}, err
+	}
+	return certfile.ParseText(path, text)
+}
+
+// WriteCertificate replaces one of a name's files of certificates. A loose file stays loose, since its owner has been told its path. A
+// packed one is only staged, and goes without the changes of roster, which the home has anyway.
+func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents cert.File) error {
+	path := h.NamePath(v, name, file)
+	if _, err := os.Lstat(path); err == nil || h.Files(v).Form() == namefiles.Loose {
+		return certfile.Write(v, path, contents)
+	}
+	text, err := contents.MarshalText()
+	if err != nil {
+		return err
+	}
+	return h.Files(v).Stage(name, file, text)
+}
+
+// KeepCertificate stores the certificate of a version of a name, and returns the path that it has if it is loose.
+func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (path string, err error) {
+	r := certified.Record
+	file := fmt.Sprintf("%d.cert", r.Version)
+	// If the home has a certificate of another record for that version, a rescue has given the other up. Its certificate may be the
+	// only copy of that write, and "ark renew" needs it to tell the owner.
+	if kept, err := h.ReadCertificate(v, r.Name, file); err == nil && len(kept.Certificates) > 0 {
+		if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
+			text, err := h.Files(v).Read(r.Name, file)
+			if err == nil {
+				err = h.Files(v).Stage(r.Name, fmt.Sprintf("%d.%.16s.cert", r.Version, rival), text)
+			}
+			if err != nil {
+				return "", err
+			}
+		}
+	} else if _, notLoose := os.Lstat(h.NamePath(v, r.Name, file)); err != nil && notLoose != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err // For a loose file, WriteCertificate has the better words.
+	}
+	return h.NamePath(v, r.Name, file), h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
+}

@@ -1,0 +1,66 @@
+package owner
+
+import (
+	"context"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// resume returns the outcome of the record that an earlier call has signed for the change's Request. The Result is nil if the change
+// is to be made afresh, because no record of the request is saved or ever will be, or because it is a claim, which is safe to repeat.
+func (t *Turn) resume(ctx context.Context, ch *Change) (*Result, error) {
+	if ch.Request == "" {
+		return nil, nil
+	}
+	earlier, err := t.store.read(requestFile(ch.Request))
+	if earlier == nil {
+		return nil, err
+	}
+	signed := earlier.signed
+	pending, err := t.store.read(pendingFile)
+	if err == nil && (pending == nil || pending.signed.Digest() != signed.Digest()) {
+		if err = t.begin(ctx); err == nil {
+			err = t.remember(signed, earlier.ReplacesData, "")
+		}
+	}
+	if err != nil {
+		return nil, &UnknownError{Name: t.name, Version: signed.Version, Cause: err}
+	}
+	result, err := t.settle(ctx, earlier, false)
+	switch _, unique := record.Uniquely(ch.Keys...); {
+	case err != nil:
+		return nil, err
+	case result == nil:
+		return nil, &client.RefusedError{Reason: record.ErrWrongParent}
+	case result.Status == Lost && ch.Redo && ch.From == 0:
+		return nil, nil
+	case ch.Verb == Claim && (result.Status != Saved || !unique): // That version may be from long ago, and the name free again.
+		return nil, nil
+	case result.Status == Saved:
+		t.forget = func() error { return t.store.forgetAll(signed.Version) }
+	}
+	return result, nil
+}
+
+// ForgetRequest drops the record that is kept for a Change.Request, so that the same word begins a new request. It is for a caller
+// that has stored the outcome, or has staged it in the Writer's Store. It includes Reported.
+func (t *Turn) ForgetRequest(request string) error {
+	if t.store.files != nil {
+		if err := t.store.files.Stage(t.name, requestFile(request), nil); err != nil {
+			return err
+		}
+	}
+	if err := t.Reported(); err != nil {
+		return err
+	}
+	return t.store.remove()
+}
+
+// filesFor returns where a record is stored that is signed for a request, which may be empty.
+func filesFor(request string) []string {
+	if request == "" {
+		return []string{pendingFile}
+	}
+	return []string{requestFile(request), pendingFile}
+}

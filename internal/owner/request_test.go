@@ -1,0 +1,110 @@
+package owner_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/store/namefiles"
+)
+
+func packedWriterIn(t *testing.T, dir string, r owner.Registry) *owner.Writer {
+	store := namefiles.New(dir, namefiles.Packed)
+	t.Cleanup(store.Close)
+	return &owner.Writer{Registry: r, Store: store}
+}
+
+// die runs a change as far as one of four moments: before its record is stored, before it is sent, before it is reported, or to the end.
+func die(t *testing.T, w *owner.Writer, ch owner.Change, moment int) {
+	ch.Hold = func(_ context.Context, store func() error) error {
+		if moment > 0 {
+			must(0, store())
+		}
+		if moment < 2 {
+			runtime.Goexit()
+		}
+		return nil
+	}
+	var process sync.WaitGroup
+	process.Go(func() {
+		turn := must(w.Take(t.Context(), ch.Name))
+		defer turn.Close()
+		if must(turn.Make(t.Context(), ch)); moment == 3 {
+			must(0, turn.Reported())
+		}
+	})
+	process.Wait()
+}
+
+func TestARequestIsMadeOnceWhereverItsWriterDiesAndWhoeverWritesNext(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	each := func(do func(n int, ch owner.Change)) {
+		var all sync.WaitGroup
+		for n := range 32 {
+			ch := appending(fmt.Sprintf("n%d.ark", n), "; once")
+			ch.Request = "r"
+			all.Go(func() { do(n, ch) })
+		}
+		all.Wait()
+	}
+	first, command, second := packedWriterIn(t, dir, c), writerIn(dir, c), packedWriterIn(t, dir, c)
+	each(func(n int, ch owner.Change) {
+		must(first.Do(t.Context(), claimOf(ch.Name)))
+		die(t, first, ch, n%4)
+	})
+	if pending := must(second.Pending()); len(pending) != 16 {
+		t.Error("pending:", pending)
+	}
+	each(func(n int, ch owner.Change) {
+		version, data := uint64(2), "; once\n"
+		if n >= 16 {
+			must(command.Do(t.Context(), appending(ch.Name, "; other")))
+			if data += "; other\n"; n%4 == 0 {
+				version, data = 3, "; other\n; once\n"
+			}
+		}
+		want(t, owner.Saved, version)(second.Do(t.Context(), ch))
+		want(t, owner.Saved, version)(second.Do(t.Context(), ch))
+		now := must(c.Lookup(t.Context(), ch.Name)).Record
+		if string(now.Data) != data {
+			t.Errorf("%s has %q", ch.Name, now.Data)
+		}
+		turn := must(second.Take(t.Context(), ch.Name))
+		must(0, turn.ForgetRequest(ch.Request))
+		turn.Close()
+		want(t, owner.Saved, now.Version+1)(second.Do(t.Context(), ch))
+	})
+	if left := must(second.Store.Scan("pending", "*.untold")); len(left) > 0 {
+		t.Error("files are left:", left)
+	}
+}
+
+func TestARequestThatWasRefusedIsMadeAfresh(t *testing.T) {
+	w, refusal := packedWriterIn(t, t.TempDir(), start(t)), errors.New("no")
+	ch := claimOf("a.ark")
+	ch.Request, ch.Data = "r", []byte("; refused")
+	ch.Hold = func(_ context.Context, store func() error) error { return errors.Join(store(), refusal) }
+	if _, err := w.Do(t.Context(), ch); !errors.Is(err, refusal) {
+		t.Fatal(err)
+	}
+	ch.Hold, ch.Data = nil, []byte("; second")
+	if data := must(w.Do(t.Context(), ch)).Certified.Record.Data; string(data) != "; second" {
+		t.Errorf("the name has %q", data)
+	}
+}
+
+func TestARepeatedRequestToClaimDoesNotUndoARelease(t *testing.T) {
+	c := start(t)
+	w, ch := packedWriterIn(t, t.TempDir(), c), claimOf("a.ark")
+	ch.Request = "r"
+	must(w.Do(t.Context(), ch))
+	must(w.Do(t.Context(), owner.Change{Verb: owner.Release, Name: ch.Name, Keys: ch.Keys}))
+	want(t, owner.Saved, 1)(w.Do(t.Context(), ch))
+	if !must(c.Lookup(t.Context(), ch.Name)).Record.Released() {
+		t.Error("the name has been claimed again")
+	}
+}
