@@ -3,7 +3,6 @@ package own
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/certfile"
@@ -80,29 +79,7 @@ func (w *writer) keep(result *owner.Result) (path string, err error) {
 		w.NoteSeen(v, r)
 	}
 	w.NoteIfMine(v, r)
-	path = w.certificatePath(r.Version)
-	if err := w.setAsideRival(r); err != nil {
-		return path, err
-	}
-	return path, certfile.WriteCertificate(v, path, result.Certified)
-}
-
-// setAsideRival makes room for a record's certificate, if the home has one of another record for that version. A rescue has then
-// given the other up. Its certificate may be the only copy of that write, and "ark renew" needs it to tell the owner.
-func (w *writer) setAsideRival(r *record.Record) error {
-	path := w.certificatePath(r.Version)
-	kept, err := certfile.Parse(path)
-	if err != nil || len(kept.Certificates) == 0 {
-		return nil // If there is such a file, WriteCertificate refuses to replace it.
-	}
-	if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
-		return os.Rename(path, w.path(fmt.Sprintf("%d.%.16s.cert", r.Version, rival)))
-	}
-	return nil
-}
-
-func (w *writer) certificatePath(version uint64) string {
-	return w.path(fmt.Sprintf("%d.cert", version))
+	return w.KeepCertificate(v, result.Certified)
 }
 
 var headlines = map[owner.Status]string{

@@ -71,8 +71,6 @@ type writer struct {
 	settledOne bool // an earlier command's pending record has turned out to be saved
 }
 
-func (w *writer) path(file string) string { return w.NamePath(w.client.Verifier(), w.target, file) }
-
 // limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
 // name's turn, or the last of many commands would fail for no fault of the registry's.
 func (w *writer) limit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -87,7 +85,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	a.OnProgress = a.showProgress
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
-		writes := &owner.Writer{Registry: c, Dir: func(string) string { return w.path("") }, Limit: w.limit, Notify: a.showEvent}
+		writes := &owner.Writer{Registry: c, Store: a.Files(c.Verifier()), Limit: w.limit, Notify: a.showEvent}
 		writes.Claimed = a.unlessKnown(c, c.ClaimedByNow)
 		if a.Handover {
 			writes.Registry = handingOver{c}
@@ -111,8 +109,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 // unlessKnown spares a private question about a name that the home directory shows to have been claimed.
 func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (bool, error)) func(context.Context, string) (bool, error) {
 	return func(ctx context.Context, name string) (bool, error) {
-		seen, _ := a.LastSeenEver(c.Verifier(), name)
-		if name == record.RosterName || seen.Version > 0 || len(a.FilesOf(c.Verifier(), name, "*.cert")) > 0 {
+		if a.ShowsClaimed(c.Verifier(), name) {
 			return true, nil
 		}
 		return ask(ctx, name)

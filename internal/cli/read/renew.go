@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -34,6 +38,7 @@ certificate, and may have left out the last writes before it. This puts back eac
 frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			a.Form = namefiles.Packed
 			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
 		},
 	}
@@ -51,9 +56,7 @@ func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error
 		r.file(ctx, path, true)
 	}
 	if len(paths) == 0 {
-		for _, name := range a.NamesWith(c.Verifier(), "*.cert") {
-			r.name(ctx, a.FilesOf(c.Verifier(), name, "*.cert"))
-		}
+		r.home(ctx)
 	}
 	a.Report(r, func() {
 		for _, path := range r.Renewed {
@@ -79,8 +82,68 @@ type renewal struct {
 
 	app      *App
 	client   *client.Client
+	inHome   string          // the name whose files these are, unless the user has named them
 	failures []error         // one bad file does not keep the others from being renewed
 	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
+}
+
+// renewalsAtOnce is how many names are renewed side by side.
+const renewalsAtOnce = 512
+
+// home renews the certificates of every name in the home. It stops after a whole window of names has had no answer, so that an outage is
+// reported in seconds however many names there are.
+func (r *renewal) home(ctx context.Context) {
+	store := r.app.Files(r.client.Verifier())
+	found, err := store.Scan("*.cert")
+	r.failures = append(r.failures, err)
+	names := slices.Sorted(maps.Keys(found))
+	parts := make([]renewal, len(names))
+	var all errgroup.Group
+	var unanswered atomic.Int64
+	all.SetLimit(renewalsAtOnce)
+	for i, name := range names {
+		if unanswered.Load() >= renewalsAtOnce || ctx.Err() != nil {
+			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(names)-i))
+			break
+		}
+		all.Go(func() error {
+			part := &parts[i]
+			part.app, part.client, part.inHome = r.app, r.client, name
+			var paths []string
+			for _, file := range found[name] {
+				paths = append(paths, store.Path(name, file))
+			}
+			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable {
+				unanswered.Add(1)
+			} else if len(part.Renewed) > 0 {
+				unanswered.Store(0)
+			}
+			if err := store.Commit(name); err != nil {
+				part.Renewed, part.failures = nil, append(part.failures, err)
+			}
+			part.chain = nil
+			return nil
+		})
+	}
+	_ = all.Wait() // The failures are in the parts.
+	for _, part := range parts {
+		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
+		r.Left, r.failures = append(r.Left, part.Left...), append(r.failures, part.failures...)
+	}
+}
+
+func (r *renewal) read(path string) (cert.File, error) {
+	if r.inHome == "" {
+		return certfile.Parse(path)
+	}
+	return r.app.ReadCertificate(r.client.Verifier(), r.inHome, filepath.Base(path))
+}
+
+func (r *renewal) write(path string, file cert.File) error {
+	if r.inHome == "" {
+		return certfile.Write(r.client.Verifier(), path, file)
+	}
+	return r.app.WriteCertificate(r.client.Verifier(), r.inHome, filepath.Base(path), file)
 }
 
 // name renews the certificates in one name's directory. The newest goes first, which shows how old the others are if it needs renewing. They follow from the
@@ -103,7 +166,7 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 }
 
 func (r *renewal) isFromBeforeARescue(path string) bool {
-	file, _ := certfile.Parse(path) // Its turn will show what is wrong with it.
+	file, _ := r.read(path) // Its turn will show what is wrong with it.
 	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return errors.Is(r.client.Verifier().Certified(c), cert.ErrRescued) })
 }
 
@@ -123,7 +186,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 	ctx, cancel := context.WithTimeout(ctx, r.app.Timeout)
 	defer cancel()
 	v := r.client.Verifier()
-	file, err := certfile.Parse(path)
+	file, err := r.read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +228,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 	if !changed {
 		return &r.Current, nil
 	}
-	return &r.Renewed, certfile.Write(v, path, file)
+	return &r.Renewed, r.write(path, file)
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.
