@@ -1,125 +1,260 @@
 package client
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
-	"math/bits"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
-// crowdBits sets how many made-up hashes WasClaimed asks for at once: 1,024. Each bit more tells the servers one bit less, and doubles
-// the answer, which is about 20 hashes for each in a shard of a million names.
-const crowdBits = 10
+const (
+	// branchesAtOnce is how many branches of a long list are taken from one server, which is about 200 kB.
+	branchesAtOnce = 16
+	// fetchesAtOnce is how many such requests are under way in a shard.
+	fetchesAtOnce = 8
+)
 
-// WasClaimed reports whether a name had ever been claimed at a recent checkpoint, and does not tell any server which name that is.
-// Lookup sends the name's hash, from which a server can guess the name, and claim it first if it is free. So ask this of a name that
-// you mean to claim, and look it up only if the result is true.
+var errBehindHorizon = errors.New("the server's checkpoint may lack a saved claim")
+
+// LookupPrivately is Lookup for a name that you may want to claim. Lookup sends the name's hash, from which a server can guess the name,
+// and claim it first. This sends the hash only if the name has been claimed, now or in the past. Either answer is proven fresh.
 //
-// The answer is authentic, but not proven fresh: a checkpoint is normally a second old, and a lying server can show one that is older.
-// Servers learn the name's shard and a few bits of its hash, which leave it among 128 to 256 of the shard's names, and as large a share
-// of all other words. They learn ten bits more if several names in the registry have hashes very near to its own.
+// Servers learn the name's shard and the first bits of its hash, which leave it among 128 to 256 of the shard's names, and as large a share of
+// all other words. That takes about 15 kB. While claims are being made, the proof that a name is absent waits for the next checkpoint,
+// which takes about a second. The Proof of that Result shows the absence to others, but not that it is fresh.
+func (c *Client) LookupPrivately(ctx context.Context, name string) (*Result, error) {
+	if absence, err := c.proveAbsent(ctx, name); absence != nil || err != nil {
+		return absence, err
+	}
+	return c.Lookup(ctx, name)
+}
+
+// WasClaimed reports whether a name has ever been claimed. It is the first half of LookupPrivately, and sends the hash to nobody.
 func (c *Client) WasClaimed(ctx context.Context, name string) (bool, error) {
+	absence, err := c.proveAbsent(ctx, name)
+	return absence == nil && err == nil, err
+}
+
+// proveAbsent returns the Result for a name that has never been claimed, and nil for any other.
+func (c *Client) proveAbsent(ctx context.Context, name string) (*Result, error) {
 	name, err := record.Readable(name)
 	if err != nil {
-		return false, &RefusedError{Reason: err}
+		return nil, &RefusedError{Reason: err}
 	}
-	claimed, _, err := c.wasClaimed(ctx, record.HashName(name))
-	return claimed, err
-}
-
-// checkpointPoll is how often ClaimedByNow asks whether there is a new checkpoint.
-const checkpointPoll = 200 * time.Millisecond
-
-// ClaimedByNow is WasClaimed, but does not miss a claim that was saved just before the call. It says false only of a checkpoint that has
-// appeared since the call began, and whose agreed time is not before that moment. An idle registry takes some seconds to make one.
-//
-// That is as good as this machine's clock, and so is less than a Lookup's proof. It is enough to decide that there is nothing to write to.
-func (c *Client) ClaimedByNow(ctx context.Context, name string) (bool, error) {
-	name, err := record.Readable(name)
-	if err != nil {
-		return false, &RefusedError{Reason: err}
+	if name == record.RosterName { // Its first version is in the genesis file, and in no tree.
+		return nil, nil
 	}
-	hash, began := record.HashName(name), uint64(time.Now().UnixMilli())
-	sh := c.shardOf(hash)
-	claimed, first, err := c.wasClaimed(ctx, hash)
-	for checked := first; err == nil && !claimed && (checked.Number <= first.Number || checked.Time < began); {
-		if err := c.sleep(ctx, checkpointPoll); err != nil {
-			return false, unavailable(err)
+	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
+	sh := c.shardOf(ask.Names[0])
+	branchAt := func(k *cert.CertifiedCheckpoint) []crowd.Branch {
+		return []crowd.Branch{crowd.BranchOf(ask.Names[0], crowd.Depth(k.Names))}
+	}
+	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
+	glance := func(ctx context.Context, s *server) (parts, error) {
+		sized, err := s.branches(ctx, nil, 0)
+		if err != nil {
+			return nil, err
 		}
-		var results []*Result
-		if results, err = sh.lookupHashes(ctx, sh.crowd(hash, 0, 0)); err == nil && results[0].answer.Checkpoint.Number > checked.Number {
-			claimed, checked, err = c.wasClaimed(ctx, hash)
-		}
+		return s.branches(ctx, branchAt(sized[0].checkpoint), 0)
 	}
-	return claimed, err
-}
-
-// wasClaimed also returns the checkpoint that shows a name to be absent.
-func (c *Client) wasClaimed(ctx context.Context, hash record.NameHash) (bool, *cert.CertifiedCheckpoint, error) {
-	sh := c.shardOf(hash)
-	// A path in the tree of names ends where fewer than two names are left. Up to there it is also the path of every hash that begins in
-	// the same way, so the path of a made-up hash can prove that the name is absent. The first answer only shows how deep the tree is.
-	results, err := sh.lookupHashes(ctx, sh.crowd(hash, 0, 0))
-	if err != nil {
-		return false, nil, err
-	}
-	for depth := bits.Len64(results[0].answer.Checkpoint.Names) + 2; depth <= 8*len(hash)/2; depth += crowdBits {
-		if results, err = sh.lookupHashes(ctx, sh.crowd(hash, max(0, depth-crowdBits), depth)); err != nil {
-			return false, nil, err
+	return underOneRoster(ctx, c, func(ctx context.Context) (*Result, error) {
+		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
+		parts, err := fetchWhole(ctx, sh, stalledAfter, glance)
+		if err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+			return nil, err
 		}
-		for _, r := range results {
-			if leaf, err := r.item.Path.Check(r.answer.Checkpoint.Root, hash); err == nil {
-				return leaf.Slot.Version > 0, r.answer.Checkpoint, nil
-			}
+		horizon, err := sh.horizon(ctx)
+		if err != nil {
+			return nil, err
 		}
-	}
-	return true, nil, nil // Nobody can find another name that shares half of a hash.
-}
-
-// crowd makes up hashes in this shard. They all have the first bits of hash, as many as are told, and from there to depth they
-// go on in every possible way.
-func (sh *shard) crowd(hash record.NameHash, told, depth int) []record.NameHash {
-	crowd := make([]record.NameHash, 1<<(depth-told))
-	for i := range crowd {
-		made := &crowd[i]
-		for rand.Read(made[:]); made.Shard(len(sh.shards)) != sh.number; {
-			rand.Read(made[:])
-		}
-		for bit := range depth {
-			mask, set := byte(0x80)>>(bit%8), i>>(depth-1-bit)&1 == 1
-			if bit < told {
-				set = hash[bit/8]&mask != 0
-			}
-			if made[bit/8] &^= mask; set {
-				made[bit/8] |= mask
-			}
-		}
-	}
-	return crowd
-}
-
-// lookupHashes waits for all the answers alike. A server could otherwise tell, by holding some back, which one is wanted.
-func (sh *shard) lookupHashes(ctx context.Context, hashes []record.NameHash) ([]*Result, error) {
-	results, ended := make([]*Result, len(hashes)), make(chan error, len(hashes))
-	deadline, _ := ctx.Deadline()
-	for i, hash := range hashes {
-		sh.reads.begin(&lookup{hash: hash, deadline: deadline, done: func(result *Result, err error) {
-			results[i] = result
-			ended <- err
-		}})
-	}
-	for range hashes {
-		select {
-		case err := <-ended:
-			if err != nil {
+		if floor := horizon.answer.Checkpoint.Number; slices.ContainsFunc(parts, func(p part) bool { return p.checkpoint.Number < floor }) {
+			if parts, err = sh.branches(ctx, branchAt(horizon.answer.Checkpoint), floor); err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
 				return nil, err
 			}
-		case <-ctx.Done():
-			return nil, unavailable(ctx.Err())
+		}
+		p := parts.of(ask.Names[0])
+		item := &cert.Item{Path: p.Path(ask.Names[0])}
+		return &Result{Name: name, Fresh: true, Vouchers: horizon.Vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}, nil
+	})
+}
+
+// Available reports for each name whether it can be claimed, or why that is not known. It is as fresh and as private as LookupAllPrivately.
+func (c *Client) Available(ctx context.Context, names []string) (free []bool, errs []error) {
+	records, errs := c.LookupAllPrivately(ctx, names, 0)
+	free = make([]bool, len(names))
+	for i, r := range records {
+		if errs[i] != nil || !r.Free() {
+			continue
+		}
+		switch name, err := record.Canonical(names[i]); {
+		case err != nil:
+			errs[i] = &RefusedError{Reason: err}
+		case name != record.RosterName:
+			free[i] = true
 		}
 	}
-	return results, nil
+	return free, errs
+}
+
+// LookupAllPrivately is LookupAll, with the privacy of LookupPrivately. Names share what is fetched for them, so a list of any length takes at
+// most 65 bytes for each name in the registry, besides the lookups of those that have been claimed.
+func (c *Client) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	records, errs, byShard := make([]*record.Record, len(names)), make([]error, len(names)), map[*shard][]sought{}
+	var public []int
+	for i, typed := range names {
+		switch name, err := record.Readable(typed); {
+		case err != nil:
+			errs[i] = &RefusedError{Reason: err}
+		case name == record.RosterName:
+			public = append(public, i)
+		default:
+			hash := record.HashName(name)
+			byShard[c.shardOf(hash)] = append(byShard[c.shardOf(hash)], sought{hash: hash, index: i})
+		}
+	}
+	var shards sync.WaitGroup
+	for sh, list := range byShard {
+		shards.Go(func() {
+			_, err := underOneRoster(ctx, c, func(ctx context.Context) (struct{}, error) { return struct{}{}, sh.seekAll(ctx, list, patience) })
+			for _, s := range list {
+				errs[s.index] = err
+			}
+		})
+	}
+	shards.Wait()
+	for _, list := range byShard {
+		for _, s := range list {
+			if s.claimed {
+				public = append(public, s.index)
+			}
+		}
+	}
+	claimed := make([]string, len(public))
+	for j, i := range public {
+		claimed[j] = names[i]
+	}
+	found, failures := c.LookupAll(ctx, claimed, patience)
+	for j, i := range public {
+		records[i], errs[i] = found[j], failures[j]
+	}
+	return records, errs
+}
+
+// A sought is one name of a caller's list.
+type sought struct {
+	hash    record.NameHash
+	index   int
+	claimed bool
+}
+
+// seekAll sorts a list, and finds out which of its names have ever been claimed.
+func (sh *shard) seekAll(ctx context.Context, list []sought, patience time.Duration) error {
+	brief := ctx
+	if patience > 0 {
+		var cancel context.CancelFunc
+		brief, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	horizon, err := sh.horizon(brief)
+	if err != nil {
+		return err
+	}
+	floor, depth := horizon.answer.Checkpoint.Number, crowd.Depth(horizon.answer.Checkpoint.Names)
+	slices.SortFunc(list, func(a, b sought) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchesAtOnce)
+	for len(list) > 0 {
+		var branches []crowd.Branch
+		n := 0
+		for ; n < len(list); n++ {
+			if b := crowd.BranchOf(list[n].hash, depth); n == 0 || b != branches[len(branches)-1] {
+				if len(branches) == branchesAtOnce {
+					break
+				}
+				branches = append(branches, b)
+			}
+		}
+		some := list[:n]
+		list = list[n:]
+		group.Go(func() error {
+			parts, err := sh.branches(ctx, branches, floor)
+			for i := range some {
+				some[i].claimed = err == nil && parts.of(some[i].hash).Has(some[i].hash)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// horizon looks up crowd.Horizon. The checkpoint of its answer has every name whose first claim was saved before the call.
+func (sh *shard) horizon(ctx context.Context) (*Result, error) {
+	return sh.lookup(ctx, &lookup{hash: crowd.Horizon(sh.number), isHorizon: true})
+}
+
+// A part is a subtree that has been verified.
+type part struct {
+	crowd.Subtree
+	node       crowd.Branch
+	checkpoint *cert.CertifiedCheckpoint
+}
+
+// parts together cover some branches.
+type parts []part
+
+// of returns the part that holds a hash, which must be in one of the branches.
+func (ps parts) of(hash record.NameHash) *part {
+	return &ps[slices.IndexFunc(ps, func(p part) bool { return p.node.Holds(hash) })]
+}
+
+// branches fetches the whole of some branches, as of checkpoints from floor on.
+//
+// It does not know which names are sought. A server could otherwise tell, by holding some parts back, in which of them a name is.
+func (sh *shard) branches(ctx context.Context, branches []crowd.Branch, floor uint64) (parts, error) {
+	return fetchWhole(ctx, sh, time.Duration(max(1, len(branches)))*stalledAfter, func(ctx context.Context, s *server) (parts, error) {
+		return s.branches(ctx, branches, floor)
+	})
+}
+
+// branches returns one part, with a checkpoint alone, if no branch is asked for.
+func (s *server) branches(ctx context.Context, open []crowd.Branch, floor uint64) (ps parts, _ error) {
+	for {
+		asked := open[:min(len(open), wire.MaxBranches)]
+		m, err := exchange[*wire.Leaves](ctx, s, func(id uint64) wire.Message { return &wire.GetLeaves{ID: id, Branches: asked} })
+		if err != nil {
+			return nil, err
+		}
+		if err := s.verify(ctx, func() error { return s.shard.verifier.Checkpoint(m.Checkpoint, s.shard.number) }); err != nil {
+			return nil, err
+		}
+		switch {
+		case m.Checkpoint.Number < floor:
+			return nil, errBehindHorizon
+		case len(asked) == 0:
+			return parts{{checkpoint: m.Checkpoint}}, nil
+		case len(m.Subtrees) == 0 || len(m.Subtrees) > len(asked):
+			return nil, fmt.Errorf("%w: %d subtrees for %d branches", cert.ErrInvalid, len(m.Subtrees), len(asked))
+		}
+		open = slices.Clip(open[len(m.Subtrees):])
+		for i, subtree := range m.Subtrees {
+			if err := subtree.Check(m.Checkpoint.Root, asked[i]); err != nil {
+				return nil, err
+			}
+			ps = append(ps, part{subtree, crowd.BranchOf(asked[i].First, subtree.Depth()), m.Checkpoint})
+			open = append(open, asked[i].After(subtree.Depth())...)
+		}
+		if len(open) == 0 {
+			return ps, nil
+		}
+	}
 }

@@ -70,7 +70,7 @@ func TestWasClaimedIsRightAndTellsNoServerTheName(t *testing.T) {
 	})
 }
 
-func TestClaimedByNowMissesNoSavedClaimAndEndsInAnIdleRegistry(t *testing.T) {
+func TestWasClaimedMissesNoSavedClaimAndEndsInAnIdleRegistry(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, cluster, c := start(t, inproc.Options{Mirrors: 1})
 		for i := range 5 {
@@ -79,11 +79,11 @@ func TestClaimedByNowMissesNoSavedClaimAndEndsInAnIdleRegistry(t *testing.T) {
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			if must(c.ClaimedByNow(ctx, name)) {
+			if must(c.WasClaimed(ctx, name)) {
 				t.Errorf("%s is claimed too soon", name)
 			}
 			t.Logf("the answer for a free name took %v", time.Since(began))
-			if must(c.Submit(ctx, claim(cluster, name, alice))); !must(c.ClaimedByNow(ctx, name)) {
+			if must(c.Submit(ctx, claim(cluster, name, alice))); !must(c.WasClaimed(ctx, name)) {
 				t.Errorf("the claim of %s is missed", name)
 			}
 		}

@@ -27,13 +27,16 @@ const (
 	pagePause = 200 * time.Millisecond
 	// listenEvery is how often a caller that waits for a large reply looks whether it is arriving.
 	listenEvery = 50 * time.Millisecond
+	// awaitEvery is how often a caller that has nobody to ask yet looks for its first connection.
+	awaitEvery = 2 * time.Millisecond
 )
 
 var errOtherRecord = errors.New("that version has another digest")
 
-// A walk reads one name's history, page by page.
+// A walk reads something page by page, such as one name's history.
 type walk struct {
 	*Client
+	began    time.Time
 	late     time.Time // when it has used half of its time
 	advanced time.Time // when it last got a whole page, or saw a reply arriving
 	appealed bool      // it has gone to the panel, and so does for every further page
@@ -45,22 +48,25 @@ func (c *Client) beginWalk(ctx context.Context) *walk {
 	if !ok {
 		deadline = now.Add(defaultTime)
 	}
-	return &walk{Client: c, late: lateAt(now, deadline), advanced: now}
+	return &walk{Client: c, began: now, late: lateAt(now, deadline), advanced: now}
 }
 
-// A fetch is the search for one page.
-type fetch struct {
-	walk   *walk
-	shard  *shard
-	from   record.Slot
-	digest record.Digest
+// A fetch is the search for one page, which is a list of T.
+type fetch[T any] struct {
+	walk    *walk
+	shard   *shard
+	request func(context.Context, *server) ([]T, error) // returns one server's page, verified
+	isWhole func([]T) bool                              // reports whether an honest server would have sent no more
+	atOnce  int                                         // how many of the nearby servers are asked together
+	source  *server                                     // the one to ask first, if any, and then the one that has sent the longest page
 
 	open    []*server // those that owe a reply, and so are not asked again
-	replies chan pageReply
-	longest []*record.Record
+	replies chan pageReply[T]
+	longest []T
 
 	untried    []*server // the nearby servers that this round has yet to ask
 	latest     []*server // the few that were asked last
+	hasAsked   bool
 	askedFew   time.Time
 	beganRound time.Time
 	askedPanel time.Time
@@ -71,17 +77,51 @@ type fetch struct {
 	denyingSeats roster.Set
 }
 
-type pageReply struct {
-	from    *server
-	records []*record.Record
-	err     error
+type pageReply[T any] struct {
+	from *server
+	page []T
+	err  error
 }
 
-// page is Versions, from the ledger alone. It gives up when ctx ends, or when no page has been arriving for lookupTimeout.
+// page is Versions, from the ledger alone.
 func (w *walk) page(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+	older := func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) }
+	f := &fetch[*record.Record]{walk: w, shard: w.shardOf(from.Name), request: older, isWhole: isWholePage, atOnce: racers}
+	return f.run(ctx)
+}
+
+// fetchWhole fetches something large, for which any reply that verifies will do. It asks one server at a time, beginning with the last
+// that was of use. It goes to the panel after patience at the latest.
+func fetchWhole[T any](ctx context.Context, sh *shard, patience time.Duration, request func(context.Context, *server) (T, error)) (none T, _ error) {
+	if err := ctx.Err(); err != nil {
+		return none, unavailable(err)
+	}
+	f := &fetch[T]{walk: sh.beginWalk(ctx), shard: sh, isWhole: func([]T) bool { return true }, atOnce: 1, source: sh.reads.supplier.Load()}
+	f.walk.late = earliest(f.walk.late, time.Now().Add(patience))
+	f.request = func(ctx context.Context, s *server) ([]T, error) {
+		reply, err := request(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		return []T{reply}, nil
+	}
+	page, err := f.run(ctx)
+	if err != nil {
+		return none, err
+	}
+	// An operator that stood in for a mirror which was a moment behind is not kept to, since its link is needed for votes.
+	if f.source.seat == noSeat || time.Since(f.walk.began) >= raceEvery {
+		sh.reads.supplier.Store(f.source)
+	}
+	return page[0], nil
+}
+
+// run gives up when ctx ends, or when no page has been arriving for lookupTimeout.
+func (f *fetch[T]) run(ctx context.Context) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f := &fetch{walk: w, shard: w.shardOf(from.Name), from: from, digest: digest, replies: make(chan pageReply)}
+	w := f.walk
+	f.replies = make(chan pageReply[T])
 	for heard := time.Now(); !f.found(); {
 		now, arriving := time.Now(), slices.ContainsFunc(f.open, (*server).isSending)
 		if arriving {
@@ -103,7 +143,7 @@ func (w *walk) page(ctx context.Context, from record.Slot, digest record.Digest)
 			return nil, unavailable(err)
 		}
 	}
-	if isWholePage(f.longest) {
+	if f.isWhole(f.longest) {
 		w.advanced = time.Now()
 	}
 	return f.longest, nil
@@ -111,12 +151,12 @@ func (w *walk) page(ctx context.Context, from record.Slot, digest record.Digest)
 
 // found reports whether the longest page so far will do. A liar on the panel may be quick to send a short one, so there only a whole page
 // ends the wait for the others.
-func (f *fetch) found() bool {
-	return f.longest != nil && (!f.walk.appealed || isWholePage(f.longest) || len(f.open) == 0)
+func (f *fetch[T]) found() bool {
+	return f.longest != nil && (!f.walk.appealed || f.isWhole(f.longest) || len(f.open) == 0)
 }
 
 // askPanel asks the panel, if the walk has appealed to it. Those of it that have had no page to give are asked again once a second.
-func (f *fetch) askPanel(ctx context.Context, now time.Time) {
+func (f *fetch[T]) askPanel(ctx context.Context, now time.Time) {
 	if !f.walk.appealed || now.Sub(f.askedPanel) < raceEvery {
 		return
 	}
@@ -133,7 +173,7 @@ func (f *fetch) askPanel(ctx context.Context, now time.Time) {
 
 // askNearby asks the next few of the nearest servers, once those that were asked last have replied or had their time. It goes on beside
 // the panel, more slowly, since a reader may be able to reach nothing but mirrors.
-func (f *fetch) askNearby(ctx context.Context, now time.Time) {
+func (f *fetch[T]) askNearby(ctx context.Context, now time.Time) {
 	patience, pause := raceEvery, pagePause
 	if f.walk.appealed {
 		patience, pause = callTimeout, raceEvery
@@ -142,40 +182,46 @@ func (f *fetch) askNearby(ctx context.Context, now time.Time) {
 		return
 	}
 	if len(f.untried) == 0 && now.Sub(f.beganRound) >= pause {
+		f.shard.connector.seek(reading, racers)
 		f.untried, f.beganRound = f.nearby(now), now
+	} else if !f.hasAsked {
+		f.untried = f.nearby(now)
 	}
 	f.untried = slices.DeleteFunc(f.untried, f.needsNoRequest)
-	few := min(racers, len(f.untried))
+	few := min(f.atOnce, len(f.untried))
 	f.latest, f.untried, f.askedFew = f.untried[:few], f.untried[few:], now
 	f.ask(ctx, f.latest)
 }
 
-// nearby returns the servers that are connected, nearest first, and seeks more if they are too few.
-func (f *fetch) nearby(now time.Time) (servers []*server) {
-	f.shard.connector.seek(reading, racers)
+// nearby returns the servers that are connected, nearest first.
+func (f *fetch[T]) nearby(now time.Time) (servers []*server) {
 	f.shard.reads.locked(func(*callbacks) {
 		for _, c := range candidates(f.shard.servers, now) {
-			servers = append(servers, c.server)
+			if c.server == f.source {
+				servers = slices.Insert(servers, 0, c.server)
+			} else {
+				servers = append(servers, c.server)
+			}
 		}
 	})
 	return servers
 }
 
-func (f *fetch) owes(s *server) bool { return slices.Contains(f.open, s) }
+func (f *fetch[T]) owes(s *server) bool { return slices.Contains(f.open, s) }
 
-func (f *fetch) needsNoRequest(s *server) bool { return f.owes(s) || slices.Contains(f.deniers, s) }
+func (f *fetch[T]) needsNoRequest(s *server) bool { return f.owes(s) || slices.Contains(f.deniers, s) }
 
 // ask sends requests that stay open until ctx ends.
-func (f *fetch) ask(ctx context.Context, servers []*server) {
+func (f *fetch[T]) ask(ctx context.Context, servers []*server) {
 	for _, s := range servers {
 		if f.needsNoRequest(s) {
 			continue
 		}
-		f.open = append(f.open, s)
+		f.open, f.hasAsked = append(f.open, s), true
 		go func() {
-			records, err := s.older(ctx, f.from, f.digest)
+			page, err := f.request(ctx, s)
 			select {
-			case f.replies <- pageReply{s, records, err}:
+			case f.replies <- pageReply[T]{s, page, err}:
 			case <-ctx.Done():
 			}
 		}()
@@ -183,8 +229,11 @@ func (f *fetch) ask(ctx context.Context, servers []*server) {
 }
 
 // listen takes one reply, if one comes before it is time to look again at whom to ask.
-func (f *fetch) listen(ctx context.Context) error {
+func (f *fetch[T]) listen(ctx context.Context) error {
 	wait := listenEvery
+	if !f.hasAsked {
+		wait = awaitEvery
+	}
 	if untilLate := time.Until(f.walk.late); untilLate > 0 {
 		wait = min(wait, untilLate)
 	}
@@ -200,10 +249,10 @@ func (f *fetch) listen(ctx context.Context) error {
 	return nil
 }
 
-func (f *fetch) take(reply pageReply) {
+func (f *fetch[T]) take(reply pageReply[T]) {
 	f.open = slices.DeleteFunc(f.open, func(s *server) bool { return s == reply.from })
-	if len(reply.records) > len(f.longest) {
-		f.longest = reply.records
+	if len(reply.page) > len(f.longest) {
+		f.longest, f.source = reply.page, reply.from
 	}
 	if reply.err == errOtherRecord {
 		f.deniers = append(f.deniers, reply.from)

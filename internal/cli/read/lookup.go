@@ -32,9 +32,8 @@ func (a *App) LookupCommand() *cobra.Command {
 		Long: `Show a name's newest record, with proof from 9 operators that nothing newer was saved before the
 lookup began. That a name has no owner is proven in the same way.
 
-That proof needs the name's hash, from which a server can guess the name, and claim it before you do.
-So at a terminal the command first asks in a way that gives no name away. If the name had never been
-claimed a moment ago, it says so, and stops. A script gets that with --private.`,
+A server could guess a name from its hash, and claim it before you do. So no server is shown the hash
+of a name that has never been claimed, unless you give --proof or --allow-stale.`,
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -46,7 +45,7 @@ claimed a moment ago, it says so, and stops. A script gets that with --private.`
 				return exit.Errorf(exit.Usage, "--challenge is for a proof that is saved; add --proof FILE")
 			}
 			if !cmd.Flags().Changed("private") {
-				f.private = a.Attended() && f.proof == "" && !f.allowStale
+				f.private = f.proof == "" && !f.allowStale
 			} else if f.private && (f.proof != "" || f.allowStale) {
 				return exit.Errorf(exit.Usage, "--proof and --allow-stale send the name's hash, so neither can be --private")
 			}
@@ -68,44 +67,23 @@ claimed a moment ago, it says so, and stops. A script gets that with --private.`
 }
 
 func registerPrivate(cmd *cobra.Command, private *bool) {
-	// --private keeps a free name from the servers. It is off in a script, because the answer that a name is free is then not proven fresh,
-	// and a script may act on it. Give it in one that looks for names to claim. See journal/safe-defaults.md.
-	cmd.Flags().BoolVar(private, "private", false, "do not give away a name that has never been claimed; that answer is not proven fresh (default at a terminal)")
+	// --private=false saves two round trips, about 15 kB, and for a free name up to a second. Give it when the name is no secret. See
+	// journal/private-lookups.md.
+	cmd.Flags().BoolVar(private, "private", true, "do not give away a name that has never been claimed")
 }
 
-// stopIfUnclaimed reports a name that had never been claimed at a recent checkpoint, and fails, with no server told which name it is.
-func (a *App) stopIfUnclaimed(ctx context.Context, c *client.Client, name string) error {
-	if name == record.RosterName || a.LastSeen(c.Verifier(), name).Version > 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-	defer cancel()
-	claimed, err := c.WasClaimed(ctx, name)
-	if err != nil {
-		return exit.Errorf(exit.Unavailable, "no answer for %s can be proven: %w\nSee \"ark status\". For a record that may be out of date, use \"ark lookup --allow-stale\".", name, err)
-	}
-	if claimed {
-		return nil
-	}
-	a.Report(map[string]any{"name": name, "record": nil, "vouchers": []string{}, "fresh": false}, func() {
-		a.Printf("%s has never been claimed, as of a checkpoint that is normally a second old.", name)
-		a.Printf("No server has been told the name, and \"ark claim\" keeps it secret too.")
-	})
-	return exit.Errorf(exit.Unavailable, "that is not proven fresh. For a proof, from which servers can guess the name, add --private=false")
+// isPublic reports whether the home directory shows that a name has been claimed.
+func (a *App) isPublic(c *client.Client, name string) bool {
+	return a.LastSeen(c.Verifier(), name).Version > 0
 }
 
 // show looks a name up, saves what the flags ask for, and reports the result.
 func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupFlags) (err error) {
-	if f.private {
-		if err := a.stopIfUnclaimed(ctx, c, name); err != nil {
-			return err
-		}
-	}
 	var result *client.Result
 	if f.proof != "" {
 		result, err = a.prove(ctx, c, name, f.challenge, f.proof)
 	} else {
-		result, err = a.lookup(ctx, c, name, f.allowStale)
+		result, err = a.lookup(ctx, c, name, f)
 	}
 	if err != nil {
 		return err
@@ -124,17 +102,21 @@ func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupF
 	return a.reportLookup(c, result)
 }
 
-func (a *App) lookup(ctx context.Context, c *client.Client, name string, allowStale bool) (*client.Result, error) {
+func (a *App) lookup(ctx context.Context, c *client.Client, name string, f lookupFlags) (*client.Result, error) {
 	try := func(lookup func(context.Context, string) (*client.Result, error)) (*client.Result, error) {
 		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 		defer cancel()
 		return lookup(ctx, name)
 	}
-	result, err := try(c.Lookup)
+	lookup := c.Lookup
+	if f.private && !a.isPublic(c, name) {
+		lookup = c.LookupPrivately
+	}
+	result, err := try(lookup)
 	if err == nil {
 		return result, nil
 	}
-	if !allowStale {
+	if !f.allowStale {
 		return nil, exit.Errorf(exit.Unavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\", or use --allow-stale for a record that may be out of date.", name, err)
 	}
 	result, err = try(c.LookupStale)
@@ -220,12 +202,7 @@ func (a *App) HistoryCommand() *cobra.Command {
 				return err
 			}
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				if private || !cmd.Flags().Changed("private") && a.Attended() {
-					if err := a.stopIfUnclaimed(ctx, c, name); err != nil {
-						return err
-					}
-				}
-				records, err := c.History(ctx, name)
+				records, err := a.history(ctx, c, name, private)
 				if errors.Is(err, record.ErrBadSignature) {
 					return exit.Errorf(exit.Invalid, "%w.\n%s", err, certfile.BrokenRegistry(c.Verifier()))
 				}
@@ -238,6 +215,15 @@ func (a *App) HistoryCommand() *cobra.Command {
 	}
 	registerPrivate(cmd, &private)
 	return cmd
+}
+
+func (a *App) history(ctx context.Context, c *client.Client, name string, private bool) ([]*record.Record, error) {
+	if private && !a.isPublic(c, name) {
+		if claimed, err := c.WasClaimed(ctx, name); !claimed {
+			return nil, err
+		}
+	}
+	return c.History(ctx, name)
 }
 
 func (a *App) reportHistory(name string, records []*record.Record) error {

@@ -23,7 +23,8 @@ func (a *App) WatchCommand() *cobra.Command {
 		Short: "Report each change to your names, until Ctrl-C",
 		Long: `Report every new version of some names, or else of those that "ark list" shows when this starts. It begins
 after the version that was last seen with this --home, so a change made meanwhile is not missed.
-Each look is proven fresh, and a name that cannot be read is reported too: silence means no change.`,
+It looks the names up once, and then reads the feed of all changes, from which no server can leave one out.
+A name that cannot be read is reported too: silence means no change.`,
 		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if every <= 0 {
@@ -91,21 +92,10 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, every
 	if len(names) == 0 {
 		return exit.Errorf(exit.Usage, "no name is known to be yours here; say which to watch")
 	}
-	list := make([]watched, len(names))
-	for i, name := range names {
-		list[i] = a.beginWatch(c.Verifier(), name)
-	}
+	w := a.newWatcher(c, names)
 	for first := true; ; first = false {
-		records, errs := a.lookupAll(ctx, c, names)
-		for i := range list {
-			err := errs[i]
-			if err == nil {
-				err = a.reportVersions(ctx, c, &list[i], records[i])
-			}
-			if ctx.Err() != nil {
-				return nil
-			}
-			a.reportReadability(&list[i], err)
+		if w.look(ctx); ctx.Err() != nil {
+			return nil
 		}
 		if a.Unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
 			return a.Unprinted

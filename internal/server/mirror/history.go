@@ -14,18 +14,18 @@ const (
 	maxHistoryLookups = 20_000
 )
 
-// handleHistory serves a request for history, which its source pays for with every record that is read and every KiB that is sent.
+// handleLarge serves a request for history or leaves. Its source pays for as many lookups as serve says that the reply is worth.
 //
-// Where the capacity is limited, histories have a budget apart from lookups, and their sources take turns. One page can cost as much
+// Where the capacity is limited, these have a budget apart from lookups, and their sources take turns. One page can cost as much
 // as 800 lookups, so in a budget that a mob kept nearly empty there would never be room for it.
-func (s *Service) handleHistory(conn transport.Conn, source *admit.Source, m *wire.GetHistory) {
+func (s *Service) handleLarge(conn transport.Conn, source *admit.Source, id uint64, serve func() (_ wire.Message, lookups int)) {
 	paid := source.Lookups.Take(historyCost)
 	if !paid {
-		conn.Send(refusal(m.ID, wire.Overloaded))
+		conn.Send(refusal(id, wire.Overloaded))
 		return
 	}
 	read := func() (wire.Message, int) {
-		reply, lookups := s.history(m)
+		reply, lookups := serve()
 		source.Lookups.Charge(lookups)
 		return reply, (askCost + lookups) * lookupBytes
 	}
@@ -37,7 +37,7 @@ func (s *Service) handleHistory(conn transport.Conn, source *admit.Source, m *wi
 		return
 	}
 	p := s.pagesFor(source)
-	p.add(&p.histories, source, pagesRequest{id: m.ID, conn: conn, read: read})
+	p.add(&p.histories, source, pagesRequest{id: id, conn: conn, read: read})
 }
 
 // history returns a page of history, and how many lookups it is worth.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -49,6 +50,16 @@ type lookup struct {
 	item       cert.Item
 	demands    *[roster.MaxSeats]uint64 // each operator's exception; nil if none has one
 	vouchers   roster.Set
+}
+
+func (e *lookup) isHorizon() bool { return crowd.IsHorizon(cert.PrefixOf(e.name)) }
+
+// shown returns what the operators' exceptions are held against.
+func (e *lookup) shown() uint64 {
+	if e.isHorizon() {
+		return e.checkpoint.Number
+	}
+	return e.item.Version()
 }
 
 // upgrade shows newer instead, if it is newer. It may be nil.
@@ -336,7 +347,7 @@ func (q *question) hear(r reply) {
 			e.demands = new([roster.MaxSeats]uint64)
 		}
 		e.demands[s.Seat] = x.Version
-		if x.Version > max(e.item.Version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
+		if !e.isHorizon() && x.Version > max(e.item.Version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
 			lacking = append(lacking, lack{record.Slot{Name: e.name, Version: x.Version}, q.asks[x.Ask].source})
 		}
 	}
@@ -376,7 +387,7 @@ func (q *question) seek(helpers int) {
 	slots := q.wanted[:0]
 	defer func() { q.wanted = slots }()
 	for _, e := range q.open {
-		if e.demands == nil {
+		if e.demands == nil || e.isHorizon() {
 			continue
 		}
 		for seat, version := range e.demands {
@@ -394,7 +405,7 @@ func (q *question) seek(helpers int) {
 func (q *question) satisfied(e *lookup) bool {
 	e.vouchers = 0
 	for _, s := range q.statements {
-		if s.Checkpoint <= e.checkpoint.Number && (e.demands == nil || e.demands[s.Seat] <= e.item.Version()) {
+		if s.Checkpoint <= e.checkpoint.Number && (e.demands == nil || e.demands[s.Seat] <= e.shown()) {
 			e.vouchers = e.vouchers.With(s.Seat)
 		}
 	}
@@ -419,7 +430,8 @@ func (q *question) settle() {
 		ready = append(ready, e)
 		return true
 	})
-	if len(ready) > 0 && !q.reviewed {
+	// The horizon waits for a checkpoint, which says nothing of how far away the operators are.
+	if !q.reviewed && slices.ContainsFunc(ready, func(e *lookup) bool { return !e.isHorizon() }) {
 		q.reviewed = true
 		q.lastWait.Store(int64(time.Since(q.began)))
 		q.review(time.Now())

@@ -169,7 +169,9 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.Peek:
 		s.inTurn(func() { conn.Send(s.peek(m, source)) })
 	case *wire.GetHistory:
-		s.handleHistory(conn, source, m)
+		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.history(m) })
+	case *wire.GetLeaves:
+		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.leaves(m) })
 	case *wire.GetRosters:
 		news := wire.FirstRosters(m.ID, s.Verifier.News(m.After))
 		source.Requests.Charge(len(news.Changes))

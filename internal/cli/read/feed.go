@@ -1,0 +1,89 @@
+package read
+
+import (
+	"context"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A look reads at most feedRecords of the feed, and recordsPerLookup more for each name that is watched. Beyond that, as in a landrush,
+// it takes fewer bytes to look the names up.
+const feedRecords, recordsPerLookup = 4096, 4
+
+// A watcher looks its names up once, and then finds their changes in the feed of all changes.
+type watcher struct {
+	*App
+	client *client.Client
+	list   []*watched
+	byName map[string]*watched
+
+	cursor client.Cursor  // empty if the feed cannot be relied on
+	under  *roster.Roster // the newest when all the names were last looked up
+}
+
+func (a *App) newWatcher(c *client.Client, names []string) *watcher {
+	w := &watcher{App: a, client: c, byName: map[string]*watched{}}
+	for _, name := range names {
+		if w.byName[name] == nil {
+			w.byName[name] = new(a.beginWatch(c.Verifier(), name))
+			w.list = append(w.list, w.byName[name])
+		}
+	}
+	return w
+}
+
+// look reports what has changed since the last look.
+func (w *watcher) look(ctx context.Context) {
+	// A change of roster may be a rescue, or expose a forgery. Either can take back a version that a lookup showed and the feed never had.
+	followed := w.cursor != "" && w.readFeed(ctx) && w.under == w.client.Verifier().Roster()
+	if !followed {
+		brief, cancel := context.WithTimeout(ctx, w.Timeout)
+		defer cancel()
+		w.cursor, _ = w.client.CursorNow(brief) // Without one, the next look is by lookups too.
+		w.under = w.client.Verifier().Roster()
+	}
+	var seen, unseen []string
+	for _, each := range w.list {
+		switch {
+		case followed && !each.unreadable:
+		case each.version > 0:
+			seen = append(seen, each.name)
+		default:
+			unseen = append(unseen, each.name)
+		}
+	}
+	records, errs := w.client.LookupAll(ctx, seen, w.Timeout)
+	more, moreErrs := w.client.LookupAllPrivately(ctx, unseen, w.Timeout)
+	records, errs = append(records, more...), append(errs, moreErrs...)
+	for i, name := range append(seen, unseen...) {
+		err := errs[i]
+		if err == nil {
+			err = w.reportVersions(ctx, w.client, w.byName[name], records[i])
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		w.reportReadability(w.byName[name], err)
+	}
+}
+
+// readFeed reports the new versions in the feed, and whether it has reached the end.
+func (w *watcher) readFeed(ctx context.Context) bool {
+	for left := feedRecords + recordsPerLookup*len(w.list); left > 0; {
+		brief, cancel := context.WithTimeout(ctx, w.Timeout)
+		records, next, err := w.client.Changes(brief, w.cursor)
+		if cancel(); err != nil {
+			return false
+		}
+		for _, r := range records {
+			if each := w.byName[r.Name]; each != nil && !each.unreadable && r.Version > each.version {
+				w.reportReadability(each, w.reportVersions(ctx, w.client, each, r))
+			}
+		}
+		if w.cursor, left = next, left-len(records); next.CaughtUp() {
+			return true
+		}
+	}
+	return false
+}
