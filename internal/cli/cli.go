@@ -69,7 +69,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	add("Own a name:", owning.ClaimCommand(), owning.AddCommand(), owning.RemoveCommand(), owning.EditCommand(), owning.SetCommand(), owning.RevertCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), owning.SubmitCommand())
-	add("Read and check:", reading.LookupCommand(), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
+	add("Read and check:", reading.LookupCommand(), reading.AvailableCommand(), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())
 	add("Govern:", governing.GenesisCommand(), governing.RosterCommand(), governing.RescueCommand())

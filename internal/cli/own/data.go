@@ -145,11 +145,7 @@ func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, befo
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
-		claimed := c.ClaimedByNow
-		if f.propose != "" {
-			claimed = c.WasClaimed // The wait for a checkpoint could outlast a draft's patience, and leave only a warning.
-		}
-		warnings, err := zone.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, claimed)}, hosts)
+		warnings, err := zone.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}, hosts)
 		if a.warnOfRecords(warnings); err != nil {
 			return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
 		}

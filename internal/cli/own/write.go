@@ -86,7 +86,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
 		writes := &owner.Writer{Registry: c, Store: a.Files(c.Verifier()), Limit: w.limit, Notify: a.showEvent}
-		writes.Claimed = a.unlessKnown(c, c.ClaimedByNow)
+		writes.Claimed = a.unlessKnown(c, c.WasClaimed)
 		if a.Handover {
 			writes.Registry = handingOver{c}
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -19,6 +20,12 @@ type Witness struct {
 	landings []landing // oldest first
 	// endorsed is kept by prefix, since that is all that a question tells of a name. A list nearly always has one name.
 	endorsed map[cert.Prefix][]endorsed
+
+	// horizon is the checkpoint, perhaps still to come, that the last first version which the fold has endorsed goes into.
+	horizon uint64
+	// unplaced is the names whose first versions the operator has endorsed without knowing their checkpoint, as when it has restarted and
+	// has yet to fold them again. It can tell no horizon while there are any.
+	unplaced map[record.NameHash]struct{}
 }
 
 // An endorsed is the highest version of a name that the operator has endorsed.
@@ -40,6 +47,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
 	w.endorsed, w.landings = map[cert.Prefix][]endorsed{}, nil
+	w.horizon, w.unplaced = 0, map[record.NameHash]struct{}{}
 }
 
 // Open lets the operator sign statements, in an epoch of this roster.
@@ -65,9 +73,25 @@ func (w *Witness) TakeBack(roster uint64) {
 	w.handover = min(w.handover, roster)
 }
 
-// Note must be told of each record before its endorsement is sent.
+// Note or NoteWinners must be told of each record before its endorsement is sent.
 func (w *Witness) Note(records ...*record.Record) {
-	w.inSteps(records, w.note)
+	w.inSteps(records, func(slot record.Slot) {
+		if slot.Version == 1 {
+			w.unplaced[slot.Name] = struct{}{}
+		}
+		w.note(slot)
+	})
+}
+
+// NoteWinners is Note for the records that the fold has drawn for a checkpoint.
+func (w *Witness) NoteWinners(checkpoint uint64, records []*record.Record) {
+	w.inSteps(records, func(slot record.Slot) {
+		if slot.Version == 1 {
+			w.horizon = checkpoint
+			delete(w.unplaced, slot.Name)
+		}
+		w.note(slot)
+	})
 }
 
 func (w *Witness) note(slot record.Slot) {
@@ -147,12 +171,31 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 // beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among the names with a prefix, or 0.
 // The reader may have meant any of them, and a lower version would let it take an old record of that one for fresh.
 func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64) {
+	if crowd.IsHorizon(prefix) {
+		return w.horizonBeyond(checkpoint)
+	}
 	for _, e := range w.endorsed[prefix] {
 		if e.landed == 0 || e.landed > checkpoint {
 			version = max(version, e.version)
 		}
 	}
 	return version
+}
+
+// horizonBeyond returns the exception for crowd.Horizon, or 0 if a checkpoint will do. It is never below the last checkpoint that added a
+// record, or a mirror could keep the last writes from a reader of the ledger for as long as no more were made.
+func (w *Witness) horizonBeyond(checkpoint uint64) uint64 {
+	if len(w.unplaced) > 0 {
+		return crowd.Unknown
+	}
+	horizon := w.horizon
+	if len(w.landings) > 0 {
+		horizon = max(horizon, w.landings[len(w.landings)-1].checkpoint)
+	}
+	if horizon > checkpoint {
+		return horizon
+	}
+	return 0
 }
 
 // NamesBehind returns the endorsed names that have the prefix of one of a statement's exceptions, each once.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
@@ -33,6 +34,8 @@ func fill(v reflect.Value) {
 		switch part := v.Addr().Interface().(type) {
 		case *cert.Certified:
 			part.Checkpoint, part.Path, part.Rescue = nil, cert.Path{}, nil // it has a certificate instead
+		case *crowd.Branch:
+			*part = crowd.BranchOf(part.First, 20)
 		case *Answer:
 			part.Brief = false
 		case *cert.Entry:
