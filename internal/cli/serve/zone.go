@@ -13,6 +13,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/export"
 	"github.com/ark-registry/ark/internal/gateway/primary"
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
@@ -172,7 +173,7 @@ func (a *App) exportZone(ctx context.Context, to io.Writer, top zone.Top) error 
 	}
 	defer a.KeepRemembering(v)()
 	buffered := bufio.NewWriter(to)
-	if err := zone.Export(ctx, buffered, v, top, a.Progress()); err != nil {
+	if err := export.File(ctx, buffered, v, top, a.Progress()); err != nil {
 		return shell.AuditError(err)
 	}
 	return buffered.Flush()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/gateway/export"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
@@ -40,7 +41,19 @@ const (
 // An edition is the zone under one serial.
 type edition struct {
 	serial uint32
-	pages  []uint64 // by shard
+	pages  []uint64          // by shard
+	held   map[string]uint64 // as in export.Snapshot
+}
+
+func (e edition) snapshot() export.Snapshot { return export.Snapshot{Pages: e.pages, Held: e.held} }
+
+// holding returns e with the changes of some included names held back. They must get out later even if no page is added, so such an
+// edition takes the serial before that of its pages. Another primary may give that serial to another zone, which the tag shows up.
+func (e edition) holding(held map[string]uint64) edition {
+	if len(held) > 0 {
+		e.serial, e.held = e.serial-1, held
+	}
+	return e
 }
 
 func editionOf(v *cert.Verifier, checkpoints []*cert.CertifiedCheckpoint) edition {
@@ -49,10 +62,6 @@ func editionOf(v *cert.Verifier, checkpoints []*cert.CertifiedCheckpoint) editio
 		e.serial, e.pages = e.serial+uint32(k.Pages), append(e.pages, k.Pages)
 	}
 	return e
-}
-
-func (e edition) equal(other edition) bool {
-	return e.serial == other.serial && slices.Equal(e.pages, other.pages)
 }
 
 // covers reports whether e has every page of another edition.
@@ -80,7 +89,10 @@ func (e edition) counts() string {
 
 // near returns the edition that an SOA record belongs to, if that is within maxLag of e and of the same roster. Any primary may have made it.
 func (e edition) near(soa *dns.SOA) (_ edition, found bool) {
-	other, ahead := edition{soa.Serial, slices.Clone(e.pages)}, int64(int32(soa.Serial-e.serial))
+	if len(e.held) > 0 {
+		e.serial++
+	}
+	other, ahead := edition{serial: soa.Serial, pages: slices.Clone(e.pages)}, int64(int32(soa.Serial-e.serial))
 	if len(e.pages) == 1 {
 		other.pages[0] += uint64(ahead)
 		return other, max(ahead, -ahead) < maxLag && int64(other.pages[0]) >= 0
@@ -129,7 +141,7 @@ func (p *Primary) soa(e edition) dns.RR { return p.apex(e)[0] }
 // data, makes another zone of the same pages. Every increment therefore begins by deleting the tag of the zone that it starts from. A
 // secondary that does not have that record rejects the increment, and asks for the whole zone.
 func (p *Primary) tag(e edition) dns.RR {
-	sum := sha256.Sum256(fmt.Append(nil, buildinfo.Version(), p.apex(e), e.pages))
+	sum := sha256.Sum256(fmt.Append(nil, buildinfo.Version(), p.apex(e), e.pages, e.held))
 	header := dns.RR_Header{Name: zone.Apex, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: zone.DefaultTTL}
 	return &dns.TXT{Hdr: header, Txt: []string{fmt.Sprintf("edition %x", sum[:16])}}
 }

@@ -189,7 +189,7 @@ func TestSecondariesGetEveryNameThoughASerialIsUsedTwice(t *testing.T) {
 func TestAnyPrimaryKnowsAnEditionByItsSOARecord(t *testing.T) {
 	p := New(Config{})
 	at := func(leap uint32, pages ...uint64) edition {
-		e := edition{firstSerial + leap, pages}
+		e := edition{serial: firstSerial + leap, pages: pages}
 		for _, count := range pages {
 			e.serial += uint32(count)
 		}
@@ -204,7 +204,7 @@ func TestAnyPrimaryKnowsAnEditionByItsSOARecord(t *testing.T) {
 		{at(0, many), at(0, many-maxLag+1), true},
 		{at(0, many), at(0, many-maxLag), false},
 		{at(rosterLeap, 2*rosterLeap), at(0, 2*rosterLeap), false},
-		{at(0, 9), edition{firstSerial - 1, []uint64{0}}, false},
+		{at(0, 9), edition{serial: firstSerial - 1, pages: []uint64{0}}, false},
 		{at(0, many, 4), at(0, many-7, 2), true},
 		{at(0, many, 4), at(0, many-1, 5), true}, // Its serial is the primary's own.
 		{at(0, many, 4), at(0, many-countRange, 4), false},
@@ -231,7 +231,7 @@ func TestASecondaryThatIsAheadInOneShardIsNotTakenBack(t *testing.T) {
 			r.awaitPrimary(addr)
 		}
 		own := newest(p)
-		for _, held := range []edition{{own.serial - 1, []uint64{own.pages[0] - 2, own.pages[1] + 1}}, {own.serial + 1, []uint64{own.pages[0] + 1, own.pages[1]}}} {
+		for _, held := range []edition{{serial: own.serial - 1, pages: []uint64{own.pages[0] - 2, own.pages[1] + 1}}, {serial: own.serial + 1, pages: []uint64{own.pages[0] + 1, own.pages[1]}}} {
 			m := new(dns.Msg).SetQuestion(zone.Apex, dns.TypeIXFR)
 			m.Ns = []dns.RR{p.soa(held)}
 			if got := ask(addr, m).Answer; len(got) != 1 || got[0].(*dns.SOA).Serial > held.serial {
@@ -239,4 +239,8 @@ func TestASecondaryThatIsAheadInOneShardIsNotTakenBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+func (e edition) equal(other edition) bool {
+	return e.serial == other.serial && slices.Equal(e.pages, other.pages)
 }

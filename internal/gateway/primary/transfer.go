@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"errors"
-	"iter"
 	"net/netip"
 	"slices"
 	"strings"
@@ -11,10 +10,9 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/authority"
+	"github.com/ark-registry/ark/internal/gateway/export"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/net/admit"
-	"github.com/ark-registry/ark/internal/server/audit"
-	"github.com/ark-registry/ark/record"
 )
 
 // messageSize is where a transfer starts a new message. Names can be compressed only in the first 16 KiB of one.
@@ -33,7 +31,7 @@ func (p *Primary) answer(ctx context.Context, r *authority.Request) {
 	out, err := &stream{request: r}, p.admit(r)
 	if err == nil {
 		p.heardFrom(ctx, r)
-		err = p.fill(out)
+		err = p.fill(ctx, out)
 	}
 	if err != nil && p.refusals.Allow() { // A reply has only a code, so the log is where a person finds the reason.
 		p.cfg.Log.Warn("a request is refused", "from", r.From(), "code", authority.RefusalOf(err).Code(), "err", err)
@@ -73,8 +71,9 @@ func (p *Primary) admit(r *authority.Request) error {
 }
 
 // fill adds the answer to a secondary's request to out. The forms are in RFC 5936 and RFC 1995.
-func (p *Primary) fill(out *stream) error {
-	r, editions := out.request, p.published()
+func (p *Primary) fill(ctx context.Context, out *stream) error {
+	served := p.served()
+	r, editions := out.request, served.editions
 	if len(editions) == 0 {
 		return errors.New("there is no zone that a quorum of the operators has confirmed lately")
 	}
@@ -98,34 +97,18 @@ func (p *Primary) fill(out *stream) error {
 	case isKnown:
 		p.incremental.Add(1)
 		out.add(p.soa(now), p.soa(held), p.tag(held))
-		p.addNames(out, (*audit.Follower).Replaced, held, now)
+		out.addAll(ctx, export.Deleted, served.index, held.snapshot(), now.snapshot())
 		out.add(p.soa(now), p.tag(now))
-		p.addNames(out, (*audit.Follower).Newest, held, now)
+		out.addAll(ctx, export.Added, served.index, held.snapshot(), now.snapshot())
 		out.add(p.soa(now))
 	default:
 		p.full.Add(1)
 		out.add(p.apex(now)...)
 		out.add(p.tag(now))
-		p.addNames(out, (*audit.Follower).Newest, edition{pages: make([]uint64, len(now.pages))}, now)
+		out.addAll(ctx, export.Added, served.index, served.index.Start(), now.snapshot())
 		out.add(p.soa(now))
 	}
 	return nil
-}
-
-// addNames adds the DNS records of those registry records that choose finds between two editions.
-func (p *Primary) addNames(out *stream, choose func(*audit.Follower, uint64, uint64) iter.Seq2[*record.Record, error], from, to edition) {
-	for shard, follower := range p.followers {
-		for r, err := range choose(follower, from.pages[shard], to.pages[shard]) {
-			if err != nil {
-				out.err = err
-			}
-			if out.err != nil {
-				return
-			}
-			records, _ := zone.Exported(r.Name, r.Data)
-			out.add(records...)
-		}
-	}
 }
 
 // A stream is a reply of one or more messages. After its first error it sends nothing, so that a transfer with a gap in it
@@ -143,6 +126,19 @@ func (s *stream) add(records ...dns.RR) {
 			s.flush(nil)
 		}
 		s.records, s.size = append(s.records, rr), s.size+dns.Len(rr)
+	}
+}
+
+// A half is export.Deleted or export.Added.
+type half func(_ context.Context, _ *export.Index, from, to export.Snapshot, use func(zone.Records) error) error
+
+// addAll adds one half of the increment between two snapshots.
+func (s *stream) addAll(ctx context.Context, find half, index *export.Index, from, to export.Snapshot) {
+	if s.err == nil {
+		s.err = find(ctx, index, from, to, func(records zone.Records) error {
+			s.add(records...)
+			return s.err
+		})
 	}
 }
 

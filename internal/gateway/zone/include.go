@@ -14,7 +14,7 @@ import (
 const includeDirective = "$INCLUDE"
 
 // An Include is the line "$INCLUDE hosting-plan.ark 7". It lets the owner of another name, the manager, supply records without holding a
-// key that could give this name away. See Merge for which of them count, and Reader for when the line lapses.
+// key that could give this name away. See Merge for which of them count, and Histories for when the line lapses.
 type Include struct {
 	Name  string `json:"name"`  // canonical
 	Since uint64 `json:"since"` // a version that Name had when the manager was appointed

@@ -16,11 +16,14 @@ const MaxIncludedTTL = 3600
 // nothing. With no included text, the records are those of Parse.
 //
 // The owner's records win: every question that they answer has the same answer afterwards. The error lists what was left out of the
-// included text, and the records are usable all the same.
+// included text, and any DS record that has found no delegation. The records are usable all the same.
 func Merge(name string, data, included []byte) (Records, error) {
-	own := read(name, data)
+	return read(name, data).merge(name, included)
+}
+
+func (own parsedText) merge(name string, included []byte) (Records, error) {
 	if len(included) == 0 {
-		return own.records, nil
+		return own.records, errors.Join(own.loneDS.lackDelegations()...)
 	}
 	offered := read(name, included)
 	owners, problems := slices.Concat(own.records, own.loneDS), offered.problems

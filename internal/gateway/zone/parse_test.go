@@ -116,8 +116,8 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data string) {
 		records, _ := Parse("a.ark", []byte(data))
 		for _, rr := range records {
-			again, err := dns.NewRR(line(rr))
-			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(line(rr), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
+			again, err := dns.NewRR(Line(rr))
+			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(Line(rr), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
 				t.Fatalf("kept %q: %v", rr, err)
 			}
 		}

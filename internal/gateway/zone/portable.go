@@ -62,9 +62,9 @@ func unusualParameter(p dns.SVCBKeyValue) bool {
 	return true
 }
 
-// line returns a record as a line of a zone file. Servers' parsers disagree about the text of the less common types, so
+// Line returns a record as a line of a zone file. Servers' parsers disagree about the text of the less common types, so
 // those are written as bytes, as are records with unusual names, in the form of RFC 3597.
-func line(rr dns.RR) string {
+func Line(rr dns.RR) string {
 	h := rr.Header()
 	unusual := func(name *string) bool { return *name != "." && !plain(*name) }
 	if slices.Contains(plainTypes, h.Rrtype) && !slices.ContainsFunc(append(namesIn(rr), &h.Name), unusual) {

@@ -98,12 +98,12 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		writeTop(&zone, record.Digest{}, top, nil)
+		zone.Write(top.Text(record.Digest{}, nil))
 		want := top.Records(0, DefaultTTL)
 		for i, data := range hostileData() {
 			name := fmt.Sprintf("n%d.ark", i)
-			writeName(&zone, name, []byte(data))
-			records, _ := Exported(name, []byte(data))
+			zone.Write(AppendName(nil, name, []byte(data), nil))
+			records, _ := Exported(name, []byte(data), nil)
 			want = append(want, records...)
 		}
 		path := dnstest.File(t, "ark.zone", zone.String())
@@ -124,11 +124,11 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 // The test above needs namespaces. This one runs wherever BIND's checker does.
 func TestBINDsCheckerAcceptsWhateverOwnersWrite(t *testing.T) {
 	var zone bytes.Buffer
-	writeTop(&zone, record.Digest{}, Top{}, nil)
+	zone.Write(Top{}.Text(record.Digest{}, nil))
 	for i, data := range hostileData() {
-		writeName(&zone, fmt.Sprintf("n%d.ark", i), []byte(data))
+		zone.Write(AppendName(nil, fmt.Sprintf("n%d.ark", i), []byte(data), nil))
 	}
-	checkZone(t, zone.Bytes())
+	dnstest.CheckZone(t, zone.Bytes())
 }
 
 func sameRecords(t *testing.T, got, want []dns.RR) {
@@ -159,10 +159,10 @@ func sameRecords(t *testing.T, got, want []dns.RR) {
 // The test above would also pass if nothing were exported.
 func TestOnlyPortableRecordsAreExported(t *testing.T) {
 	const usual = "@ A 192.0.2.1\n@ HTTPS 1 . alpn=h2\n@ URI 1 1 \"a\"\nx DNAME b.ark.\n@ TYPE65280 \\# 1 00\n"
-	if records, whole := Exported("a.ark", []byte(usual)); len(records) != 5 || !whole {
+	if records, whole := Exported("a.ark", []byte(usual), nil); len(records) != 5 || !whole {
 		t.Errorf("got %v", records)
 	}
-	if records, whole := Exported("a.ark", []byte(usual+`@ TYPE11 \# 1 00`)); len(records) != 5 || whole {
+	if records, whole := Exported("a.ark", []byte(usual+`@ TYPE11 \# 1 00`), nil); len(records) != 5 || whole {
 		t.Errorf("got %v", records)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -43,23 +42,22 @@ func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 	return t, nil
 }
 
-// CheckServers returns an error if a name server under .ark has no address in the followers' copies of the shards. Resolvers could not
+// CheckServers returns an error if a name server under .ark has no address among the records that find returns. Resolvers could not
 // reach it and BIND would not load the zone's file. If its name has no owner, whoever claimed that could answer for all of .ark.
-func (t Top) CheckServers(followers []*audit.Follower) error {
+func (t Top) CheckServers(find func(name string) (_ Records, owned bool, _ error)) error {
 	for _, host := range t.servers {
 		if !Within(host, Apex) {
 			continue
 		}
 		name := Registered(host)
-		hash := record.HashName(name)
-		r, err := followers[hash.Shard(len(followers))].Record(hash)
+		records, owned, err := find(name)
 		if err != nil {
 			return err
 		}
-		if r == nil || r.Owner.IsNobody() {
+		if !owned {
 			return fmt.Errorf("the name server %s is in %s, which has no owner: claim that name, and give the host an address", host, name)
 		}
-		if records, _ := Exported(name, r.Data); len(records.Addresses(host)) == 0 {
+		if len(records.Addresses(host)) == 0 {
 			return fmt.Errorf("the name server %s has no A or AAAA record in %s", host, name)
 		}
 	}

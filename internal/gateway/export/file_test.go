@@ -1,44 +1,28 @@
-package zone
+package export
 
 import (
 	"bytes"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
 
-// checkZone checks the zone by itself. Without "-i local", named-checkzone would also look its hosts up on the Internet.
-func checkZone(t *testing.T, zone []byte) {
-	t.Helper()
-	if _, err := exec.LookPath("named-checkzone"); err != nil {
-		t.Skip("named-checkzone is not installed")
-	}
-	path := filepath.Join(t.TempDir(), "ark.zone")
-	if err := os.WriteFile(path, zone, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if out, err := exec.Command("named-checkzone", "-i", "local", "ark", path).CombinedOutput(); err != nil {
-		t.Errorf("%v:\n%s", err, out)
-	}
-}
-
 func TestExport(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2})
 	export := func() string {
-		var zone bytes.Buffer
-		if err := Export(t.Context(), &zone, cert.NewVerifier(cluster.Genesis), Top{}, nil); err != nil {
+		var file bytes.Buffer
+		if err := File(t.Context(), &file, cert.NewVerifier(cluster.Genesis), zone.Top{}, nil); err != nil {
 			t.Fatal(err)
 		}
-		checkZone(t, zone.Bytes())
-		return zone.String()
+		dnstest.CheckZone(t, file.Bytes())
+		return file.String()
 	}
 	export() // an empty registry is a zone too
 

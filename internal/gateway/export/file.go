@@ -1,0 +1,66 @@
+package export
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+// File writes the newest checkpoint of every shard as one zone file. It downloads the ledgers into a temporary
+// directory and audits them before it writes anything. progress may be nil.
+func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, progress audit.Progress) error {
+	scratch, err := os.MkdirTemp("", "ark-zone-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	var followers []*audit.Follower
+	for shard := range v.Shards() {
+		dir, err := disk.OpenDir(filepath.Join(scratch, strconv.Itoa(shard)))
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		follower, err := audit.Follow(dir, v, shard)
+		if err != nil {
+			return err
+		}
+		defer follower.Close()
+		followers = append(followers, follower)
+	}
+	checkpoints, err := audit.EachShard(v, func(shard int) (*cert.CertifiedCheckpoint, error) { return followers[shard].Advance(ctx, progress) })
+	if err != nil {
+		return err
+	}
+	var newest Snapshot
+	for _, k := range checkpoints {
+		newest.Pages = append(newest.Pages, k.Pages)
+	}
+	index := NewIndex(followers)
+	if err := index.Extend(ctx, newest.Pages); err != nil {
+		return err
+	}
+	if err := index.CheckServers(ctx, top, newest); err != nil {
+		return err
+	}
+	write := func(text []byte) error {
+		_, err := w.Write(text)
+		return err
+	}
+	if err := write(top.Text(v.ID(), checkpoints)); err != nil {
+		return err
+	}
+	return written(ctx, index, index.Start(), newest, func(names []Name) (text []byte) {
+		for _, n := range names {
+			text = zone.AppendName(text, n.Name, n.Data, n.Included)
+		}
+		return text
+	}, write)
+}

@@ -1,0 +1,267 @@
+// Package export works the whole zone out from audited copies of the ledgers, for the zone's file and for its primary.
+//
+// The zone is never in memory. A Snapshot of it is a number of pages in each shard's log, and its names are read from those pages on every
+// core. Only the names that take part in an $INCLUDE are indexed, since their records depend on each other.
+package export
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Shard is an audited copy of one shard's log. It is an *audit.Follower.
+type Shard interface {
+	// Page returns the records of a page, oldest first.
+	Page(page uint64) ([]*record.Record, error)
+	// History returns some versions of a name, from one downwards.
+	History(from record.Slot, limit int) ([]*record.Record, error)
+	// Record returns a name's newest record in all of the copy's Pages, or nil.
+	Record(name record.NameHash) (*record.Record, error)
+	// Pages returns how many pages the copy has. After a download that has failed, some are not audited yet.
+	Pages() uint64
+}
+
+// An Index knows who includes what, at every page that it has read. Extend is for one goroutine, and the rest is safe beside it. An Index
+// is of no more use once a shard has given up pages.
+type Index struct {
+	shards    []Shard
+	histories *zone.Histories
+	pages     []uint64 // by shard: how many have been read
+
+	mu        sync.RWMutex
+	timelines map[string]*timeline // of each name that has ever included another, or been included
+	included  []*timeline          // those of the latter
+}
+
+// A timeline says which version of a name was the newest at each page, from the time at which it first took part in an $INCLUDE.
+type timeline struct {
+	name      string
+	shard     int
+	steps     []step
+	includers map[*timeline]bool // all that have ever included the name
+}
+
+type step struct {
+	pages    uint64 // the version is the newest once the shard has so many
+	version  uint64
+	includes *timeline // nil if the version includes nothing
+	since    uint64    // the version that its line names
+}
+
+// NewIndex returns an Index that has read no page yet.
+func NewIndex[S Shard](shards []S) *Index {
+	x := &Index{pages: make([]uint64, len(shards)), timelines: map[string]*timeline{}}
+	for _, shard := range shards {
+		x.shards = append(x.shards, shard)
+	}
+	x.histories = zone.NewHistories(func(_ context.Context, name string, version uint64, _ record.Digest) ([]*record.Record, error) {
+		return x.history(name, version, 256)
+	})
+	return x
+}
+
+func (x *Index) shardOf(name string) int { return record.HashName(name).Shard(len(x.shards)) }
+
+// history returns at least one version.
+func (x *Index) history(name string, version uint64, limit int) ([]*record.Record, error) {
+	versions, err := x.shards[x.shardOf(name)].History(record.Slot{Name: record.HashName(name), Version: version}, limit)
+	if err == nil && len(versions) == 0 {
+		err = fmt.Errorf("the copy of the ledger has no version %d of %s", version, name)
+	}
+	return versions, err
+}
+
+func (x *Index) record(name string, version uint64) (*record.Record, error) {
+	versions, err := x.history(name, version, 1)
+	if err != nil {
+		return nil, err
+	}
+	return versions[0], nil
+}
+
+// Extend reads each shard's log up to so many pages. The shards must not advance meanwhile. After an error the Index is of no more use.
+func (x *Index) Extend(ctx context.Context, pages []uint64) error {
+	// A name may be included from a later page than its own, or from another shard. So one pass finds the names, and a second their versions.
+	var fresh []*timeline
+	timelineOf := func(name string) *timeline {
+		if x.timelines[name] == nil {
+			x.timelines[name] = &timeline{name: name, shard: x.shardOf(name)}
+			fresh = append(fresh, x.timelines[name])
+		}
+		return x.timelines[name]
+	}
+	err := x.scan(ctx, pages, func(s sighting) bool { return s.include.Name != "" }, func(s sighting) {
+		included := timelineOf(s.include.Name)
+		if included.includers == nil {
+			included.includers, x.included = map[*timeline]bool{}, append(x.included, included)
+		}
+		included.includers[timelineOf(s.name)] = true
+	})
+	if err == nil && len(x.timelines) > 0 {
+		err = x.scan(ctx, pages, func(s sighting) bool { return x.timelines[s.name] != nil }, func(s sighting) {
+			t := x.timelines[s.name]
+			t.steps = append(t.steps, step{s.pages, s.version, x.timelines[s.include.Name], s.include.Since})
+		})
+	}
+	if err == nil {
+		err = x.findStarts(ctx, fresh, pages)
+	}
+	x.pages = slices.Clone(pages)
+	return err
+}
+
+// A sighting is what the Index needs of a record.
+type sighting struct {
+	name           string
+	include        zone.Include
+	version, pages uint64
+}
+
+// scan gives note, in order and under the lock, the wanted records of the pages that have not been read yet.
+func (x *Index) scan(ctx context.Context, pages []uint64, wanted func(sighting) bool, note func(sighting)) error {
+	return inOrder(ctx, places(x.pages, pages, forwards), func(at place) (found []sighting, _ error) {
+		records, err := x.page(at)
+		for _, r := range records {
+			include, _ := zone.IncludeOf(r.Name, r.Data)
+			if s := (sighting{r.Name, include, r.Version, at.page + 1}); wanted(s) {
+				found = append(found, s)
+			}
+		}
+		return found, err
+	}, func(found []sighting) error {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		for _, s := range found {
+			note(s)
+		}
+		return nil
+	})
+}
+
+// findStarts begins each new timeline with the version that its name had before the pages that have just been read.
+func (x *Index) findStarts(ctx context.Context, fresh []*timeline, pages []uint64) error {
+	starts, sought, reread := map[string]uint64{}, map[string]bool{}, make([]uint64, len(pages))
+	for _, t := range fresh {
+		switch shard := x.shards[t.shard]; {
+		case len(t.steps) > 0:
+			starts[t.name] = t.steps[0].version - 1
+		case shard.Pages() != pages[t.shard]: // The copy's newest record may be in a later page, so only the earlier pages can tell.
+			sought[t.name], reread[t.shard] = true, x.pages[t.shard]
+		default:
+			if r, err := shard.Record(record.HashName(t.name)); err != nil {
+				return err
+			} else if r != nil {
+				starts[t.name] = r.Version
+			}
+		}
+	}
+	err := inOrder(ctx, places(make([]uint64, len(pages)), reread, forwards), x.page, func(records []*record.Record) error {
+		for _, r := range records {
+			if sought[r.Name] {
+				starts[r.Name] = r.Version
+			}
+		}
+		return nil
+	})
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, t := range fresh {
+		if version := starts[t.name]; version > 0 {
+			t.steps = slices.Insert(t.steps, 0, step{version: version})
+		}
+	}
+	return err
+}
+
+// at returns what a name was when the shards had so many pages. Its version is 0 if it had not been claimed. The caller has the lock.
+func (t *timeline) at(pages []uint64) step {
+	after, _ := slices.BinarySearchFunc(t.steps, pages[t.shard]+1, func(s step, pages uint64) int { return cmp.Compare(s.pages, pages) })
+	if after == 0 {
+		return step{}
+	}
+	return t.steps[after-1]
+}
+
+// A Snapshot is the zone at one time. The Index must have read its pages.
+type Snapshot struct {
+	Pages []uint64 // by shard
+	// Held has the included names whose includers are given an earlier version than the newest, and that version. See Pacer.
+	Held map[string]uint64
+}
+
+// lent returns the version of a name that its includers are given. The caller has the lock.
+func (t *timeline) lent(s Snapshot) uint64 {
+	return min(t.at(s.Pages).version, cmp.Or(s.Held[t.name], math.MaxUint64))
+}
+
+// given is lent for an includer whose line names a version. One that is held may be from before that, and so another manager's.
+func (t *timeline) given(s Snapshot, since uint64) uint64 {
+	if since > t.at(s.Pages).version {
+		return 0
+	}
+	return max(t.lent(s), since)
+}
+
+// includedBy returns the text that a record includes in a snapshot, or nil.
+func (x *Index) includedBy(ctx context.Context, r *record.Record, s Snapshot) ([]byte, error) {
+	include, ok := zone.IncludeOf(r.Name, r.Data)
+	if !ok {
+		return nil, nil
+	}
+	x.mu.RLock()
+	t, version := x.timelines[include.Name], uint64(0)
+	if t != nil {
+		version = t.given(s, include.Since)
+	}
+	x.mu.RUnlock()
+	if t == nil {
+		return nil, fmt.Errorf("%s is in a page that has not been indexed", r.Name)
+	} else if version == 0 {
+		return nil, nil
+	}
+	included, err := x.record(include.Name, version)
+	if err != nil {
+		return nil, err
+	}
+	if inForce, err := x.histories.InForce(ctx, include, included); !inForce {
+		return nil, err
+	}
+	return included.Data, nil
+}
+
+// A ripple is a change of an included name between two snapshots.
+type ripple struct {
+	name    string
+	reaches []versioned // the names that include it, and have not changed themselves
+}
+
+type versioned struct {
+	name    string
+	version uint64
+}
+
+// ripples returns each change that may alter what other names serve.
+func (x *Index) ripples(from, to Snapshot) (ripples []ripple) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for _, t := range x.included {
+		if t.lent(from) == t.lent(to) && t.at(from.Pages) == t.at(to.Pages) {
+			continue
+		}
+		r := ripple{name: t.name}
+		for includer := range t.includers {
+			if now := includer.at(to.Pages); now.includes == t && now == includer.at(from.Pages) && t.given(from, now.since) != t.given(to, now.since) {
+				r.reaches = append(r.reaches, versioned{includer.name, now.version})
+			}
+		}
+		ripples = append(ripples, r)
+	}
+	return ripples
+}
