@@ -19,13 +19,18 @@ const maxSpelled = 4 * 255
 
 // plain reports whether name is absolute, fits in a message, and has only characters that need no escape.
 func plain(name string) bool {
-	name, absolute := strings.CutSuffix(name, ".")
-	for label := range strings.SplitSeq(strings.TrimPrefix(name, "*."), ".") {
-		if label == "" || len(label) > 63 || strings.ContainsFunc(label, isUnusual) {
+	label := 0 // the length so far
+	for _, b := range []byte(strings.TrimPrefix(name, "*.")) {
+		switch {
+		case b == '.' && label > 0:
+			label = 0
+		case isUnusual(rune(b)) || label == 63:
 			return false
+		default:
+			label++
 		}
 	}
-	return absolute && len(name) <= 253
+	return label == 0 && name != "" && name != "*." && len(name) <= 254
 }
 
 func isUnusual(r rune) bool {

@@ -101,16 +101,21 @@ func (rs Records) Addresses(host string) []dns.RR {
 
 // add keeps the rules between records of one name: the earlier line wins.
 //
-// It is given the Rdata of the earlier records, and adds that of rr. Encoding them for each comparison could take 30 ms a name.
+// It keeps in rdata the Rdata of the records that it compares. Encoding them for each comparison could take 30 ms a name.
 func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
 	h := rr.Header()
-	rdata[rr] = Rdata(rr)
+	encoded := func(rr dns.RR) []byte {
+		if rdata[rr] == nil {
+			rdata[rr] = Rdata(rr)
+		}
+		return rdata[rr]
+	}
 	for _, earlier := range *rs {
 		e := earlier.Header()
 		switch {
 		case e.Name != h.Name:
 			continue
-		case e.Rrtype == h.Rrtype && bytes.Equal(rdata[earlier], rdata[rr]):
+		case e.Rrtype == h.Rrtype && bytes.Equal(encoded(earlier), encoded(rr)):
 			return nil
 		case e.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME:
 			return fmt.Errorf("%s cannot have both a CNAME and another record", h.Name)
