@@ -19,25 +19,21 @@ const (
 	maxParsed = 1 << 13
 )
 
-// A holding is what is proven about one registered name.
-type holding struct {
-	name  string
-	owned bool // not absent, and not released
-	data  []byte
-}
-
 // parse returns the records that q holds, unless its source cannot afford them. Other queries share them. They are found by the data
 // itself, so they are never out of date.
 func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 	h := q.holding
-	key := parseKey{h.name, sha256.Sum256(h.data)}
+	key := parseKey{name: h.name, data: sha256.Sum256(h.data)}
+	if len(q.included) > 0 {
+		key.included = sha256.Sum256(q.included)
+	}
 	if records, known := s.parsed.get(key); known {
 		return records, true
 	}
 	if !s.affordParsing(q) {
 		return nil, false
 	}
-	records, _ = zone.Parse(h.name, h.data)
+	records, _ = zone.Merge(h.name, h.data, q.included)
 	size := 0
 	for _, rr := range records {
 		size += dns.Len(rr)
@@ -47,8 +43,8 @@ func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 }
 
 type parseKey struct {
-	name string
-	data [sha256.Size]byte
+	name           string
+	data, included [sha256.Size]byte
 }
 
 // apex returns the records of "ark." itself.

@@ -2,27 +2,28 @@ package dns
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/miekg/dns"
 )
 
-// BenchmarkQuery is the gateway's own work for one query: no socket, and no proof. bench.sh measures the whole.
+// BenchmarkQuery is the gateway's own work for one query: no socket, and no proof. "arklab dns" measures the whole.
 func BenchmarkQuery(b *testing.B) {
-	for _, name := range []string{"other.ark.", "example.ark.", "absent%d.ark."} {
+	const absent = "absent00000000.ark."
+	for _, name := range []string{"other.ark.", "example.ark.", absent} {
 		for _, do := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%s/DO=%v", name, do), func(b *testing.B) {
 				s := must(newServer(Config{Client: new(fake), Key: newKey(b)}))
-				for i := 0; b.Loop(); i++ {
-					asked := name
-					if name == "absent%d.ark." {
-						asked = fmt.Sprintf(name, i)
+				packet := must(request(name, dns.TypeA).SetEdns0(maxUDP, do).Pack())
+				for i := int64(10_000_000); b.Loop(); i++ {
+					if name == absent {
+						_ = strconv.AppendInt(packet[:headerSize+len(".absent")], i, 10)
 					}
-					q := &query{from: local, packet: must(request(asked, dns.TypeA).SetEdns0(maxUDP, do).Pack())}
-					for !s.advance(q) {
-						<-s.work
+					s.accept(packet, local, func([]byte) {})
+					for len(s.work) > 0 {
+						s.step(b.Context(), <-s.work, nil)
 					}
-					q.pack()
 				}
 			})
 		}

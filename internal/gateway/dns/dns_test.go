@@ -20,6 +20,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -68,9 +69,10 @@ big        TXT ` + strings.Repeat("x", 2000),
 
 // fake is a registry that holds zones, and can misbehave.
 type fake struct {
-	lookups atomic.Int64
-	gate    chan struct{}     // lookups of slow.ark wait for it to close
-	more    map[string]string // the data of names besides those in zones
+	zone.Archive // nil, since none of its names includes another
+	lookups      atomic.Int64
+	gate         chan struct{}     // lookups of slow.ark wait for it to close
+	more         map[string]string // the data of names besides those in zones
 }
 
 func (f *fake) LookupAsync(name string, _ time.Time, done func(*client.Result, error)) {

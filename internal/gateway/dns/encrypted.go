@@ -89,7 +89,7 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 	server := &http.Server{
 		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.Current},
 		ReadTimeout: tcpPatience, WriteTimeout: tcpPatience + s.Timeout + resolveTimeout, IdleTimeout: 3 * tcpPatience,
-		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxPipelined},
+		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: leastPipelined},
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), ConnContext: withBacklog,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
@@ -120,8 +120,8 @@ func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // the client has gone
 	}
-	defer unread.release(reply)
-	if !s.keep(unread, from, reply) {
+	defer unread.release(len(reply))
+	if !s.keep(unread, from, len(reply)) {
 		http.Error(w, "too many replies are unread", http.StatusTooManyRequests)
 		return
 	}

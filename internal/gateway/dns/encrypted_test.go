@@ -67,7 +67,7 @@ func TestTLSAndHTTPS(t *testing.T) {
 		}
 
 		var streams sync.WaitGroup
-		for stream := range maxPipelined {
+		for stream := range leastPipelined {
 			streams.Go(func() {
 				for i := range 50 {
 					name := fmt.Sprintf("%d-%d.wild.example.ark.", stream, i)

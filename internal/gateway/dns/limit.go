@@ -26,6 +26,8 @@ const (
 	// Each lookup after the first counts as another query, and so do so many bytes of an answer, and of data that had to be parsed.
 	// The worst 4 KiB take 6 ms to parse.
 	replyBytes, parsedBytes = 1024, 32
+	// historyCost is how many queries a wait for an included name's history counts as. One page of that can hold a megabyte.
+	historyCost = 250
 	// unprovenParsing is how much data may be parsed for a query whose source has no budget of its own to pay from.
 	unprovenParsing = 1024
 	// unprovenAnswer is how many bytes of an owner's records, before compression, may be put in the answer to such a query.
@@ -183,12 +185,26 @@ func (s *server) charge(q *query, queries int) {
 
 // affordParsing pays for parsing the data that q holds. If it returns false, the reply is complete.
 func (s *server) affordParsing(q *query) bool {
-	if q.parsed += len(q.holding.data); q.standing == unproven && q.parsed > unprovenParsing {
+	size := len(q.holding.data) + len(q.included)
+	if q.parsed += size; q.standing == unproven && q.parsed > unprovenParsing {
 		q.turnAway()
 		return false
 	}
-	s.charge(q, len(q.holding.data)/parsedBytes)
+	s.charge(q, size/parsedBytes)
 	return true
+}
+
+// affordHistory pays for reading the history of an included name. If it returns false, the reply is complete.
+func (s *server) affordHistory(q *query) bool {
+	if q.standing == unproven {
+		q.turnAway()
+		return false
+	}
+	afforded := s.affordAnswer(q)
+	if afforded {
+		s.charge(q, historyCost)
+	}
+	return afforded
 }
 
 // affordRecords is asked before an owner's records are copied, signed and encoded. A few queries for large ones would spend the budget

@@ -2,17 +2,16 @@ package dns
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 )
@@ -20,13 +19,13 @@ import (
 const (
 	// tcpPatience is how long a connection may take over one message, either way, or stay idle.
 	tcpPatience = 10 * time.Second
-	// maxPipelined bounds one connection's queries in hand.
-	maxPipelined = 32
-	// maxUnread bounds the bytes of the replies that wait on one stranger's connection. Those in hand could otherwise take 2 MiB, and
-	// all the connections of a port 2 GiB.
+	// A connection may have as many queries in hand as its allowance has room for the replies of, if each is as large as a datagram, or
+	// as its largest so far. It may always have leastPipelined.
+	leastPipelined = 32
+	// maxUnread is a stranger's allowance. It is cut off if more than that waits for it, since the replies in hand could take 13 MiB.
 	maxUnread = 256 << 10
-	// udpSenders is how many descriptors send on the one UDP socket, since Go lets only one goroutine write to each.
-	udpSenders = 4
+	// clientsAllowance is for 4,096 queries: 30,000 a second, with the operators a world apart.
+	clientsAllowance = 4096 * maxUDP
 )
 
 var (
@@ -52,48 +51,6 @@ func Listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 	return nil, nil, err
 }
 
-func (s *server) serveUDP(ctx context.Context, conn *net.UDPConn) {
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.SetReadBuffer(8 << 20)
-	if conn.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
-		// A reply must come from the address that was asked. One of these fails if the socket has only the other family.
-		ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
-		ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
-	}
-	senders := []*net.UDPConn{conn}
-	for range udpSenders - 1 {
-		if another, err := duplicate(conn); err == nil {
-			defer another.Close()
-			senders = append(senders, another)
-		}
-	}
-	buf := make([]byte, maxQuery+1)
-	for turn := 0; ctx.Err() == nil; turn++ {
-		sender := senders[turn%len(senders)]
-		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
-			from := origin{overUDP, session.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")}
-			s.accept(bytes.Clone(buf[:n]), from, func(reply []byte) {
-				if reply != nil {
-					dns.WriteToSessionUDP(sender, reply, session)
-				}
-			})
-		}
-	}
-}
-
-func duplicate(conn *net.UDPConn) (*net.UDPConn, error) {
-	file, err := conn.File()
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	another, err := net.FilePacketConn(file)
-	if err != nil {
-		return nil, err
-	}
-	return another.(*net.UDPConn), nil
-}
-
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
 	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
 }
@@ -101,55 +58,109 @@ func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
 // A backlog counts the bytes of the replies that one connection has yet to take.
 type backlog struct{ bytes atomic.Int64 }
 
-// keep counts a reply until it is given to release, and reports whether there is room for it.
-func (s *server) keep(b *backlog, to origin, reply []byte) bool {
-	return b.bytes.Add(int64(len(reply))) <= maxUnread || s.isClient(to)
+// keep counts a reply's bytes until they are released, and reports whether there is room for them.
+func (s *server) keep(b *backlog, to origin, size int) bool {
+	return b.bytes.Add(int64(size)) <= maxUnread || s.isClient(to)
 }
 
-func (b *backlog) release(reply []byte) { b.bytes.Add(-int64(len(reply))) }
+func (b *backlog) release(size int) { b.bytes.Add(-int64(size)) }
 
-// serveConn replies to pipelined queries in whatever order they finish (RFC 7766). A peer that stops reading holds up
-// only this goroutine, and is cut off if it leaves too much unread.
+// A pipeline holds the replies of one connection until its writer takes them, and holds up its reader while too many are owed.
+type pipeline struct {
+	mu        sync.Mutex
+	changed   sync.Cond
+	allowance int
+	largest   int    // of the replies so far
+	owed      int    // queries whose replies have not been written
+	ready     []byte // replies, each after its length
+	readied   int    // how many those are
+	drained   bool   // no more queries will come
+	broken    bool
+}
+
+// change calls edit under the lock, and wakes those who wait.
+func (p *pipeline) change(edit func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edit()
+	p.changed.Broadcast()
+}
+
+// window returns how many queries may be owed. It is small until a reply has shown how large they are.
+func (p *pipeline) window() int {
+	if p.largest == 0 {
+		return leastPipelined
+	}
+	return max(leastPipelined, p.allowance/max(p.largest, maxUDP))
+}
+
+// reserve waits until the connection may have another query in hand. It returns false if the connection breaks.
+func (p *pipeline) reserve() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.broken && p.owed >= p.window() {
+		p.changed.Wait()
+	}
+	p.owed++
+	return !p.broken
+}
+
+func (p *pipeline) add(reply []byte) {
+	p.change(func() {
+		p.ready = append(binary.BigEndian.AppendUint16(p.ready, uint16(len(reply))), reply...)
+		p.readied, p.largest = p.readied+1, max(p.largest, len(reply))
+	})
+}
+
+// take waits for replies. It returns none if there will be no more.
+func (p *pipeline) take() (framed []byte, replies int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.broken && p.readied == 0 && !(p.drained && p.owed == 0) {
+		p.changed.Wait()
+	}
+	framed, replies, p.ready, p.readied = p.ready, p.readied, nil, 0
+	return framed, replies
+}
+
+// serveConn replies to pipelined queries in whatever order they finish (RFC 7766), and writes all that are ready together. A peer that
+// stops reading holds up only this goroutine, and is cut off if it leaves too much unread.
 func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 	from := origin{over, addrOf(conn.RemoteAddr().String())}
-	owed, replies := make(chan struct{}, maxPipelined-1), make(chan []byte, maxPipelined)
+	p, unread := &pipeline{allowance: maxUnread}, new(backlog)
+	if p.changed.L = &p.mu; s.isClient(from) {
+		p.allowance = clientsAllowance
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	context.AfterFunc(ctx, func() { p.change(func() { p.broken = true }) })
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	unread := new(backlog)
 	send := func(reply []byte) {
-		if s.keep(unread, from, reply) {
-			replies <- reply
+		if s.keep(unread, from, len(reply)) {
+			p.add(reply)
 		} else {
 			stop()
 		}
 	}
 	go func() {
-		defer close(owed)
+		defer p.change(func() { p.drained = true })
 		for reader := bufio.NewReader(conn); ; {
 			packet, err := readMessage(conn, reader)
-			if err != nil || !isQuery(packet) {
+			if err != nil || !isQuery(packet) || !p.reserve() {
 				return
 			}
-			select {
-			case owed <- struct{}{}:
-				s.accept(packet, from, send)
-			case <-ctx.Done():
-				return
-			}
+			s.accept(packet, from, send)
 		}
 	}()
-	for range owed {
-		select {
-		case reply := <-replies:
+	for framed, replies := p.take(); replies > 0; framed, replies = p.take() {
+		for part := range slices.Chunk(framed, dns.MaxMsgSize) {
 			conn.SetWriteDeadline(time.Now().Add(tcpPatience))
-			if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...)); err != nil {
+			if _, err := conn.Write(part); err != nil {
 				return
 			}
-			unread.release(reply)
-		case <-ctx.Done():
-			return
 		}
+		unread.release(len(framed) - 2*replies)
+		p.change(func() { p.owed -= replies })
 	}
 }
 

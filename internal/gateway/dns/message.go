@@ -48,10 +48,10 @@ func addrOf(remote string) netip.Addr {
 
 // A query is one request on its way to a reply. One goroutine has it at a time.
 type query struct {
-	packet  []byte
 	from    origin
 	arrived time.Time
 	send    func(reply []byte) // called once, with nil if there is no reply, and does not block
+	path    returnPath         // takes the place of send for a query from the UDP socket
 
 	reply    dns.Msg
 	opt      *dns.OPT // the reply's, if the request had one
@@ -68,19 +68,21 @@ type query struct {
 	passed   []string // the CNAMEs followed
 	// unfinished is set when the rest of the answer lies with another server.
 	unfinished bool
-	// What the registry said last. If err is nil, that is proven.
-	holding holding
-	err     error
+	complete   bool // the reply has only to be sent
+	// What the registry said last, of the name and of one that it includes. If err is nil, that is proven.
+	holding, manager holding
+	included         []byte // the manager's data, if the line that includes it is in force
+	err              error
 }
 
 // isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.
 func isQuery(packet []byte) bool { return len(packet) >= headerSize && packet[2]&0x80 == 0 }
 
 // open reads the request. If it returns false, the reply is already complete.
-func (q *query) open(offerRecursion bool) bool {
+func (q *query) open(packet []byte, offerRecursion bool) bool {
 	var request dns.Msg
-	wellFormed := unpack(&request, q.packet)
-	q.packet, q.room = nil, dns.MinMsgSize
+	wellFormed := unpack(&request, packet)
+	q.room = dns.MinMsgSize
 	q.reply.SetReply(&request)
 	q.reply.Compress, q.reply.RecursionAvailable = true, offerRecursion
 	if !wellFormed {

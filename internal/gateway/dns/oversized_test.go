@@ -44,15 +44,17 @@ func TestAnAnswerThatDoesNotFitIsPaidFor(t *testing.T) {
 						from.addr = netip.AddrFrom4([4]byte{10, 0, i, 1})
 					}
 					queries.Add(1)
-					q := &query{packet: packet, from: from, arrived: time.Now()}
+					q := &query{from: from, arrived: time.Now()}
 					q.send = func([]byte) {
 						if q.verdict == answered && q.reply.Rcode != dns.RcodeRefused {
 							made.Add(1)
 						}
 						queries.Done()
 					}
-					s.pending <- struct{}{}
-					if s.work <- q; !burst {
+					if s.takeIn(q, packet, nil) {
+						s.work <- q
+					}
+					if !burst {
 						queries.Wait()
 					}
 				}

@@ -18,13 +18,13 @@ const (
 	resolveTimeout = 10 * time.Second
 )
 
-// recurse finishes a query whose answer lies with another server, and then replies. It does not block.
+// recurse finishes a query whose answer lies with another server. It does not block.
 func (s *server) recurse(ctx context.Context, q *query) {
 	select {
 	case s.resolving <- struct{}{}:
 	default:
 		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "too many queries are waiting for other servers")
-		s.finish(q)
+		s.handBack(q)
 		return
 	}
 	go func() {
@@ -45,7 +45,7 @@ func (s *server) recurse(ctx context.Context, q *query) {
 			q.reply.Rcode, q.reply.Authoritative = whole.Rcode, false
 			q.reply.Answer, q.reply.Ns, q.reply.Extra = whole.Answer, whole.Ns, nil
 		}
-		s.finish(q)
+		s.handBack(q)
 		<-s.resolving
 	}()
 }

@@ -22,7 +22,7 @@ func TestACachedProofDoesNotOutlastASuspension(t *testing.T) {
 		registry := new(fake)
 		s := must(newServer(Config{Client: registry, Key: newKey(t), CacheFor: time.Hour}))
 		s.cache.put("other.ark", cached{holding: holding{name: "other.ark"}, expires: beforeSuspension(t, slept).Add(time.Hour)}, 1)
-		if s.hold(new(query), "other.ark"); registry.lookups.Load() != lookups {
+		if s.hold(new(query), "other.ark", new(holding)); registry.lookups.Load() != lookups {
 			t.Errorf("after %v asleep, a query took %d lookups", slept, registry.lookups.Load())
 		}
 	}

@@ -82,7 +82,7 @@ func TestTheStreamsOfOneConnectionHoldOnlySoMuch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, packet := newHugeRig(t)
 		connection, held := withBacklog(t.Context(), nil), new(atomic.Int64)
-		for range maxPipelined {
+		for range leastPipelined {
 			r := httptest.NewRequestWithContext(connection, http.MethodPost, dohPath, bytes.NewReader(packet))
 			r.Header.Set("Content-Type", dohType)
 			go s.serveRequest(stalledStream{httptest.NewRecorder(), held, connection.Done()}, r)

@@ -1,0 +1,141 @@
+package dns
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// maxReading bounds the queries that wait for the history of an included name, each of which holds a goroutine.
+const maxReading = 4096
+
+// A holding is what is proven about one registered name.
+type holding struct {
+	name   string
+	owned  bool // not absent, and not released
+	data   []byte
+	record *record.Record // nil if the registry has none
+}
+
+// proven turns the end of a lookup into a holding, or into an error unless the lookup is proven fresh.
+func proven(name string, result *client.Result, err error) (holding, error) {
+	switch {
+	case err != nil:
+		return holding{}, err
+	case !result.Fresh:
+		return holding{}, cert.ErrNotFresh
+	case result.Record == nil:
+		return holding{name: name}, nil
+	}
+	return holding{name, result.Record.Held(), result.Record.Data, result.Record}, nil
+}
+
+// detached returns a holding that does not keep the rest of the mirror's message in memory.
+func (h holding) detached() holding {
+	if h.record != nil {
+		if own, err := record.Parse(bytes.Clone(h.record.Bytes())); err == nil {
+			h.data, h.record = own.Data, own
+		}
+	}
+	return h
+}
+
+type cached struct {
+	holding
+	expires time.Time
+	roster  *roster.Roster // the newest when the lookup began
+}
+
+// holds reports whether a proof may still be used. It reads the wall clock as well as the monotonic one, which stands still while a
+// machine is suspended.
+func (c cached) holds(now time.Time, newest *roster.Roster) bool {
+	return now.Before(c.expires) && now.Round(0).Before(c.expires) && c.roster == newest
+}
+
+// hold makes one of q's holdings that of name. If it returns false it has started a lookup, and q is no longer the caller's.
+func (s *server) hold(q *query, name string, h *holding) bool {
+	if h.name == name {
+		return true
+	}
+	if name == ownName && s.namesItself {
+		*h = s.ownHolding(q.from.addr)
+		return true
+	}
+	if !record.WellSpelt(name) {
+		*h = holding{name: name} // no record can ever have it
+		return true
+	}
+	var entry *cached
+	if s.CacheFor > 0 {
+		began := time.Now()
+		if entry = (&cached{expires: began.Add(s.CacheFor)}); s.Roster != nil {
+			entry.roster = s.Roster()
+		}
+		if known, ok := s.cache.get(name); ok && known.holds(began, entry.roster) {
+			*h = known.holding
+			return true
+		}
+	}
+	if len(q.passed) > 0 || h == &q.manager {
+		s.charge(q, 1)
+	}
+	s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), func(result *client.Result, err error) {
+		*h, q.err = proven(name, result, err)
+		if q.err == nil && entry != nil {
+			entry.holding = h.detached()
+			s.cache.put(name, *entry, 1)
+		}
+		s.work <- q
+	})
+	return false
+}
+
+// holdIncluded sets q.included, by a lookup of the name that q.holding includes, if there is one. If that fails, so does the query, since
+// the owner's records alone would deny hosts that exist. If it returns false, q is no longer the caller's.
+func (s *server) holdIncluded(ctx context.Context, q *query) bool {
+	q.included = nil
+	include, found := zone.IncludeOf(q.holding.name, q.holding.data)
+	if !found || !q.holding.owned {
+		return true
+	}
+	if !s.hold(q, include.Name, &q.manager) {
+		return false
+	}
+	inForce, known := s.includes.Known(include, q.manager.record)
+	if !known {
+		s.readHistory(ctx, q, include)
+	} else if inForce {
+		q.included = q.manager.data
+	}
+	return known
+}
+
+// readHistory puts q back in s.work once s.includes knows whether a line is in force. It does not block.
+func (s *server) readHistory(ctx context.Context, q *query, include zone.Include) {
+	if !s.affordHistory(q) {
+		s.handBack(q)
+		return
+	}
+	select {
+	case s.reading <- struct{}{}:
+	default:
+		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "too many queries are waiting for the histories of included names")
+		s.handBack(q)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithDeadline(ctx, q.arrived.Add(s.Timeout))
+		defer cancel()
+		_, q.err = s.includes.InForce(ctx, include, q.manager.record)
+		<-s.reading
+		s.work <- q
+	}()
+}
