@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -35,9 +36,11 @@ type Change struct {
 	// Once a record has been signed for it, a repetition gets that record's outcome, whoever has settled it and whatever has become of
 	// the name since. That lasts until Turn.ForgetRequest, and needs a Writer.Store.
 	Request string
+	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
+	Current *client.Result
 
-	// Revise works out the data of a Set from the version that it is to follow. It returns ErrInapplicable, perhaps wrapped, if the
-	// change makes no sense for that version.
+	// Revise works out the data of a Set, or of a Transfer that changes the data too, from the version that it is to follow. It returns
+	// ErrInapplicable, perhaps wrapped, if the change makes no sense for that version.
 	Revise func(from *record.Record) ([]byte, error)
 	// Redo says that Revise means the same whatever else has changed. If another write comes first, and there is no From, the
 	// change is then made again, to that version.
@@ -57,6 +60,8 @@ type Change struct {
 	// Hold delays a signed record. It calls store, at the moment from which a crash should leave the record pending, and returns when
 	// the record may leave. An error stops it.
 	Hold func(ctx context.Context, store func() error) error
+
+	checked bool // Writer.Check has passed the change for Current
 }
 
 // ErrInapplicable is for Change.Revise.
@@ -70,7 +75,11 @@ func (ch *Change) contentAfter(from *record.Record) (record.Content, error) {
 	case Set:
 		return client.DraftSet(from, ch.Data)
 	case Transfer:
-		return client.DraftTransfer(from, ch.Owner)
+		next, err := client.DraftTransfer(from, ch.Owner)
+		if ch.Revise != nil {
+			next.Data = ch.Data
+		}
+		return next, err
 	}
 	return client.DraftRelease(from)
 }
@@ -86,6 +95,16 @@ func (ch *Change) send(ctx context.Context, r Registry, from *record.Record) (*c
 		return r.Claim(ctx, ch.Name, ch.Owner, ch.Data, ch.Keys...)
 	case ch.Verb == Set:
 		return r.Set(ctx, from, ch.Data, keys...)
+	case ch.Verb == Transfer && ch.Revise != nil && from.Held() && !bytes.Equal(ch.Data, from.Data):
+		next, err := ch.contentAfter(from)
+		if err != nil {
+			return nil, err
+		}
+		signed, err := next.SignWith(r.Verifier().ID(), from, keys...)
+		if err != nil {
+			return nil, &client.RefusedError{Reason: err}
+		}
+		return r.SaveAfter(ctx, from, signed)
 	case ch.Verb == Transfer:
 		return r.Transfer(ctx, from, ch.Owner, keys...)
 	}

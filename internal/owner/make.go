@@ -21,6 +21,9 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 		if err := t.begin(ctx); err != nil {
 			return nil, err
 		}
+		if redos > 0 || t.sentEarlier {
+			ch.Current, ch.checked = nil, false
+		}
 		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
 		result, err := t.attempt(ctx, ch, mayRedo)
 		if err != nil {
@@ -70,24 +73,18 @@ func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, e
 		return nil, err
 	}
 	from := current.Record
-	switch {
-	case from == nil:
-	case ch.From == 0:
-		err = t.refuseRepeat(reading, &ch, from)
-	case ch.From < from.Version:
-		return t.findSuccessor(reading, ch, from)
-	case !ch.isFrom(from):
-		err = &StaleError{ch.From, from}
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := ch.prepare(from, from != nil && ch.canSignFor(from.Owner)); err != nil {
-		return nil, err
+	if !ch.checked {
+		if made, err := t.examine(reading, &ch, from); made != nil || err != nil {
+			return made, err
+		}
 	}
 	ch.mark(from)
 	result, err := t.signAndSend(ctx, &ch, from)
 	if err == nil && result.Status == Lost && !mayRedo && ch.isNeedlessAt(from) {
+		if ch.checked { // Check was given no certificate to show.
+			ch.Current, ch.checked = nil, false
+			return t.attempt(ctx, ch, mayRedo)
+		}
 		// Nothing was signed that could have lost, and the name was as asked during the request.
 		if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // There has been news of a rescue, or of retired keys.
 			return nil, &ReadError{Name: t.name, Cause: err}
@@ -97,10 +94,30 @@ func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, e
 	return result, err
 }
 
+// examine decides whether a change may follow the newest version, and completes its data. It has a Result if the change has been made.
+func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (made *Result, err error) {
+	switch {
+	case from == nil:
+	case ch.From == 0:
+		err = t.refuseRepeat(ctx, ch, from)
+	case ch.From < from.Version:
+		return t.findSuccessor(ctx, *ch, from)
+	case !ch.isFrom(from):
+		err = &StaleError{ch.From, from}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, ch.prepare(from, from != nil && ch.canSignFor(from.Owner))
+}
+
 // newest looks up the version that a change is made from. The result has no record for a name that was never claimed.
 func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.Result, error) {
 	if ch.Verb == Claim && ch.From == 0 && !released {
 		return new(client.Result), nil // A lookup would tell the operators which name is wanted.
+	}
+	if ch.Current != nil && ch.Verb != Claim {
+		return ch.Current, nil
 	}
 	current, err := t.w.Lookup(ctx, t.name)
 	switch {

@@ -90,6 +90,8 @@ type Turn struct {
 	leave   func()
 	settled bool         // no earlier request's record is pending
 	forget  func() error // what Reported has to do, or nil
+
+	sentEarlier bool // a stored record has been sent again, so what was read before that is out of date
 }
 
 // A queue is where the writers of one name in this process wait, so that only the first of them polls the store's lock.
@@ -191,6 +193,7 @@ func (t *Turn) settle(ctx context.Context, earlier *entry, isAnothers bool) (*Re
 	signed := earlier.signed
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
+	t.sentEarlier = true
 	t.w.notify(Settling, t.name, signed.Version)
 	if t.followsNothing(ctx, signed) {
 		return nil, t.drop(signed)

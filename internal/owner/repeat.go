@@ -50,9 +50,12 @@ func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Rec
 // refuseRepeat stops a change without From that would do harm if it were made twice, unless the history shows that it has not been
 // made once. A blind retry of a transfer or a release would otherwise give away a name that has come back.
 func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Record) error {
-	needless := ch.Verb != Set && ch.isNeedlessAt(current)
+	needless := ch.Verb == Release && ch.isNeedlessAt(current) || ch.Verb == Transfer && current.Held() && current.Owner.Equal(ch.Owner)
 	harmless := ch.Verb == Claim || ch.Verb == Set && (ch.Resembles == nil || !ch.canSignFor(current.Owner))
 	if harmless || ch.Confirmed || current.Version == 1 || needless && ch.canSignFor(current.Owner) {
+		return nil
+	}
+	if current.Version == 2 && ch.Verb != Set && !needless { // The name has had one change, and that is not this one.
 		return nil
 	}
 	history, err := patiently(ctx, func() ([]*record.Record, error) { return t.w.Registry.History(ctx, t.name) })
@@ -79,6 +82,8 @@ func (ch *Change) couldHaveMade(history []*record.Record) bool {
 		return false
 	case ch.Verb == Set:
 		return after.Owner.Equal(before.Owner) && ch.Resembles(history)
+	case ch.Revise != nil: // The data that it would have made then is not known.
+		return after.Owner.Equal(ch.Owner) && !before.Owner.Equal(ch.Owner)
 	}
 	next, err := ch.contentAfter(before)
 	return err == nil && after.SameContent(&next)

@@ -14,8 +14,10 @@ func (t *Turn) resume(ctx context.Context, ch *Change) (*Result, error) {
 		return nil, nil
 	}
 	earlier, err := t.store.read(requestFile(ch.Request))
-	if earlier == nil {
-		return nil, err
+	if err != nil {
+		return nil, &UnknownError{Name: t.name, Version: ch.From + 1, Cause: err}
+	} else if earlier == nil {
+		return nil, nil
 	}
 	signed := earlier.signed
 	pending, err := t.store.read(pendingFile)
@@ -55,6 +57,16 @@ func (t *Turn) ForgetRequest(request string) error {
 		return err
 	}
 	return t.store.remove()
+}
+
+// Unreported returns the names that Pending does, and those that have the record of a Change.Request.
+func (w *Writer) Unreported() (map[string]bool, error) {
+	found, err := w.Store.Scan(pendingFile, "*.request")
+	names := map[string]bool{}
+	for name := range found {
+		names[name] = true
+	}
+	return names, err
 }
 
 // filesFor returns where a record is stored that is signed for a request, which may be empty.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/namefiles"
+	"github.com/ark-registry/ark/record"
 )
 
 func packedWriterIn(t *testing.T, dir string, r owner.Registry) *owner.Writer {
@@ -107,4 +108,29 @@ func TestARepeatedRequestToClaimDoesNotUndoARelease(t *testing.T) {
 	if !must(c.Lookup(t.Context(), ch.Name)).Record.Released() {
 		t.Error("the name has been claimed again")
 	}
+}
+
+func TestATransferChangesTheDataInTheSameRecordAndIsNotRepeatedBlindly(t *testing.T) {
+	c, bob := start(t), record.GenerateKey()
+	w, ch := packedWriterIn(t, t.TempDir(), c), appending("a.ark", "; moved")
+	must(w.Do(t.Context(), claimOf(ch.Name)))
+	ch.Verb, ch.Owner = owner.Transfer, record.Sole(bob.Public())
+	if r := must(w.Do(t.Context(), ch)).Certified.Record; r.Version != 2 || !r.Owner.Equal(ch.Owner) || string(r.Data) != "; moved\n" {
+		t.Errorf("the record is %+v", r.Content)
+	}
+	must(w.Do(t.Context(), owner.Change{Verb: owner.Transfer, Name: ch.Name, Owner: record.Sole(alice.Public()), Keys: []record.Signer{bob}}))
+	_, err := w.Do(t.Context(), ch)
+	if _, ok := errors.AsType[*owner.RepeatError](err); !ok {
+		t.Error(err)
+	}
+	ch.From = 1
+	want(t, owner.Duplicate, 2)(w.Do(t.Context(), ch))
+}
+
+func TestAChangeThatWasCheckedDoesNotReplaceALaterVersion(t *testing.T) {
+	w := packedWriterIn(t, t.TempDir(), start(t))
+	ch := owner.Change{Verb: owner.Set, Name: "a.ark", Data: []byte("; late"), Keys: []record.Signer{alice}}
+	must(0, w.Check(t.Context(), &ch, must(w.Do(t.Context(), claimOf(ch.Name))).Certified.Record))
+	must(w.Do(t.Context(), appending(ch.Name, "; between")))
+	want(t, owner.Lost, 2)(w.Do(t.Context(), ch))
 }
