@@ -71,7 +71,7 @@ func (sh *Shell) AskPassphrase(path string) (string, error) {
 		}
 		return strings.TrimRight(string(text), "\r\n"), nil
 	}
-	return sh.readSecret(fmt.Sprintf("Passphrase for %s: ", path))
+	return sh.ReadSecret(fmt.Sprintf("Passphrase for %s: ", path))
 }
 
 // ChoosePassphrase is a keyfile.Prompt for a new passphrase. That is typed twice, since a slip would lock the key for ever.
@@ -79,7 +79,7 @@ func (sh *Shell) ChoosePassphrase(path string) (passphrase string, err error) {
 	if os.Getenv(PassphraseFile) != "" {
 		passphrase, err = sh.AskPassphrase(path)
 	} else {
-		passphrase, err = sh.readSecretTwice(fmt.Sprintf("New passphrase for %s: ", path))
+		passphrase, err = sh.ReadSecretTwice(fmt.Sprintf("New passphrase for %s: ", path))
 	}
 	if err == nil && passphrase == "" {
 		err = exit.Errorf(exit.Usage, "nothing was written, since the passphrase is empty")
@@ -90,23 +90,23 @@ func (sh *Shell) ChoosePassphrase(path string) (passphrase string, err error) {
 // OfferPassphrase is ChoosePassphrase for a person who may do without one.
 func (sh *Shell) OfferPassphrase(path string) (string, error) {
 	fmt.Fprintln(sh.Stderr, "A passphrase makes a stolen copy of the key useless. A forgotten one loses the key, and a server cannot type one.")
-	return sh.readSecretTwice(fmt.Sprintf("Passphrase for %s, or Enter for none: ", path))
+	return sh.ReadSecretTwice(fmt.Sprintf("Passphrase for %s, or Enter for none: ", path))
 }
 
-func (sh *Shell) readSecretTwice(prompt string) (string, error) {
-	first, err := sh.readSecret(prompt)
+func (sh *Shell) ReadSecretTwice(prompt string) (string, error) {
+	first, err := sh.ReadSecret(prompt)
 	if err != nil || first == "" {
 		return "", err
 	}
-	second, err := sh.readSecret("The same again: ")
+	second, err := sh.ReadSecret("The same again: ")
 	if err == nil && first != second {
 		err = exit.Errorf(exit.Usage, "nothing was written, since the two passphrases differ")
 	}
 	return first, err
 }
 
-// readSecret reads a line without showing it. It turns to the process's terminal if standard input is taken by data.
-func (sh *Shell) readSecret(prompt string) (string, error) {
+// ReadSecret reads a line without showing it. It turns to the process's terminal if standard input is taken by data.
+func (sh *Shell) ReadSecret(prompt string) (string, error) {
 	terminal := os.Stdin
 	if !term.IsTerminal(int(terminal.Fd())) {
 		var err error
