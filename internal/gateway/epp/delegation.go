@@ -1,0 +1,154 @@
+package epp
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// A ds is the data of a DS record (RFC 5910).
+type ds struct {
+	KeyTag     uint16 `json:"key_tag"`
+	Algorithm  uint8  `json:"algorithm"`
+	DigestType uint8  `json:"digest_type"`
+	Digest     string `json:"digest"` // in upper-case hexadecimal
+}
+
+func (d ds) String() string {
+	return fmt.Sprintf("DS %d %d %d %s", d.KeyTag, d.Algorithm, d.DigestType, d.Digest)
+}
+
+func (d ds) node() *node {
+	number := func(tag string, n int) *node { return leaf(tag, strconv.Itoa(n)) }
+	return element("dsData", number("keyTag", int(d.KeyTag)), number("alg", int(d.Algorithm)), number("digestType", int(d.DigestType)), leaf("digest", d.Digest))
+}
+
+// readDS reads the children of a <secDNS:create>, <add>, <rem> or <chg>.
+func readDS(parent *field) []ds {
+	if life := parent.maybe("maxSigLife"); life.present {
+		life.reject(unimplementedOption, "does not apply, since the registry signs no zone")
+	}
+	if len(parent.all("keyData")) > 0 {
+		parent.reject(againstPolicy, "takes <dsData>, and not <keyData>")
+	}
+	return each(parent.all("dsData"), func(f *field) ds {
+		f.maybe("keyData").ignore("flags", "protocol", "alg", "pubKey") // A server is free to ignore the key beside a digest.
+		digest := f.one("digest")
+		if _, err := hex.DecodeString(digest.text(2, 256)); err != nil {
+			digest.reject(badValue, "must be hexadecimal")
+		}
+		return ds{uint16(f.one("keyTag").number(16)), uint8(f.one("alg").number(8)), uint8(f.one("digestType").number(8)), strings.ToUpper(digest.token())}
+	})
+}
+
+// learn makes the domain agree with the records that it publishes.
+func (d *domain) learn(records zone.Records) {
+	switch servers := records.Set(d.Name+".", dns.TypeNS); {
+	case len(servers) > 0:
+		d.Servers = each(servers, func(rr dns.RR) string { return strings.TrimSuffix(rr.(*dns.NS).Ns, ".") })
+		d.DS = each(records.Set(d.Name+".", dns.TypeDS), func(rr dns.RR) ds {
+			r := rr.(*dns.DS)
+			return ds{r.KeyTag, r.Algorithm, r.DigestType, strings.ToUpper(r.Digest)}
+		})
+		delete(d.Statuses, clientHold)
+	case len(d.Servers) > 0 && !d.has(clientHold):
+		d.Servers, d.DS = nil, nil
+	}
+	for _, server := range d.Servers {
+		if _, known := d.Hosts[server]; !known && parentOf(server) == d.Name {
+			d.Hosts[server] = host{object: object{Created: time.Now()}}
+		}
+	}
+	for name, h := range d.Hosts {
+		if d.publishes(name) {
+			h.Addresses = each(records.Addresses(name+"."), addressOf)
+			d.Hosts[name] = h
+		}
+	}
+}
+
+func addressOf(rr dns.RR) (address netip.Addr) {
+	switch rr := rr.(type) {
+	case *dns.A:
+		address, _ = netip.AddrFromSlice(rr.A.To4())
+	case *dns.AAAA:
+		address, _ = netip.AddrFromSlice(rr.AAAA)
+	}
+	return address
+}
+
+// publishes reports whether the addresses of one of the domain's hosts belong in its record. A delegation hides all but its own glue.
+func (d *domain) publishes(host string) bool {
+	return !d.has(clientHold) && (len(d.Servers) == 0 || slices.Contains(d.Servers, host))
+}
+
+// rewrite returns the data of a domain that was as before, changed to publish what the domain now has. Records that EPP knows nothing of,
+// comments and TTLs stay as they are.
+func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
+	had, _ := zone.Parse(d.Name, data)
+	want := slices.DeleteFunc(slices.Clone(had), func(rr dns.RR) bool { return d.governs(rr.Header()) || before.governs(rr.Header()) })
+	for _, rr := range d.records() {
+		h := rr.Header()
+		h.Class, h.Ttl = dns.ClassINET, zone.DefaultTTL
+		if set := had.Set(h.Name, h.Rrtype); len(set) > 0 {
+			h.Ttl = set[0].Header().Ttl
+		}
+		// Even a record that is held back is checked, or it would stop the later command that publishes it.
+		if err := zone.Normalize(rr); err != nil {
+			return nil, refuse(badValue, "%v", err)
+		}
+		if isAddress(h) && d.publishes(strings.TrimSuffix(h.Name, ".")) || !isAddress(h) && len(d.Servers) > 0 && !d.has(clientHold) {
+			want = append(want, rr)
+		}
+	}
+	rewritten, err := zone.Rewrite(d.Name, data, want)
+	if err == nil && !bytes.Equal(rewritten, data) {
+		err = want.CheckResolvable(d.Name, had)
+	}
+	if err != nil {
+		return nil, refuse(againstPolicy, "%v", err)
+	} else if len(rewritten) > record.MaxData {
+		return nil, refuse(againstPolicy, "the records of %s would take %d bytes, and a name has room for %d", d.Name, len(rewritten), record.MaxData)
+	}
+	return rewritten, nil
+}
+
+func isAddress(h *dns.RR_Header) bool { return h.Rrtype == dns.TypeA || h.Rrtype == dns.TypeAAAA }
+
+// governs reports whether a record is of a kind that the domain's fields stand for.
+func (d *domain) governs(h *dns.RR_Header) bool {
+	_, isHost := d.Hosts[strings.TrimSuffix(h.Name, ".")]
+	return isHost && isAddress(h) || h.Name == d.Name+"." && (h.Rrtype == dns.TypeNS || h.Rrtype == dns.TypeDS)
+}
+
+// records returns all that the domain's fields stand for, published or not.
+func (d *domain) records() (records zone.Records) {
+	header := func(name string, rrtype uint16) dns.RR_Header { return dns.RR_Header{Name: name + ".", Rrtype: rrtype} }
+	for _, server := range d.Servers {
+		records = append(records, &dns.NS{Hdr: header(d.Name, dns.TypeNS), Ns: server + "."})
+	}
+	for _, s := range d.DS {
+		records = append(records, &dns.DS{Hdr: header(d.Name, dns.TypeDS), KeyTag: s.KeyTag, Algorithm: s.Algorithm, DigestType: s.DigestType, Digest: s.Digest})
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.Hosts)) {
+		for _, address := range d.Hosts[name].Addresses {
+			if address.Is4() {
+				records = append(records, &dns.A{Hdr: header(name, dns.TypeA), A: address.AsSlice()})
+			} else {
+				records = append(records, &dns.AAAA{Hdr: header(name, dns.TypeAAAA), AAAA: address.AsSlice()})
+			}
+		}
+	}
+	return records
+}

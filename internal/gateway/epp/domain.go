@@ -1,0 +1,105 @@
+package epp
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A domain is what the gateway keeps of a name that it owns or manages.
+type domain struct {
+	object
+	Name        string    `json:"name"`
+	Transferred time.Time `json:"transferred,omitzero"`
+	Registrant  string    `json:"registrant,omitempty"`
+	Contacts    []role    `json:"contacts,omitempty"`
+
+	// The ledger has the last word on these three. They are kept for the times when it cannot hold them: during a clientHold, for DS
+	// records while there is no server, and for a host that the domain itself does not use.
+	Servers []string        `json:"servers,omitempty"`
+	DS      []ds            `json:"ds,omitempty"`
+	Hosts   map[string]host `json:"hosts,omitempty"` // those that lie in the domain
+
+	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.
+	Code *record.PublicKey `json:"code,omitempty"`
+
+	// Owned is set if the name is the registrar's to give away, and not only to manage.
+	Owned bool `json:"owned,omitempty"`
+	// Version and Digest are those of the name's newest record that the gateway has taken account of.
+	Version uint64        `json:"version"`
+	Digest  record.Digest `json:"digest"`
+}
+
+// A role is a contact of a domain.
+type role struct {
+	Type string `json:"type"`
+	ID   string `json:"id"`
+}
+
+func (r role) String() string { return "the " + r.Type + " contact " + r.ID }
+
+// clone returns a copy whose maps can be changed. Slices are only ever replaced.
+func (d *domain) clone() *domain {
+	copied := *d
+	copied.Statuses, copied.Hosts = maps.Clone(d.Statuses), map[string]host{}
+	maps.Copy(copied.Hosts, d.Hosts)
+	return &copied
+}
+
+func (d *domain) contactIDs() []string {
+	ids := each(d.Contacts, func(r role) string { return r.ID })
+	if d.Registrant != "" {
+		ids = append(ids, d.Registrant)
+	}
+	return ids
+}
+
+// uses returns the keys that keep a domain's contacts and servers from being deleted. The domain may be nil.
+func (d *domain) uses() []key {
+	if d == nil {
+		return nil
+	}
+	return slices.Concat(
+		each(d.contactIDs(), func(id string) key { return contactUses.of(id, d.Name) }),
+		each(d.Servers, func(server string) key { return usesOfHost(server).of(d.Name) }))
+}
+
+// addUses stores the uses that d has and other lacks. Either may be nil.
+func (t *tx) addUses(d, other *domain) {
+	for _, use := range without(d.uses(), other.uses()) {
+		t.put(use, time.Now())
+	}
+}
+
+// dropUses removes the uses that d has and other lacks.
+func (t *tx) dropUses(d, other *domain) {
+	for _, use := range without(d.uses(), other.uses()) {
+		t.remove(use)
+	}
+}
+
+// firstUse returns a key under a prefix, or "" if there is none.
+func (t *tx) firstUse(prefix key) key {
+	for use := range t.under(prefix, "") {
+		return use
+	}
+	return ""
+}
+
+// setDomain stores a domain with its uses, or removes it if after is nil.
+func (t *tx) setDomain(name string, after *domain) {
+	before := get[domain](t, domains.of(name))
+	t.dropUses(before, after)
+	if t.addUses(after, before); after == nil {
+		t.remove(domains.of(name))
+	} else {
+		t.put(domains.of(name), after)
+	}
+}
+
+// without returns a copy of items that has none of the others.
+func without[T comparable](items, others []T) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return slices.Contains(others, item) })
+}

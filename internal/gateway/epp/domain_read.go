@@ -1,0 +1,154 @@
+package epp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// canonicalDomain insists on the suffix, which record.Canonical would add.
+func canonicalDomain(typed string) (string, error) {
+	if !isInArk(strings.ToLower(strings.TrimSuffix(typed, "."))) {
+		return "", errors.New("it does not end in .ark")
+	}
+	name, err := record.Canonical(typed)
+	if handover.IsPlan(name) {
+		return "", errors.New("names of this form hold the records of other names")
+	}
+	return name, err
+}
+
+func (f *field) domainName() string {
+	name, err := canonicalDomain(f.text(1, 255))
+	if f.present && err != nil {
+		f.reject(badValue, "%q is not a domain that can be had here: %v", f.token(), err)
+	}
+	return name
+}
+
+func (c *command) checkDomains() (*reply, error) {
+	asked, err := c.toCheck("name", 1, 255)
+	if err != nil {
+		return nil, err
+	}
+	reasons := make([]string, len(asked))
+	var names []string
+	var places []int
+	for i, typed := range asked {
+		if name, err := canonicalDomain(typed); err != nil {
+			reasons[i] = "Not a valid .ark name"
+		} else {
+			names, places = append(names, name), append(places, i)
+		}
+	}
+	free, errs := c.cfg.Client.Available(c.ctx, names)
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("the registry cannot be read: %w", err)
+	}
+	for i, place := range places {
+		if !free[i] {
+			reasons[place] = "In use"
+		}
+	}
+	return checked("domain", "name", asked, reasons), nil
+}
+
+func (c *command) showDomain() (*reply, error) {
+	named := c.object.one("name")
+	name, hosts := named.domainName(), named.choice("hosts", "all", "all", "del", "sub", "none")
+	code, _ := readAuthInfo(c.object)
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	if w, err := fetch[write](c.store, writes.of(name)); err != nil {
+		return nil, err
+	} else if w != nil && w.Change.Verb == owner.Claim {
+		return c.domainInfo(w.After, c.account.ID, hosts, statusNode("pendingCreate", "")), nil
+	}
+	v, err := c.look(c.ctx, name)
+	if err != nil {
+		return nil, err
+	} else if v.record().Free() {
+		return nil, v.refuseStranger()
+	}
+	if code != "" {
+		if _, err := c.codeKey(v, code); err != nil {
+			return nil, err
+		}
+	}
+	if v.domain == nil {
+		records, err := c.includes.Records(c.ctx, v.record())
+		public := (&domain{Name: name}).clone()
+		public.learn(records)
+		return c.domainInfo(public, idOf(v.record().Owner), hosts), err
+	}
+	return c.domainInfo(v.domain, c.account.ID, hosts, v.serverStatuses()...), nil
+}
+
+// serverStatuses says what the registrar cannot do to a name of its customer's own.
+func (v *view) serverStatuses() (statuses []*node) {
+	if !v.domain.Owned {
+		statuses = append(statuses, statusNode("serverTransferProhibited", "Only the customer's own key can transfer this name."))
+	}
+	if v.plan != nil {
+		if _, err := zone.Merge(v.name, v.record().Data, v.plan.Record.Data); err != nil {
+			statuses = append(statuses, statusNode("serverHold", "The customer's own records are served in place of some of these."))
+		}
+	}
+	return statuses
+}
+
+// domainInfo has no <exDate>, since names do not expire.
+func (c *command) domainInfo(d *domain, registrar, hosts string, statuses ...*node) *reply {
+	if len(d.Servers) == 0 {
+		statuses = append(statuses, statusNode("inactive", ""))
+	}
+	data := element("domain:infData", leaf("name", d.Name), roidNode(domains.of(d.Name))).add(d.statusNodes(false, statuses...)...)
+	data.add(optional("registrant", d.Registrant))
+	data.add(each(d.Contacts, func(r role) *node { return leaf("contact", r.ID).with("type", r.Type) })...)
+	if hosts == "all" || hosts == "del" {
+		data.add(wrapping("ns", each(d.Servers, func(server string) *node {
+			if c.uses(hostSpace) {
+				return leaf("hostObj", server)
+			}
+			return element("hostAttr", leaf("hostName", server)).add(d.Hosts[server].addressNodes("hostAddr")...)
+		})...))
+	}
+	if (hosts == "all" || hosts == "sub") && c.uses(hostSpace) {
+		data.add(each(slices.Sorted(maps.Keys(d.Hosts)), func(name string) *node { return leaf("host", name) })...)
+	}
+	data.add(d.historyNodes(registrar)...).add(date("trDate", d.Transferred))
+	if d.Code != nil { // An empty password says that a code is set (RFC 9154, section 5.3).
+		data.add(element("authInfo", element("pw")))
+	}
+	r := done(data)
+	if c.uses(secDNSSpace) {
+		r.extension = wrapping("secDNS:infData", each(d.DS, ds.node)...)
+	}
+	return r
+}
+
+// renewDomain succeeds, so that software which renews by the calendar raises no alarm, and says that there was nothing to do.
+func (c *command) renewDomain() (*reply, error) {
+	name := c.object.one("name").domainName()
+	c.object.ignore("curExpDate", "period")
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	v, err := c.look(c.ctx, name)
+	if err != nil {
+		return nil, err
+	} else if err := v.refuseStranger(); err != nil {
+		return nil, err
+	}
+	r := &reply{Code: completed, Detail: ".ark names do not expire, so nothing was changed", Data: element("domain:renData", leaf("name", name))}
+	return r, v.domain.unless(clientRenewProhibited)
+}

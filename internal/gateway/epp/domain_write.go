@@ -1,0 +1,203 @@
+package epp
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// A server is a name server as a command gives it: a <hostObj>, which must exist, or a <hostAttr>, which brings its own addresses.
+type server struct {
+	name      string
+	isObject  bool
+	addresses []netip.Addr
+}
+
+// parts are what a create gives a domain, or what an update adds or removes.
+type parts struct {
+	servers  []server
+	contacts []role
+	ds       []ds
+}
+
+func readParts(f, secDNS *field) parts {
+	p := parts{ds: readDS(secDNS)}
+	for _, h := range f.maybe("ns").all("hostObj") {
+		p.servers = append(p.servers, server{name: h.hostName(), isObject: true})
+	}
+	for _, h := range f.maybe("ns").all("hostAttr") {
+		p.servers = append(p.servers, server{name: h.one("hostName").hostName(), addresses: each(h.all("hostAddr"), (*field).address)})
+	}
+	p.contacts = each(f.all("contact"), func(f *field) role { return role{f.choice("type", "", "admin", "billing", "tech"), f.contactID()} })
+	return p
+}
+
+func (p parts) serverNames() []string {
+	return each(p.servers, func(s server) string { return s.name })
+}
+
+// edit removes some parts from the domain, and then adds others.
+func (d *domain) edit(removed, added parts, now time.Time) (err error) {
+	if d.Servers, err = edited(d.Servers, removed.serverNames(), added.serverNames()); err != nil {
+		return err
+	}
+	if d.Contacts, err = edited(d.Contacts, removed.contacts, added.contacts); err != nil {
+		return err
+	}
+	if d.DS, err = edited(d.DS, removed.ds, added.ds); err != nil {
+		return err
+	}
+	for _, s := range removed.servers {
+		if !s.isObject { // Software that knows no host objects has no other way to delete one.
+			delete(d.Hosts, s.name)
+		}
+	}
+	for _, s := range added.servers {
+		if len(s.addresses) == 0 {
+			continue
+		} else if parentOf(s.name) != d.Name {
+			return errNoGlue(s.name)
+		}
+		h := d.Hosts[s.name]
+		h.Created = cmp.Or(h.Created, now)
+		h.Addresses, err = edited(nil, nil, s.addresses)
+		if err := cmp.Or(err, h.unless(clientUpdateProhibited)); err != nil {
+			return err
+		}
+		d.Hosts[s.name] = h
+	}
+	return nil
+}
+
+// references returns a write's check that a domain's contacts and its added servers exist, and are not being deleted.
+func (d *domain) references(added parts) func(*tx) error {
+	return func(t *tx) error {
+		for _, id := range d.contactIDs() {
+			if _, err := t.contact(id); err != nil {
+				return err
+			}
+		}
+		for _, s := range added.servers {
+			if s.isObject && t.host(s.name) == nil {
+				return noSuchHost(s.name)
+			}
+			if w := get[write](t, writes.of(parentOf(s.name))); w != nil && w.removes(s.name) {
+				return refuse(statusProhibits, "%s is being deleted", s.name)
+			}
+		}
+		return nil
+	}
+}
+
+// removes reports whether a host in the write's domain will be gone afterwards.
+func (w *write) removes(host string) bool {
+	if w.After == nil {
+		return true
+	}
+	_, stays := w.After.Hosts[host]
+	return w.Host == host && !stays
+}
+
+func (c *command) createDomain() (*reply, error) {
+	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"))
+	registrant := c.object.maybe("registrant").text(0, 16)
+	code, _ := readAuthInfo(c.object)
+	c.object.ignore("period")
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	r := &reply{Code: completed, Detail: ".ark names do not expire", Data: element("domain:creData", leaf("name", name), date("crDate", c.now))}
+	// Software from before RFC 9154 must send some password with every create. As a transfer code, a weak one would give the name away.
+	if err := handover.CheckCode(code); code != "" && err != nil {
+		code, r.Detail = "", r.Detail+". The domain has no transfer code, since "+err.Error()
+	}
+	return c.write(name, func(v *view) (*write, error) {
+		if v.record().Held() {
+			return nil, errTaken(name)
+		}
+		d := &domain{object: object{Created: c.now}, Name: name, Registrant: registrant, Hosts: map[string]host{}, Owned: true}
+		if err := cmp.Or(d.edit(parts{}, added, c.now), c.setCode(d, code)); err != nil {
+			return nil, err
+		}
+		data, err := c.dataFor(d, &domain{Name: name}, nil)
+		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data}
+		return &write{Change: claim, After: d, Reply: r, admit: d.references(added)}, err
+	})
+}
+
+func (c *command) updateDomain() (*reply, error) {
+	name, secDNS := c.object.one("name").domainName(), c.extension.maybeIn(secDNSSpace, "update")
+	add, rem, chg := c.object.maybe("add"), c.object.maybe("rem"), c.object.maybe("chg")
+	added, removed, statuses := readParts(add, secDNS.maybe("add")), readParts(rem, secDNS.maybe("rem")), readStatusEdit(add, rem, domainStatuses)
+	readDS(secDNS.maybe("chg"))
+	allDS := secDNS.maybe("rem").maybe("all")
+	if allDS.present && !slices.Contains(booleans, allDS.token()) {
+		allDS.reject(badValue, "must be true or false")
+	}
+	registrant := chg.maybe("registrant")
+	newRegistrant := registrant.text(0, 16)
+	code, changesCode := readAuthInfo(chg)
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	return c.write(name, func(v *view) (*write, error) {
+		if err := v.refuseStranger(); err != nil {
+			return nil, err
+		}
+		d := v.domain.clone()
+		if isTrue(allDS.token()) {
+			d.DS = nil
+		}
+		if registrant.present {
+			d.Registrant = newRegistrant
+		}
+		if err := cmp.Or(d.update(statuses, c.now), d.edit(removed, added, c.now)); err != nil {
+			return nil, err
+		}
+		if !d.Owned && (code != "" || d.has(clientTransferProhibited)) {
+			return nil, refuse(notAuthorized, "only the customer's own key can allow or prohibit a transfer of %s", name)
+		}
+		if changesCode {
+			if err := c.setCode(d, code); err != nil {
+				return nil, err
+			}
+		}
+		change, err := c.changeFor(v, d)
+		return &write{Change: change, After: d, Reply: done(nil), admit: d.references(added)}, err
+	})
+}
+
+// deleteDomain releases a name of the registrar's. Of a customer's own name it releases the plan, which ends the registrar's service.
+func (c *command) deleteDomain() (*reply, error) {
+	name := c.object.one("name").domainName()
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	return c.write(name, func(v *view) (*write, error) {
+		if err := v.refuseStranger(); err != nil {
+			return nil, err
+		}
+		released, r := v.found, &reply{Code: completed, Detail: "there is no grace period, so anybody can claim the name"}
+		if !v.domain.Owned {
+			released, r.Detail = v.plan, "the name servers are gone, and the customer keeps the name"
+		}
+		if released == nil {
+			return nil, refuse(notAuthorized, "%s has other owners too", name)
+		}
+		// Whoever claimed the name next could answer for every domain that has a name server in it.
+		admit := func(t *tx) error {
+			for use := range t.under(hostUses.of(name), "") {
+				if use.lastWord() != name {
+					return refuse(associationProhibits, "%s has a name server in %s", use.lastWord(), name)
+				}
+			}
+			return nil
+		}
+		return &write{Change: changeAfter(released, owner.Release, record.Owner{}, nil), Reply: r, admit: admit}, v.domain.unless(clientDeleteProhibited)
+	})
+}

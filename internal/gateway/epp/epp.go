@@ -1,0 +1,162 @@
+// Package epp is the gateway through which one registrar's software manages names: EPP (RFC 5730 to 5734), with DS records (RFC 5910) and
+// transfer codes (RFC 9154). It holds the registrar's key, and turns commands into changes for package owner. docs/registrars.md is its
+// manual, and journal/epp.md gives the reasons for its design.
+//
+// The ledger says who has a name and what the name publishes, so every command on a domain but a create begins with a fresh lookup. The
+// gateway's own store adds what the ledger must not or cannot hold: contacts, hosts that are not in use, statuses, dates and messages.
+//
+// A command passes through session.go and parse.go to the handler that command.go names. A handler that changes a domain returns a write,
+// which write.go makes take effect in both places or in neither.
+package epp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/namefiles"
+	"github.com/ark-registry/ark/record"
+)
+
+// DefaultSessions is enough for 1,000 creates a second when each takes two seconds, since a session carries one command at a time.
+const DefaultSessions = 2000
+
+// Config describes a gateway. Only Sessions and Metrics may be left out.
+type Config struct {
+	Client *client.Client
+	Key    record.Signer // owns the registrar's names
+	Dir    string        // has been prepared by Init
+
+	Certificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+	Sessions    int           // how many may be logged in at once
+	Timeout     time.Duration // how long a command waits for the registry
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// A Server is a gateway with its directory open.
+type Server struct {
+	cfg      Config
+	lock     *disk.Dir
+	account  *account
+	clients  *x509.CertPool
+	store    *store
+	writer   *owner.Writer
+	includes *zone.Reader
+
+	// life ends when the server stops. A write lasts as long, and so outlives the command that began it.
+	life  context.Context
+	tasks sync.WaitGroup
+
+	sessions, writes *semaphore.Weighted
+	strangers        *rate.Limiter // of lines in the log that anybody can cause
+	metrics
+}
+
+// Open locks a gateway's directory, and opens its stores. The caller must Close the Server.
+func Open(cfg Config) (_ *Server, err error) {
+	cfg.Sessions = cmp.Or(cfg.Sessions, DefaultSessions)
+	s := &Server{
+		cfg: cfg, includes: zone.NewReader(cfg.Client), strangers: rate.NewLimiter(1, 20),
+		sessions: semaphore.NewWeighted(int64(cfg.Sessions)), writes: semaphore.NewWeighted(int64(cfg.Sessions + maxLateWrites)),
+	}
+	if s.account, err = readAccount(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if s.clients, err = readClients(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if s.lock, err = disk.OpenDir(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if s.store, err = openStore(filepath.Join(cfg.Dir, "objects"), s.registry()); err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	// Every record leaves through this Registry, so it alone decides over which connections a claim reaches the operators.
+	s.writer = &owner.Writer{Registry: cfg.Client, Store: namefiles.New(filepath.Join(cfg.Dir, "records"), namefiles.Packed), Limit: s.limit}
+	s.metrics = newMetrics(cfg.Metrics)
+	return s, nil
+}
+
+// Close must not be called while Serve runs.
+func (s *Server) Close() error {
+	s.writer.Store.Close()
+	return errors.Join(s.store.db.Close(), s.lock.Close())
+}
+
+// Serve resumes the writes that the last run left unfinished, and takes sessions until ctx ends. It can be called once.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer s.tasks.Wait()
+	defer stop()
+	defer listener.Close()
+	s.life = ctx
+	if err := s.resumeWrites(); err != nil {
+		return err
+	}
+	s.tasks.Go(s.follow)
+
+	// The gate counts only connections that have not logged in. A registrar opens all its sessions at once, and often from one address.
+	limits := admit.Default()
+	limits.Connections, limits.ConnectionsPerSource, limits.Requests = 2*DefaultSessions, DefaultSessions, 25*DefaultSessions
+	config := &tls.Config{GetCertificate: s.cfg.Certificate, ClientCAs: s.clients, ClientAuth: tls.RequireAndVerifyClientCert}
+	admit.NewGate(limits).Serve(ctx, listener, func(conn *admit.Conn) {
+		(&session{Server: s, admitted: conn, conn: tls.Server(conn, config)}).run()
+	})
+	return nil
+}
+
+// Check returns an error if the registry gives no fresh answers, so that most commands would fail.
+func (s *Server) Check(ctx context.Context) error {
+	_, err := s.cfg.Client.Lookup(ctx, record.RosterName)
+	return err
+}
+
+func (s *Server) registry() record.Digest { return s.cfg.Client.Verifier().ID() }
+
+func (s *Server) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.cfg.Timeout)
+}
+
+// rest waits for a second, and reports whether the server still runs.
+func (s *Server) rest() bool {
+	select {
+	case <-time.After(time.Second):
+		return true
+	case <-s.life.Done():
+		return false
+	}
+}
+
+type metrics struct {
+	replies              *prometheus.CounterVec
+	loggedIn, unfinished prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	m := metrics{
+		replies:    prometheus.NewCounterVec(prometheus.CounterOpts{Name: "ark_epp_replies_total", Help: "EPP commands that have been answered, by result code."}, []string{"code"}),
+		loggedIn:   prometheus.NewGauge(prometheus.GaugeOpts{Name: "ark_epp_sessions", Help: "EPP sessions that are logged in."}),
+		unfinished: prometheus.NewGauge(prometheus.GaugeOpts{Name: "ark_epp_unfinished_writes", Help: "Writes that wait for their outcome from the registry."}),
+	}
+	if registerer != nil {
+		registerer.MustRegister(m.replies, m.loggedIn, m.unfinished)
+	}
+	return m
+}

@@ -1,0 +1,260 @@
+package epp
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/idna"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// A host is a name server (RFC 5732). Only one that lies in a domain of the gateway's can have addresses, and it is stored in that domain.
+type host struct {
+	object
+	Addresses []netip.Addr `json:"addresses,omitempty"`
+}
+
+// maxHosts bounds the hosts that lie in one domain.
+const maxHosts = 100
+
+var (
+	hostProfile = idna.New(idna.MapForLookup(), idna.BidiRule(), idna.VerifyDNSLength(true))
+	hostShape   = regexp.MustCompile(`^([a-z0-9-]+\.)+[a-z][a-z0-9-]*$`)
+)
+
+// canonicalHost returns a host's name in lower-case ASCII, with no final dot.
+func canonicalHost(typed string) (string, error) {
+	name, err := hostProfile.ToASCII(strings.TrimSuffix(typed, "."))
+	if err != nil || !hostShape.MatchString(name) || isInArk(name) && !record.WellSpelt(parentOf(name)) {
+		return "", errors.New("is not the full name of a host")
+	}
+	return name, nil
+}
+
+func (f *field) hostName() string {
+	name, err := canonicalHost(f.text(1, 255))
+	if f.present && err != nil {
+		f.reject(badValue, "%q %v", f.token(), err)
+	}
+	return name
+}
+
+// parentOf returns the last two labels of a host's name.
+func parentOf(host string) string { return zone.Registered(host + ".") }
+
+func isInArk(host string) bool { return strings.HasSuffix(host, record.Suffix) }
+
+func (f *field) address() netip.Addr {
+	address, err := netip.ParseAddr(f.token())
+	if version := f.choice("ip", ipVersion(address), "v4", "v6"); err != nil || address.Zone() != "" || address.Is4In6() || version != ipVersion(address) {
+		f.reject(badValue, "%q is not an IP address of the version that it is marked with", f.token())
+	}
+	return address
+}
+
+func ipVersion(address netip.Addr) string {
+	if address.Is6() {
+		return "v6"
+	}
+	return "v4"
+}
+
+func (h host) addressNodes(tag string) []*node {
+	return each(h.Addresses, func(a netip.Addr) *node { return leaf(tag, a.String()).with("ip", ipVersion(a)) })
+}
+
+func usesOfHost(name string) key { return hostUses.of(parentOf(name), name) }
+
+// host returns nil if there is no such host. One that was never created exists for as long as a domain uses it, since domains also get
+// their servers by <hostAttr>, and bring them along from other registrars.
+func (t *tx) host(name string) *host {
+	if parent := get[domain](t, domains.of(parentOf(name))); parent != nil {
+		if h, found := parent.Hosts[name]; found {
+			return &h
+		}
+	}
+	if h := get[host](t, hosts.of(name)); h != nil {
+		return h
+	}
+	if use := t.firstUse(usesOfHost(name)); use != "" {
+		return &host{object: object{Created: *cmp.Or(get[time.Time](t, use), new(time.Time))}}
+	}
+	return nil
+}
+
+func noSuchHost(name string) error { return refuse(noSuchObject, "there is no host %s", name) }
+
+func (c *command) checkHosts() (*reply, error) {
+	asked, err := c.toCheck("name", 1, 255)
+	if err != nil {
+		return nil, err
+	}
+	reasons := make([]string, len(asked))
+	err = c.store.do(func(t *tx) error {
+		for i, typed := range asked {
+			if name, err := canonicalHost(typed); err != nil {
+				reasons[i] = "Not a valid host name"
+			} else if t.host(name) != nil {
+				reasons[i] = "In use"
+			}
+		}
+		return nil
+	})
+	return checked("host", "name", asked, reasons), err
+}
+
+func (c *command) showHost() (*reply, error) {
+	name := c.object.one("name").hostName()
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	if isInArk(name) { // The addresses are the ledger's.
+		if _, err := c.look(c.ctx, parentOf(name)); err != nil {
+			return nil, err
+		}
+	}
+	data := element("host:infData", leaf("name", name), roidNode(hosts.of(name)))
+	return done(data), c.store.do(func(t *tx) error {
+		h := t.host(name)
+		if h == nil {
+			return noSuchHost(name)
+		}
+		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "")...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID)...)
+		return nil
+	})
+}
+
+func (c *command) createHost() (*reply, error) {
+	name, addresses := c.object.one("name").hostName(), each(c.object.all("addr"), (*field).address)
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	r := done(element("host:creData", leaf("name", name), date("crDate", c.now)))
+	return c.changeHost(r, hostChange{to: name, edit: func(h *host) (err error) {
+		h.Created = c.now
+		h.Addresses, err = edited(nil, nil, addresses)
+		return err
+	}})
+}
+
+func (c *command) updateHost() (*reply, error) {
+	name, newName := c.object.one("name").hostName(), c.object.maybe("chg").maybe("name").hostName()
+	add, rem := c.object.maybe("add"), c.object.maybe("rem")
+	added, removed, statuses := each(add.all("addr"), (*field).address), each(rem.all("addr"), (*field).address), readStatusEdit(add, rem, hostStatuses)
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	newName = cmp.Or(newName, name)
+	if (isInArk(name) || isInArk(newName)) && parentOf(name) != parentOf(newName) {
+		return nil, refuse(againstPolicy, "a host cannot be renamed into or out of a .ark name: create %s instead", newName)
+	}
+	return c.changeHost(done(nil), hostChange{from: name, to: newName, edit: func(h *host) (err error) {
+		if err := h.update(statuses, c.now); err != nil {
+			return err
+		}
+		h.Addresses, err = edited(h.Addresses, removed, added)
+		return err
+	}})
+}
+
+func (c *command) deleteHost() (*reply, error) {
+	name := c.object.one("name").hostName()
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	return c.changeHost(done(nil), hostChange{from: name, edit: func(h *host) error { return h.unless(clientDeleteProhibited) }})
+}
+
+// A hostChange makes the host that is called from into one that is called to. A create has no from, and a delete has no to.
+type hostChange struct {
+	from, to string
+	edit     func(*host) error
+}
+
+// apply returns what the host becomes, for the caller to store.
+func (ch hostChange) apply(t *tx) (*host, error) {
+	h := new(host)
+	if ch.from != "" {
+		if h = t.host(ch.from); h == nil {
+			return nil, noSuchHost(ch.from)
+		}
+	}
+	if ch.to != "" && ch.to != ch.from && t.host(ch.to) != nil {
+		return nil, refuse(objectExists, "there is a host %s already", ch.to)
+	}
+	return h, ch.edit(h)
+}
+
+// vacate gives up the old name of a host that is deleted or renamed. Each domain has a record of its own, and no write can change
+// several at once, so a host that is in use cannot be renamed.
+func (ch hostChange) vacate(t *tx) error {
+	if ch.from == "" || ch.from == ch.to {
+		return nil
+	}
+	if use := t.firstUse(usesOfHost(ch.from)); use != "" {
+		return refuse(associationProhibits, "%s is a name server of %s: give each such domain another first", ch.from, use.lastWord())
+	}
+	t.remove(hosts.of(ch.from))
+	return nil
+}
+
+// errForeignHost means that a host lies in no domain of the gateway's.
+var errForeignHost = errors.New("the host is another's")
+
+func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
+	name := cmp.Or(ch.from, ch.to)
+	if isInArk(name) {
+		r, err := c.write(parentOf(name), func(v *view) (*write, error) { return c.changeOwnHost(v, r, ch) })
+		if err != errForeignHost {
+			return r, err
+		}
+	}
+	return c.changeLocally(hosts.of(name), r, func(t *tx) error {
+		h, err := ch.apply(t)
+		switch {
+		case err != nil:
+			return err
+		case len(h.Addresses) > 0:
+			return errNoGlue(name)
+		case ch.to != "":
+			t.put(hosts.of(ch.to), h)
+		}
+		if ch.to != name {
+			t.remove(receipts + hosts.of(ch.to))
+		}
+		return ch.vacate(t)
+	})
+}
+
+func errNoGlue(host string) error {
+	return refuse(againstPolicy, "%s can be given addresses only in %s", host, parentOf(host))
+}
+
+// changeOwnHost is a write to the domain that the host lies in, whose record may hold its addresses.
+func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error) {
+	if v.record().Free() && ch.from == "" {
+		return nil, v.refuseStranger()
+	} else if v.domain == nil {
+		return nil, errForeignHost
+	}
+	var h *host
+	if err := c.store.do(func(t *tx) (err error) { h, err = ch.apply(t); return err }); err != nil {
+		return nil, err
+	}
+	after := v.domain.clone()
+	if delete(after.Hosts, ch.from); ch.to != "" {
+		after.Hosts[ch.to] = *h
+	}
+	if ch.from != ch.to && slices.Contains(after.Servers, ch.from) { // The records would be refused, for a reason that is less clear.
+		return nil, c.store.do(ch.vacate)
+	}
+	change, err := c.changeFor(v, after)
+	return &write{Change: change, After: after, Reply: r, Host: cmp.Or(ch.from, ch.to), admit: ch.vacate}, err
+}

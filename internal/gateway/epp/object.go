@@ -1,0 +1,106 @@
+package epp
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	clientHold               = "clientHold"
+	clientDeleteProhibited   = "clientDeleteProhibited"
+	clientRenewProhibited    = "clientRenewProhibited"
+	clientTransferProhibited = "clientTransferProhibited"
+	clientUpdateProhibited   = "clientUpdateProhibited"
+)
+
+// The statuses that a client may set on each kind of object.
+var (
+	hostStatuses    = []string{clientDeleteProhibited, clientUpdateProhibited}
+	contactStatuses = []string{clientDeleteProhibited, clientTransferProhibited, clientUpdateProhibited}
+	domainStatuses  = []string{clientDeleteProhibited, clientHold, clientRenewProhibited, clientTransferProhibited, clientUpdateProhibited}
+)
+
+// An object is what domains, hosts and contacts have in common. Its dates are those of commands at this gateway.
+type object struct {
+	Created  time.Time         `json:"created,omitzero"`
+	Updated  time.Time         `json:"updated,omitzero"`
+	Statuses map[string]string `json:"statuses,omitempty"` // with the client's reason for each
+}
+
+func (o *object) has(status string) bool {
+	_, found := o.Statuses[status]
+	return found
+}
+
+// unless refuses a command if the object has a status.
+func (o *object) unless(status string) error {
+	if o.has(status) {
+		return refuse(statusProhibits, "remove the status %s first", status)
+	}
+	return nil
+}
+
+// statusNodes lists the client's statuses after some of the server's. "ok" may stand beside "linked" alone.
+func (o *object) statusNodes(isLinked bool, servers ...*node) []*node {
+	list := element("", servers...)
+	for _, status := range slices.Sorted(maps.Keys(o.Statuses)) {
+		list.add(statusNode(status, o.Statuses[status]))
+	}
+	if len(list.Children) == 0 {
+		list.add(statusNode("ok", ""))
+	}
+	if isLinked {
+		list.add(statusNode("linked", ""))
+	}
+	return list.Children
+}
+
+func statusNode(status, reason string) *node { return leaf("status", reason).with("s", status) }
+
+// historyNodes says who has the object, and who has created and updated it when.
+func (o *object) historyNodes(registrar string) []*node {
+	nodes := []*node{leaf("clID", registrar)}
+	if !o.Created.IsZero() {
+		nodes = append(nodes, leaf("crID", registrar), date("crDate", o.Created))
+	}
+	if !o.Updated.IsZero() {
+		nodes = append(nodes, leaf("upID", registrar), date("upDate", o.Updated))
+	}
+	return nodes
+}
+
+// roidNode gives an object's repository id. It follows from the name alone, so every gateway gives a domain the same one.
+func roidNode(k key) *node { return leaf("roid", fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k)))) }
+
+// A statusEdit is the part of an update that every kind of object has.
+type statusEdit struct{ added, removed map[string]string }
+
+func readStatusEdit(add, rem *field, allowed []string) statusEdit {
+	read := func(parent *field) map[string]string {
+		statuses := map[string]string{}
+		for _, f := range parent.all("status") {
+			statuses[f.choice("s", "", allowed...)] = f.text(0, 255)
+		}
+		return statuses
+	}
+	return statusEdit{read(add), read(rem)}
+}
+
+// update begins an update of the object, unless its status forbids that. It leaves the old map of statuses as it is.
+func (o *object) update(edit statusEdit, now time.Time) error {
+	statuses := map[string]string{}
+	for status, reason := range o.Statuses {
+		if _, goes := edit.removed[status]; !goes {
+			statuses[status] = reason
+		}
+	}
+	o.Statuses, o.Updated = statuses, now
+	if err := o.unless(clientUpdateProhibited); err != nil {
+		return err
+	}
+	maps.Copy(statuses, edit.added)
+	return nil
+}

@@ -1,0 +1,194 @@
+package epp
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
+)
+
+// A key is the name of a table and some words, each of which ends in a zero byte, which XML cannot carry. Values are JSON.
+type key string
+
+func (k key) of(words ...string) key { return k + key(strings.Join(words, "\x00")) + "\x00" }
+
+// The tables, with the words of their keys and the types of their values.
+const (
+	domains     key = "domain\x00"      // name: domain
+	hosts       key = "host\x00"        // name: host, unless it lies in a domain of the gateway's, which then holds it
+	contacts    key = "contact\x00"     // id: contact
+	hostUses    key = "host-use\x00"    // the host's domain, the host, a domain that it serves: since when
+	contactUses key = "contact-use\x00" // id, a domain that names it: since when
+	transfers   key = "transfer\x00"    // name: its last transfer
+	writes      key = "write\x00"       // name: its unfinished write
+	receipts    key = "receipt\x00"     // the key of an object: receipt
+	messages    key = "message\x00"     // number: message
+
+	labelKey  key = "label"
+	queueKey  key = "queue"
+	cursorKey key = "cursor"
+)
+
+const storeFormat = "ark/epp-objects/1"
+
+// A label says what a store is for.
+type label struct {
+	Format   string        `json:"format"`
+	Registry record.Digest `json:"registry"`
+}
+
+// A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with
+// one flush. A crash loses only the last transactions, and nothing leaves the process before those that it rests on have been synced.
+type store struct {
+	db                *pebble.DB
+	mu                sync.Mutex
+	committed, synced atomic.Uint64 // counts of transactions
+}
+
+// quietLogger drops Pebble's notes. It keeps the Fatalf that ends the process, since a gateway whose log has failed must not answer.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func openStore(dir string, registry record.Digest) (*store, error) {
+	if err := files.MakeDir(dir); err != nil { // Pebble would let other users read the contacts.
+		return nil, err
+	}
+	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, CacheSize: 128 << 20, Logger: quietLogger{pebble.DefaultLogger}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most reads are of keys that are not there.
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	s, wanted := &store{db: db}, label{storeFormat, registry}
+	err = s.do(func(t *tx) error {
+		if found := get[label](t, labelKey); found != nil && *found != wanted {
+			return fmt.Errorf("%s is in the format %q for registry %v, and not in %q for %v", dir, found.Format, found.Registry, storeFormat, registry)
+		}
+		t.put(labelKey, wanted)
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+// do runs a transaction. It takes effect unless work returns an error, or the store has failed during it.
+func (s *store) do(work func(*tx) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := &tx{batch: s.db.NewIndexedBatch()}
+	defer t.batch.Close()
+	if err := work(t); t.err != nil || err != nil || t.batch.Empty() {
+		return cmp.Or(t.err, err)
+	}
+	defer s.committed.Add(1)
+	return t.batch.Commit(pebble.NoSync)
+}
+
+// sync makes every transaction that has ended outlast a power cut.
+func (s *store) sync() error {
+	committed := s.committed.Load()
+	if s.synced.Load() >= committed {
+		return nil
+	}
+	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	s.synced.Store(committed) // A race may store a count that is too low, which costs only one more flush.
+	return nil
+}
+
+// A tx is a transaction. After a failure of the store its reads find nothing, and store.do returns that failure in place of any other.
+type tx struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (t *tx) note(err error) { t.err = cmp.Or(t.err, err) }
+
+// get returns nil if the key is not there.
+func get[T any](t *tx, k key) *T {
+	text, closer, err := t.batch.Get([]byte(k))
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			t.note(err)
+		}
+		return nil
+	}
+	defer closer.Close()
+	value := new(T)
+	t.note(json.Unmarshal(text, value))
+	return value
+}
+
+// fetch is get in a transaction of its own.
+func fetch[T any](s *store, k key) (value *T, err error) {
+	err = s.do(func(t *tx) error { value = get[T](t, k); return nil })
+	return value, err
+}
+
+func (t *tx) put(k key, value any) {
+	text, err := json.Marshal(value)
+	t.note(cmp.Or(err, t.batch.Set([]byte(k), text, nil)))
+}
+
+func (t *tx) remove(k key) { t.note(t.batch.Delete([]byte(k), nil)) }
+
+// under yields, in order, the keys that begin with a prefix and come after another key, which may be empty.
+func (t *tx) under(prefix, after key) iter.Seq[key] {
+	return func(yield func(key) bool) {
+		it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(max(prefix, after+"\x00")), UpperBound: []byte(prefix + "\xff")})
+		if t.note(err); err != nil {
+			return
+		}
+		for it.First(); it.Valid() && yield(key(it.Key())); it.Next() {
+		}
+		t.note(it.Close())
+	}
+}
+
+// lastWord returns the word that a key ends in.
+func (k key) lastWord() string {
+	words := strings.Split(string(k), "\x00")
+	return words[len(words)-2]
+}
+
+// A receipt is the last command that changed an object, with its reply. A client that has lost a reply sends the command again, and gets
+// the same reply. Older commands are not remembered, since some software uses one clTRID for everything, and may mean to make a change anew.
+type receipt struct {
+	Fingerprint record.Digest `json:"fingerprint"`
+	Reply       *reply        `json:"reply"`
+}
+
+// repeated returns the reply that the command has had already, or nil.
+func (c *command) repeated(t *tx, object key) *reply {
+	if last := get[receipt](t, receipts+object); last != nil && !c.fingerprint.IsZero() && last.Fingerprint == c.fingerprint {
+		return last.Reply
+	}
+	return nil
+}
+
+// changeLocally makes a change that the ledger has no part in, unless the command has made it already.
+func (c *command) changeLocally(object key, r *reply, change func(*tx) error) (*reply, error) {
+	err := c.store.do(func(t *tx) error {
+		if earlier := c.repeated(t, object); earlier != nil {
+			r = earlier
+			return nil
+		}
+		t.put(receipts+object, receipt{c.fingerprint, r})
+		return change(t)
+	})
+	return r, err
+}

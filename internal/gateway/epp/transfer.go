@@ -1,0 +1,122 @@
+package epp
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// A transfer is a move of a name to or from this gateway. It takes effect at once, so there is nothing to approve, reject or cancel.
+type transfer struct {
+	Name string    `json:"name"`
+	From string    `json:"from"`
+	To   string    `json:"to"`
+	At   time.Time `json:"at"`
+}
+
+func (t transfer) node() *node { return t.nodeAs("serverApproved") }
+
+func (t transfer) nodeAs(status string) *node {
+	return element("domain:trnData", leaf("name", t.Name), leaf("trStatus", status),
+		leaf("reID", t.To), date("reDate", t.At), leaf("acID", t.From), date("acDate", t.At))
+}
+
+// readAuthInfo returns the password in a field's <authInfo>. It is empty for a <null>.
+func readAuthInfo(parent *field) (code string, given bool) {
+	f := parent.maybe("authInfo")
+	if ext := f.maybe("ext"); ext.present {
+		ext.reject(unimplementedOption, "is not taken: give <pw>")
+	}
+	f.ignore("null")
+	f.maybe("pw").text(0, 255)
+	return strings.TrimSpace(string(f.maybe("pw").content)), f.present
+}
+
+// setCode gives a domain a transfer code, or none if it is empty.
+func (c *command) setCode(d *domain, code string) error {
+	if d.Code = nil; code == "" {
+		return nil
+	}
+	if err := handover.CheckCode(code); err != nil {
+		return refuse(badAuthInfo, "%v", err)
+	}
+	key, err := handover.CodeKey(c.registry(), d.Name, code)
+	d.Code = new(key.Public())
+	return err
+}
+
+// codeKey returns the key of a name's transfer code, if that is the code.
+func (c *command) codeKey(v *view, code string) (record.PrivateKey, error) {
+	key, err := handover.CodeKey(c.registry(), v.name, code)
+	if err != nil {
+		return key, err
+	}
+	isLockedHere := v.domain != nil && v.domain.Code != nil && *v.domain.Code == key.Public()
+	if !isLockedHere && !v.record().Owner.CanSign([]record.PublicKey{key.Public()}) {
+		return key, refuse(badAuthInfo, "that is not the transfer code of %s, or its registrar prohibits a transfer", v.name)
+	}
+	return key, nil
+}
+
+func (c *command) transferDomain() (*reply, error) {
+	op, name := c.verb.choice("op", "", "request", "query", "approve", "reject", "cancel"), c.object.one("name").domainName()
+	code, _ := readAuthInfo(c.object)
+	c.object.ignore("period")
+	switch err := c.check(); {
+	case err != nil:
+		return nil, err
+	case op == "request" && code == "":
+		return nil, refuse(missingParameter, "a transfer needs the code in <authInfo>")
+	case op == "request":
+		return c.write(name, func(v *view) (*write, error) { return c.gain(v, code) })
+	}
+	v, err := c.look(c.ctx, name)
+	if err != nil {
+		return nil, err
+	} else if v.record().Free() {
+		return nil, v.refuseStranger()
+	}
+	last, err := fetch[transfer](c.store, transfers.of(name))
+	if err != nil {
+		return nil, err
+	} else if op != "query" || last == nil {
+		return nil, refuse(notPendingTransfer, "a transfer takes effect as soon as it is requested")
+	}
+	return done(last.node()), nil
+}
+
+// gain has the key of a transfer code hand a name to the registrar.
+func (c *command) gain(v *view, code string) (*write, error) {
+	if v.record().Free() {
+		return nil, v.refuseStranger()
+	} else if v.domain != nil && v.domain.Owned {
+		return nil, refuse(notTransferable, "%s is at this registrar already", v.name)
+	}
+	key, err := c.codeKey(v, code)
+	if err != nil {
+		return nil, err
+	}
+	// The losing registrar must keep no say in the name, so the records that it includes become the name's own.
+	data := v.record().Data
+	records, err := c.includes.Records(c.ctx, v.record())
+	if err != nil {
+		return nil, err
+	}
+	if _, includes := zone.IncludeOf(v.name, data); includes {
+		if data, err = zone.Rewrite(v.name, zone.WithoutInclude(data), records); err != nil {
+			return nil, refuse(againstPolicy, "the records that %s includes cannot be made its own: %v", v.name, err)
+		}
+	}
+	d := cmp.Or(v.domain, &domain{Name: v.name}).clone()
+	d.Owned, d.Transferred = true, c.now
+	d.learn(records)
+	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)
+	change.CodeSeed = new(key.Seed())
+	gained := &transfer{Name: v.name, From: idOf(v.record().Owner), To: c.account.ID, At: c.now}
+	return &write{Change: change, After: d, Transfer: gained, Reply: done(gained.node())}, nil
+}

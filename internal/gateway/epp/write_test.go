@@ -1,0 +1,137 @@
+package epp_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+)
+
+func TestSessionsThatEditOneNameLoseNoEdit(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	var sessions sync.WaitGroup
+	var want []string
+	for i := range 10 {
+		server, session := fmt.Sprintf("ns%d.example.net", i), must(r.LogIn())
+		want = append(want, "shop.ark. NS "+server+".")
+		sessions.Go(func() {
+			if _, err := session.Want(1000, domain("update", "shop.ark", add(servers(server)))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sessions.Wait()
+	r.wantServed("shop.ark", want...)
+}
+
+func TestOnlyAnObjectsLastCommandCountsAsRepeated(t *testing.T) {
+	r := newRegistrar(t)
+	create := domain("create", "shop.ark", servers("a.example.net"))
+	remove, restore := domain("update", "shop.ark", rem(servers("a.example.net"))), domain("update", "shop.ark", add(servers("a.example.net")))
+	for i, frame := range []string{create, remove, restore, remove, domain("delete", "shop.ark", ""), create} {
+		r.want(1000, frame)
+		r.want(1000, frame)
+		r.wantVersion("shop.ark", uint64(i+1))
+	}
+}
+
+// A deafConn holds back what the operators say, for as long as it is told to.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	for err == nil && c.deaf.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, err
+}
+
+// A deafeningKey cuts the gateway off from answers at the moment when it signs, so that the record is saved and its outcome is not known.
+type deafeningKey struct {
+	record.Signer
+	deafen func()
+}
+
+func (k deafeningKey) SignMessage(message []byte) (record.Signature, error) {
+	k.deafen()
+	return k.Signer.SignMessage(message)
+}
+
+func TestLateOutcomeComesByPoll(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			var deaf atomic.Bool
+			defer deaf.Store(false)
+			r := newRegistrar(t, func(r *registrar) {
+				r.cfg.Timeout, r.cfg.Key = time.Second, deafeningKey{r.cfg.Key, sync.OnceFunc(func() { deaf.Store(true) })}
+				r.cfg.Client = r.cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+					conn, err := r.cluster.Dial(ctx, addr)
+					return deafConn{conn, &deaf}, err
+				}})
+				if err := r.cfg.Client.Connect(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			})
+			r.want(1000, epptest.NewContact("ada"))
+			create := domain("create", "shop.ark", "<registrant>ada</registrant>")
+			pending := r.want(1001, create, "name=shop.ark")
+			dnstest.Eventually(t, "the record is signed", deaf.Load)
+			if restarts {
+				r.stop()
+				r.start()
+				r.want(1001, create)
+			} else {
+				r.want(2304, domain("delete", "shop.ark", ""))
+			}
+			r.want(1000, domain("info", "shop.ark", ""), "status@s=pendingCreate inactive")
+			r.want(2305, contact("delete", "ada", ""))
+
+			deaf.Store(false)
+			reply := r.wantMessage("successfully", "name=shop.ark", "name@paResult=1")
+			if !regexp.MustCompile(pending.Get("clTRID") + ".*" + pending.Get("svTRID")).MatchString(reply.XML) {
+				t.Errorf("the message does not name the command: %s", reply.XML)
+			}
+			r.wantVersion("shop.ark", 1)
+		})
+	}
+}
+
+func TestGatewayWithAnEmptyDiskKeepsItsNames(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", "<ns><hostAttr><hostName>ns.shop.ark</hostName><hostAddr>192.0.2.1</hostAddr></hostAttr></ns>"+withCode, dsData("7")))
+	r.stop()
+	r.loseDisk()
+	r.start()
+	r.want(2302, domain("create", "shop.ark", ""))
+	r.want(1000, host("info", "ns.shop.ark", ""), "addr=192.0.2.1")
+	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))))
+	r.want(1000, domain("info", "shop.ark", withCode), "clID=acme", "hostObj=ns.shop.ark b.example.net", "keyTag=7", "crDate=")
+}
+
+func TestDirectoryIsForOneGatewayOfOneRegistry(t *testing.T) {
+	r := newRegistrar(t)
+	if _, err := epp.Open(r.cfg); err == nil {
+		t.Error("two gateways share a directory")
+	}
+	r.stop()
+	r.cfg.Client = inproc.Start(t, inproc.Options{}).Client()
+	if _, err := epp.Open(r.cfg); err == nil {
+		t.Error("the directory opens for another registry")
+	}
+}
