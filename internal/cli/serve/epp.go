@@ -1,0 +1,129 @@
+package serve
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/dns"
+	"github.com/ark-registry/ark/internal/gateway/epp"
+)
+
+type eppFlags struct {
+	dir, keyFile, listen, admin string
+	sessions                    int
+}
+
+func (a *App) EPPCommand() *cobra.Command {
+	var f eppFlags
+	cmd := &cobra.Command{
+		Use:   "epp",
+		Short: "Let a registrar's software manage its names over EPP",
+		Long: `Take EPP commands (RFC 5730) from a registrar's own software, sign them with the registrar's key,
+and answer once they are saved. Contacts stay in the gateway's directory, and never reach the ledger.
+
+Run "ark epp init" first. A client needs the certificate and the password that it makes.
+docs/registrars.md says what each command does here, and what to back up.`,
+		Example: "  ark keygen\n  ark epp init acme\n  ark epp --listen 127.0.0.1:7000",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.epp(cmd.Context(), f) },
+	}
+	cmd.PersistentFlags().StringVar(&f.dir, "dir", "", "the `directory` for the account, TLS certificates, contacts and unfinished writes (default: epp in --home)")
+	flags := cmd.Flags()
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7000", "`address` for EPP over TLS; its standard port is 700")
+	flags.StringVarP(&f.keyFile, "key", "k", "", "the key `file` that owns the registrar's names (default: owner.key in --home)")
+	flags.IntVar(&f.sessions, "sessions", epp.DefaultSessions, "the most sessions that may be logged in at once")
+	registerAdmin(cmd, &f.admin)
+	cmd.AddCommand(a.eppInitCommand(&f))
+	return cmd
+}
+
+func (a *App) eppDir(f eppFlags) string { return cmp.Or(f.dir, filepath.Join(a.Dir, "epp")) }
+
+func (a *App) eppInitCommand(f *eppFlags) *cobra.Command {
+	var hosts []string
+	cmd := &cobra.Command{
+		Use:   "init ID",
+		Short: "Make a registrar's account and TLS certificates",
+		Long: `Make what an EPP client needs to log in as the registrar ID: a password, a certificate of its own, and
+the gateway's certificate to trust. Files that are there already are kept. So to replace a lost
+password, remove account.json, run this again, and restart the gateway.`,
+		Example: "  ark epp init acme --host epp.internal.example",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			in := func(file string) string { return filepath.Join(a.eppDir(*f), file) }
+			password, err := epp.Init(in(""), args[0], hosts)
+			if errors.Is(err, epp.ErrBadID) {
+				return exit.With(exit.Usage, err)
+			} else if err != nil {
+				return shell.ExplainExists(err)
+			}
+			result := map[string]string{
+				"id": args[0], "password": password,
+				"client_certificate": in(epp.ClientCertificateFile), "client_key": in(epp.ClientKeyFile), "server_certificate": in(epp.ServerCertificateFile),
+			}
+			a.Report(result, func() {
+				a.Printf("Give these to your EPP client. A password is shown only once.")
+				a.Field("id", args[0])
+				a.Field("password", cmp.Or(password, "(unchanged)"))
+				a.Field("cert", in(epp.ClientCertificateFile))
+				a.Field("key", in(epp.ClientKeyFile))
+				a.Field("trust", in(epp.ServerCertificateFile))
+			})
+			return nil
+		},
+	}
+	cmd.Flags().StringSliceVar(&hosts, "host", []string{"localhost", "127.0.0.1", "::1"}, "a `name` or address at which clients reach the gateway; repeat for several")
+	return cmd
+}
+
+func (a *App) epp(ctx context.Context, f eppFlags) error {
+	if f.sessions < 1 {
+		return exit.Errorf(exit.Usage, "--sessions must be at least 1")
+	}
+	dir := a.eppDir(f)
+	explain := func(err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return exit.Errorf(exit.Usage, "%w\nRun \"ark epp init\" first.", err)
+		}
+		return err
+	}
+	certificate, err := dns.LoadCertificate(filepath.Join(dir, epp.ServerCertificateFile), filepath.Join(dir, epp.ServerKeyFile))
+	if err != nil {
+		return explain(err)
+	}
+	keys, err := a.Keys([]string{cmp.Or(f.keyFile, a.DefaultKey())})
+	if err != nil {
+		return err
+	}
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		return a.serve(ctx, config.Log{}, func(s *service) error {
+			server, err := epp.Open(epp.Config{
+				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
+			})
+			if err != nil {
+				return explain(err)
+			}
+			defer server.Close()
+			if err := s.serveAdmin(f.admin, func() error { return server.Check(s.ctx) }); err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", f.listen)
+			if err != nil {
+				return err
+			}
+			addr := listener.Addr().String()
+			a.Report(map[string]any{"epp": addr}, func() { a.Printf("Taking EPP on %s.", addr) })
+			return server.Serve(s.ctx, listener)
+		})
+	})
+}
