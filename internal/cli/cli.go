@@ -72,6 +72,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	add("Read and check:", reading.LookupCommand(), reading.AvailableCommand(), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())
+	add("Registrars and their customers:", serving.EPPCommand(), owning.RedeemCommand(), owning.EntrustCommand())
 	add("Govern:", governing.GenesisCommand(), governing.RosterCommand(), governing.RescueCommand())
 	h.MarkBeginnings(root)
 	return root
