@@ -23,7 +23,7 @@ func BenchmarkSeal(b *testing.B) {
 // Run this one with -cpu 1,2,4 to see whether the cache scales.
 func BenchmarkShareOfAKnownPoint(b *testing.B) {
 	w := newWorld(13)
-	e, opener := w.sealer.Seal(w.typical()), w.openers[shardOf(w.typical())][0]
+	e, opener := w.slips(w.sealer.Seal(w.typical()))[0], w.openers[shardOf(w.typical())][0]
 	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
 		for pb.Next() {
@@ -35,7 +35,7 @@ func BenchmarkShareOfAKnownPoint(b *testing.B) {
 // The share turns out bad here, which takes just as long to find out.
 func BenchmarkShareOfAFreshPoint(b *testing.B) {
 	w := newWorld(13)
-	e, opener := w.sealer.Seal(w.typical()), w.openers[shardOf(w.typical())][0]
+	e, opener := w.slips(w.sealer.Seal(w.typical()))[0], w.openers[shardOf(w.typical())][0]
 	for i := uint64(0); b.Loop(); i++ {
 		binary.BigEndian.PutUint64(e.point()[:], i)
 		opener.Share(e)
@@ -47,6 +47,7 @@ func BenchmarkOfferAndOpen(b *testing.B) {
 	claim := w.typical()
 	e, opener := w.sealer.Seal(claim), w.openers[shardOf(claim)][0]
 	shares, _ := w.unwrap(e, shardOf(claim))
+	e = w.slips(e)[0]
 	for b.Loop() {
 		opening := opener.Begin(e)
 		for _, seat := range []int{1, 4, 6, 9, 12} {

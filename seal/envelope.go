@@ -27,9 +27,10 @@ const MaxEnvelope = record.MaxKeys * SignatureCost
 // A Share is one operator's part of an envelope's key.
 type Share [ShareSize]byte
 
-// An Envelope is a sealed claim, as it travels. For n seats it is:
+// An Envelope is a sealed claim. Operators pass it among themselves in the shorter forms of slip.go. As its claimant makes it for n seats, it is:
 //
-//	roster       8 bytes: the version of the roster that it is sealed for
+//	form, n      a byte each
+//	roster       6 bytes: the version of the roster that it is sealed for
 //	point        32 bytes: the claimant's X25519 key
 //	commitments  n × 32 bytes: a hash of each share, by which anyone can tell a true share from a false one
 //	wrapped      n × 16 bytes: each share, encrypted for its seat
@@ -52,23 +53,37 @@ func (e Envelope) commitment(seat int) *record.Digest {
 }
 
 func (e Envelope) wrapped(seat int, size roster.Size) *Share {
+	if !e.hasCommitments() {
+		return (*Share)(e[rootEnd:])
+	}
 	return (*Share)(e[wrappedAt(size)+seat*ShareSize:])
 }
 
-func (e Envelope) body(size roster.Size) []byte { return e[bodyAt(size):] }
+func (e Envelope) body(size roster.Size) []byte { return e[e.bodyAt(size):] }
 
-// Check reports whether e has the form of an envelope for so many seats.
+// Check reports whether e is an envelope that a claimant may hand to a registry of so many seats.
 func (e Envelope) Check(size roster.Size) error {
-	if least := bodyAt(size) + lengthSize; len(e) < least || len(e) > MaxEnvelope {
-		return fmt.Errorf("%w: an envelope for %d seats has %d to %d bytes, not %d", codec.ErrMalformed, size, least, MaxEnvelope, len(e))
+	if !e.hasCommitments() {
+		return fmt.Errorf("%w: a claimant's envelope does not begin with %d", codec.ErrMalformed, e.form())
 	}
-	if version := e.Roster(); version == 0 || version >= 1<<53 {
-		return fmt.Errorf("%w: no roster can have version %d", codec.ErrMalformed, version)
+	return e.CheckAnyForm(size)
+}
+
+// CheckAnyForm is Check for an envelope that comes from an operator, who may have cut it.
+func (e Envelope) CheckAnyForm(size roster.Size) error {
+	if e.form() > bare+deepest || e.form() != flat && (e.seats() != size || size > roster.MaxSeats) {
+		return fmt.Errorf("%w: an envelope for %d seats does not begin with %x", codec.ErrMalformed, size, e[:2])
+	}
+	if least, most := e.bodyAt(size)+lengthSize, e.bodyAt(size)+MaxEnvelope-bodyAt(size); len(e) < least || len(e) > most {
+		return fmt.Errorf("%w: an envelope for %d seats has %d to %d bytes, not %d", codec.ErrMalformed, size, least, most, len(e))
+	}
+	if e.Roster() == 0 || e.form() == flat && e[1] != 0 {
+		return fmt.Errorf("%w: the envelope names no version of the roster", codec.ErrMalformed)
 	}
 	return nil
 }
 
-// Digest covers every byte.
+// Digest covers every byte. A refusal names an envelope by it.
 func (e Envelope) Digest() record.Digest { return hash("ark/envelope\x00", e) }
 
 // Roster returns the version of the roster that e is sealed for, or 0 if e is too short to say.
@@ -76,11 +91,19 @@ func (e Envelope) Roster() uint64 {
 	if len(e) < pointAt {
 		return 0
 	}
-	return binary.BigEndian.Uint64(e)
+	return binary.BigEndian.Uint64(e) << 16 >> 16
 }
 
-// Cost is what e takes of a lane.
-func (e Envelope) Cost() int { return max(len(e), SignatureCost) }
+// length returns that of e when it was whole.
+func (e Envelope) length() int {
+	if e.hasCommitments() {
+		return len(e)
+	}
+	return len(e) - e.bodyAt(e.seats()) + bodyAt(e.seats())
+}
+
+// Cost is what e takes of a lane. It is the same in every form.
+func (e Envelope) Cost() int { return max(e.length(), SignatureCost) }
 
 // leastLength is the length that an envelope must have to hold a claim. A lane cannot see how many signatures it is paying
 // for, so a claim with several must be padded until its Cost covers them. Cost covers one at any length.
@@ -94,16 +117,18 @@ func leastLength(claim *record.Record) int {
 // id covers all of e but the wrapped shares, and says where e may be opened. The wrapping depends on it. Otherwise a liar
 // could put a claimant's wrapped shares into another envelope or another shard, have that ordered first, and learn the key.
 func (e Envelope) id(registry record.Digest, shard int, size roster.Size) record.Digest {
-	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
+	if e.form() == flat {
+		return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
+	}
+	identity := e.Identity()
+	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, identity[:])
 }
 
 // commit hashes a seat's share. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
 func (e Envelope) commit(seat int, share *Share) record.Digest {
-	return hash("ark/envelope-share\x00", e.point()[:], []byte{byte(seat)}, share[:])
-}
-
-func (e Envelope) commitsTo(seat int, share *Share) bool {
-	return e.commit(seat, share) == *e.commitment(seat)
+	const purpose = "ark/envelope-share\x00" // An opening makes 13 of these hashes, which is quicker without the loop in hash.
+	buf := append(make([]byte, 0, len(purpose)+x25519.Size+1+ShareSize), purpose...)
+	return sha256.Sum256(append(append(append(buf, e.point()[:]...), byte(seat)), share[:]...))
 }
 
 // wrap hides a share from all who lack the secret that the claimant shares with a seat. It is its own inverse.

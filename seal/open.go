@@ -7,6 +7,7 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
+	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -27,9 +28,10 @@ func NewOpener(registry record.Digest, r *roster.Roster, shard, seat int, key re
 }
 
 // Share unwraps the operator's share, and reports whether it is good. A bad one is returned as zeros, since its bytes would
-// give away the pad that hides the true share in another copy of the envelope. A malformed envelope has no good share.
+// give away the pad that hides the true share in another copy of the envelope. So zeros are never good, even if the claimant has
+// chosen them. Nor has a malformed or bare envelope a good share.
 func (o *Opener) Share(e Envelope) (_ Share, good bool) {
-	if e.Check(o.roster.Size()) != nil || e.Roster() != o.roster.Version() {
+	if e.CheckAnyForm(o.roster.Size()) != nil || e.form() == bare || e.Roster() != o.roster.Version() {
 		return Share{}, false
 	}
 	secret, ok := o.secrets.sharedWith(e.point())
@@ -38,32 +40,108 @@ func (o *Opener) Share(e Envelope) (_ Share, good bool) {
 	}
 	id := e.id(o.registry, o.shard, o.roster.Size())
 	share := wrap(e.wrapped(o.seat, o.roster.Size()), secret, &id, o.seat)
-	if !e.commitsTo(o.seat, &share) {
+	if !e.proves(o.seat, &share, e.slipPath(make(Path, 0, deepest))) {
 		return Share{}, false
 	}
-	return share, true
+	return share, share != Share{}
+}
+
+// Path returns what proves the operator's share of an envelope to its peers, if that share is good. The envelope must pass CheckAnyForm.
+func (o *Opener) Path(e Envelope) Path {
+	if e.form() == whole {
+		return merkle.New(e.commitments(nil)).Path(o.seat)
+	}
+	return e.slipPath(nil)
 }
 
 // An Opening gathers the shares of one envelope.
 type Opening struct {
 	envelope Envelope
 	size     roster.Size
+	state    state
 	held     roster.Set
-	shares   codeword
+	shares   codeword // all of them, once the envelope is sound
 }
 
-// Begin starts to open an envelope. It must be one that passes Check, as it does if any honest operator has a good share of it.
+type state uint8
+
+const (
+	gathering state = iota
+	inDoubt         // the first f+1 shares did not fit, and were not proven. Only proven ones are held from then on.
+	sound
+	misdealt
+)
+
+// Begin starts to open an envelope. It must pass CheckAnyForm, as it does if any honest operator has a good share of it.
 func (o *Opener) Begin(e Envelope) Opening { return Opening{envelope: e, size: o.roster.Size()} }
 
-// Offer takes a seat's share if it is good and still needed, and reports whether the opening now has enough.
+// Offer takes a seat's share if it is still needed, and reports whether the opening now has enough.
+//
+// An envelope that has been cut cannot tell a false share from a true one until it has f+1. If those do not fit, the opening is InDoubt.
 func (g *Opening) Offer(seat int, share Share) (enough bool) {
-	if !g.enough() && 0 <= seat && seat < int(g.size) && !g.held.Has(seat) && g.envelope.commitsTo(seat, &share) {
-		g.held, g.shares[seat] = g.held.With(seat), share
+	if g.state != gathering || seat < 0 || seat >= int(g.size) {
+		return g.Enough()
 	}
-	return g.enough()
+	if !g.envelope.hasCommitments() && share != (Share{}) {
+		g.take(seat, share, inDoubt)
+	} else if g.envelope.hasCommitments() && g.envelope.proves(seat, &share, nil) {
+		g.take(seat, share, misdealt)
+	}
+	return g.Enough()
 }
 
-func (g *Opening) enough() bool { return g.held.Len() == g.size.OneHonest() }
+// InDoubt reports whether the opening can go on only by Prove.
+func (g *Opening) InDoubt() bool { return g.state == inDoubt }
+
+// Prove takes a seat's share if the opening is in doubt, and the path shows the share to be true.
+func (g *Opening) Prove(seat int, share Share, path Path) {
+	if g.state == inDoubt && g.envelope.proves(seat, &share, path) {
+		g.take(seat, share, misdealt)
+	}
+}
+
+// HasProven reports whether an opening that is in doubt has a seat's share.
+func (g *Opening) HasProven(seat int) bool { return g.held.Has(seat) }
+
+// take adds a share. With f+1 it works out the rest, and enters the given state unless the envelope commits to them all.
+//
+// A claimant could commit to shares that are no codeword, so that operators who used different ones found different keys. Checking
+// all the commitments makes such an envelope void for everybody.
+func (g *Opening) take(seat int, share Share, otherwise state) {
+	if g.held.Has(seat) {
+		return
+	}
+	if g.held, g.shares[seat] = g.held.With(seat), share; g.held.Len() < g.size.OneHonest() {
+		return
+	}
+	if g.shares.extend(g.held, g.size); g.fits() {
+		g.state = sound
+	} else {
+		g.state, g.held = otherwise, 0
+	}
+}
+
+func (g *Opening) fits() bool {
+	var commitments [roster.MaxSeats]record.Digest
+	for seat := range int(g.size) {
+		commitments[seat] = g.envelope.commit(seat, &g.shares[seat])
+		if g.envelope.hasCommitments() && commitments[seat] != *g.envelope.commitment(seat) {
+			return false
+		}
+	}
+	return g.envelope.hasCommitments() || merkle.Root(commitments[:g.size]) == g.envelope.root()
+}
+
+// Enough reports whether the envelope can be opened.
+func (g *Opening) Enough() bool { return g.state >= sound }
+
+// Misdealt reports whether the claimant has been found to have committed to shares that do not fit together.
+func (g *Opening) Misdealt() bool { return g.state == misdealt }
+
+// Refutes reports whether the opening knows a seat's true share, and this one is neither that nor zeros. No honest operator sends such a share.
+func (g *Opening) Refutes(seat int, share Share) bool {
+	return g.state == sound && share != g.shares[seat] && share != Share{}
+}
 
 // Open returns the claims of openings that all have enough shares, with nil for each envelope that is void. The result does
 // not depend on which shares were offered.
@@ -81,20 +159,14 @@ func (o *Opener) Open(all []Opening) []*record.Record {
 
 // read returns the record in the envelope, or nil if there is none.
 func (g *Opening) read() *record.Record {
-	if !g.enough() {
+	if !g.Enough() {
 		panic("seal: Open was given an envelope with too few shares") // calling it void would set this operator apart from the rest
 	}
-	// A claimant could commit to shares that are no codeword, so that operators who used different ones found different
-	// keys. Checking all the commitments makes such an envelope void for everybody.
-	shares := g.shares
-	shares.extend(g.held, g.size)
-	for seat := range (g.size.All() &^ g.held).Seats() {
-		if !g.envelope.commitsTo(seat, &shares[seat]) {
-			return nil
-		}
+	if g.Misdealt() {
+		return nil
 	}
 	body := make([]byte, len(g.envelope.body(g.size)))
-	bodyCipher(&shares, g.size).XORKeyStream(body, g.envelope.body(g.size))
+	bodyCipher(&g.shares, g.size).XORKeyStream(body, g.envelope.body(g.size))
 	length, rest := int(binary.BigEndian.Uint16(body)), body[lengthSize:]
 	if length > len(rest) {
 		return nil
@@ -106,7 +178,7 @@ func (g *Opening) read() *record.Record {
 // admits reports whether a well-formed record may be claimed through e in this shard.
 func (o *Opener) admits(claim *record.Record, e Envelope) bool {
 	return claim.Name != record.RosterName && !claim.Owner.IsNobody() &&
-		claim.Slot().Name.Shard(o.roster.Shards()) == o.shard && len(e) >= leastLength(claim)
+		claim.Slot().Name.Shard(o.roster.Shards()) == o.shard && e.length() >= leastLength(claim)
 }
 
 // A secretCache remembers what an operator shares with the points that it has seen lately, because the key exchange costs

@@ -99,6 +99,7 @@ func (s *Sealer) enclose(shard int, shares *codeword, body []byte) Envelope {
 	size := s.roster.Size()
 	e := make(Envelope, bodyAt(size)+len(body))
 	binary.BigEndian.PutUint64(e, s.roster.Version())
+	e[0], e[1] = whole, byte(size)
 	copy(e[pointAt:], s.point[:])
 	for seat := range int(size) {
 		*e.commitment(seat) = e.commit(seat, &shares[seat])

@@ -102,16 +102,26 @@ func (w *world) unwrap(e Envelope, shard int) (shares codeword, good roster.Set)
 	return shares, good
 }
 
-// openEveryWay opens e with each choice of f+1 good shares, and fails the test unless all give the same result.
+// openEveryWay opens e, and a slip of it, with each choice of f+1 good shares, and fails the test unless all give the same result.
 func (w *world) openEveryWay(t testing.TB, e Envelope, shard int) *record.Record {
 	t.Helper()
 	shares, good := w.unwrap(e, shard)
 	var openings []Opening
+	slips := w.slips(e)
 	for choice := good; choice != 0; choice = (choice - 1) & good {
 		if choice.Len() == w.size.OneHonest() {
 			opening := w.openers[shard][0].Begin(e)
 			for seat := range choice.Seats() {
 				opening.Offer(seat, shares[seat])
+			}
+			openings = append(openings, opening)
+
+			opening = w.openers[shard][0].Begin(slips[0])
+			for seat := range choice.Seats() {
+				opening.Offer(seat, shares[seat])
+			}
+			for seat := range choice.Seats() {
+				opening.Prove(seat, shares[seat], w.openers[shard][seat].Path(slips[seat]))
 			}
 			openings = append(openings, opening)
 		}
@@ -243,7 +253,7 @@ func TestAnEnvelopeHasNoGoodShareElsewhere(t *testing.T) {
 	claim, next := w.typical(), w.amended()
 	e, shard := w.sealer.Seal(claim), shardOf(claim)
 	relabelled := slices.Clone(e)
-	binary.BigEndian.PutUint64(relabelled, 2)
+	relabelled[pointAt-1] = 2
 	for where, c := range map[string]struct {
 		world    *world
 		envelope Envelope
@@ -298,13 +308,16 @@ func TestOpeningTooSoonPanics(t *testing.T) {
 
 func TestCheck(t *testing.T) {
 	const size = 13
+	const sealed = whole<<56 | size<<48
 	for _, c := range []struct {
 		length  int
 		version uint64
 		ok      bool
 	}{
 		{0, 0, false}, {665, 1, false}, {666, 1, true}, {MaxEnvelope, 1, true}, {MaxEnvelope + 1, 1, false},
-		{984, 0, false}, {984, 1<<53 - 1, true}, {984, 1 << 53, false},
+		{984, 0, false}, {984, 1<<48 - 1, true}, {984, 1 << 48, false},
+		{665, sealed | 1, false}, {666, sealed | 1, true}, {MaxEnvelope, sealed | 1, true}, {MaxEnvelope + 1, sealed | 1, false},
+		{984, sealed, false}, {984, sealed + 1<<48 + 1, false}, {984, sealed + 1<<56 + 1, false},
 	} {
 		e := Envelope(append(binary.BigEndian.AppendUint64(nil, c.version), make([]byte, c.length)...)[:c.length])
 		if err := e.Check(size); c.ok && err != nil || !c.ok && !errors.Is(err, record.ErrMalformed) {

@@ -135,7 +135,7 @@ func (w *world) vectors() (vectors []vector) {
 
 	add("a body of one byte", malformed, 0, shard, enclosing([]byte{0}))
 	add("8,001 bytes", malformed, 0, shard, enclosing(make([]byte, MaxEnvelope+1-bodyAt(w.size))))
-	add("roster 0", malformed, 0, shard, append(make(Envelope, pointAt), enclosing(body)[pointAt:]...))
+	add("roster 0", malformed, 0, shard, slices.Replace(enclosing(body), pointAt-1, pointAt, 0))
 	return vectors
 }
 
@@ -216,6 +216,7 @@ func (w *world) sealByTheBook(claim *record.Record, random []byte) []byte {
 	}
 
 	head := append(binary.BigEndian.AppendUint64(nil, w.roster.Version()), point...)
+	head[0], head[1] = 1, byte(n)
 	for j := range n {
 		head = append(head, tagged("ark/envelope-share", point, []byte{byte(j)}, shares[j])...)
 	}
@@ -229,12 +230,26 @@ func (w *world) sealByTheBook(claim *record.Record, random []byte) []byte {
 	}
 	cipher.NewCTR(must(aes.NewCipher(tagged("ark/envelope-key", shares[:f+1]...))), make([]byte, 16)).XORKeyStream(body, body)
 
-	id, wrapped := tagged("ark/envelope-id", w.id[:], []byte{byte(shardOf(claim))}, head, body), make([]byte, 16*n)
+	identity := tagged("ark/envelope-identity", head[1:40], rootByTheBook(head[40:]), body)
+	id, wrapped := tagged("ark/envelope-id", w.id[:], []byte{byte(shardOf(claim))}, identity), make([]byte, 16*n)
 	for j, o := range w.roster.Operators {
 		secret := must(private.ECDH(must(ecdh.X25519().NewPublicKey(o.SealingKey[:]))))
 		subtle.XORBytes(wrapped[16*j:], shares[j], tagged("ark/envelope-wrap", secret, id, []byte{byte(j)}))
 	}
 	return slices.Concat(head, wrapped, body)
+}
+
+// rootByTheBook splits the hashes as RFC 6962 does.
+func rootByTheBook(hashes []byte) []byte {
+	if len(hashes) == 32 {
+		return hashes
+	}
+	split := 32
+	for 2*split < len(hashes) {
+		split *= 2
+	}
+	sum := sha256.Sum256(slices.Concat([]byte{1}, rootByTheBook(hashes[:split]), rootByTheBook(hashes[split:])))
+	return sum[:]
 }
 
 func tagged(purpose string, parts ...[]byte) []byte {

@@ -8,6 +8,7 @@ import { concat, hash, tag, unhex } from '../src/codec.js';
 import { shardOf } from '../src/record.js';
 import { liarsAmong } from '../src/roster.js';
 
+const WHOLE = 1;
 const SHARE_BYTES = 16;
 const LONGEST_NAME = 67;
 const BYTES_PER_SIGNATURE = 1000;
@@ -21,19 +22,29 @@ const digest = (purpose, ...parts) => unhex(hash(tag(purpose), ...parts));
 export function seal(registry, roster, claim, drawn = draw(roster)) {
   const version = new Uint8Array(8);
   new DataView(version.buffer).setBigUint64(0, BigInt(roster.version));
+  version.set([WHOLE, roster.operators.length]);
   const point = x25519.getPublicKey(drawn.secret);
   const shares = roster.operators.map((_, seat) => extend(drawn.shares, seat));
-  const head = concat(version, point, ...shares.map((share, seat) => digest('ark/envelope-share', point, Uint8Array.of(seat), share)));
+  const commitments = shares.map((share, seat) => digest('ark/envelope-share', point, Uint8Array.of(seat), share));
+  const head = concat(version, point, ...commitments);
 
   const plain = pad(claim, head.length + shares.length * SHARE_BYTES);
   const body = ctr(digest('ark/envelope-key', ...drawn.shares), new Uint8Array(16)).encrypt(plain);
 
-  const id = digest('ark/envelope-id', unhex(registry), Uint8Array.of(shardOf(claim.nameHash, roster.shards)), head, body);
+  const identity = digest('ark/envelope-identity', version.subarray(1), point, rootOf(commitments), body);
+  const id = digest('ark/envelope-id', unhex(registry), Uint8Array.of(shardOf(claim.nameHash, roster.shards)), identity);
   const wrapped = roster.operators.map(({ sealingKey }, seat) => {
     const mask = digest('ark/envelope-wrap', x25519.getSharedSecret(drawn.secret, unhex(sealingKey)), id, Uint8Array.of(seat));
     return shares[seat].map((byte, i) => byte ^ mask[i]);
   });
   return concat(head, ...wrapped, body);
+}
+
+/** Returns the root of the tree over some hashes, in which neighbours pair up and an odd one out moves up unchanged. */
+function rootOf(level) {
+  if (level.length === 1) return level[0];
+  const left = level.filter((_, i) => i % 2 === 0);
+  return rootOf(left.map((node, i) => (level[2 * i + 1] ? unhex(hash(Uint8Array.of(1), node, level[2 * i + 1])) : node)));
 }
 
 function draw({ operators }) {

@@ -105,7 +105,7 @@ func TestAModestSourceGoesAheadOfAGreedyOne(t *testing.T) {
 	}
 	e := r.sealer.Seal(r.Claim("example"))
 	r.submit(new(client), e)
-	if r.bundled(); !slices.Contains(r.Sent[0].Message.(*wire.Bundle).Digests(), e.Digest()) {
+	if r.bundled(); !slices.Contains(r.Sent[0].Message.(*wire.Bundle).Digests(), e.Identity()) {
 		t.Fatal("its claim waited behind all of the other's")
 	}
 }
@@ -228,7 +228,7 @@ func TestAGreedySourcesWritesAreNotOvertakenForEver(t *testing.T) {
 	r.Pass(r.Patience)
 	e := r.sealer.Seal(r.Claim("example"))
 	r.submit(new(client), e)
-	if queue := r.desk.queues[lanes.Claims]; queue[len(queue)-1].digest != e.Digest() {
+	if queue := r.desk.queues[lanes.Claims]; queue[len(queue)-1].digest != e.Identity() {
 		t.Fatal("a new claim went ahead of some that had waited for Patience")
 	}
 }

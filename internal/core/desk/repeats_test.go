@@ -71,7 +71,7 @@ func TestOneTurnAnswersOnlySoManyWritesThatNoBundleHasPaidFor(t *testing.T) {
 		"copies of an envelope that is settled": func(r *rig, m *mob, claim *record.Record) {
 			e := r.sealer.Seal(claim)
 			r.arrive(e)
-			r.desk.Verdict(fold.Verdict{Item: e.Digest(), Slot: claim.Slot()})
+			r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: claim.Slot()})
 			r.certifyEarly(r.Update(claim, 1))
 			for range members {
 				r.desk.Submit(&member{m}, slices.Repeat([]seal.Envelope{e}, each), nil, true)
@@ -103,7 +103,7 @@ func TestAWriteThatWasBundledDoesNotWaitBehindWatches(t *testing.T) {
 		r.desk.Watch(stranger, claim.Slot())
 	}
 	r.certifyEarly(r.Update(claim, 1))
-	if r.desk.Verdict(fold.Verdict{Item: e.Digest(), Slot: claim.Slot()}); owner.outcomes != 1 || stranger.outcomes != shownAtOnce {
+	if r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: claim.Slot()}); owner.outcomes != 1 || stranger.outcomes != shownAtOnce {
 		t.Errorf("the owner has %d outcomes, and the stranger %d", owner.outcomes, stranger.outcomes)
 	}
 }

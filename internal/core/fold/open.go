@@ -8,16 +8,26 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
 // shares holds the shares that have come, and those that this operator has sent.
 type shares struct {
 	columns map[uint64][]column // by the height of their block
-	sent    []*wire.Shares      // oldest first
+	sent    []released          // oldest first
+	caught  roster.Set          // the peers that have sent a false share in this term
+}
+
+// released is this operator's column for one block, with the envelopes that it is of.
+type released struct {
+	*wire.Shares
+	envelopes []seal.Envelope
 }
 
 // A column is one seat's share of each envelope that is due in a block.
@@ -29,13 +39,17 @@ type column struct {
 // size is about the memory that a column takes.
 func (c column) size() int { return 64 + len(c.shares) }
 
+func (c column) share(envelope int) seal.Share { return seal.Share(c.shares[envelope*seal.ShareSize:]) }
+
 // An opening is how far a job has got with its envelopes. While its stage is working, only the background may touch the rest.
 type opening struct {
 	stage stage
 	held  int // how many of the job's bundles are known to have come
 	tried int // how many of the block's columns have been offered
 
-	digests    []record.Digest // of the envelopes. The next two lists are in the same order.
+	doubts // which only the loop touches
+
+	envelopes  []lanes.Item // The next two lists are in the same order.
 	openings   []seal.Opening
 	claims     []*record.Record // nil for one that is void
 	forged     map[*record.Record]error
@@ -72,8 +86,15 @@ func (f *Fold) Shares(from int, m *wire.Shares) {
 // isDue reports whether a column could be one that a decided block needs. Those always have room, since they are smaller than the
 // envelopes, which must be held anyway. What is held for later blocks is not freed until the earlier have been drawn.
 func (f *Fold) isDue(m *wire.Shares) bool {
-	at, found := slices.BinarySearchFunc(f.jobs, m.Height, func(j *job, height uint64) int { return cmp.Compare(j.height, height) })
-	return found && len(m.Column) <= f.jobs[at].items*seal.ShareSize
+	j := f.jobAt(m.Height)
+	return j != nil && len(m.Column) <= j.items*seal.ShareSize
+}
+
+func (f *Fold) jobAt(height uint64) *job {
+	if at, found := slices.BinarySearchFunc(f.jobs, height, func(j *job, height uint64) int { return cmp.Compare(j.height, height) }); found {
+		return f.jobs[at]
+	}
+	return nil
 }
 
 // spend frees the room of a drawn block's columns. The next checkpoint may be thousands of blocks away, and if the room were freed
@@ -95,8 +116,11 @@ func (f *Fold) open(j *job) {
 			f.release(j)
 		}
 	case awaitingShares:
-		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried {
-			f.unseal(j, columns[j.tried:])
+		if len(j.doubtful) > 0 && f.term.Reached(j.askAgain) {
+			f.askForPaths(j)
+		}
+		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried || len(j.replies) > 0 {
+			f.unseal(j, columns)
 		}
 	}
 }
@@ -114,57 +138,101 @@ func (f *Fold) release(j *job) {
 		t.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, t.Roster.Rules.Unicode))
 		return
 	}
-	m := &wire.Shares{Epoch: t.Epoch, Height: j.height, Column: make([]byte, 0, j.items*seal.ShareSize)}
+	own := released{Shares: &wire.Shares{Epoch: t.Epoch, Height: j.height, Column: make([]byte, 0, j.items*seal.ShareSize)}}
+	hands := make([]*lanes.Hand, len(j.due))
+	for i, d := range j.due {
+		hands[i] = d.Hand
+	}
 	t.Background(func() error {
 		j.openings = make([]seal.Opening, 0, j.items)
-		for _, d := range j.due {
-			if len(d.Envelopes) == 0 {
+		for at, d := range j.due {
+			hand := hands[at]
+			if len(hand.Envelopes) == 0 {
 				continue
 			}
-			own := d.Shares(f.opener)
+			shares := hand.Shares(f.opener)
 			for i := range d.items.Indexes() {
-				m.Column = append(m.Column, own[i][:]...)
-				j.openings, j.digests = append(j.openings, f.opener.Begin(d.Envelopes[i])), append(j.digests, d.Digests()[i])
+				own.Column, own.envelopes = append(own.Column, shares[i][:]...), append(own.envelopes, hand.Envelopes[i])
+				j.openings, j.envelopes = append(j.openings, f.opener.Begin(hand.Envelopes[i])), append(j.envelopes, lanes.Item{Bundle: d.Bundle, Index: i})
 			}
 		}
 		return nil
 	}, func() {
-		j.stage, f.sent = awaitingShares, append(f.sent, m)
-		t.Send(t.Live, m)
-		f.Shares(t.Self, m)
+		j.stage, f.sent = awaitingShares, append(f.sent, own)
+		t.Send(t.Live, own.Shares)
+		f.Shares(t.Self, own.Shares)
 	})
 }
 
-// unseal offers more columns to a block's envelopes, and opens them if each then has five good shares. Five honest operators
-// have good shares of anything that is due, so liars can only make it wait for those.
+// believes reports whether a column for a block whose shares this operator has released could be an honest peer's.
+func (f *Fold) believes(j *job, c column) bool {
+	return !f.caught.Has(c.seat) && len(c.shares) == len(j.envelopes)*seal.ShareSize
+}
+
+// unseal gives a block's envelopes the columns and the paths that have come since it last did, and opens them if each then has enough.
+// Five honest operators have good shares of anything that is due, so liars can only make it wait for those.
 func (f *Fold) unseal(j *job, columns []column) {
-	j.stage, j.tried = working, j.tried+len(columns)
-	next := awaitingShares
+	disbelieved := func(c column) bool { return !f.believes(j, c) }
+	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
+	j.stage, j.tried = working, len(columns)
+	replies := world.Take(&j.replies)
+	var found findings
 	f.term.Background(func() error {
 		parallel.Modestly(1, false, func(int) { // After a stall there are many blocks, which must not take every core.
-			if offer(j.openings, columns) {
-				j.claims, j.openings, next = f.opener.Open(j.openings), nil, opened
+			if found = offer(j.openings, news, replies); found.complete {
+				found.judge(j, all)
+				j.claims, j.openings = f.opener.Open(j.openings), nil
 			}
 		})
-		if next != opened {
+		if !found.complete {
 			return nil
 		}
 		return f.nominate(j)
-	}, func() { j.stage = next })
+	}, func() {
+		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
+		if j.stage, j.doubtful = awaitingShares, found.doubtful; found.complete {
+			j.stage = opened
+		} else if len(j.doubtful) > 0 {
+			f.askForPaths(j)
+		}
+	})
 }
 
-// offer reports whether every opening has enough shares, once it has been offered these.
-func offer(openings []seal.Opening, columns []column) (complete bool) {
-	for _, c := range columns {
-		if len(c.shares) != len(openings)*seal.ShareSize {
-			continue
+// findings are what some shares have shown of a block's envelopes.
+type findings struct {
+	complete bool  // each has enough
+	doubtful []int // the places of those that are in doubt
+	liars    roster.Set
+	misdealt []lanes.Item
+}
+
+func offer(openings []seal.Opening, columns []column, replies []reply) (found findings) {
+	prove(openings, replies)
+	found.complete = true
+	for i := range openings {
+		g := &openings[i]
+		for _, c := range columns {
+			g.Offer(c.seat, c.share(i))
 		}
-		complete = true
-		for i := range openings {
-			complete = openings[i].Offer(c.seat, seal.Share(c.shares[i*seal.ShareSize:])) && complete
+		if found.complete = found.complete && g.Enough(); g.InDoubt() {
+			found.doubtful = append(found.doubtful, i)
 		}
 	}
-	return complete
+	return found
+}
+
+// judge finds out who has cheated, once every envelope has enough shares.
+func (found *findings) judge(j *job, columns []column) {
+	for i := range j.openings {
+		if j.openings[i].Misdealt() {
+			found.misdealt = append(found.misdealt, j.envelopes[i])
+		}
+		for _, c := range columns {
+			if j.openings[i].Refutes(c.seat, c.share(i)) {
+				found.liars = found.liars.With(c.seat)
+			}
+		}
+	}
 }
 
 // A contest is the claims of a block that follow the same record, by rank.
@@ -221,7 +289,8 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 	for _, c := range contests {
 		if len(c.entries) > 1 {
 			for _, i := range c.entries {
-				lots[i] = sha256.Sum256(slices.Concat(j.block[:], j.digests[i][:]))
+				identity := j.envelopes[i].Digest()
+				lots[i] = sha256.Sum256(slices.Concat(j.block[:], identity[:]))
 			}
 			slices.SortStableFunc(c.entries, func(a, b int) int { return bytes.Compare(lots[a][:], lots[b][:]) })
 		}
@@ -260,7 +329,7 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 func (f *Fold) Recap(peer int, above uint64) {
 	for _, m := range f.sent {
 		if m.Height > above {
-			f.term.Help(peer, m, len(m.Column))
+			f.term.Help(peer, m.Shares, len(m.Column))
 		}
 	}
 }

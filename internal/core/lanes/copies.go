@@ -112,7 +112,7 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 	switch b := l.bundles[m.Key]; {
 	case b == nil || b.search == nil:
 	case m.Bundle != nil && m.Bundle.Key() == m.Key:
-		l.arrive(b, m.Bundle)
+		l.arrive(b, m.Bundle, false)
 		lane := &l.roads[b.Class()].lanes[b.Seat] // Those who were sent it have less room for this seat's lane too.
 		lane.toll = min(lane.toll+l.roadTime(b), l.term.LaneQueue/8)
 	case b.search.awaited.Has(from):
@@ -154,7 +154,7 @@ func (l *Lanes) serveCopies() {
 		for len(l.wanted[peer]) > 0 && l.term.MayHelp(peer) {
 			reply, bytes := &wire.Copy{Key: l.wanted[peer][0]}, len(wire.BundleKey{}.ID)
 			if b := l.bundles[reply.Key]; b != nil && b.Bundle != nil {
-				reply.Bundle, bytes = b.Bundle, b.Cost()
+				reply.Bundle, bytes = b.Hand.CopyFor(peer), b.Cost()
 			}
 			l.wanted[peer] = l.wanted[peer][1:]
 			l.term.Help(peer, reply, bytes)

@@ -85,9 +85,10 @@ type Counters struct {
 	Fetches  uint64 // requests for copies of bundles
 	Overruns uint64 // bundles that were dropped because their lane's queue was full
 
-	Due   uint64 // items, counted once for each bundle in which they became so
-	Won   uint64 // slots that the fold has settled
-	Early uint64 // updates for which it has gathered a certificate ahead of the log
+	Due    uint64 // items, counted once for each bundle in which they became so
+	Doubts uint64 // blocks in which the first shares of some envelope did not fit
+	Won    uint64 // slots that the fold has settled
+	Early  uint64 // updates for which it has gathered a certificate ahead of the log
 }
 
 // Attach connects a World to its Env.
@@ -138,6 +139,9 @@ func One(seat int) roster.Set { return roster.Set(0).With(seat) }
 
 // MayHelp reports whether a peer can be sent more of what it has missed. Liars can always claim to have missed something.
 func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
+
+// MayProve is MayHelp for the paths of shares. The peer's fold waits for those, so they go on for longer than copies do.
+func (w *World) MayProve(seat int) bool { return w.Reached(w.help[seat].Next(2 * w.FetchAfter)) }
 
 // MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
 // help there is. So it waits for longer than the blocks and checkpoints do, without which the peer would stay behind for good.

@@ -43,7 +43,7 @@ func silence(p *player) {
 			case *wire.Copy: // It is refused at once, so that the seat always seems the best one to ask.
 				p.lies.Add(1)
 				return &wire.Copy{Key: m.Key}
-			case *wire.Shares, *wire.Blocks, *wire.Passed, *wire.Checkpoint, *wire.Snapshot:
+			case *wire.Shares, *wire.Paths, *wire.Blocks, *wire.Passed, *wire.Checkpoint, *wire.Snapshot:
 				p.lies.Add(1)
 				return nil
 			}

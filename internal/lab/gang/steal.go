@@ -28,7 +28,9 @@ type thief struct {
 
 // watched holds the envelopes of an honest bundle that have yet to be opened. They become due in order.
 type watched struct {
+	key      wire.BundleKey
 	openings []seal.Opening
+	next     int // the first that has not been opened
 	since    time.Time
 }
 
@@ -39,11 +41,16 @@ func peek(p *player) {
 		switch m := m.(type) {
 		case *wire.Submit:
 			for _, e := range m.Envelopes {
-				t.watch([]seal.Envelope{e}, false)
+				t.watch(&wire.Bundle{Envelopes: []seal.Envelope{e}}, false)
 			}
 		case *wire.Bundle:
-			if !c.Fellow() {
-				t.watch(m.Envelopes, true)
+			if !c.Fellow() && len(m.Envelopes) > 0 { // Each member is dealt only its own shares, and passes them on to the others.
+				t.watch(m, true)
+				p.Tell(p.fellows(), &wire.Copy{Key: m.Key(), Bundle: m})
+			}
+		case *wire.Copy:
+			if c.Fellow() && m.Bundle != nil && p.Honest().Has(m.Bundle.Seat) {
+				t.watch(m.Bundle, true)
 			}
 		case *wire.Shares:
 			if seat, seated := c.Seat(); seated && !c.Fellow() {
@@ -55,7 +62,7 @@ func peek(p *player) {
 }
 
 // watch offers the gang's shares to some envelopes. That is enough only for a gang that is too large.
-func (t *thief) watch(envelopes []seal.Envelope, keep bool) {
+func (t *thief) watch(b *wire.Bundle, keep bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if newest := t.player.roster(); t.roster != newest {
@@ -64,25 +71,22 @@ func (t *thief) watch(envelopes []seal.Envelope, keep bool) {
 			t.openers[seat] = seal.NewOpener(t.Verifier().ID(), newest, t.cfg.Shard, seat, key)
 		}
 	}
-	w := &watched{since: time.Now()}
-	for _, e := range envelopes {
-		if _, good := t.openers[t.cfg.Seat].Share(e); !good {
-			continue
-		}
-		opening, enough := t.openers[t.cfg.Seat].Begin(e), false
-		for seat, opener := range t.openers {
-			share, _ := opener.Share(e)
-			enough = opening.Offer(seat, share)
-		}
-		if enough {
-			t.rob(opening)
-		} else {
-			w.openings = append(w.openings, opening)
-		}
-	}
-	t.bundles = slices.DeleteFunc(t.bundles, func(w *watched) bool { return len(w.openings) == 0 || time.Since(w.since) > core.Places })
-	if keep {
+	t.bundles = slices.DeleteFunc(t.bundles, func(w *watched) bool { return w.next == len(w.openings) || time.Since(w.since) > core.Places })
+	w := &watched{key: b.Key(), since: time.Now()}
+	if at := slices.IndexFunc(t.bundles, func(other *watched) bool { return other.key == w.key }); at >= 0 {
+		w = t.bundles[at]
+	} else if keep {
 		t.bundles = append(t.bundles, w)
+	}
+	for i, e := range b.Envelopes {
+		if i == len(w.openings) {
+			w.openings = append(w.openings, t.openers[t.cfg.Seat].Begin(e))
+		}
+		for seat, opener := range t.openers {
+			if share, good := opener.Share(e); good && !w.openings[i].Enough() && w.openings[i].Offer(seat, share) {
+				t.rob(w.openings[i])
+			}
+		}
 	}
 }
 
@@ -97,10 +101,12 @@ func (t *thief) try(seat int, m *wire.Shares) {
 	at := 0 // The next share is most likely for the same bundle.
 	for share := range slices.Chunk(m.Column, seal.ShareSize) {
 		for range t.bundles {
-			if w := t.bundles[at]; len(w.openings) > 0 && w.openings[0].Offer(seat, seal.Share(share)) {
-				t.rob(w.openings[0])
-				w.openings = w.openings[1:]
-				break
+			if w := t.bundles[at]; w.next < len(w.openings) {
+				if trial := w.openings[w.next]; trial.Offer(seat, seal.Share(share)) {
+					t.rob(trial)
+					w.next++
+					break
+				}
 			}
 			at = (at + 1) % len(t.bundles)
 		}
@@ -140,7 +146,7 @@ func newEntries(p *player, tickets int) *entries {
 				p.cfg.OnClaim(r)
 			}
 			for range min(max(p.perBundle()/len(claims), 1), tickets) {
-				envelopes = append(envelopes, p.seal(r))
+				envelopes = append(envelopes, p.sealer().Seal(r))
 			}
 		}
 		for part := range slices.Chunk(envelopes, 4*p.perBundle()) { // The honest drop a bundle that is much larger.

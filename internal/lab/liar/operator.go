@@ -42,6 +42,12 @@ func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
 		if l.will(forge) {
 			return spoilShares(m), forge
 		}
+	case *wire.Paths:
+		if lies := l.choose(forge | erase); lies == erase {
+			return &wire.Paths{Epoch: m.Epoch, Height: m.Height}, erase
+		} else if lies == forge {
+			return spoilPaths(m), forge
+		}
 	case *wire.Copy:
 		if lies := l.choose(forge | erase); lies == erase {
 			return &wire.Copy{Key: m.Key}, erase
@@ -147,6 +153,14 @@ func spoilShares(m *wire.Shares) *wire.Shares {
 		column[i] ^= 1
 	}
 	return &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: column}
+}
+
+func spoilPaths(m *wire.Paths) *wire.Paths {
+	shares := slices.Clone(m.Shares)
+	for i := range shares {
+		shares[i].Share[0] ^= 1
+	}
+	return &wire.Paths{Epoch: m.Epoch, Height: m.Height, Shares: shares}
 }
 
 // parrot votes, before one audience, for whatever one of its members has voted for. With one liar too many, each audience then

@@ -156,7 +156,7 @@ func kindOf(m wire.Message) int {
 		return proposalKind
 	case *wire.Bundle:
 		return bundleKind
-	case *wire.Shares:
+	case *wire.Shares, *wire.Paths:
 		return sharesKind
 	case *wire.Copy, *wire.Blocks, *wire.Snapshot:
 		return copyKind
@@ -189,6 +189,12 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 		if a.has(spoiling) && len(m.Column) > 0 {
 			spoilt := &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: slices.Clone(m.Column[a.IntN(2):])}
 			spoilt.Column[a.IntN(len(spoilt.Column))] ^= 1
+			return spoilt, 0
+		}
+	case *wire.Paths:
+		if a.has(spoiling) && len(m.Shares) > 0 {
+			spoilt := &wire.Paths{Epoch: m.Epoch, Height: m.Height, Shares: slices.Clone(m.Shares)}
+			spoilt.Shares[0].Share[0] ^= 1
 			return spoilt, 0
 		}
 	case *wire.Copy:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/lab/misdeal"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -98,11 +99,18 @@ func (w *world) seal(r *record.Record) seal.Envelope {
 	return e
 }
 
+// misdeal seals a record with shares that do not fit together.
+func (w *world) misdeal(r *record.Record) seal.Envelope {
+	return misdeal.NewSealer(w.cast.id, w.referee.roster(), w).Misdeal(r)
+}
+
 // spoil returns a copy of an envelope in which some seats' wrapped shares are wrong.
 func (w *world) spoil(e seal.Envelope, seats roster.Set) seal.Envelope {
 	e = slices.Clone(e)
 	for seat := range seats.Seats() {
-		e[8+32+32*int(w.size)+seal.ShareSize*seat] ^= 1
+		if e.Check(w.size) == nil { // A slip is good for one seat at most already.
+			e[8+32+32*int(w.size)+seal.ShareSize*seat] ^= 1
+		}
 	}
 	return e
 }

@@ -16,7 +16,9 @@ func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
 	prev, sealed := a.referee.newest[record.HashName(name)], a.chance(0.3)
 	for range 1 + a.IntN(3) {
 		r := oneOf(a.world, a.forge, a.sign, a.sign)(name, prev)
-		if sealed {
+		if sealed && a.chance(0.2) {
+			b.Envelopes = append(b.Envelopes, a.spoil(a.misdeal(r), a.fewSeats()))
+		} else if sealed {
 			b.Envelopes = append(b.Envelopes, a.spoil(a.seal(r), a.fewSeats()))
 		} else {
 			b.Updates = append(b.Updates, r)

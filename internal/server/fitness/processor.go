@@ -105,6 +105,9 @@ func newSample(size roster.Size) (s *sample, err error) {
 			s.peerShares[i] = append(s.peerShares[i], share)
 		}
 	}
+	for _, slips := range seal.Deal(s.regulars, roster.Set(0).With(0)) {
+		s.regulars = slips
+	}
 	return s, nil
 }
 

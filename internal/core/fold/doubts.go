@@ -1,0 +1,106 @@
+package fold
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Shares travel without proof, and five of them are checked together, by whether they lead to the envelope's root. If they do not, the
+// envelope is in doubt: a sender has lied, or the claimant has dealt shares that do not fit together. To call it void would be wrong in the
+// first case, and to wait for other shares would never end in the second. So the operator asks each peer that has sent a share of it for the
+// path of that share, and any five shares with paths settle it.
+//
+// A peer that turns out to have lied is not believed again in that term, and a claimant's lane pays for the round. See journal/own-share.md.
+
+// doubts are those of one job.
+type doubts struct {
+	doubtful []int              // places among the job's envelopes, in order
+	asked    map[int]roster.Set // by place
+	askAgain time.Duration
+	awaited  [roster.MaxSeats]int // how many paths each peer has been asked for, and has not sent
+	replies  []reply              // that have yet to be tried
+}
+
+type reply struct {
+	seat   int
+	shares []wire.ProvenShare
+}
+
+// provenShareBytes is about what one takes in a message.
+const provenShareBytes = 150
+
+// askForPaths asks for the path of each share that has come of an envelope in doubt. It asks again after each Patience, since a request
+// or its reply may have been lost.
+func (f *Fold) askForPaths(j *job) {
+	t := f.term
+	if j.asked == nil {
+		t.Counters.Doubts++
+	}
+	if t.Now >= j.askAgain {
+		j.asked, j.askAgain = map[int]roster.Set{}, t.Now+t.Patience
+	}
+	for _, c := range f.columns[j.height] {
+		m := &wire.WantPaths{Epoch: t.Epoch, Height: j.height}
+		for _, i := range j.doubtful {
+			needed := f.believes(j, c) && c.share(i) != seal.Share{} && !j.openings[i].HasProven(c.seat)
+			if needed && !j.asked[i].Has(c.seat) && len(m.Envelopes) < wire.MaxPaths {
+				m.Envelopes, j.asked[i] = append(m.Envelopes, i), j.asked[i].With(c.seat)
+			}
+		}
+		switch {
+		case len(m.Envelopes) == 0:
+		case c.seat == t.Self:
+			j.replies = append(j.replies, reply{t.Self, f.pathsFor(m).Shares})
+		default:
+			j.awaited[c.seat] += len(m.Envelopes)
+			t.Send(world.One(c.seat), m)
+		}
+	}
+}
+
+// WantPaths answers a peer's request, unless that peer has had its share of help.
+func (f *Fold) WantPaths(peer int, m *wire.WantPaths) {
+	if t := f.term; m.Epoch == t.Epoch && t.MayProve(peer) {
+		paths := f.pathsFor(m)
+		t.Help(peer, paths, provenShareBytes*(1+len(paths.Shares)))
+	}
+}
+
+// pathsFor proves only shares that this operator has already sent to all.
+func (f *Fold) pathsFor(m *wire.WantPaths) *wire.Paths {
+	paths := &wire.Paths{Epoch: m.Epoch, Height: m.Height}
+	at := slices.IndexFunc(f.sent, func(s released) bool { return s.Height == m.Height })
+	if at < 0 || len(m.Envelopes) > len(f.sent[at].envelopes) {
+		return paths
+	}
+	envelopes, own := f.sent[at].envelopes, column{shares: f.sent[at].Column}
+	for _, i := range m.Envelopes {
+		if i < len(envelopes) {
+			paths.Shares = append(paths.Shares, wire.ProvenShare{Envelope: i, Share: own.share(i), Path: f.opener.Path(envelopes[i])})
+		}
+	}
+	return paths
+}
+
+// Paths takes a peer's reply.
+func (f *Fold) Paths(from int, m *wire.Paths) {
+	if j := f.jobAt(m.Height); m.Epoch == f.term.Epoch && j != nil && len(m.Shares) > 0 && len(m.Shares) <= j.awaited[from] {
+		j.awaited[from] -= len(m.Shares)
+		j.replies = append(j.replies, reply{from, m.Shares})
+	}
+}
+
+func prove(openings []seal.Opening, replies []reply) {
+	for _, r := range replies {
+		for _, s := range r.shares {
+			if s.Envelope < len(openings) {
+				openings[s.Envelope].Prove(r.seat, s.Share, s.Path)
+			}
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+var dealing = []mutation{
+	{"believing a peer that has sent a false share", "fold/open.go", theAttack("WithFalseSharesCostsOneRoundOfProofs"), []string{"f.caught|found.liars", "f.caught"}},
+	{"asking for paths only once", "fold/doubts.go", theAttack("WithAMisdealtEnvelopeWhilePathsAreLost"), []string{"t.Now >= j.askAgain", "j.asked == nil"}},
+	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"!bytes.Equal(first.envelope, e)", "bytes.Equal(nil, e)"}},
+	{"no fine for a misdealt envelope", "node/term.go", theAttack("ByFillingALaneWithMisdealtEnvelopes"), []string{"t.lanes.Fine(it)", "_ = it"}},
+}
+
+// The liar's shares come first, and are false.
+func TestAttackWithFalseSharesCostsOneRoundOfProofs(t *testing.T) {
+	play(t, usual(4, setOf(3)), func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		w.drop(func(from, to *machine, m wire.Message) bool {
+			if p, ok := m.(*wire.Proposal); ok && to.seat == 1 {
+				w.tell(w.honest(), 3, &wire.Shares{Epoch: p.Block.Epoch, Height: p.Block.Height, Column: slices.Repeat([]byte{1}, seal.ShareSize)})
+			}
+			return false
+		})
+		for range 5 {
+			claim := w.sign(w.coin(0), nil)
+			w.at(1).turn(0, func() { w.at(1).node.Submit(new(applicant), []seal.Envelope{w.seal(claim)}, nil) })
+			w.until(func() bool { return w.referee.hasWon(claim.Digest()) })
+		}
+		for _, m := range w.serving() {
+			if doubts := m.node.Stats().Doubts; doubts != 1 {
+				w.violate("%v has asked for proofs in %d blocks", m, doubts)
+			}
+		}
+	})
+}
+
+func TestAttackWithAMisdealtEnvelopeWhilePathsAreLost(t *testing.T) {
+	play(t, usual(4, setOf(3)), func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Paths](m) })
+		misdealt := &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{w.misdeal(w.sign("void.ark", nil))}}
+		for seat, hand := range misdealt.Deal(w.honest()) {
+			w.tell(setOf(seat), 3, hand)
+		}
+		w.pass(time.Second)
+		w.assume(w.at(0).node.Stats().Doubts == 1)
+		mend()
+		w.save(w.sign("void.ark", nil))
+	})
+}
+
+// The spoilt copy has the identity of the claimant's envelope, and can never be due.
+func TestAttackByRushingASpoiltCopyToEverySeat(t *testing.T) {
+	play(t, usual(4, setOf(3)), func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		claim := w.sign("a.ark", nil)
+		e := w.seal(claim)
+		for _, version := range []seal.Envelope{w.spoil(e, w.size.All()), e} {
+			for _, m := range w.serving() {
+				m.turn(0, func() { m.node.Submit(new(applicant), []seal.Envelope{version}, nil) })
+			}
+			w.pass(100 * ms)
+		}
+		if w.pass(time.Second); !w.referee.hasWon(claim.Digest()) {
+			w.violate("the claim has no certificate")
+		}
+	})
+}
+
+func TestAttackByFillingALaneWithMisdealtEnvelopes(t *testing.T) {
+	const perSecond, seconds = 50, 12
+	s := usual(4, setOf(3))
+	s.rules.ClaimBytes = perSecond * seal.SignatureCost
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		misdealt := w.misdeal(w.sign("void.ark", nil))
+		for number := range uint64(perSecond * seconds) {
+			w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Number: number, Envelopes: []seal.Envelope{misdealt}})
+			w.pass(time.Second / perSecond)
+		}
+		if due := w.at(0).node.Stats().Due; due == 0 || due > perSecond*seconds/2 {
+			w.violate("%d of the lane's %d envelopes were opened", due, perSecond*seconds)
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package seal
+
+import (
+	"crypto/sha256"
+	"iter"
+
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Two thirds of a small claim's envelope are commitments and wrapped shares, of which an operator needs only its own. So a seat sends each
+// peer a slip: the envelope with the root of a tree over the commitments, that peer's wrapped share, and the path of its commitment.
+// What an operator passes on to a third is bare: it has the root alone. An envelope's first byte says which form it has.
+const (
+	// flat is the form of protocol 3, which stored bundles may still hold. Its wrapping depends on the commitments themselves, so it cannot be cut.
+	flat = iota
+	whole
+	bare // A slip has this plus the length of its path.
+
+	deepest = 4 // a path among roster.MaxSeats
+	rootEnd = commitmentsAt + sha256.Size
+)
+
+// A Path shows that a share belongs to an envelope, to an operator that has only the root.
+type Path []record.Digest
+
+func (e Envelope) form() int {
+	if len(e) < pointAt {
+		return flat
+	}
+	return int(e[0])
+}
+
+// hasCommitments reports whether e is as its claimant made it.
+func (e Envelope) hasCommitments() bool { return e.form() <= whole }
+
+// seats returns how many e is sealed for. It must not be flat.
+func (e Envelope) seats() roster.Size { return roster.Size(e[1]) }
+
+// bodyAt returns where the body begins, which may be beyond the end if e is malformed.
+func (e Envelope) bodyAt(size roster.Size) int {
+	switch e.form() {
+	case flat, whole:
+		return bodyAt(size)
+	case bare:
+		return rootEnd
+	}
+	return rootEnd + ShareSize + (e.form()-bare)*sha256.Size
+}
+
+// commitments appends those of a whole envelope.
+func (e Envelope) commitments(to []record.Digest) []record.Digest {
+	for seat := range int(e.seats()) {
+		to = append(to, *e.commitment(seat))
+	}
+	return to
+}
+
+func (e Envelope) root() record.Digest {
+	if e.form() == whole {
+		return merkle.Root(e.commitments(make([]record.Digest, 0, roster.MaxSeats)))
+	}
+	return record.Digest(e[commitmentsAt:])
+}
+
+// slipPath appends the path in a slip.
+func (e Envelope) slipPath(to Path) Path {
+	for i := range e.form() - bare {
+		to = append(to, record.Digest(e[rootEnd+ShareSize+i*sha256.Size:]))
+	}
+	return to
+}
+
+// proves reports whether a share is the one that e commits a seat to. The path is needed only if e has been cut.
+func (e Envelope) proves(seat int, share *Share, path Path) bool {
+	if e.hasCommitments() {
+		return e.commit(seat, share) == *e.commitment(seat)
+	}
+	return merkle.Check(e.root(), e.commit(seat, share), seat, int(e.seats()), path)
+}
+
+// Identity is the same for all forms of an envelope, and so it is what operators know it by. It covers all but the wrapped shares.
+func (e Envelope) Identity() record.Digest {
+	if e.form() == flat || e.CheckAnyForm(e.seats()) != nil {
+		return e.Digest()
+	}
+	root := e.root()
+	return hash("ark/envelope-identity\x00", e[1:commitmentsAt], root[:], e.body(e.seats()))
+}
+
+// Deal yields each of some seats with its slips of the envelopes, which must have passed CheckAnyForm. One that is not whole is left as it is.
+func Deal(envelopes []Envelope, seats roster.Set) iter.Seq2[int, []Envelope] {
+	return func(yield func(int, []Envelope) bool) {
+		trees, bytes := make([]merkle.Tree, len(envelopes)), 0
+		for i, e := range envelopes {
+			if e.form() == whole {
+				trees[i] = merkle.New(e.commitments(make([]record.Digest, 0, e.seats())))
+				bytes += rootEnd + ShareSize + deepest*sha256.Size + len(e.body(e.seats()))
+			}
+		}
+		for seat := range seats.Seats() {
+			slips, buf := make([]Envelope, len(envelopes)), make(Envelope, 0, bytes)
+			for i, e := range envelopes {
+				if slips[i] = e; trees[i] != nil {
+					at := len(buf)
+					buf = e.appendCut(buf, trees[i].Root(), e.wrapped(seat, e.seats())[:], trees[i].Path(seat))
+					slips[i] = buf[at:len(buf):len(buf)]
+				}
+			}
+			if !yield(seat, slips) {
+				return
+			}
+		}
+	}
+}
+
+// CopyFor returns what a seat can use of e: its slip if e is whole, and otherwise the bare envelope. It must have passed CheckAnyForm.
+func (e Envelope) CopyFor(seat int) Envelope {
+	if e.form() <= bare {
+		for _, slips := range Deal([]Envelope{e}, roster.Set(0).With(seat)) {
+			return slips[0]
+		}
+	}
+	return e.appendCut(make(Envelope, 0, rootEnd+len(e.body(e.seats()))), e.root(), nil, nil)
+}
+
+func (e Envelope) appendCut(to Envelope, root record.Digest, wrapped []byte, path Path) Envelope {
+	to = append(append(to, byte(bare+len(path))), e[1:commitmentsAt]...)
+	to = append(append(to, root[:]...), wrapped...)
+	for i := range path {
+		to = append(to, path[i][:]...)
+	}
+	return append(to, e.body(e.seats())...)
+}
