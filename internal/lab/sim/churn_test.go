@@ -4,14 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Four liars who give no help spend their free rejoins one after another, during a landrush. Each end of an epoch has every desk
-// bundle again all that it holds.
+// Four liars who give no help spend their free rejoins one after another, during a landrush.
 func TestRushBesideLiarsWhoEndEpochs(t *testing.T) {
-	knownbug.Expect(t, "epochs-end-in-a-rush", "% had no answer")
 	playRush(t, followers, func(r *rush) {
 		asked := map[uint64]bool{}
 		var churn func()

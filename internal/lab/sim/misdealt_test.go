@@ -32,7 +32,7 @@ func TestAttackWithFalseSharesCostsOneRoundOfProofs(t *testing.T) {
 			w.at(1).turn(0, func() { w.at(1).node.Submit(new(applicant), []seal.Envelope{w.seal(claim)}, nil) })
 			w.until(func() bool { return w.referee.hasWon(claim.Digest()) })
 		}
-		for _, m := range w.serving() {
+		for _, m := range []*machine{w.at(0), w.at(2)} { // The seat that has bundled the claims has all their commitments.
 			if doubts := m.node.Stats().Doubts; doubts != 1 {
 				w.violate("%v has asked for proofs in %d blocks", m, doubts)
 			}
