@@ -31,6 +31,7 @@ func (e *Epoch) CodeRations(c *codec.Codec) {
 	for seat := range e.Rations {
 		codec.Uint(c, &e.Rations[seat].Used, mostUsed)
 		c.Uint64(&e.Rations[seat].Last)
+		c.Fixed(e.Rejoins[seat].GrantedTo[:])
 	}
 }
 
