@@ -97,6 +97,11 @@ func (w *World) Attach(env Env) {
 	w.Begin()
 }
 
+// Widen takes over the limits that follow the roster's rules. Work in the background may be reading the others.
+func (w *World) Widen(l limits.Limits) {
+	w.Behind, w.HelpBytes, w.AheadBytes = l.Behind, l.HelpBytes, l.AheadBytes
+}
+
 // Begin starts a turn, and reports whether the core may act in it.
 func (w *World) Begin() bool {
 	w.Now = w.env.Now()

@@ -19,6 +19,7 @@ func shun(t *testing.T, claimBytes int, every, saving time.Duration, contents fu
 	liars, five := setOf(8, 9, 10, 11), setOf(0, 1, 2, 3, 4)
 	s := usual(13, liars)
 	s.rules.ClaimBytes = claimBytes
+	s.limits.HelpBytes = s.limits.HelpBytes * s.limits.HelpBytes / s.limits.Under(claimBytes).HelpBytes // so that help does not grow with the lanes
 	play(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)

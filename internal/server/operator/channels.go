@@ -45,7 +45,7 @@ var channelPlans = [wire.Channels]channelPlan{
 	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Claims:    {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{16 * mib, 0}},
+	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
 }
 
 const (
