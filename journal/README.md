@@ -21,6 +21,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
+| [own-share](own-share.md) | Each seat gets only its own share of an envelope |
+| [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
 | [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the fold begins |

@@ -9,13 +9,11 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 | | |
 |---|---|
-| [epochs-end-in-a-rush](epochs-end-in-a-rush.md) | Liars who end epochs have much of a landrush refused |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
-| [killed-twice-while-rejoining](killed-twice-while-rejoining.md) | Beside four liars, an operator that is killed twice while it rejoins may need a person |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
 
@@ -372,4 +370,6 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
 | [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |
+| [epochs-end-in-a-rush](epochs-end-in-a-rush.md) | Liars who end epochs have much of a landrush refused |
+| [killed-twice-while-rejoining](killed-twice-while-rejoining.md) | Beside four liars, an operator that is killed twice while it rejoins may need a person |
 | [rigged-race](rigged-race.md) | A lying leader stayed in office while it added over a second to every claim |

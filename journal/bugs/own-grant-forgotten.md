@@ -10,6 +10,6 @@ Its new request then takes the place of that nonce in the fold's state. Four lia
 | The fold keeps the granted nonce beside the waiting one | It changes the state's layout, for something that only one operator needs |
 | The run remembers whose grant it was | Chosen. A run sees the grant before it can ask in that epoch, and a spare's later grant has another number |
 
-**What remains.** A process that is killed once more does not see the granted nonce: [killed-twice-while-rejoining](killed-twice-while-rejoining.md).
+**What remained.** A process that was killed once more did not see the granted nonce: [killed-twice-while-rejoining](killed-twice-while-rejoining.md).
 
 **The test.** `TestAttackByMakingARestartLookLikeASpareMachine`.
