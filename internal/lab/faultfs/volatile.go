@@ -22,6 +22,11 @@ func (v volatileFS) Open(name string) (disk.File, error) {
 	return &volatileFile{File: f}, nil
 }
 
+func (v volatileFS) Room() int64 { return disk.Room(v.FS) }
+
+// Mapped is for disk.Mapped. A file that will not change again has nothing to lose.
+func (f *volatileFile) Mapped() disk.File { return disk.Mapped(f.File) }
+
 type volatileFile struct {
 	disk.File
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -18,11 +19,20 @@ const (
 	repairPause = 5 * time.Second
 	// borrowPatience is how long one peer may take in all over the excerpts of its file.
 	borrowPatience = 8 * time.Second
+	// rebuildPatience is how long a server waits for a damaged page, if it cannot rebuild a damaged image without that.
+	rebuildPatience = 20 * time.Second
 )
 
-// Repair mends the ledger's damaged pages as they are found, and returns it to its checkpoint if it was opened with damage. It
-// returns nil when ctx ends, or an error if the disk fails.
+// Repair mends the ledger's damaged pages as they are found, and returns it to its checkpoint if it was opened with damage. It also
+// does what ledger.OpenToServe leaves to its caller. It returns nil when ctx ends, or an error if the disk fails.
 func (f *Fetcher) Repair(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
+	workers.Go(func() { tend(ctx, f.ledger) })
+	workers.Go(func() { checkPages(ctx, f.ledger) })
 	for ctx.Err() == nil {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time

@@ -50,7 +50,7 @@ func BenchmarkLedger(b *testing.B) {
 	g.Import(dir, names)
 	var l *ledger.Ledger
 	b.Run("Open", func(b *testing.B) {
-		measure(b, names, func() { l = nil; runtime.GC() }, func() { l, err = ledger.Open(dir, g.Verifier, 0) })
+		measure(b, names, func() { l = nil; runtime.GC() }, func() { l, err = ledger.OpenToServe(dir, g.Verifier, 0, nil) })
 		g.Must(err)
 		var stats runtime.MemStats
 		runtime.GC()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,14 +20,17 @@ type Import struct {
 	shard  int
 	log    *log
 	binder binder
-	tree   tree.Tree
+	tree   *tree.Tree
 	err    error
 }
 
 // NewImport starts an import into fs, which must not hold a ledger. Pages without a checkpoint are taken for what an unfinished import
 // left, and are discarded. So the caller must know that they are not those of a ledger that has lost its checkpoint.
-func NewImport(fs disk.FS, shard int) *Import {
-	im := &Import{fs: fs, shard: shard}
+func NewImport(fs disk.FS, shard int) *Import { return newImport(tree.Config{FS: fs}, shard) }
+
+func newImport(images tree.Config, shard int) *Import {
+	fs := images.FS
+	im := &Import{fs: fs, shard: shard, tree: tree.New(images)}
 	switch head, err := disk.ReadFile(fs, headFile); {
 	case err != nil:
 		im.err = err
@@ -35,7 +39,7 @@ func NewImport(fs disk.FS, shard int) *Import {
 	default:
 		im.log, im.err = openLog(fs)
 		if im.err == nil {
-			im.err = im.log.truncate(0)
+			im.err = errors.Join(im.log.truncate(0), tree.RemoveImages(fs))
 		}
 	}
 	return im
@@ -44,7 +48,7 @@ func NewImport(fs disk.FS, shard int) *Import {
 // Add takes names in any order, and each name's versions from 1 up. It checks their hash links. Their signatures, and
 // that they belong to the shard, are for the caller to check, and for an audit.
 func (im *Import) Add(records ...*record.Record) error {
-	for i := range im.tree.Warming(len(records), nameOf(records)) {
+	for i := range im.tree.Warming(len(records), func(i int) record.NameHash { return records[i].Slot().Name }) {
 		if im.err == nil {
 			im.err = im.add(records[i])
 		}
@@ -56,21 +60,36 @@ func (im *Import) add(r *record.Record) error {
 	if r.Name == record.RosterName {
 		return fmt.Errorf("%w: %s cannot be imported", record.ErrBadName, r.Name)
 	}
-	prev := im.tree.Get(r.Slot().Name)
-	if err := follows(r, prev.Leaf); err != nil {
+	prev, err := im.tree.Get(r.Slot().Name)
+	if err := cmp.Or(err, follows(r, prev.Leaf)); err != nil {
 		return err
 	}
-	im.tree.Load(im.binder.add(r, prev.Place))
-	return im.flush()
+	added := im.binder.add(r, prev.Place)
+	err = im.flush() // This comes first, since an image must not hold an entry of the open page.
+	im.tree.Load(added)
+	return err
 }
 
-// Has reports whether a name has been added.
-func (im *Import) Has(name record.NameHash) bool { return im.tree.Get(name).Leaf.Slot.Version > 0 }
+// Has reports whether a name has been added. If it cannot tell, the import fails.
+func (im *Import) Has(name record.NameHash) bool {
+	var e tree.Entry
+	if im.tree != nil {
+		var err error
+		e, err = im.tree.Get(name)
+		im.err = cmp.Or(im.err, err)
+	}
+	return e.Place != 0
+}
 
 func (im *Import) flush() error {
 	pages := im.binder.pages
-	im.binder.pages = nil
-	return im.log.append(pages)
+	if im.binder.pages = nil; len(pages) == 0 {
+		return nil
+	}
+	if err := im.log.append(pages); err != nil {
+		return err
+	}
+	return im.tree.Save(im.log.mark(im.log.len()), unshared)
 }
 
 // Finish makes the import durable, and ends it. The checkpoint's digest goes into the genesis file.
@@ -79,6 +98,7 @@ func (im *Import) Finish() (cert.Checkpoint, error) {
 		return cert.Checkpoint{}, im.err
 	}
 	k, err := im.finish()
+	im.tree.Close()
 	err = errors.Join(err, im.log.file.Close())
 	*im = Import{err: errImportEnded}
 	return k, err
@@ -89,7 +109,8 @@ func (im *Import) Abandon() error {
 	if im.log == nil {
 		return nil
 	}
-	err := errors.Join(im.log.truncate(0), im.log.file.Close())
+	im.tree.Close()
+	err := errors.Join(im.log.truncate(0), tree.RemoveImages(im.fs), im.log.file.Close())
 	*im = Import{err: errImportEnded}
 	return err
 }
@@ -103,7 +124,9 @@ func (im *Import) finish() (cert.Checkpoint, error) {
 		return cert.Checkpoint{}, err
 	}
 	k := cert.Checkpoint{Shard: im.shard, Pages: im.log.len(), LogRoot: im.log.rootWith(im.log.len(), nil)}
-	im.tree.Rehash()
+	if err := im.tree.Rehash(); err != nil {
+		return cert.Checkpoint{}, err
+	}
 	k.Root, k.Names = im.tree.Root()
 	return k, headFormat.Write(im.fs, &head{checkpoint: &cert.CertifiedCheckpoint{Checkpoint: k}})
 }

@@ -2,17 +2,22 @@
 //
 // Each checkpoint appends the records that it lists to a log of pages, which is the same, byte for byte, at every
 // operator and mirror. The checkpoint certifies the RFC 6962 root of those pages, so they can be fetched from anyone, and
-// the root of the tree of names, which is rebuilt from them and kept in memory only.
+// the root of the tree of names, which follows from them.
 //
-// There are two files. ledger-pages only grows, and holds only pages that some certified checkpoint covers.
+// Two files matter. ledger-pages only grows, and holds only pages that some certified checkpoint covers.
 // ledger-checkpoint is replaced once its pages are durable, and an operator has a copy of it, ledger-spare. The log may be ahead of the
 // checkpoint: that is how a catch-up resumes. A damaged page is fetched again and mended where it is, while the others go on being served.
+//
+// A large ledger also has the files ledger-names-*, which are images of the tree. They save memory, and time at a start. Any of them may be
+// lost, old or false at any moment, and is then made again from the pages.
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -48,11 +53,16 @@ type Ledger struct {
 	verifier *cert.Verifier // only for the rescues and the retired keys that it knows
 	registry record.Digest
 	// firstRoster is the digest of the one record that is in the genesis file and not in the ledger.
-	firstRoster record.Digest
-	log         *log
-	damage      error
-	current     atomic.Pointer[state]
-	patience    func() (context.Context, context.CancelFunc) // see AwaitRepairs
+	firstRoster  record.Digest
+	log          *log
+	damage       error
+	current      atomic.Pointer[state]
+	patience     func() (context.Context, context.CancelFunc) // see AwaitRepairs
+	healPatience atomic.Value                                 // see AwaitRepairsToRebuild
+	options
+	chores chan struct{}
+	// The start did not read the pages before unchecked. CheckPages has since read those before checked.
+	checked, unchecked uint64
 
 	// A reader of the tree takes either proving or finding, and holds it over no I/O. A writer holds writing throughout, and both of
 	// the others just while it changes the tree. With one lock for all readers, a long Prove that had a writer waiting behind it
@@ -63,12 +73,18 @@ type Ledger struct {
 	// paging is held by whoever reads whole pages, so that a rescue does not cut them off meanwhile.
 	paging sync.RWMutex
 
-	tree       *tree.Tree
-	milestones map[record.Slot]tree.Entry
-	indexed    uint64 // pages in the tree
-	rebuilding bool   // the tree is not that of the checkpoint
-	refetched  bool   // since the last checkpoint, the pages beyond it have been set aside for not being those of a target
-	failed     error  // after a write has failed, what is on disk is unknown
+	// imaging is held by whoever writes or closes an image, and guards these two. It is taken after writing, and before paging.
+	imaging sync.Mutex
+	ahead   *builder // see indexAhead
+	closed  bool
+
+	tree       *tree.Tree // is replaced only under writing, imaging, proving and finding
+	inherited  bool       // as in builder
+	misled     bool       // see doubt
+	indexed    uint64     // pages in the tree
+	rebuilding bool       // the tree is not that of the checkpoint
+	refetched  bool       // since the last checkpoint, the pages beyond it have been set aside for not being those of a target
+	failed     error      // after a write has failed, what is on disk is unknown
 	// A damaged head stays where it is until a new one replaces it. Without it, the next start would pass for a first one.
 	damagedHeads []string
 	hasSpare     bool
@@ -82,9 +98,28 @@ type state struct {
 	replaced   chan struct{}
 }
 
+// options are how one ledger is run.
+type options struct {
+	tended bool // the caller sees to Tend and CheckPages
+	images tree.Config
+	// maxStep is the most bytes that Advance adds in one step, but for a single checkpoint of any size. Zero means 64 MiB.
+	maxStep int64
+}
+
 // Open reads the ledger in fs, checking every page. If one is damaged, it has no checkpoint until that is fetched again.
-// If any file is in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
+// If the pages or the checkpoint are in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
 func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
+	return open(fs, v, shard, options{})
+}
+
+// OpenToServe is Open for a server, which must start quickly and then keep its pace. It does not read the pages that the images cover, and
+// Commit writes no images. The caller must see to both, with CheckPages and Tend. Whatever is read from a page is checked in any case.
+func OpenToServe(fs disk.FS, v *cert.Verifier, shard int, log *slog.Logger) (*Ledger, error) {
+	return open(fs, v, shard, options{tended: true, images: tree.Config{Log: log}})
+}
+
+func open(fs disk.FS, v *cert.Verifier, shard int, o options) (*Ledger, error) {
+	o.images.FS, o.images.Log, o.maxStep = fs, cmp.Or(o.images.Log, slog.New(slog.DiscardHandler)), cmp.Or(o.maxStep, 64<<20)
 	found, err := readHeads(fs, v)
 	k := found.checkpoint
 	switch {
@@ -99,7 +134,7 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, tree: new(tree.Tree), rebuilding: true}
+	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, tree: new(tree.Tree), rebuilding: true, options: o, chores: make(chan struct{}, 1)}
 	l.damage, l.damagedHeads, l.hasSpare = found.damage, found.damaged, found.hasSpare
 	l.firstRoster = v.Genesis().Roster.Record.Digest()
 	l.current.Store(&state{stored: k, replaced: make(chan struct{})})
@@ -113,27 +148,31 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 	whole := k != nil && l.log.holds(&k.Checkpoint) && l.log.lacks(0) >= k.Pages
 	var good uint64
+	var built *builder
 	if whole {
 		var err error
-		if good, err = l.log.scan(0, k.Pages, l.load); err != nil && !errors.Is(err, ErrCorrupt) {
+		if built, err = l.build(k.Pages, k); err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		whole = err == nil
+		if whole = err == nil; l.tended || built.first == 0 {
+			good, l.unchecked = built.at.Pages, built.first
+		}
 	}
 	if err := l.log.check(good); err != nil {
 		return err
 	}
+	l.wake()
+	if whole && l.log.lacks(0) < k.Pages {
+		whole = false
+		built.close()
+	}
 	if !whole {
 		if k != nil {
-			l.damage, l.tree, l.milestones = l.describeDamage(k), new(tree.Tree), nil
+			l.damage = l.describeDamage(k)
 		}
 		return nil
 	}
-	l.tree.Rehash()
-	if err := matches(l.tree, k); err != nil {
-		return err
-	}
-	l.publish(k)
+	l.install(built, k)
 	switch pages := l.log.len(); {
 	case l.log.cutShort && l.Held() == pages:
 		return l.log.truncate(pages) // A crash interrupted a page that no stored checkpoint covers.
@@ -173,14 +212,17 @@ func (l *Ledger) Checkpoint() *cert.CertifiedCheckpoint { return l.current.Load(
 // Changed returns a channel that is closed when the checkpoint next changes. Call it before Checkpoint.
 func (l *Ledger) Changed() <-chan struct{} { return l.current.Load().replaced }
 
-// Close waits for a write in progress.
+// Close waits for a write in progress. Newest cannot fail, so the images stay open until the garbage collector finds them unused.
 func (l *Ledger) Close() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if l.failed == errClosed {
 		return nil
 	}
-	l.failed = errClosed
+	l.imaging.Lock()
+	defer l.imaging.Unlock()
+	l.dropAhead()
+	l.failed, l.closed = errClosed, true
 	return l.log.file.Close()
 }
 
@@ -193,19 +235,11 @@ func (l *Ledger) exclusively(change func()) {
 	change()
 }
 
-// load puts entries into the tree, which proves nothing from then until it is rehashed.
-func (l *Ledger) load(entries []tree.Entry) {
-	l.exclusively(func() {
-		l.rebuilding = true
-		l.tree.Load(entries...)
-		l.mark(milestones(entries))
-	})
-}
-
 // publish makes k the checkpoint. The tree must be k's.
 func (l *Ledger) publish(k *cert.CertifiedCheckpoint) {
 	old := l.current.Load()
 	l.indexed, l.rebuilding, l.refetched = k.Pages, false, false
 	l.current.Store(&state{k, k, old.hot.fitted(k.Names), make(chan struct{})})
 	close(old.replaced)
+	l.wake()
 }

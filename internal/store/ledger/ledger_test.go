@@ -244,7 +244,7 @@ func TestLongMoveGivesAWholeCheckpointOrNone(t *testing.T) {
 	wantState(t, g, l, k, records)
 }
 
-// An operator's loop warms the tree whenever records come, also during a catch-up. Only the race detector can fail this test.
+// An operator's loop looks names up, and its readers warm the tree for their paths, also during a catch-up. Only the race detector can fail this test.
 func TestWarmingDoesNotRaceWithARebuild(t *testing.T) {
 	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
 	g.Import(fs, 2000)
@@ -253,7 +253,8 @@ func TestWarmingDoesNotRaceWithARebuild(t *testing.T) {
 	moved := make(chan error, 1)
 	go func() { moved <- ledgertest.Copy(l, source, source.Checkpoint()) }()
 	for len(moved) == 0 {
-		l.Warm(records)
+		l.Newest(records[0].Slot().Name)
+		l.Prove(namesOf(records))
 	}
 	g.Must(<-moved)
 }

@@ -12,38 +12,38 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Newest returns a name's leaf, or the zero Leaf, from memory. It is certified, and as of Checkpoint or later.
-func (l *Ledger) Newest(name record.NameHash) cert.Leaf { return l.find(name).Leaf }
-
-// Warm makes Newest quicker for these records' names, if it is called soon.
-func (l *Ledger) Warm(records []*record.Record) {
-	l.finding.RLock()
-	defer l.finding.RUnlock()
-	if l.rebuilding {
-		return // Warming reads the tree's hashes, which rebuild writes without a lock.
+// Newest returns a name's leaf, or the zero Leaf. It is certified, and as of Checkpoint or later. A free name seldom takes more than a read
+// of memory, and any other takes one block of an image.
+//
+// If that block is damaged, Newest waits until the tree has been built again. If a page that this takes is damaged too, and no peer mends it
+// in time, then no answer would be safe, and Newest panics. The next start finds the page, and has no checkpoint until that is mended.
+func (l *Ledger) Newest(name record.NameHash) cert.Leaf {
+	e, err := l.find(name)
+	if err != nil {
+		panic(err)
 	}
-	var taken []*record.Record
-	for _, r := range records {
-		if l.tree.MayHave(r.Slot().Name) {
-			taken = append(taken, r)
-		}
-	}
-	for range l.tree.Warming(len(taken), nameOf(taken)) {
-	}
+	return e.Leaf
 }
 
-func (l *Ledger) find(name record.NameHash) tree.Entry {
-	l.finding.RLock()
-	defer l.finding.RUnlock()
-	return l.tree.Get(name)
+func (l *Ledger) find(name record.NameHash) (e tree.Entry, err error) {
+	err = l.healing(func() (err error) {
+		l.finding.RLock()
+		defer l.finding.RUnlock()
+		e, err = l.tree.Get(name)
+		return err
+	})
+	return e, err
 }
 
 // Record returns a name's newest record, or nil if it has none.
-func (l *Ledger) Record(name record.NameHash) (*record.Record, error) {
-	r, at, err := l.record(name)
-	if errors.Is(err, ErrCorrupt) && l.awaitRepair(at) {
-		r, _, err = l.record(name)
-	}
+func (l *Ledger) Record(name record.NameHash) (r *record.Record, err error) {
+	err = l.healing(func() (err error) {
+		var at place
+		if r, at, err = l.record(name); errors.Is(err, ErrCorrupt) && at != 0 && l.awaitRepair(at) {
+			r, _, err = l.record(name)
+		}
+		return err
+	})
 	return r, err
 }
 
@@ -52,57 +52,98 @@ func (l *Ledger) record(name record.NameHash) (*record.Record, place, error) {
 	if now.checkpoint == nil {
 		return nil, 0, ErrNotReady
 	}
-	e := l.find(name)
+	e, err := l.find(name)
 	if e.Place == 0 {
-		return nil, 0, nil
+		return nil, 0, err
 	}
-	r, err := now.hot.read(l.log, &e)
+	r, err := l.read(now, &e)
 	return r, e.Place, err
+}
+
+func (l *Ledger) read(now *state, e *tree.Entry) (*record.Record, error) {
+	r, err := now.hot.read(l.log, e)
+	if err != nil {
+		return nil, l.explain(e, err)
+	}
+	return r, nil
 }
 
 // Prove returns each name's record, if it has one, and its path to one checkpoint. Its error for a damaged record is
 // also ErrNotReady, since that will be mended.
 func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []cert.Item, error) {
-	items, ends := make([]cert.Item, len(names)), make([]tree.Entry, len(names))
-	now, err := l.paths(names, items, ends)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i := range items {
-		items[i].Position = i
-		if end := &ends[i]; end.Place != 0 {
-			items[i].Path.End = &end.Leaf
-			if end.Slot.Name != names[i] {
-				continue
-			}
-			items[i].Record, err = now.hot.read(l.log, end)
-			if errors.Is(err, ErrCorrupt) {
-				return nil, nil, fmt.Errorf("%w: %w", ErrNotReady, err)
-			} else if err != nil {
-				return nil, nil, err
-			}
-		}
-	}
-	return now.checkpoint, items, nil
-}
-
-// paths fills in the items' siblings, which share one allocation, and where each path ends.
-func (l *Ledger) paths(names []record.NameHash, items []cert.Item, ends []tree.Entry) (*state, error) {
-	depth := 2
+	items, ends, depth := make([]cert.Item, len(names)), make([]tree.Entry, len(names)), 2
 	if k := l.Checkpoint(); k != nil {
 		depth += bits.Len64(k.Names)
 	}
-	buf := make([]byte, 0, 32*depth*len(names))
-	l.proving.RLock()
-	defer l.proving.RUnlock()
-	if l.rebuilding {
-		return nil, ErrNotReady
+	buf := make([]byte, 0, 32*depth*len(names)) // The items' siblings share it.
+	k, err := l.answer(func() (err error) {
+		for i := range l.tree.Warming(len(names), func(i int) record.NameHash { return names[i] }) {
+			if buf, ends[i], err = l.tree.Path(buf[len(buf):], names[i]); err != nil {
+				return err
+			}
+			items[i] = cert.Item{Position: i, Path: cert.Path{Siblings: buf[:len(buf):len(buf)]}}
+		}
+		return nil
+	}, func(now *state) (err error) {
+		for i := 0; i < len(items) && err == nil; i++ {
+			if end := &ends[i]; end.Place != 0 {
+				if items[i].Path.End = &end.Leaf; end.Slot.Name == names[i] {
+					items[i].Record, err = l.read(now, end)
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	for i := range l.tree.Warming(len(names), func(i int) record.NameHash { return names[i] }) {
-		buf, ends[i] = l.tree.Path(buf[len(buf):], names[i])
-		items[i].Path.Siblings = buf[:len(buf):len(buf)]
+	return k, items, nil
+}
+
+// Records is Prove without the paths, so it hashes nothing in the tree. A name that has no record gets nil.
+func (l *Ledger) Records(names []record.NameHash) (*cert.CertifiedCheckpoint, []*record.Record, error) {
+	records, entries := make([]*record.Record, len(names)), make([]tree.Entry, len(names))
+	k, err := l.answer(func() (err error) {
+		for i := 0; i < len(names) && err == nil; i++ {
+			entries[i], err = l.tree.Get(names[i])
+		}
+		return err
+	}, func(now *state) (err error) {
+		clear(records)
+		for i := 0; i < len(names) && err == nil; i++ {
+			if entries[i].Place != 0 {
+				records[i], err = l.read(now, &entries[i])
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	return l.current.Load(), nil
+	return k, records, nil
+}
+
+// answer calls look while the tree stays at one checkpoint, which it returns. It then calls read, if there is one, which may wait for the
+// pages. Both are called again if an image was damaged.
+func (l *Ledger) answer(look func() error, read func(*state) error) (*cert.CertifiedCheckpoint, error) {
+	var now *state
+	err := l.healing(func() error {
+		l.proving.RLock()
+		err := ErrNotReady
+		if now = l.current.Load(); !l.rebuilding {
+			err = look()
+		}
+		if l.proving.RUnlock(); err != nil || read == nil {
+			return err
+		}
+		return read(now)
+	})
+	if errors.Is(err, ErrCorrupt) {
+		return nil, fmt.Errorf("%w: %w", ErrNotReady, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return now.checkpoint, nil
 }
 
 // History returns up to limit versions of a name, from one downwards. It returns none if it does not have that one.
@@ -116,63 +157,47 @@ func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record,
 	if l.Checkpoint() == nil {
 		return nil, 0, ErrNotReady
 	}
-	start := l.nearest(from)
-	if from.Version == 0 || start.Slot.Version < from.Version {
-		return nil, 0, nil
-	}
-	for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
-		r, back, err := l.log.readRecord(at, digest)
-		if err != nil {
-			l.log.suspect(later) // No digest covers the place that a row gives for the version before.
-			return nil, 0, err
+	err := l.healing(func() error {
+		start, err := l.nearest(from)
+		if history = nil; err != nil || from.Version == 0 || start.Slot.Version < from.Version {
+			return err
 		}
-		if r.Version <= from.Version {
-			history, oldest = append(history, r), at
+		for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
+			r, back, err := l.log.readRecord(at, digest)
+			if err != nil {
+				l.log.suspect(later) // No digest covers the place that a row gives for the version before.
+				return l.explain(&start, err)
+			}
+			if r.Version <= from.Version {
+				history, oldest = append(history, r), at
+			}
+			later, at, digest = at, back, r.Prev
 		}
-		later, at, digest = at, back, r.Prev
+		return nil
+	})
+	if err != nil {
+		return nil, 0, err
 	}
 	return history, oldest, nil
 }
 
 // HistoryReads returns how many records History would read. That may be many more than it returns, since it walks back to the first.
 func (l *Ledger) HistoryReads(from record.Slot, limit int) int {
-	start := l.nearest(from).Slot.Version
-	if from.Version == 0 || start < from.Version {
+	nearest, err := l.nearest(from)
+	start := nearest.Slot.Version
+	switch {
+	case err != nil: // It is only an estimate, and not worth a wait.
+		return limit
+	case from.Version == 0 || start < from.Version:
 		return 0
 	}
 	return int(start - from.Version + min(from.Version, uint64(limit)))
 }
 
-// milestoneEvery bounds History's walk to the version asked for: each such version of a name stays in memory.
-const milestoneEvery = 256
-
-func milestones(entries []tree.Entry) (found []tree.Entry) {
-	for i := range entries {
-		if entries[i].Slot.Version%milestoneEvery == 0 {
-			found = append(found, entries[i])
-		}
-	}
-	return found
-}
-
-func (l *Ledger) mark(milestones []tree.Entry) {
-	for _, e := range milestones {
-		if l.milestones == nil {
-			l.milestones = map[record.Slot]tree.Entry{}
-		}
-		l.milestones[e.Slot] = e
-	}
-}
-
-// nearest returns the first milestone at or after slot, or else the name's newest version.
-func (l *Ledger) nearest(slot record.Slot) tree.Entry {
+func (l *Ledger) nearest(slot record.Slot) (tree.Entry, error) {
 	l.finding.RLock()
 	defer l.finding.RUnlock()
-	slot.Version += -slot.Version % milestoneEvery // rounds up, since the version is unsigned
-	if e, ok := l.milestones[slot]; ok {
-		return e
-	}
-	return l.tree.Get(slot.Name)
+	return l.tree.Nearest(slot)
 }
 
 const (

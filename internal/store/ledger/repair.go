@@ -92,14 +92,19 @@ func (l *Ledger) AwaitRepairs(patience func() (context.Context, context.CancelFu
 
 // awaitRepair reports whether the page that holds a place is worth reading again.
 func (l *Ledger) awaitRepair(at place) bool {
-	if l.patience == nil {
+	return l.await(l.patience, func() bool { return !l.log.suspect(at) })
+}
+
+// await reports whether some damage is mended while a context from patience lasts, if there is any patience.
+func (l *Ledger) await(patience func() (context.Context, context.CancelFunc), mended func() bool) bool {
+	if patience == nil {
 		return false
 	}
-	ctx, cancel := l.patience()
+	ctx, cancel := patience()
 	defer cancel()
 	for {
 		changed := l.log.nextChange()
-		if !l.log.suspect(at) {
+		if mended() {
 			return true
 		}
 		select {

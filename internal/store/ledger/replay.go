@@ -41,7 +41,7 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 	return (&Replayer{log: g, firstRoster: v.Genesis().Roster.Record}).To(k, visit)
 }
 
-// A Replayer does what Replay does, from one checkpoint on to the next. It has a tree of names of its own.
+// A Replayer does what Replay does, from one checkpoint on to the next. It has a tree of names of its own, all in memory.
 type Replayer struct {
 	log            *log
 	firstRoster    *record.Record
@@ -73,8 +73,7 @@ func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*
 			return err
 		}
 	}
-	p.tree.Rehash()
-	return matches(&p.tree, k)
+	return cmp.Or(p.tree.Rehash(), matches(&p.tree, k))
 }
 
 func (p *Replayer) row(row row, at place) error {
@@ -82,8 +81,8 @@ func (p *Replayer) row(row row, at place) error {
 	if err != nil {
 		return err
 	}
-	newest := newestIn(&p.tree, r.Slot().Name, p.firstRoster.Digest())
-	if err := follows(r, newest.Leaf); err != nil {
+	newest, err := newestIn(&p.tree, r.Slot().Name, p.firstRoster.Digest())
+	if err := cmp.Or(err, follows(r, newest.Leaf)); err != nil {
 		return err
 	}
 	var prev *record.Record

@@ -45,7 +45,10 @@ func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 // SharesClaim reports whether another copy of the ledger has the first record of a name just where this one has it. A record that cannot be
 // read, in either copy, is not shared.
 func (l *Ledger) SharesClaim(other disk.FS, name record.NameHash) bool {
-	entry := l.find(name)
+	entry, err := l.find(name)
+	if err != nil {
+		return false
+	}
 	for entry.Slot.Version > 1 {
 		r, back, err := l.log.readRecord(entry.Place, entry.Digest)
 		if err != nil {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/tree"
 )
@@ -10,7 +12,7 @@ const scanPages = 64
 
 // scan checks pages first to end, and hands their entries to visit, if there is one, in order and many at a time. The
 // entries are overwritten after each visit. It returns how far it came.
-func (g *log) scan(first, end uint64, visit func([]tree.Entry)) (uint64, error) {
+func (g *log) scan(first, end uint64, visit func(entries []tree.Entry, end uint64) error) (uint64, error) {
 	type reader struct {
 		rows    []byte
 		entries []tree.Entry
@@ -38,7 +40,7 @@ func (g *log) scan(first, end uint64, visit func([]tree.Entry)) (uint64, error) 
 			entries, first = append(entries, r.entries...), first+1
 		}
 		if visit != nil {
-			visit(entries)
+			err = cmp.Or(visit(entries, first), err)
 		}
 		if err != nil {
 			return first, err

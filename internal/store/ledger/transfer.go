@@ -12,12 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-const (
-	// MaxRange bounds the bytes of pages in one reply.
-	MaxRange = 4 * MaxPage
-	// maxStep is the most that Advance adds without turning readers away, but for a single checkpoint of any size.
-	maxStep = 64 << 20
-)
+// MaxRange bounds the bytes of pages in one reply.
+const MaxRange = 4 * MaxPage
 
 // Pages serves a request with as many pages as fit in a reply. It has none if the checkpoint is too old for the request.
 // A damaged ledger serves its sound pages too, or damage in every server's would leave nobody to mend the others.
@@ -113,6 +109,7 @@ func (l *Ledger) Extend(r Range) error {
 		return ErrExcluded
 	default:
 		l.failed = l.fill(r.first, r.pages)
+		l.wake()
 	}
 	return l.failed
 }
@@ -139,8 +136,12 @@ func (l *Ledger) fill(first uint64, pages []page) (err error) {
 // Advance moves to a checkpoint that the caller has verified, unless the ledger is that far already. It is durable if
 // Advance returns nil. ErrIncomplete asks for the pages from Held on: Verify them, Extend, and try again.
 //
-// Prove goes on throughout a short move. During a long one, it gives ErrNotReady.
+// Prove goes on throughout a short move. During a long one, it may give ErrNotReady.
 func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
+	return l.healing(func() error { return l.advance(target) })
+}
+
+func (l *Ledger) advance(target *cert.CertifiedCheckpoint) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if l.failed == nil {
@@ -161,12 +162,12 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	switch {
 	case !l.log.holds(&target.Checkpoint):
 		err = l.refetch(target)
-	case l.rebuilding || target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > maxStep:
+	case l.rebuilding || target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > l.maxStep:
 		err = l.rebuild(target)
 	default:
 		err = l.follow(target)
 	}
-	if err != ErrIncomplete {
+	if err != ErrIncomplete && !errors.Is(err, tree.ErrDamaged) {
 		l.failed = err
 	}
 	return err
@@ -242,10 +243,14 @@ func (l *Ledger) GiveUp(kept uint64) error {
 }
 
 func (l *Ledger) giveUp(kept uint64) error {
+	l.imaging.Lock()
+	old := l.tree
 	l.exclusively(func() {
-		l.tree, l.milestones, l.indexed, l.rebuilding, l.refetched = new(tree.Tree), nil, 0, true, false
+		l.tree, l.indexed, l.rebuilding, l.refetched, l.inherited = new(tree.Tree), 0, true, false, false
 		l.current.Store(&state{replaced: l.current.Load().replaced})
 	})
+	old.Close()
+	l.imaging.Unlock()
 	return l.setAside(min(kept, l.log.len()))
 }
 
@@ -288,24 +293,58 @@ func SignedBefore(a, b *cert.CertifiedCheckpoint) bool {
 // follow moves to target in one step.
 func (l *Ledger) follow(target *cert.CertifiedCheckpoint) error {
 	var entries []tree.Entry
-	if good, err := l.log.scan(l.indexed, target.Pages, func(more []tree.Entry) { entries = append(entries, more...) }); err != nil {
+	gather := func(more []tree.Entry, _ uint64) error {
+		entries = append(entries, more...)
+		return nil
+	}
+	if good, err := l.log.scan(l.indexed, target.Pages, gather); err != nil {
 		return l.incomplete(good, err)
 	}
-	marks := milestones(entries)
-	change := l.tree.Prepare(entries)
+	change, err := l.tree.Prepare(entries)
+	if err != nil {
+		return err
+	}
 	if err := matches(change, target); err != nil {
 		return err
 	}
-	return l.step(target, change, marks)
+	return l.step(target, change)
 }
 
-// rebuild moves to target bit by bit, with no memory beside the tree's own.
-func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
-	l.indexed, err = l.log.scan(l.indexed, target.Pages, l.load)
+// rebuild moves to target with a new tree, if that is quicker than to stride there. Readers keep the old checkpoint meanwhile.
+func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) error {
+	if l.indexed > 0 && !l.far(l.indexed, target.Pages) {
+		return l.stride(target)
+	}
+	l.imaging.Lock()
+	defer l.imaging.Unlock()
+	b, err := l.build(target.Pages, target)
+	if err != nil {
+		return l.incomplete(b.at.Pages, err)
+	}
+	if err := l.store(target); err != nil {
+		b.close()
+		return err
+	}
+	l.install(b, target)
+	return nil
+}
+
+// stride moves the tree to target bit by bit, with no memory beside its own. It proves nothing on the way.
+func (l *Ledger) stride(target *cert.CertifiedCheckpoint) error {
+	_, err := l.log.scan(l.indexed, target.Pages, func(entries []tree.Entry, end uint64) error {
+		change, err := l.tree.Prepare(entries)
+		if err != nil {
+			return err
+		}
+		l.exclusively(func() {
+			l.tree.Apply(change)
+			l.indexed, l.rebuilding = end, true
+		})
+		return l.saveImages()
+	})
 	if err != nil {
 		return l.incomplete(l.indexed, err)
 	}
-	l.tree.Rehash() // touches only hashes, which nobody reads while the tree is rebuilding
 	if err := matches(l.tree, target); err != nil {
 		return err
 	}

@@ -15,10 +15,9 @@ var rosterName = record.HashName(record.RosterName)
 type Update struct {
 	Checkpoint cert.Checkpoint
 
-	base       *cert.CertifiedCheckpoint
-	pages      []page
-	change     *tree.Change
-	milestones []tree.Entry
+	base   *cert.CertifiedCheckpoint
+	pages  []page
+	change *tree.Change
 }
 
 // Prepare is PrepareAt for a checkpoint that has no time.
@@ -26,17 +25,25 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) { return l.P
 
 // PrepareAt works out the checkpoint that adds records at an agreed time, and changes nothing. They must be sorted by slot, and each must
 // follow its name's version before.
-func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (*Update, error) {
+func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (u *Update, err error) {
+	err = l.healing(func() (err error) {
+		u, err = l.prepare(records, time)
+		return err
+	})
+	return u, err
+}
+
+func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if l.rebuilding {
 		return nil, ErrStale
 	}
+	var err error
 	base := l.Checkpoint()
 	pages := binder{start: l.log.start(base.Pages), time: time}
 	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
-	for i := range l.tree.Warming(len(records), nameOf(records)) {
-		r := records[i]
+	for i, r := range records {
 		slots[i] = r.Slot()
 		if i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
 			return nil, errors.New("records out of order")
@@ -44,8 +51,10 @@ func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (*Update, erro
 		var prev tree.Entry
 		if i > 0 && slots[i-1].Name == slots[i].Name {
 			prev = entries[i-1]
-		} else {
-			prev = newestIn(l.tree, slots[i].Name, l.firstRoster)
+		} else if prev, err = newestIn(l.tree, slots[i].Name, l.firstRoster); err != nil {
+			return nil, err
+		} else if l.doubt(&prev) { // Its place goes into a page.
+			return nil, errMisplaced
 		}
 		if r.Version <= prev.Slot.Version {
 			return nil, fmt.Errorf("%w: it has %s, version %d", ErrStale, r.Name, r.Version)
@@ -57,8 +66,10 @@ func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (*Update, erro
 	}
 	pages.close()
 
-	u := &Update{base: base, pages: pages.pages, milestones: milestones(entries)}
-	u.change = l.tree.Prepare(entries)
+	u := &Update{base: base, pages: pages.pages}
+	if u.change, err = l.tree.Prepare(entries); err != nil {
+		return nil, err
+	}
 	u.Checkpoint = cert.Checkpoint{
 		Shard: base.Shard, Number: base.Number + 1, Prev: base.Digest(), Listed: cert.ListDigest(slots),
 		Pages: base.Pages + uint64(len(u.pages)), LogRoot: l.log.rootWith(base.Pages, u.pages), Time: time,
@@ -67,22 +78,22 @@ func (l *Ledger) PrepareAt(records []*record.Record, time uint64) (*Update, erro
 	return u, nil
 }
 
-func nameOf(records []*record.Record) func(int) record.NameHash {
-	return func(i int) record.NameHash { return records[i].Slot().Name }
-}
-
 // newestIn is t.Get, but knows that the first roster is in the genesis file and not in the ledger.
-func newestIn(t *tree.Tree, name record.NameHash, firstRoster record.Digest) tree.Entry {
-	e := t.Get(name)
+func newestIn(t *tree.Tree, name record.NameHash, firstRoster record.Digest) (tree.Entry, error) {
+	e, err := t.Get(name)
 	if e.Place == 0 && name == rosterName {
 		e.Leaf = cert.Leaf{Slot: record.Slot{Name: name, Version: 1}, Digest: firstRoster}
 	}
-	return e
+	return e, err
 }
 
 // Commit stores an update with its certificate, which the caller has verified. It is durable if Commit returns nil. After
 // any error but ErrStale, the ledger takes no more writes, and is at the old checkpoint or the new when opened again.
 func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
+	return l.healing(func() error { return l.commit(u, certificate) })
+}
+
+func (l *Ledger) commit(u *Update, certificate *cert.Quorum) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	switch {
@@ -91,9 +102,12 @@ func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
 	case l.rebuilding || u.base != l.Checkpoint():
 		return ErrStale
 	}
+	if err := l.tree.Refit(u.change); err != nil {
+		return err
+	}
 	l.failed = l.putPages(u.base.Pages, u.pages)
 	if l.failed == nil {
-		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change, u.milestones)
+		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change)
 	}
 	return l.failed
 }
@@ -112,14 +126,16 @@ func (l *Ledger) putPages(first uint64, pages []page) error {
 }
 
 // step stores k, whose pages are in the log, and then takes readers there at once.
-func (l *Ledger) step(k *cert.CertifiedCheckpoint, change *tree.Change, milestones []tree.Entry) error {
+func (l *Ledger) step(k *cert.CertifiedCheckpoint, change *tree.Change) error {
 	if err := l.store(k); err != nil {
 		return err
 	}
 	l.exclusively(func() {
 		l.tree.Apply(change)
-		l.mark(milestones)
 		l.publish(k)
 	})
+	if !l.tended {
+		_ = l.saveImages() // Damage to an image is dealt with by whoever needs the entries.
+	}
 	return nil
 }

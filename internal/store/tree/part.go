@@ -1,259 +1,180 @@
 package tree
 
 import (
-	"encoding/binary"
-	"sort"
+	"sync"
 
-	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/record"
 )
 
-// bucketSize trades memory (104/bucketSize bytes a name) for hashing (about 1.5*bucketSize hashes a path).
-const bucketSize = 6
-
-// A part is one subtree. Within it, a subtree of more than bucketSize names is a node, and any other is a bucket: a list
-// of leaves, sorted by name.
+// A part is one subtree. Its entries are those in its image, with the later ones in memory laid over them.
+//
+// Its hashes are in a trie of forks, which ends in buckets of a few names. The trie goes as deep as the names make it, so names that
+// were ground to start alike cost no more than others. A bucket is the list of its later entries, sorted by name. The image finds the rest.
 type part struct {
-	root   link
-	nodes  arena[node]
-	leaves arena[leaf]
-	taken  sieve
+	root   ref
+	hash   record.Digest
+	names  uint64
+	forks  arena[[2]ref]
+	hashes arena[[2]record.Digest] // of each fork's children; zero if one is empty, or has been loaded into since it was hashed
+
+	image      *image // nil until one is written
+	leaves     arena[leaf]
+	taken      sieve // of the leaves
+	milestones map[record.Slot]Entry
+
+	unsaved uint64 // the versions that it has been given since its image
+	savedAt uint64 // Tree.versions as of its image
 }
 
-// A ref is n for the nth node, -n for the bucket that starts at the nth leaf, and 0 for nothing.
+// A ref is n for the nth fork, -n for the bucket that starts at the nth leaf, and 0 for a bucket with no later entries.
 type ref int32
 
-// A link leads to a subtree. Its hash is zero if the subtree is empty, or has changed since it was hashed.
-type link struct {
-	hash record.Digest
-	to   ref
-}
-
-type node [2]link
-
-// A leaf is an Entry, without padding.
+// A leaf is a later entry.
 type leaf struct {
-	name           record.NameHash
-	next           ref
-	digest         record.Digest
-	version, place [8]byte
+	packed
+	next ref
 }
 
-func (l *leaf) set(e *Entry) {
-	l.name, l.digest = e.Slot.Name, e.Digest
-	binary.LittleEndian.PutUint64(l.version[:], e.Slot.Version)
-	binary.LittleEndian.PutUint64(l.place[:], e.Place)
-}
+const (
+	// The most names in a bucket trade memory (104/most bytes a name) for hashing (about 1.7*most hashes for a path, or for a new name).
+	smallBucket, largeBucket = 6, 16
+	// largePart is the size from which memory matters more. It is a part's share of 8 million names.
+	largePart = 1 << 15
+)
 
-func (l *leaf) entry() Entry {
-	slot := record.Slot{Name: l.name, Version: binary.LittleEndian.Uint64(l.version[:])}
-	return Entry{cert.Leaf{Slot: slot, Digest: l.digest}, binary.LittleEndian.Uint64(l.place[:])}
-}
-
-func (p *part) node(r ref) *node { return p.nodes.at(int(r) - 1) }
-func (p *part) leaf(r ref) *leaf { return p.leaves.at(int(-r) - 1) }
-
-// bucket appends the entries of a bucket to buf.
-func (p *part) bucket(buf []Entry, r ref) []Entry {
-	for ; r != 0; r = p.leaf(r).next {
-		buf = append(buf, p.leaf(r).entry())
+func (p *part) bucketSize() int {
+	if max(int(p.names), p.image.len(), p.leaves.len) >= largePart {
+		return largeBucket
 	}
-	return buf
+	return smallBucket
 }
 
-func (p *part) get(name *record.NameHash) Entry {
-	if !p.taken.mayHave(name) {
-		return Entry{}
+func (p *part) fork(r ref) *[2]ref            { return p.forks.at(int(r) - 1) }
+func (p *part) below(r ref) *[2]record.Digest { return p.hashes.at(int(r) - 1) }
+func (p *part) leaf(r ref) *leaf              { return p.leaves.at(int(-r) - 1) }
+
+// A reader has the buffers for reading one bucket after another.
+type reader struct {
+	raw                           []byte
+	stored, later, whole, changed []Entry
+}
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+// bucket returns all the entries of a bucket. They are good until the reader is next used.
+func (p *part) bucket(with *reader, r ref, b *branch) ([]Entry, error) {
+	if with.later = p.later(with.later[:0], r); p.image == nil {
+		return with.later, nil
 	}
-	r := p.root.to
-	for depth := partBits; r > 0; depth++ {
-		r = p.node(r)[bit(name, depth)].to
+	if err := p.image.under(with, b); err != nil || len(with.later) == 0 {
+		return with.stored, err
 	}
-	for ; r != 0; r = p.leaf(r).next {
-		if l := p.leaf(r); l.name == *name {
-			return l.entry()
+	with.whole = merge(with.whole[:0], with.stored, with.later)
+	return with.whole, nil
+}
+
+func (p *part) get(name *record.NameHash) (Entry, error) {
+	if p.taken.mayHave(name) {
+		at, _ := p.find(name)
+		for r := *at; r != 0; r = p.leaf(r).next {
+			if l := p.leaf(r); *l.name() == *name {
+				return l.entry(), nil
+			}
 		}
 	}
-	return Entry{}
+	return p.image.get(name)
 }
 
-func (p *part) path(buf []byte, name *record.NameHash) ([]byte, Entry) {
-	r, depth := p.root.to, partBits
+// find returns the link to a name's bucket, and that bucket's depth.
+func (p *part) find(name *record.NameHash) (at *ref, depth int) {
+	for at, depth = &p.root, partBits; *at > 0; depth++ {
+		at = &p.fork(*at)[bit(name, depth)]
+	}
+	return at, depth
+}
+
+func (p *part) path(buf []byte, name *record.NameHash) ([]byte, Entry, error) {
+	r, depth := p.root, partBits
 	for ; r > 0; depth++ {
-		n, side := p.node(r), bit(name, depth)
-		buf, r = append(buf, n[1-side].hash[:]...), n[side].to
+		side := bit(name, depth)
+		buf, r = append(buf, p.below(r)[1-side][:]...), p.fork(r)[side]
 	}
-	entries := p.bucket(make([]Entry, 0, bucketSize), r)
+	with := readers.Get().(*reader)
+	defer readers.Put(with)
+	entries, err := p.bucket(with, r, new(branchOf(*name, depth)))
+	if err != nil {
+		return nil, Entry{}, err
+	}
 	for ; len(entries) > 1; depth++ {
-		near, far := halves(entries, depth)
-		if bit(name, depth) == 1 {
-			near, far = far, near
-		}
-		sibling := hashEntries(far, depth+1)
-		buf, entries = append(buf, sibling[:]...), near
+		sides, side := halves(entries, depth), bit(name, depth)
+		sibling := hashEntries(sides[1-side], depth+1)
+		buf, entries = append(buf, sibling[:]...), sides[side]
 	}
 	if len(entries) == 0 {
-		return buf, Entry{}
+		return buf, Entry{}, nil
 	}
-	return buf, entries[0]
+	return buf, entries[0], nil
 }
 
-// put stores e, and clears the hashes above it.
-func (p *part) put(e *Entry) {
-	name, at, depth := &e.Slot.Name, &p.root, partBits
-	for ; at.to > 0; depth++ {
-		at.hash = record.Digest{}
-		at = &p.node(at.to)[bit(name, depth)]
+// insert puts e into a bucket, and returns its leaf. The search starts after the leaf before, unless that is 0.
+func (p *part) insert(bucket *ref, before ref, e *Entry) ref {
+	from := func() *ref { // Growing may move a small arena, so no pointer into it is kept.
+		if before == 0 {
+			return bucket
+		}
+		return &p.leaf(before).next
 	}
-	at.hash = record.Digest{}
-
-	before, size := ref(0), 1
-	for r := at.to; r != 0; r, size = p.leaf(r).next, size+1 {
-		switch order := compare(&p.leaf(r).name, name); {
-		case order == 0:
+	for r := *from(); r != 0; before, r = r, p.leaf(r).next {
+		if order := compare(p.leaf(r).name(), &e.Slot.Name); order == 0 {
 			p.leaf(r).set(e)
-			return
-		case order < 0:
-			before = r
+			return r
+		} else if order > 0 {
+			break
 		}
 	}
 	added := ref(-p.leaves.grow())
-	from := &at.to
-	if before != 0 {
-		from = &p.leaf(before).next
-	}
 	p.leaf(added).set(e)
-	p.leaf(added).next, *from = *from, added
-	p.sift(name)
-	if size > bucketSize {
-		p.split(at, depth)
-	}
+	p.leaf(added).next, *from() = *from(), added
+	p.sift(&e.Slot.Name)
+	return added
 }
 
-// split turns a bucket with one name too many into a node, or a chain of them if its names start alike.
-func (p *part) split(at *link, depth int) {
-	for ; ; depth++ {
-		// Growing may move a small arena, so at is not used after it.
-		first := at.to
-		at.to = ref(p.nodes.len + 1)
-		n := p.node(ref(p.nodes.grow()))
-		n[0].to = first
-		cut := &n[0].to
-		for *cut != 0 && bit(&p.leaf(*cut).name, depth) == 0 {
-			cut = &p.leaf(*cut).next
-		}
-		n[1].to, *cut = *cut, 0
-		switch {
-		case n[0].to == 0:
-			at = &n[1]
-		case n[1].to == 0:
-			at = &n[0]
-		default:
-			return
-		}
-	}
-}
-
-// refresh fills in the cleared hashes under at: left, right, then parent.
-func (p *part) refresh(at *link, depth int, hash func(ref, int) record.Digest) {
-	if at.to == 0 || !at.hash.IsZero() {
+// sift adds the name of the newest leaf to the part's sieve, which is made anew at twice the size when it is full.
+func (p *part) sift(name *record.NameHash) {
+	if p.leaves.len <= namesPerWord*len(p.taken) {
+		p.taken.add(name)
 		return
 	}
-	if at.to > 0 {
-		n := p.node(at.to)
-		p.refresh(&n[0], depth+1, hash)
-		p.refresh(&n[1], depth+1, hash)
+	p.taken = newSieve(2 * p.leaves.len)
+	for i := range p.leaves.len {
+		p.taken.add(p.leaves.at(i).name())
 	}
-	at.hash = hash(at.to, depth)
 }
 
-// hash hashes a bucket, or a node whose links' hashes are up to date.
-func (p *part) hash(r ref, depth int) record.Digest {
-	if r > 0 {
-		return merkle.Parent(&p.node(r)[0].hash, &p.node(r)[1].hash)
+// split returns a new fork that divides a bucket.
+func (p *part) split(bucket ref, depth int) ref {
+	p.hashes.grow()
+	r := ref(p.forks.grow())
+	f := p.fork(r)
+	f[0] = bucket
+	cut := &f[0]
+	for *cut != 0 && bit(p.leaf(*cut).name(), depth) == 0 {
+		cut = &p.leaf(*cut).next
 	}
-	return hashEntries(p.bucket(make([]Entry, 0, bucketSize), r), depth)
+	f[1], *cut = *cut, 0
+	return r
 }
 
-// hashEntries is the definition of the tree, for entries sorted by name.
-func hashEntries(entries []Entry, depth int) record.Digest {
-	switch len(entries) {
-	case 0:
-		return record.Digest{}
-	case 1:
-		return entries[0].Hash()
+// mark keeps a milestone.
+func (p *part) mark(e *Entry) {
+	if p.milestones == nil {
+		p.milestones = map[record.Slot]Entry{}
 	}
-	zeros, ones := halves(entries, depth)
-	left, right := hashEntries(zeros, depth+1), hashEntries(ones, depth+1)
-	return merkle.Parent(&left, &right)
+	p.milestones[e.Slot] = *e
 }
 
-// halves divides the sorted entries of one subtree between its children.
-func halves(entries []Entry, depth int) (zeros, ones []Entry) {
-	n := sort.Search(len(entries), func(i int) bool { return bit(&entries[i].Slot.Name, depth) == 1 })
-	return entries[:n], entries[n:]
-}
-
-// A partChange holds hashes in the order in which refresh will ask for them, once its entries have been put.
-type partChange struct {
-	entries []Entry
-	hashes  []record.Digest
-	added   uint64
-	merged  []Entry // scratch
-}
-
-func (c *partChange) note(hash record.Digest) record.Digest {
-	if !hash.IsZero() {
-		c.hashes = append(c.hashes, hash)
-	}
-	return hash
-}
-
-// hash returns what the subtree under at will hash to, with entries in it.
-func (c *partChange) hash(p *part, at *link, depth int, entries []Entry) record.Digest {
-	if len(entries) == 0 {
-		return at.hash
-	}
-	if at.to <= 0 {
-		old := p.bucket(make([]Entry, 0, bucketSize), at.to)
-		c.merged = merge(c.merged[:0], old, entries)
-		c.added += uint64(len(c.merged) - len(old))
-		return c.hashNew(c.merged, depth)
-	}
-	n := p.node(at.to)
-	zeros, ones := halves(entries, depth)
-	left, right := c.hash(p, &n[0], depth+1, zeros), c.hash(p, &n[1], depth+1, ones)
-	return c.note(merkle.Parent(&left, &right))
-}
-
-// hashNew hashes the subtree that a bucket will grow into.
-func (c *partChange) hashNew(entries []Entry, depth int) record.Digest {
-	if len(entries) <= bucketSize {
-		return c.note(hashEntries(entries, depth))
-	}
-	zeros, ones := halves(entries, depth)
-	left, right := c.hashNew(zeros, depth+1), c.hashNew(ones, depth+1)
-	return c.note(merkle.Parent(&left, &right))
-}
-
-// merge appends two sorted lists to buf as one. Where both have a name, the newer list's entry is taken.
-func merge(buf, older, newer []Entry) []Entry {
-	for len(older) > 0 && len(newer) > 0 {
-		switch order := compare(&older[0].Slot.Name, &newer[0].Slot.Name); {
-		case order < 0:
-			buf, older = append(buf, older[0]), older[1:]
-		case order > 0:
-			buf, newer = append(buf, newer[0]), newer[1:]
-		default:
-			older = older[1:]
-		}
-	}
-	return append(append(buf, older...), newer...)
-}
-
-// chunkSize makes the chunks of both arenas whole pages of the allocator.
-const chunkSize = 2048
+// chunkSize is small, since each of the parts leaves half a chunk of each arena unused.
+const chunkSize = 256
 
 // An arena is an array that grows without copying. Only its first chunk starts small and moves as it fills.
 type arena[T any] struct {

@@ -6,18 +6,21 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A sieve is a blocked Bloom filter over the names of a part. It has one word for every four to eight names, and each name
-// sets three bits in one word. So one read of memory shows that a name is free, as nearly all that are claimed are. A walk
-// down the tree takes about ten.
+// A sieve is a blocked Bloom filter over some names of a part. Each name sets three bits in one word. So one read of memory shows that a name
+// is free, as nearly all that are claimed are. It is wrong for about two in a hundred of those.
 type sieve []uint64
 
-const namesPerWord = 8
+const namesPerWord = 6
 
-// spot returns a name's word and bits. They come from the end of its hash, since the names of a part start alike.
+func newSieve(names int) sieve { return make(sieve, names/namesPerWord+1) }
+
+// spot returns a name's word and bits. They come from the middle of its hash, since the start chooses its part and the end its shard.
 func (s sieve) spot(name *record.NameHash) (word *uint64, bits uint64) {
-	at := binary.LittleEndian.Uint32(name[28:]) & uint32(len(s)-1)
-	return &s[at], 1<<(name[25]%64) | 1<<(name[26]%64) | 1<<(name[27]%64)
+	return &s[scale(binary.LittleEndian.Uint32(name[20:]), len(s))], 1<<(name[25]%64) | 1<<(name[26]%64) | 1<<(name[27]%64)
 }
+
+// scale spreads all numbers of 32 bits evenly over 0 to n-1, and keeps their order.
+func scale(x uint32, n int) int { return int(uint64(x) * uint64(n) >> 32) }
 
 func (s sieve) mayHave(name *record.NameHash) bool {
 	if len(s) == 0 {
@@ -30,16 +33,4 @@ func (s sieve) mayHave(name *record.NameHash) bool {
 func (s sieve) add(name *record.NameHash) {
 	word, bits := s.spot(name)
 	*word |= bits
-}
-
-// sift adds the name of the newest leaf to the part's sieve, which is made anew at twice the size when it is full.
-func (p *part) sift(name *record.NameHash) {
-	if p.leaves.len <= namesPerWord*len(p.taken) {
-		p.taken.add(name)
-		return
-	}
-	p.taken = make(sieve, max(1, 2*len(p.taken)))
-	for i := range p.leaves.len {
-		p.taken.add(&p.leaves.at(i).name)
-	}
 }

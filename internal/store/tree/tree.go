@@ -1,76 +1,106 @@
-// Package tree holds the tree of names that cert.Leaf defines, in memory. It is also the index of the ledger.
+// Package tree holds the tree of names that cert.Leaf defines. It is also the index of the ledger.
 //
-// It takes about 100 bytes a name, in arrays without pointers that the garbage collector need not read. Hashes are kept
-// down to subtrees of a few names, called buckets, and computed below that when a path is asked for. Names are never
-// removed, so nothing is ever freed or moved. The first bits of a name choose one of several parts, which share nothing
-// and so can be worked on side by side.
+// The first byte of a name chooses one of 256 parts, which share nothing and so can be worked on side by side. Most of a part's entries are
+// sorted in a mapped file, its image. Later entries wait in memory, and the parts take turns to merge those into a new image. Hashes are kept
+// in memory down to subtrees of a few names, and are computed below that when a path is asked for. A large tree takes about 15 bytes of
+// memory for a name, in arrays that the garbage collector need not read, and 80 of disk. A small one has no images.
+//
+// Nothing in an image is taken on trust. Rehash computes the root from all the entries, and the caller compares it with a certified one.
+// Every later read is checked against checksums that were taken of those same bytes, and that never leave memory.
 package tree
 
 import (
-	"bytes"
+	"cmp"
+	"log/slog"
 	"slices"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/merkle"
-	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
 const (
-	partBits = 4
+	partBits = 8
 	parts    = 1 << partBits
 	// manyEntries are enough to be worth more than one core.
 	manyEntries = 2048
+	// milestoneEvery bounds the walk back to an old version: the tree keeps each such version of a name, besides the newest.
+	milestoneEvery = 256
 )
 
-// An Entry is a name's leaf, and where its record is stored.
-type Entry struct {
-	cert.Leaf
-	Place uint64
+// A Config says where a tree keeps its images.
+type Config struct {
+	FS  disk.FS      // if it is nil, everything stays in memory
+	Log *slog.Logger // may be nil
+	// Unsaved is how many versions may wait in memory however small the tree is. Zero means 2 million, which take 180 MB.
+	Unsaved uint64
+	// Reserve is the room that images leave on the disk for files that a server cannot do without. Zero means 1 GiB.
+	Reserve int64
 }
 
-// A Tree may be read from many goroutines, or changed by one. The zero Tree is empty.
+// A Tree may be read from many goroutines, or changed by one. The zero Tree is empty, and stays in memory.
+//
+// Every error of its methods is ErrDamaged. What the tree does answer after that is still right, but it should be built again.
 type Tree struct {
-	parts [parts]part
-	top   top
+	config Config
+	parts  [parts]part
+	// top sums up the subtrees above the parts. The root is at 1, the children of i at 2i and 2i+1, and part p at parts+p.
+	top [2 * parts]summary
+
+	versions uint64 // how many it has been given
+	covered  uint64 // the first place that none of the images from Open covers
+	resting  uint64 // after a failure, no image is written until it has been given so many
 }
 
-// top sums up the subtrees above the parts. The root is at 1, the children of i at 2i and 2i+1, and part p at parts+p.
-type top [2 * parts]summary
+// New returns an empty tree.
+func New(c Config) *Tree {
+	c.Log, c.Unsaved, c.Reserve = cmp.Or(c.Log, slog.New(slog.DiscardHandler)), cmp.Or(c.Unsaved, 1<<21), cmp.Or(c.Reserve, 1<<30)
+	return &Tree{config: c}
+}
 
 type summary struct {
 	names uint64
 	hash  record.Digest
 }
 
-// fill computes the rest from the summaries of the parts.
-func (t *top) fill() {
-	for i := parts - 1; i > 0; i-- {
-		left, right := &t[2*i], &t[2*i+1]
-		switch names := left.names + right.names; {
-		case names > 1:
-			t[i] = summary{names, merkle.Parent(&left.hash, &right.hash)}
-		case left.names == 1:
-			t[i] = *left
-		default:
-			t[i] = *right
-		}
+func join(left, right summary) summary {
+	switch names := left.names + right.names; {
+	case names > 1:
+		return summary{names, merkle.Parent(&left.hash, &right.hash)}
+	case left.names == 1:
+		return left
 	}
+	return right
 }
 
-func partOf(name *record.NameHash) int { return int(name[0] >> (8 - partBits)) }
+func (t *Tree) partOf(name *record.NameHash) *part { return &t.parts[name[0]] }
 
-func bit(name *record.NameHash, depth int) int { return int(name[depth/8] >> (7 - depth%8) & 1) }
+func wholePart(number int) branch { return branch{record.NameHash{byte(number)}, partBits} }
 
 // Root returns the root hash and the number of names.
 func (t *Tree) Root() (root record.Digest, names uint64) { return t.top[1].hash, t.top[1].names }
 
 // Get returns a name's entry, or the zero Entry.
-func (t *Tree) Get(name record.NameHash) Entry { return t.parts[partOf(&name)].get(&name) }
+func (t *Tree) Get(name record.NameHash) (Entry, error) { return t.partOf(&name).get(&name) }
+
+// Nearest returns the first milestone at or after slot, or else the name's newest version.
+func (t *Tree) Nearest(slot record.Slot) (Entry, error) {
+	slot.Version += -slot.Version % milestoneEvery // rounds up, since the version is unsigned
+	p := t.partOf(&slot.Name)
+	if e, ok := p.milestones[slot]; ok {
+		return e, nil
+	}
+	if p.image != nil {
+		if at, ok := slices.BinarySearchFunc(p.image.milestones, slot, func(e Entry, s record.Slot) int { return e.Slot.Compare(s) }); ok {
+			return p.image.milestones[at], nil
+		}
+	}
+	return p.get(&slot.Name)
+}
 
 // Path appends the siblings of name's cert.Path to buf. It also returns the entry at which the path ends, which may be
 // another name's, or zero.
-func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry) {
+func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry, error) {
 	at := 1
 	for depth := 0; at < parts && t.top[at].names > 1; depth++ {
 		at = 2*at + bit(&name, depth)
@@ -82,99 +112,6 @@ func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry) {
 			at++
 		}
 	}
-	return t.parts[at-parts].path(buf, &name)
+	name[0] = byte(at - parts)
+	return t.partOf(&name).path(buf, &name)
 }
-
-// Load adds entries, or replaces those of the same names, in the order given. It hashes nothing, so Root, Path and
-// Prepare must not be used again before Rehash.
-func (t *Tree) Load(entries ...Entry) {
-	if len(entries) < manyEntries {
-		t.put(len(entries), func(i int) *Entry { return &entries[i] })
-		return
-	}
-	var byPart [parts][]int32
-	for i := range entries {
-		p := partOf(&entries[i].Slot.Name)
-		byPart[p] = append(byPart[p], int32(i))
-	}
-	parallel.For(parts, true, func(p int) {
-		t.put(len(byPart[p]), func(i int) *Entry { return &entries[byPart[p][i]] })
-	})
-}
-
-// put stores n entries, and touches no other parts than theirs.
-func (t *Tree) put(n int, entry func(i int) *Entry) {
-	for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
-		e := entry(i)
-		t.parts[partOf(&e.Slot.Name)].put(e)
-	}
-}
-
-// Rehash computes the hashes that Load has put off.
-func (t *Tree) Rehash() {
-	parallel.For(parts, t.parts[0].leaves.len > manyEntries/parts, func(i int) {
-		p := &t.parts[i]
-		p.refresh(&p.root, partBits, p.hash)
-		t.top[parts+i] = summary{uint64(p.leaves.len), p.root.hash}
-	})
-	t.top.fill()
-}
-
-// A Change is a set of entries, with every hash that they will alter.
-type Change struct {
-	entries int
-	parts   [parts]partChange
-	top     top
-}
-
-// Root returns what Tree.Root will, once the change is applied.
-func (c *Change) Root() (root record.Digest, names uint64) { return c.top[1].hash, c.top[1].names }
-
-// Prepare does the hashing for a change, and leaves the tree as it is. Of several entries for one name, the highest
-// version counts. The Change keeps entries, and reorders them.
-func (t *Tree) Prepare(entries []Entry) *Change {
-	c := &Change{entries: len(entries)}
-	entries = newest(entries)
-	for i := range c.parts {
-		n := 0
-		for n < len(entries) && partOf(&entries[n].Slot.Name) == i {
-			n++
-		}
-		c.parts[i].entries, entries = entries[:n], entries[n:]
-	}
-	parallel.Modestly(parts, c.entries >= manyEntries, func(i int) {
-		p, change := &t.parts[i], &c.parts[i]
-		change.hashes = make([]record.Digest, 0, 8*len(change.entries))
-		hash := change.hash(p, &p.root, partBits, change.entries)
-		c.top[parts+i] = summary{uint64(p.leaves.len) + change.added, hash}
-	})
-	c.top.fill()
-	return c
-}
-
-// Apply makes a change, without hashing. The tree must be as it was when the change was prepared.
-func (t *Tree) Apply(c *Change) {
-	parallel.For(parts, c.entries >= manyEntries, func(i int) {
-		p, change, next := &t.parts[i], &c.parts[i], 0
-		t.put(len(change.entries), func(i int) *Entry { return &change.entries[i] })
-		p.refresh(&p.root, partBits, func(ref, int) record.Digest {
-			next++
-			return change.hashes[next-1]
-		})
-	})
-	t.top = c.top
-}
-
-// newest sorts entries by name, and keeps the highest version of each.
-func newest(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return a.Slot.Compare(b.Slot) })
-	kept := entries[:0]
-	for i := range entries {
-		if i+1 == len(entries) || entries[i].Slot.Name != entries[i+1].Slot.Name {
-			kept = append(kept, entries[i])
-		}
-	}
-	return kept
-}
-
-func compare(a, b *record.NameHash) int { return bytes.Compare(a[:], b[:]) }

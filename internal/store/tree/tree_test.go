@@ -1,18 +1,22 @@
 package tree
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -35,10 +39,29 @@ func naiveRoot(entries []Entry, depth int) record.Digest {
 
 type model map[record.NameHash]Entry
 
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func unshared(change func()) { change() }
+
+// now returns the mark after the model's last entry.
+func (m model) now() (mark Mark) {
+	for _, e := range m {
+		mark.Place = max(mark.Place, e.Place)
+	}
+	mark.Place++
+	return mark
+}
+
 // change makes the next version of each name.
 func (m model) change(names []record.NameHash) (entries []Entry) {
-	for _, name := range names {
-		e := Entry{cert.Leaf{Slot: record.Slot{Name: name, Version: m[name].Slot.Version + 1}}, uint64(len(m)) + 1}
+	place := m.now().Place
+	for i, name := range names {
+		e := Entry{cert.Leaf{Slot: record.Slot{Name: name, Version: m[name].Slot.Version + 1}}, place + uint64(i)}
 		e.Digest = e.Hash()
 		m[name], entries = e, append(entries, e)
 	}
@@ -51,13 +74,14 @@ func (m model) check(t rapid.TB, tree *Tree, others []record.NameHash) {
 		t.Fatalf("root %v of %d names, want %v of %d", root, names, want, len(m))
 	}
 	for _, name := range slices.AppendSeq(others, maps.Keys(m)) {
-		siblings, end := tree.Path(nil, name)
+		siblings, end, err := tree.Path(nil, name)
+		got := must(tree.Get(must(name, err)))
 		path := cert.Path{Siblings: siblings}
 		if end != (Entry{}) {
 			path.End = &end.Leaf
 		}
-		if leaf, err := path.Check(want, name); err != nil || leaf != m[name].Leaf || tree.Get(name) != m[name] {
-			t.Fatalf("%x: proved %v (%v), got %v, want %v", name, leaf, err, tree.Get(name), m[name])
+		if leaf, err := path.Check(want, name); err != nil || leaf != m[name].Leaf || got != m[name] {
+			t.Fatalf("%x: proved %v (%v), got %v, want %v", name, leaf, err, got, m[name])
 		}
 	}
 }
@@ -71,16 +95,46 @@ var crowded = rapid.Custom(func(t *rapid.T) (name record.NameHash) {
 
 func TestAgreesWithTheDefinition(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var tree Tree
-		m, names := model{}, rapid.SliceOfN(crowded, 0, 24)
+		config := Config{FS: faultfs.NewMemory()}
+		tree, m, names := New(config), model{}, rapid.SliceOfN(crowded, 0, 24)
+		var log []Entry
+		change := func(t *rapid.T) []Entry {
+			entries := m.change(names.Draw(t, "names"))
+			log = append(log, entries...)
+			return entries
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"load": func(t *rapid.T) {
-				tree.Load(m.change(names.Draw(t, "names"))...)
-				tree.Rehash()
+				tree.Load(change(t)...)
+				must(0, tree.Rehash())
 			},
-			"apply":        func(t *rapid.T) { tree.Apply(tree.Prepare(m.change(names.Draw(t, "names")))) },
-			"only prepare": func(t *rapid.T) { tree.Prepare(maps.Clone(m).change(names.Draw(t, "names"))) },
-			"":             func(t *rapid.T) { m.check(t, &tree, names.Draw(t, "others")) },
+			"apply":        func(t *rapid.T) { tree.Apply(must(tree.Prepare(change(t)))) },
+			"only prepare": func(t *rapid.T) { must(tree.Prepare(maps.Clone(m).change(names.Draw(t, "names")))) },
+			"write an image between changes": func(t *rapid.T) {
+				d := tree.draft(int(crowded.Draw(t, "part")[0]), m.now())
+				tree.Apply(must(tree.Prepare(change(t))))
+				d.Write()
+				prepared := must(tree.Prepare(change(t)))
+				must(0, cmp.Or(d.err, tree.Adopt(d, unshared)))
+				d.Close()
+				tree.Apply(prepared)
+			},
+			"list a branch": func(t *rapid.T) {
+				name, depth := crowded.Draw(t, "name"), rapid.SampledFrom([]int{0, 3, 8, 9, 17, 255, 256}).Draw(t, "depth")
+				want := slices.SortedFunc(maps.Values(m), bySlot)
+				for i := range depth {
+					want = slices.DeleteFunc(want, func(e Entry) bool { return bit(&e.Slot.Name, i) != bit(&name, i) })
+				}
+				if got := must(tree.Under(name, depth, 10)); !slices.Equal(got, want[:min(10, len(want))]) {
+					t.Fatalf("got %v, want the first of %v", got, want)
+				}
+			},
+			"open again": func(t *rapid.T) {
+				tree, _ = Open(config, func(Mark, int64) bool { return true })
+				tree.Load(log...)
+				must(0, tree.Rehash())
+			},
+			"": func(t *rapid.T) { m.check(t, tree, names.Draw(t, "others")) },
 		})
 	})
 }
@@ -93,12 +147,50 @@ func spread(first, end int) (names []record.NameHash) {
 }
 
 func TestLargeChanges(t *testing.T) {
-	var tree Tree
-	m := model{}
-	tree.Load(m.change(slices.Concat(spread(0, 30_000), spread(0, 100)))...)
-	tree.Rehash()
-	tree.Apply(tree.Prepare(m.change(spread(25_000, 50_000))))
-	m.check(t, &tree, spread(50_000, 51_000))
+	for shared, count := range map[int]int{0: 51_000, 3: 6000, 5: 1500} { // by how many bytes at their start are the same
+		names := spread(0, count)
+		for i := range names {
+			clear(names[i][:shared])
+		}
+		tree, m, n := New(Config{FS: faultfs.NewMemory(), Unsaved: 200}), model{}, len(names)-1000
+		tree.Load(m.change(slices.Concat(names[:n*3/5], names[:100]))...)
+		must(0, cmp.Or(tree.Save(m.now(), unshared), tree.Rehash()))
+		tree.Apply(must(tree.Prepare(m.change(names[n/2 : n]))))
+		if !tree.HasImages() {
+			t.Fatal("no image was written")
+		}
+		m.check(t, tree, names[n:])
+	}
+}
+
+// metered counts the bytes that are written to a directory.
+type metered struct {
+	disk.FS
+	bytes atomic.Int64
+}
+
+func (m *metered) Rename(from, to string) error {
+	m.bytes.Add(must(m.Open(from)).Size())
+	return m.FS.Rename(from, to)
+}
+
+func TestWritingAndMemoryAreBounded(t *testing.T) {
+	const names, batch = 150_000, 250
+	for _, onePart := range []bool{false, true} {
+		fs := &metered{FS: faultfs.NewMemory()}
+		tree := New(Config{FS: fs, Unsaved: 2000})
+		for i, name := range spread(0, names) {
+			if onePart {
+				name[0] = 7
+			}
+			if tree.Load(Entry{cert.Leaf{Slot: record.Slot{Name: name, Version: 1}}, uint64(i + 1)}); i%batch == 0 {
+				must(0, tree.Save(Mark{Place: uint64(i + 2)}, unshared))
+			}
+		}
+		if times, waiting := fs.bytes.Load()/(names*entrySize), names-tree.stored(); times > 17 || !onePart && times > 9 || waiting > names/16+batch {
+			t.Errorf("each entry was written %d times, and %d are in memory", times, waiting)
+		}
+	}
 }
 
 func TestMemory(t *testing.T) {
@@ -111,7 +203,7 @@ func TestMemory(t *testing.T) {
 	}
 	before, tree := live(), new(Tree)
 	for _, name := range spread(0, names) {
-		tree.Load(Entry{Leaf: cert.Leaf{Slot: record.Slot{Name: name}}})
+		tree.Load(Entry{Leaf: cert.Leaf{Slot: record.Slot{Name: name, Version: 1}}})
 	}
 	if each := (live() - before) / names; each > 105 {
 		t.Errorf("%d bytes a name", each)
@@ -128,10 +220,10 @@ func TestTheSieveHasEveryNameAndFewOthers(t *testing.T) {
 	}
 	mistaken := 0
 	for i := range names {
-		if tree.Get(nameOf(i)).Slot.Version != 1 {
+		if must(tree.Get(nameOf(i))).Slot.Version != 1 {
 			t.Fatalf("name %d is lost", i)
 		}
-		if tree.MayHave(nameOf(names + i)) {
+		if free := nameOf(names + i); tree.partOf(&free).taken.mayHave(&free) {
 			mistaken++
 		}
 	}

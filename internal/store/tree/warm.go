@@ -32,28 +32,25 @@ func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 	}
 }
 
-// MayHave reports whether a name may be in the tree. It is wrong for a few in a hundred of those that are not.
-func (t *Tree) MayHave(name record.NameHash) bool { return t.parts[partOf(&name)].taken.mayHave(&name) }
-
 func (t *Tree) warm(names []record.NameHash) {
 	if len(names) < 2 {
 		return
 	}
 	var at [warmGroup]ref
 	for i := range names {
-		at[i] = t.parts[partOf(&names[i])].root.to
+		at[i] = t.partOf(&names[i]).root
 	}
 	var touched byte
 	for depth, walking := partBits, true; walking; depth++ {
 		walking = false
 		for i := range names {
-			switch p := &t.parts[partOf(&names[i])]; {
+			switch p := t.partOf(&names[i]); {
 			case at[i] > 0:
-				n := p.node(at[i])
-				at[i], touched, walking = n[bit(&names[i], depth)].to, touched^n[0].hash[0]^byte(n[1].to), true
+				hashes := p.below(at[i])
+				at[i], touched, walking = p.fork(at[i])[bit(&names[i], depth)], touched^hashes[0][0], true
 			case at[i] < 0:
 				l := p.leaf(at[i])
-				at[i], touched, walking = l.next, touched^l.name[0]^l.place[7], true
+				at[i], touched, walking = l.next, touched^l.packed[0], true
 			}
 		}
 	}

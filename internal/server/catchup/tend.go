@@ -1,0 +1,32 @@
+package catchup
+
+import (
+	"context"
+	"time"
+
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+// tend has the ledger write its images, and index a long catch-up as the pages come, until ctx ends.
+func tend(ctx context.Context, l *ledger.Ledger) {
+	for {
+		select {
+		case <-l.Chores():
+			for ctx.Err() == nil && l.Tend() {
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// checkPages checks the pages that the start did not read. Votes need the same disk, so it rests for three quarters of the time.
+func checkPages(ctx context.Context, l *ledger.Ledger) {
+	for began := time.Now(); l.CheckPages(); began = time.Now() {
+		select {
+		case <-time.After(3 * time.Since(began)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

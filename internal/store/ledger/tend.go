@@ -1,0 +1,106 @@
+package ledger
+
+import "github.com/ark-registry/ark/internal/store/tree"
+
+// This file is the work that a server does beside its checkpoints, for a ledger from OpenToServe.
+
+// Chores returns a channel that has a value when Tend may have something to do.
+func (l *Ledger) Chores() <-chan struct{} { return l.chores }
+
+func (l *Ledger) wake() {
+	select {
+	case l.chores <- struct{}{}:
+	default:
+	}
+}
+
+// Tend does one piece of work on the tree of names, and reports whether there was any. One goroutine at a time may call it. A failure costs
+// only memory or time, so it is logged and not returned.
+func (l *Ledger) Tend() bool { return l.indexAhead() || l.writeImage() }
+
+// writeImage writes the next image, if one is due. Checkpoints wait only while a part's later entries are copied, and later dropped.
+func (l *Ledger) writeImage() bool {
+	l.writing.Lock()
+	t, draft := l.tree, (*tree.Draft)(nil)
+	if l.failed == nil && t.Due() {
+		draft = t.Draft(l.log.mark(l.indexed))
+	}
+	l.writing.Unlock()
+	if draft == nil {
+		return false
+	}
+	defer draft.Close()
+
+	l.imaging.Lock()
+	current := l.tree == t && !l.closed && t.Fits(draft)
+	if current {
+		draft.Write()
+	}
+	l.imaging.Unlock()
+
+	var err error
+	l.writing.Lock()
+	l.imaging.Lock()
+	if current && l.tree == t {
+		err = t.Adopt(draft, l.exclusively)
+	}
+	l.imaging.Unlock()
+	l.writing.Unlock()
+	if err != nil {
+		_, _ = l.heal(err) // If a page is damaged too, the next draft or reader tries again.
+	}
+	return true
+}
+
+// saveImages is writeImage for a caller that holds writing, and can wait.
+func (l *Ledger) saveImages() error {
+	if !l.tree.Due() {
+		return nil
+	}
+	l.imaging.Lock()
+	defer l.imaging.Unlock()
+	return l.tree.Save(l.log.mark(l.indexed), l.exclusively)
+}
+
+// indexAhead puts some pages of a long catch-up into a second tree, so that little is left for Advance when the last page has come.
+func (l *Ledger) indexAhead() bool {
+	l.imaging.Lock()
+	defer l.imaging.Unlock()
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	first, end := uint64(0), l.log.lacks(0)
+	if k := l.Checkpoint(); k != nil {
+		first = k.Pages
+	}
+	if l.closed || !l.far(first, l.log.len()) {
+		l.dropAhead()
+		return false
+	}
+	l.aimAhead(l.log.len())
+	at := l.ahead.at.Pages
+	if l.log.start(end)-l.log.start(at) <= l.maxStep/4 { // Fewer would not keep the cores busy.
+		return false
+	}
+	err := l.ahead.load(l.log, max(at+1, l.log.fit(at, end, l.maxStep)))
+	if l.ahead.tree.Damaged() {
+		l.ahead.tree.RemoveDamaged()
+		l.dropAhead()
+	}
+	return err == nil // Advance meets any error again, and reports it.
+}
+
+// CheckPages checks the next few of the pages that OpenToServe did not read, and reports whether there were any. Gaps then has those that
+// are damaged. One goroutine at a time may call it.
+func (l *Ledger) CheckPages() bool {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	first, end := l.checked, min(l.unchecked, l.log.len())
+	if first >= end {
+		return false
+	}
+	var rows []byte
+	for end = l.log.fit(first, end, 16*MaxPage); l.checked < end; l.checked++ {
+		rows, _ = l.log.readPage(rows, l.checked) // It notes any damage.
+	}
+	return true
+}

@@ -1,0 +1,205 @@
+package tree
+
+import (
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Change is a set of entries, with every hash that they will alter.
+type Change struct {
+	tree       *Tree // that it was prepared for
+	versions   int
+	milestones []Entry
+	parts      []partChange // those that it touches, in order
+	top        []topChange
+	root       summary
+}
+
+type partChange struct {
+	number   int
+	versions int
+	entries  []Entry
+
+	steps steps
+	summary
+	err error
+}
+
+type topChange struct {
+	at int
+	summary
+}
+
+// Root returns what Tree.Root will, once the change is applied.
+func (c *Change) Root() (root record.Digest, names uint64) { return c.root.hash, c.root.names }
+
+// Prepare does the reading and the hashing for a change, and leaves the tree as it is. Of several entries for one name, the highest
+// version counts. The Change keeps entries, and reorders them.
+func (t *Tree) Prepare(entries []Entry) (*Change, error) {
+	c := &Change{versions: len(entries)}
+	var versions [parts]int32
+	for i := range entries {
+		if versions[entries[i].Slot.Name[0]]++; entries[i].Slot.Version%milestoneEvery == 0 {
+			c.milestones = append(c.milestones, entries[i])
+		}
+	}
+	for entries = newest(entries); len(entries) > 0; {
+		number, n := entries[0].Slot.Name[0], 1
+		for n < len(entries) && entries[n].Slot.Name[0] == number {
+			n++
+		}
+		c.parts, entries = append(c.parts, partChange{number: int(number), versions: int(versions[number]), entries: entries[:n]}), entries[n:]
+	}
+	return c, t.Refit(c)
+}
+
+// Refit prepares a change again, if it was prepared for another tree with the same contents.
+func (t *Tree) Refit(c *Change) error {
+	if c.tree == t {
+		return nil
+	}
+	c.tree, c.top = nil, nil
+	parallel.Modestly(len(c.parts), c.versions >= manyEntries, func(i int) {
+		change, with := &c.parts[i], readers.Get().(*reader)
+		defer readers.Put(with)
+		p := &t.parts[change.number]
+		change.steps, change.names, change.err = make(steps, 0, 10*len(change.entries)), p.names, nil
+		change.hash = change.plan(p, with, p.root, wholePart(change.number), change.entries)
+	})
+	for i := range c.parts {
+		if err := c.parts[i].err; err != nil {
+			return err
+		}
+	}
+	c.tree, c.root = t, c.sum(t, 1, 0, c.parts)
+	return nil
+}
+
+// sum returns what the subtree at a place in the top will be, given the changes to the parts under it.
+func (c *Change) sum(t *Tree, at, depth int, changes []partChange) (s summary) {
+	switch {
+	case len(changes) == 0:
+		return t.top[at]
+	case at >= parts:
+		s = changes[0].summary
+	default:
+		n := 0
+		for n < len(changes) && bit(&changes[n].entries[0].Slot.Name, depth) == 0 {
+			n++
+		}
+		s = join(c.sum(t, 2*at, depth+1, changes[:n]), c.sum(t, 2*at+1, depth+1, changes[n:]))
+	}
+	c.top = append(c.top, topChange{at, s})
+	return s
+}
+
+// plan returns what the subtree at r will hash to, with entries in it.
+func (c *partChange) plan(p *part, with *reader, r ref, b branch, entries []Entry) record.Digest {
+	if r <= 0 {
+		old, err := p.bucket(with, r, &b)
+		if err != nil {
+			c.err = err
+			return record.Digest{}
+		}
+		with.changed = merge(with.changed[:0], old, entries)
+		c.names += uint64(len(with.changed) - len(old))
+		return c.steps.plan(with.changed, b.depth, p.bucketSize())
+	}
+	at, below := c.steps.fork(), *p.below(r)
+	for side, some := range halves(entries, b.depth) {
+		if len(some) > 0 {
+			below[side] = c.plan(p, with, p.fork(r)[side], b.child(side), some)
+		}
+	}
+	return c.steps.join(at, &below[0], &below[1])
+}
+
+// Apply makes a change. It neither reads nor hashes, so it is quick and cannot fail. The tree must have the contents that it had when
+// the change was prepared for it.
+func (t *Tree) Apply(c *Change) {
+	if c.tree != t {
+		panic("the change was not prepared for this tree")
+	}
+	parallel.For(len(c.parts), c.versions >= manyEntries, func(i int) {
+		change := &c.parts[i]
+		p := &t.parts[change.number]
+		p.root, p.hash = p.apply(p.root, partBits, change.entries, new(change.steps))
+		p.names, p.unsaved = change.names, p.unsaved+uint64(change.versions)
+	})
+	for _, change := range c.top {
+		t.top[change.at] = change.summary
+	}
+	for _, e := range c.milestones {
+		t.partOf(&e.Slot.Name).mark(&e)
+	}
+	t.versions += uint64(c.versions)
+}
+
+// apply returns the subtree at r with entries in it, and its hash.
+func (p *part) apply(r ref, depth int, entries []Entry, s *steps) (ref, record.Digest) {
+	if r <= 0 {
+		var last ref
+		for i := range entries {
+			last = p.insert(&r, last, &entries[i])
+		}
+		return p.shape(r, depth, s)
+	}
+	step := s.next()
+	for side, some := range halves(entries, depth) {
+		if len(some) > 0 {
+			to, hash := p.apply(p.fork(r)[side], depth+1, some, s)
+			p.fork(r)[side], p.below(r)[side] = to, hash
+		}
+	}
+	return r, step.hash
+}
+
+// shape returns the subtree that a bucket grows into by some steps, and its hash.
+func (p *part) shape(r ref, depth int, s *steps) (ref, record.Digest) {
+	step := s.next()
+	if step.fork {
+		r = p.split(r, depth)
+		for side := range 2 {
+			to, hash := p.shape(p.fork(r)[side], depth+1, s)
+			p.fork(r)[side], p.below(r)[side] = to, hash
+		}
+	}
+	return r, step.hash
+}
+
+// steps describe the forks and buckets that change, each fork before its children.
+type steps []step
+
+type step struct {
+	hash record.Digest
+	fork bool
+}
+
+// plan adds the steps for a subtree with just these entries, in buckets of at most so many, and returns its hash.
+func (s *steps) plan(entries []Entry, depth, most int) record.Digest {
+	if len(entries) <= most {
+		hash := hashEntries(entries, depth)
+		*s = append(*s, step{hash: hash})
+		return hash
+	}
+	at, sides := s.fork(), halves(entries, depth)
+	left, right := s.plan(sides[0], depth+1, most), s.plan(sides[1], depth+1, most)
+	return s.join(at, &left, &right)
+}
+
+// fork adds a step whose hash is left to join.
+func (s *steps) fork() (at int) {
+	*s = append(*s, step{fork: true})
+	return len(*s) - 1
+}
+
+func (s *steps) join(at int, left, right *record.Digest) record.Digest {
+	(*s)[at].hash = merkle.Parent(left, right)
+	return (*s)[at].hash
+}
+
+func (s *steps) next() (first *step) {
+	first, *s = &(*s)[0], (*s)[1:]
+	return first
+}

@@ -1,0 +1,255 @@
+package tree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"hash/maphash"
+	"io"
+	"math"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// ErrDamaged means that an image could not be read, or does not hold what was written.
+var ErrDamaged = errors.New("an image of the tree of names is damaged")
+
+const imagePrefix = "ledger-names-"
+
+var (
+	imageLine  = disk.Format{Kind: "ledger-names", Version: 1}.Line()
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// blockSeed is secret, so that whoever changes a file under a running process cannot make the change pass.
+	blockSeed = maphash.MakeSeed()
+)
+
+func imageName(part int) string { return fmt.Sprintf("%s%02x", imagePrefix, part) }
+
+// A Mark is a point in the log: so many pages, their root, and the first place after them.
+type Mark struct {
+	Pages uint64
+	Root  record.Digest
+	Place uint64
+}
+
+// An image is a part's entries as of a mark, in a file that never changes. That holds the format's line, the entries by name, the
+// milestones by slot, a trailer, and the CRC-32C of all those.
+type image struct {
+	part int
+	file disk.File
+	trailer
+	index      // empty until the image has been checked
+	milestones []Entry
+	damaged    atomic.Bool
+}
+
+type trailer struct {
+	Mark              Mark
+	Names, Milestones uint32
+}
+
+var trailerSize = int64(binary.Size(trailer{})) + crc32.Size
+
+// An index finds and checks the entries of an image. It is computed from them, and is never stored.
+type index struct {
+	blocks []block
+	starts []uint32 // for each of so many equal ranges of keys, the first block whose key is not before it
+	taken  sieve
+}
+
+// A block is the least that is read. Its key is that of its first name.
+type block struct{ key, sum uint32 }
+
+const (
+	blockEntries = 8
+	blockSize    = blockEntries * entrySize
+	// chunkBlocks is how many blocks are taken at once by whoever goes through a whole image.
+	chunkBlocks = 512
+)
+
+// keyOf returns the bits of a name that follow those of its part.
+func keyOf(name *record.NameHash) uint32 { return binary.BigEndian.Uint32(name[1:]) }
+
+func sumOf(block []byte) uint32 { return uint32(maphash.Bytes(blockSeed, block)) }
+
+// add takes the next entries, which must be whole blocks unless they are the last.
+func (x *index) add(entries []byte) {
+	for raw := range slices.Chunk(entries, blockSize) {
+		x.blocks = append(x.blocks, block{keyOf((*packed)(raw).name()), sumOf(raw)})
+	}
+	for raw := range slices.Chunk(entries, entrySize) {
+		x.taken.add((*packed)(raw).name())
+	}
+}
+
+func newIndex(names int) index {
+	return index{blocks: make([]block, 0, names/blockEntries+1), taken: newSieve(names)}
+}
+
+func (x *index) finish() {
+	ranges := len(x.blocks)/4 + 1
+	x.starts = make([]uint32, ranges+1)
+	for _, b := range x.blocks {
+		x.starts[scale(b.key, ranges)+1]++
+	}
+	for i := range ranges {
+		x.starts[i+1] += x.starts[i]
+	}
+}
+
+// span returns the blocks that may hold names of a branch.
+func (x *index) span(b *branch) (first, end int) {
+	low := keyOf(&b.first)
+	high := low | math.MaxUint32>>(b.depth-partBits)
+	from, to := x.starts[scale(low, len(x.starts)-1)], x.starts[scale(high, len(x.starts)-1)+1]
+	near := x.blocks[from:to]
+	first = int(from) + sort.Search(len(near), func(i int) bool { return near[i].key >= low })
+	return max(0, first-1), int(from) + sort.Search(len(near), func(i int) bool { return near[i].key > high })
+}
+
+// openImage reads an image's trailer, and nothing else.
+func openImage(fs disk.FS, part int) (*image, error) {
+	file, err := fs.Open(imageName(part))
+	if err != nil {
+		return nil, err
+	}
+	im := &image{part: part, file: disk.Mapped(file)}
+	size := file.Size()
+	err = binary.Read(io.NewSectionReader(im.file, max(0, size-trailerSize), trailerSize), binary.LittleEndian, &im.trailer)
+	if err == nil && size != int64(len(imageLine))+(int64(im.Names)+int64(im.Milestones))*entrySize+trailerSize {
+		err = errors.New("it has the wrong size")
+	}
+	if err != nil {
+		im.close()
+		return nil, im.fail(err)
+	}
+	return im, nil
+}
+
+func (im *image) fail(cause error) error {
+	im.damaged.Store(true)
+	return fmt.Errorf("%w: %s: %v", ErrDamaged, imageName(im.part), cause)
+}
+
+// check reads an image whole and makes its index, unless that has been done. It does not show that the entries are the true ones.
+func (im *image) check() error {
+	if im == nil || im.starts != nil {
+		return nil
+	}
+	if err := im.readWhole(); err != nil {
+		return im.fail(err)
+	}
+	im.finish()
+	return nil
+}
+
+func (im *image) readWhole() error {
+	with, sum := readers.Get().(*reader), crc32.New(castagnoli)
+	defer readers.Put(with)
+	file := io.TeeReader(io.NewSectionReader(im.file, 0, im.file.Size()), sum)
+	var err error
+	next := func(size int) []byte {
+		if with.raw = slices.Grow(with.raw[:0], size)[:size]; err == nil {
+			_, err = io.ReadFull(file, with.raw)
+		}
+		return with.raw
+	}
+	sound := bytes.Equal(next(len(imageLine)), imageLine)
+	im.index, im.milestones = newIndex(im.len()), nil
+	var last packed
+	for left := im.len(); left > 0 && sound && err == nil; left -= chunkBlocks * blockEntries {
+		entries, before := next(min(left, chunkBlocks*blockEntries)*entrySize), &last
+		for raw := range slices.Chunk(entries, entrySize) {
+			e := (*packed)(raw)
+			inOrder := before.place() == 0 || compare(before.name(), e.name()) < 0
+			sound, before = sound && inOrder && int(e.name()[0]) == im.part && e.place() != 0 && e.place() < im.Mark.Place, e
+		}
+		last = *before
+		im.add(entries)
+	}
+	for left := im.Milestones; left > 0 && sound && err == nil; left-- {
+		im.milestones = append(im.milestones, (*packed)(next(entrySize)).entry())
+	}
+	trailer, _ := binary.Append(nil, binary.LittleEndian, im.trailer)
+	sound = bytes.Equal(next(len(trailer)), trailer) && sound
+	if want := sum.Sum(nil); (!bytes.Equal(next(crc32.Size), want) || !sound) && err == nil {
+		return errors.New("it is malformed, or does not match its checksum")
+	}
+	return err
+}
+
+func (im *image) close() {
+	if im != nil {
+		im.file.Close() // It was only read.
+	}
+}
+
+func (im *image) len() int {
+	if im == nil {
+		return 0
+	}
+	return int(im.Names)
+}
+
+func (im *image) mark() Mark {
+	if im == nil {
+		return Mark{}
+	}
+	return im.Mark
+}
+
+// read returns the entries of some blocks. It checks a copy of them, since the mapping could change between a check and the use.
+func (im *image) read(with *reader, first, end int) ([]byte, error) {
+	size := (min(end*blockEntries, im.len()) - first*blockEntries) * entrySize
+	with.raw = slices.Grow(with.raw[:0], size)[:size]
+	if n, err := im.file.ReadAt(with.raw, int64(len(imageLine))+int64(first)*blockSize); n < size {
+		return nil, im.fail(err)
+	}
+	for raw := range slices.Chunk(with.raw, blockSize) {
+		if sumOf(raw) != im.blocks[first].sum {
+			return nil, im.fail(fmt.Errorf("block %d has changed", first))
+		}
+		first++
+	}
+	return with.raw, nil
+}
+
+// under puts the entries of a branch into with.stored.
+func (im *image) under(with *reader, b *branch) error {
+	first, end := im.span(b)
+	entries, err := im.read(with, first, end)
+	with.stored = with.stored[:0]
+	for raw := range slices.Chunk(entries, entrySize) {
+		if e := (*packed)(raw); b.holds(e.name()) {
+			with.stored = append(with.stored, e.entry())
+		}
+	}
+	return err
+}
+
+// hasMany reports whether a branch has more entries than should be read at once.
+func (im *image) hasMany(b *branch) bool {
+	if im == nil || b.depth >= partBits+32 { // Keys cannot tell such a branch from its neighbours.
+		return false
+	}
+	first, end := im.span(b)
+	return end-first > chunkBlocks/4
+}
+
+func (im *image) get(name *record.NameHash) (Entry, error) {
+	if im == nil || !im.taken.mayHave(name) {
+		return Entry{}, nil
+	}
+	with := readers.Get().(*reader)
+	defer readers.Put(with)
+	if err := im.under(with, &branch{*name, 8 * len(name)}); err != nil || len(with.stored) == 0 {
+		return Entry{}, err
+	}
+	return with.stored[0], nil
+}

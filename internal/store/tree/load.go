@@ -1,0 +1,125 @@
+package tree
+
+import (
+	"cmp"
+	"sort"
+
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/record"
+)
+
+// Load adds entries, or replaces those of the same names. They must come in the order of their places. It skips those that an image covers.
+// It hashes nothing, so Root, Path and Prepare must not be used again before Rehash.
+func (t *Tree) Load(entries ...Entry) {
+	for i := 0; i < parts && len(entries) > 0 && entries[0].Place < t.covered; i++ {
+		p := &t.parts[i]
+		if saved := sort.Search(len(entries), func(i int) bool { return entries[i].Place >= p.image.mark().Place }); saved > 0 {
+			p.savedAt = t.versions + uint64(saved)
+		}
+	}
+	if t.versions += uint64(len(entries)); len(entries) < manyEntries {
+		t.load(len(entries), func(i int) *Entry { return &entries[i] })
+		return
+	}
+	var byPart [parts][]int32
+	for i := range entries {
+		p := entries[i].Slot.Name[0]
+		byPart[p] = append(byPart[p], int32(i))
+	}
+	parallel.For(parts, true, func(p int) {
+		t.load(len(byPart[p]), func(i int) *Entry { return &entries[byPart[p][i]] })
+	})
+}
+
+// load stores n entries, and touches no other parts than theirs.
+func (t *Tree) load(n int, entry func(i int) *Entry) {
+	for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
+		e := entry(i)
+		if p := t.partOf(&e.Slot.Name); e.Place >= p.image.mark().Place {
+			p.load(e)
+		}
+	}
+}
+
+// load stores e, and clears the hashes above it. It reads no image, so it splits a bucket only if the later entries alone are too many.
+func (p *part) load(e *Entry) {
+	if p.unsaved++; e.Slot.Version%milestoneEvery == 0 {
+		p.mark(e)
+	}
+	name, at, depth := &e.Slot.Name, &p.root, partBits
+	for p.hash = (record.Digest{}); *at > 0; depth++ {
+		p.below(*at)[bit(name, depth)] = record.Digest{}
+		at = &p.fork(*at)[bit(name, depth)]
+	}
+	p.insert(at, 0, e)
+	size := 0
+	for r := *at; r != 0; r = p.leaf(r).next {
+		size++
+	}
+	if size > largeBucket {
+		fork := p.split(*at, depth)
+		at, _ = p.find(name) // Growing may have moved a small arena.
+		*at = fork
+	}
+}
+
+// Rehash computes the hashes that Load has put off. It reads every image whole.
+func (t *Tree) Rehash() error {
+	var errs [parts]error
+	parallel.For(parts, t.versions+t.stored() >= manyEntries, func(i int) {
+		p := &t.parts[i]
+		errs[i] = p.rehash(wholePart(i))
+		t.top[parts+i] = summary{p.names, p.hash}
+	})
+	for i := parts - 1; i > 0; i-- {
+		t.top[i] = join(t.top[2*i], t.top[2*i+1])
+	}
+	return cmp.Or(errs[:]...)
+}
+
+func (p *part) rehash(b branch) error {
+	if err := p.image.check(); err != nil || p.image == nil && p.root == 0 {
+		return err
+	}
+	h := rehasher{part: p, with: readers.Get().(*reader), most: p.bucketSize()}
+	defer readers.Put(h.with)
+	p.root, p.hash = h.refresh(p.root, p.hash, b)
+	if p.names = h.counted; p.image == nil {
+		p.names = uint64(p.leaves.len)
+	}
+	return h.err
+}
+
+type rehasher struct {
+	*part
+	with    *reader
+	most    int
+	steps   steps
+	counted uint64 // the names that it has hashed
+	err     error
+}
+
+// refresh returns the subtree at r with all its hashes, given the hash that it has.
+func (h *rehasher) refresh(r ref, hash record.Digest, b branch) (ref, record.Digest) {
+	if h.err != nil || h.image == nil && !hash.IsZero() {
+		return r, hash
+	}
+	if r <= 0 && h.image.hasMany(&b) {
+		r = h.split(r, b.depth)
+	}
+	if r > 0 {
+		for side := range 2 {
+			to, hash := h.refresh(h.fork(r)[side], h.below(r)[side], b.child(side))
+			h.fork(r)[side], h.below(r)[side] = to, hash
+		}
+		return r, merkle.Parent(&h.below(r)[0], &h.below(r)[1])
+	}
+	var entries []Entry
+	if entries, h.err = h.bucket(h.with, r, &b); h.err != nil {
+		return r, hash
+	}
+	h.counted, h.steps = h.counted+uint64(len(entries)), h.steps[:0]
+	h.steps.plan(entries, b.depth, h.most)
+	return h.shape(r, b.depth, new(h.steps))
+}

@@ -1,0 +1,140 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+const (
+	// unsavedShare lets one version wait in memory for so many names in images. The part whose turn has come has twice the average, so a new
+	// version costs the writing of about 9 entries, or 17 if all go to one part. A start replays an eighth as many versions as there are names.
+	unsavedShare = 16
+	// savedTogether is how many images Save writes side by side.
+	savedTogether = 8
+)
+
+// Open returns a tree with those of the directory's images that fit the caller's log, and the first page that some part lacks. Load the
+// entries from there on, and Rehash. Nothing else may be asked of the tree before its root has been compared with a certified one.
+func Open(c Config, fits func(m Mark, bytes int64) bool) (t *Tree, page uint64) {
+	t = New(c)
+	names, _ := c.FS.List() // The tree can do without its images.
+	if !slices.ContainsFunc(names, IsImage) {
+		return t, 0
+	}
+	parallel.For(parts, true, func(i int) {
+		if _, found := slices.BinarySearch(names, imageName(i)); !found {
+			return
+		}
+		if im, err := openImage(c.FS, i); err != nil {
+			t.config.Log.Warn("an image of the tree of names will be rebuilt from the pages", "err", err)
+		} else if fits(im.Mark, im.file.Size()) {
+			t.parts[i].image = im
+		} else {
+			im.close()
+		}
+	})
+	order := t.byAge()
+	t.covered = t.parts[order[parts-1]].image.mark().Place
+	return t, t.parts[order[0]].image.mark().Pages
+}
+
+// IsImage reports whether a file's name is that of an image, or of an unfinished one.
+func IsImage(name string) bool { return strings.HasPrefix(name, imagePrefix) }
+
+// RemoveImages removes all the images in a directory.
+func RemoveImages(fs disk.FS) error {
+	names, err := fs.List()
+	for _, name := range names {
+		if IsImage(name) {
+			err = cmp.Or(err, fs.Remove(name))
+		}
+	}
+	return err
+}
+
+// HasImages reports whether any part has an image.
+func (t *Tree) HasImages() bool { return t.any(func(*image) bool { return true }) }
+
+// Damaged reports whether any method has failed.
+func (t *Tree) Damaged() bool { return t.any(func(im *image) bool { return im.damaged.Load() }) }
+
+func (t *Tree) any(test func(*image) bool) bool {
+	for i := range t.parts {
+		if im := t.parts[i].image; im != nil && test(im) {
+			return true
+		}
+	}
+	return false
+}
+
+// RemoveDamaged removes the images that are damaged, so that the next tree is built without them.
+func (t *Tree) RemoveDamaged() {
+	parallel.For(parts, true, func(i int) { _ = t.parts[i].image.check() }) // It notes any damage.
+	for i := range t.parts {
+		if im := t.parts[i].image; im != nil && im.damaged.Load() {
+			_ = t.config.FS.Remove(imageName(i)) // If it stays, the next tree finds the damage again.
+		}
+	}
+}
+
+// Close closes the images. Nobody may be using the tree, or writing a Draft of it.
+func (t *Tree) Close() {
+	for i := range t.parts {
+		t.parts[i].image.close()
+	}
+}
+
+// stored returns how many names the images have.
+func (t *Tree) stored() (names uint64) {
+	for i := range t.parts {
+		names += uint64(t.parts[i].image.len())
+	}
+	return names
+}
+
+func (t *Tree) allowance() uint64 { return max(t.config.Unsaved, t.stored()/unsavedShare) }
+
+// Due reports whether an image should be written: too much waits in memory, or a part is so far behind that it would slow a start.
+func (t *Tree) Due() bool {
+	if t.config.FS == nil || t.versions <= max(t.config.Unsaved, t.resting) {
+		return false
+	}
+	unsaved, oldest := uint64(0), t.versions
+	for i := range t.parts {
+		unsaved, oldest = unsaved+t.parts[i].unsaved, min(oldest, t.parts[i].savedAt)
+	}
+	return max(unsaved, (t.versions-oldest)/3) > t.allowance()
+}
+
+// byAge returns the numbers of the parts, that with the oldest image first.
+func (t *Tree) byAge() []int {
+	numbers := make([]int, parts)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	slices.SortStableFunc(numbers, func(i, j int) int {
+		a, b := &t.parts[i], &t.parts[j]
+		return cmp.Or(cmp.Compare(a.image.mark().Place, b.image.mark().Place), cmp.Compare(a.savedAt, b.savedAt))
+	})
+	return numbers
+}
+
+// Save writes and adopts images for as long as any is due. The tree must have just the entries before now. Nobody else may be changing it.
+func (t *Tree) Save(now Mark, exclusively func(func())) (err error) {
+	for t.Due() {
+		drafts, numbers := make([]*Draft, savedTogether), t.byAge()
+		parallel.For(len(drafts), t.versions >= manyEntries, func(i int) {
+			drafts[i] = t.draft(numbers[i], now)
+			drafts[i].Write()
+		})
+		for _, d := range drafts {
+			err = cmp.Or(err, t.Adopt(d, exclusively))
+		}
+		parallel.For(len(drafts), t.versions >= manyEntries, func(i int) { drafts[i].Close() })
+	}
+	return err
+}
