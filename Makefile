@@ -68,7 +68,7 @@ test-mutations:
 # The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
 test-race:
 	$(RACE) ./internal/lab/inproc
-	$(RACE) ./internal/store/ledger -run Warming
+	$(RACE) ./internal/store/ledger -run NotRace
 	$(RACE) ./seal -run AtOnce
 	$(RACE) -short ./internal/cli/spool/... ./internal/server/catchup/... ./internal/store/namefiles/... ./internal/store/wal/...
 	$(RACE) -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/owner/... ./internal/server/mirror/...

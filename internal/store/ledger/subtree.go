@@ -5,33 +5,31 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/crowd"
-	"github.com/ark-registry/ark/internal/store/tree"
 )
 
 // Subtree returns the leaves of a branch, or of its first part if they are more than crowd.MaxLeaves, with the checkpoint that they are of.
 func (l *Ledger) Subtree(b crowd.Branch) (*cert.CertifiedCheckpoint, crowd.Subtree, error) {
-	l.proving.RLock()
-	defer l.proving.RUnlock()
-	if l.rebuilding {
-		return nil, crowd.Subtree{}, ErrNotReady
-	}
-	var leaves []cert.Leaf
-	var path []byte
-	// Each path ends at the first leaf of a branch, or at an empty part of it, and passes the branches that hold the rest.
-	for stack := []crowd.Branch{b}; len(stack) > 0 && len(leaves) <= crowd.MaxLeaves; {
-		next := stack[len(stack)-1]
-		var end tree.Entry
-		if path, end = l.tree.Path(path[:0], next.First); end.Place != 0 {
+	var s crowd.Subtree
+	k, err := l.answer(func() error {
+		b := b
+		entries, err := l.tree.Under(b.First, b.Depth, crowd.MaxLeaves+1)
+		if err != nil {
+			return err
+		}
+		var leaves []cert.Leaf
+		for i := range entries {
+			leaves = append(leaves, entries[i].Leaf)
+		}
+		for len(leaves) > crowd.MaxLeaves {
+			b.Depth++
+			leaves = slices.DeleteFunc(leaves, func(leaf cert.Leaf) bool { return !b.Holds(leaf.Slot.Name) })
+		}
+		path, end, err := l.tree.Path(nil, b.First)
+		if len(leaves) == 0 && end.Place != 0 { // The path ends above the branch, at the leaf that shows it to be empty.
 			leaves = append(leaves, end.Leaf)
 		}
-		rest := next.After(len(path) / 32)
-		slices.Reverse(rest)
-		stack = append(stack[:len(stack)-1], rest...)
-	}
-	for len(leaves) > crowd.MaxLeaves {
-		b.Depth++
-		leaves = slices.DeleteFunc(leaves, func(leaf cert.Leaf) bool { return !b.Holds(leaf.Slot.Name) })
-	}
-	path, _ = l.tree.Path(path[:0], b.First)
-	return l.current.Load().checkpoint, crowd.Subtree{Siblings: path[:min(len(path), 32*b.Depth)], Leaves: leaves}, nil
+		s = crowd.Subtree{Siblings: path[:min(len(path), 32*b.Depth)], Leaves: leaves}
+		return err
+	}, nil)
+	return k, s, err
 }
