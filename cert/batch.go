@@ -89,7 +89,8 @@ func (e Entry) Contradicts(other Entry) bool {
 		(e.Kind != KindEarly || e.Name == other.Name)
 }
 
-func (e *Entry) leaf() record.Digest {
+// Hash returns the entry's leaf in the tree of a batch.
+func (e *Entry) Hash() record.Digest {
 	return sha256.Sum256(codec.Append(append(make([]byte, 0, 96), merkle.LeafPrefix, entryTag), e))
 }
 
@@ -159,7 +160,7 @@ func NewBatch(scope record.Digest, key record.PrivateKey, header Header, entries
 func (b *Batch) buildTree() {
 	leaves := make([]record.Digest, len(b.Entries))
 	for i := range b.Entries {
-		leaves[i] = b.Entries[i].leaf()
+		leaves[i] = b.Entries[i].Hash()
 	}
 	b.tree = merkle.New(leaves)
 }
@@ -266,7 +267,7 @@ func (v *Verifier) Signed(s *Signed) error {
 	if err := s.Header.complete(); err != nil {
 		return err
 	}
-	if !s.holds(s.leaf()) {
+	if !s.holds(s.Hash()) {
 		return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 	}
 	return v.Header(s.Header)

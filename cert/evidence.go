@@ -57,7 +57,7 @@ func (v *Verifier) Evidence(e *Evidence) error {
 		return err
 	}
 	for _, s := range []*Signed{&e.A, &e.B} {
-		if e.Entries && !s.holds(s.leaf()) {
+		if e.Entries && !s.holds(s.Hash()) {
 			return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 		}
 		if err := v.Header(s.Header); err != nil && !errors.Is(err, ErrRetired) {

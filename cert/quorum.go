@@ -42,7 +42,7 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 	if len(q.Members) != v.Size().Quorum() {
 		return fmt.Errorf("%w: needs %d operators, has %d", ErrInvalid, v.Size().Quorum(), len(q.Members))
 	}
-	headers, leaf := make([]*Header, 0, roster.MaxSeats), q.leaf()
+	headers, leaf := make([]*Header, 0, roster.MaxSeats), q.Hash()
 	for _, m := range q.Members {
 		if m.Header.Shard != shard || !m.holds(leaf) {
 			return fmt.Errorf("%w: operator %d did not say that, in this shard", ErrInvalid, m.Header.Seat)

@@ -21,8 +21,8 @@ func Parent(left, right *record.Digest) record.Digest {
 	return sha256.Sum256(buf[:])
 }
 
-// appendParents appends the level above level. It may overwrite level.
-func appendParents(parents, level []record.Digest) []record.Digest {
+// AppendParents appends the level above level. It may overwrite level.
+func AppendParents(parents, level []record.Digest) []record.Digest {
 	for ; len(level) > 1; level = level[2:] {
 		parents = append(parents, Parent(&level[0], &level[1]))
 	}
@@ -35,7 +35,7 @@ func Root(leaves []record.Digest) record.Digest {
 		return record.Digest{}
 	}
 	for len(leaves) > 1 {
-		leaves = appendParents(leaves[:0], leaves)
+		leaves = AppendParents(leaves[:0], leaves)
 	}
 	return leaves[0]
 }
@@ -47,7 +47,7 @@ type Tree [][]record.Digest
 func New(leaves []record.Digest) Tree {
 	t := Tree{leaves}
 	for len(leaves) > 1 {
-		leaves = appendParents(make([]record.Digest, 0, (len(leaves)+1)/2), leaves)
+		leaves = AppendParents(make([]record.Digest, 0, (len(leaves)+1)/2), leaves)
 		t = append(t, leaves)
 	}
 	return t

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
 // A Vote is one entry of a verified batch.
 type Vote struct {
-	Batch *cert.Batch
+	Batch *wire.Batch
 	Index int
 }
 

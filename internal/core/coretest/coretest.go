@@ -126,9 +126,14 @@ func (r *Rig) Said() []cert.Entry {
 
 // Vote returns an entry as a seat has signed it.
 func (r *Rig) Vote(seat int, e cert.Entry) ballot.Vote {
+	return ballot.Vote{Batch: r.Batch(seat, []cert.Entry{e})}
+}
+
+// Batch signs a seat's next.
+func (r *Rig) Batch(seat int, entries []cert.Entry, early ...wire.Endorsement) *wire.Batch {
 	r.batches++
 	header := cert.Header{Roster: 1, Epoch: r.Epoch, Seat: seat, Number: r.batches}
-	return ballot.Vote{Batch: cert.NewBatch(r.Verifier.ID(), r.Keys[seat], header, []cert.Entry{e})}
+	return wire.NewBatch(r.Verifier.ID(), r.Keys[seat], header, entries, early...)
 }
 
 // Quorum returns an entry as the last nine seats have signed it.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -29,12 +29,19 @@ func (m *member) Send(reply wire.Message) {
 
 // certifyEarly gives an update its certificate, although the log has not settled it.
 func (r *rig) certifyEarly(update *record.Record) {
+	r.endorseEarly(update)
+	r.desk.Certified(update.Slot())
+}
+
+// endorseEarly does that without telling the desk.
+func (r *rig) endorseEarly(update *record.Record) {
 	marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
+	b := &lanes.Bundle{Bundle: &wire.Bundle{Updates: []*record.Record{update}}}
+	marks.Arrived(b)
 	for seat := range r.Size.Quorum() {
-		marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
+		marks.Count(r.Batch(seat, nil, b.Endorsement(wire.All(1))))
 	}
 	r.desk.parts.Marks = marks
-	r.desk.Certified(update.Slot())
 }
 
 // arrive has a peer's bundle bring an envelope.

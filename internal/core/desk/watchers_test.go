@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/early"
-	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -30,11 +27,7 @@ func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
 		watches := r.desk.Waiting()
 
 		if way == "early" {
-			marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
-			for seat := range r.Size.Quorum() {
-				marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
-			}
-			r.desk.parts.Marks = marks
+			r.endorseEarly(update)
 			r.desk.Certified(update.Slot())
 		} else {
 			records := []*record.Record{claim, update}
@@ -64,11 +57,7 @@ func TestOneTurnAnswersOnlySoManyCopiesOfAWrite(t *testing.T) {
 		r.desk.Submit(new(watcher), nil, slices.Repeat([]*record.Record{update}, 250), true)
 	}
 	copies := r.desk.Waiting()
-	marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
-	for seat := range r.Size.Quorum() {
-		marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
-	}
-	r.desk.parts.Marks = marks
+	r.endorseEarly(update)
 	if r.desk.Certified(update.Slot()); copies-r.desk.Waiting() > 2048 {
 		t.Errorf("one turn sent %d outcomes", copies-r.desk.Waiting())
 	}
@@ -88,11 +77,7 @@ func TestOneTurnAnswersOnlySoManyCopiesOfAWrite(t *testing.T) {
 func TestOneTurnAnswersOnlySoManyLateCopiesOfAWrite(t *testing.T) {
 	r := newRig(t)
 	update := r.Update(r.Claim("example"), 1)
-	marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
-	for seat := range r.Size.Quorum() {
-		marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
-	}
-	r.desk.parts.Marks = marks
+	r.endorseEarly(update)
 	for range 20 {
 		r.desk.Submit(new(watcher), nil, slices.Repeat([]*record.Record{update}, 250), true)
 	}

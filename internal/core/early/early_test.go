@@ -39,15 +39,15 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func item(update *record.Record) lanes.Item {
-	return lanes.Item{Bundle: &lanes.Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: []*record.Record{update}}}}
+func bundle(updates ...*record.Record) *lanes.Bundle {
+	return &lanes.Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: updates}}
 }
 
 // marks checks what the operator says of an update: "first", "good" or "nothing".
 func (r *rig) marks(update *record.Record, want string) {
 	r.t.Helper()
 	got := "nothing"
-	r.Mark(item(update).Bundle, func(good, first wire.Selection) {
+	r.Mark(bundle(update), func(good, first wire.Selection) {
 		if good.Has(0) {
 			got = "good"
 		}
@@ -63,7 +63,8 @@ func (r *rig) marks(update *record.Record, want string) {
 // endorses checks whether the operator endorses an update that nine have marked first.
 func (r *rig) endorses(update *record.Record, want bool) {
 	r.t.Helper()
-	if r.Endorse(item(update)); slices.Contains(r.Said(), cert.EarlyEntry(update)) != want {
+	r.Endorse(bundle(update), wire.All(1))
+	if b, entry := r.Flush().Batch, cert.EarlyEntry(update); (b != nil) != want || want && b.Header.Root != entry.Hash() {
 		r.t.Fatalf("endorsing %q early should be %v", update.Data, want)
 	}
 }
@@ -94,7 +95,7 @@ func TestNothingIsEndorsedEarlyOnceItsSlotIsSettled(t *testing.T) {
 func TestMarksSurviveARestart(t *testing.T) {
 	r := newRig(t)
 	r.marks(r.a, "first")
-	r.Endorse(item(r.a))
+	r.Endorse(bundle(r.a), wire.All(1))
 	r.Marks = New(r.Term, r.Signer, r.fold, []*signer.Frame{r.Flush()})
 	r.marks(r.b, "nothing")
 	if len(r.Repairs) != 1 || r.AllSettled() {
@@ -109,7 +110,7 @@ func TestAnUpdateIsFirstOnlyOnceTheOneBeforeIsCertified(t *testing.T) {
 	r.marks(r.a, "first")
 	r.marks(next, "good")
 	for seat := range r.Size.Quorum() {
-		r.Marks.Vote(r.Rig.Vote(seat, cert.EarlyEntry(r.a)))
+		r.hears(seat, bundle(r.a), wire.All(1))
 	}
 	if err := r.Verifier.Certified(r.Certificate(r.a.Slot())); err != nil {
 		t.Fatal(err)

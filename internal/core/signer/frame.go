@@ -61,7 +61,7 @@ type Frame struct {
 	Standing
 	Headers []*cert.Header // the newest that it had seen of each peer
 
-	Batch  *cert.Batch  // nil if it had nothing to say
+	Batch  *wire.Batch  // nil if it had nothing to say
 	Since  uint64       // the serial of the first frame that holds something which the batch names
 	Report *wire.Report // that the batch signs, if any
 
@@ -95,7 +95,13 @@ func (f *Frame) Code(c *codec.Codec) {
 		c.Uint64(field)
 	}
 	codec.Pointers(c, &f.Headers, roster.MaxSeats)
-	codec.Optional(&f.Batch, c)
+	spoke := f.Batch != nil
+	if c.Bool(&spoke); spoke {
+		if c.Reading() {
+			f.Batch = new(wire.Batch)
+		}
+		f.Batch.CodeEntries(c)
+	}
 	codec.Optional(&f.Report, c)
 	codec.Pointers(c, &f.Bundles, unbounded)
 	codec.List(c, &f.Marks, unbounded, (*Mark).code)
@@ -107,7 +113,8 @@ func (f *Frame) Code(c *codec.Codec) {
 	c.Bytes(&f.Snapshot, unbounded)
 	// A frame may end before each of these parts. Only earlier builds had a use for the two numbers.
 	more := func(needed bool) bool { return needed || c.Reading() && c.More() }
-	scoped, switched := !f.Scope.IsZero(), f.Switch != (Switch{})
+	endorses := spoke && len(f.Batch.Early) > 0
+	scoped, switched := !f.Scope.IsZero() || endorses, f.Switch != (Switch{})
 	if more(scoped || switched) {
 		c.Uint64(new(uint64))
 		c.Uint64(new(uint64))
@@ -119,6 +126,9 @@ func (f *Frame) Code(c *codec.Codec) {
 	if more(scoped) {
 		c.Fixed(f.Scope[:])
 		c.Fixed(f.Outset[:])
+	}
+	if spoke && more(endorses) {
+		f.Batch.CodeEarly(c)
 	}
 }
 

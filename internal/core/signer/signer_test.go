@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -134,5 +136,24 @@ func TestASwitchToARivalRosterIsNoticedAfterAKill(t *testing.T) {
 	}
 	if startUnder(3); !r.Signer.UnderARival() {
 		t.Error("it has forgotten under which roster it stood")
+	}
+}
+
+// An endorsement takes one place in the queue, and up to a whole bundle's in the batch.
+func TestEndorsementsThatDoNotFitABatchWaitForTheNext(t *testing.T) {
+	r := coretest.New(t, 0)
+	b := &wire.Bundle{Updates: slices.Repeat([]*record.Record{r.Update(r.Claim("example"), 1)}, wire.MaxBundle)}
+	r.Signer.Say(cert.Entry{Kind: cert.KindCommit})
+	for range cert.MaxEntries / wire.MaxBundle {
+		r.Signer.Endorse(b.Endorsement(wire.All(b.Len())))
+	}
+	for _, want := range []int{1 + cert.MaxEntries - wire.MaxBundle, wire.MaxBundle} {
+		var stored signer.Frame
+		if err := codec.Decode(codec.Append(nil, r.Flush()), &stored); err != nil {
+			t.Fatal(err)
+		}
+		if err := stored.Batch.Verify(r.Verifier); err != nil || stored.Batch.Header.Count != want {
+			t.Fatalf("the stored batch signs %d entries, and should sign %d: %v", stored.Batch.Header.Count, want, err)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (c *Conn) noteSent(m wire.Message) {
 		l.verifier.Follow(m.Changes...)
 	case *wire.Batch:
 		l.header.Store(m.Header)
-		l.lead.noteVotes(m.Batch)
+		l.lead.noteVotes(m)
 	case *wire.Proposal:
 		l.lead.leader.Store(int64(l.cfg.Seat))
 		l.lead.noteProposal(m.Block, 0)
@@ -267,7 +267,7 @@ func (c *Conn) hear(m wire.Message) wire.Message {
 	case *wire.Batch:
 		if c.Among(l.Honest()) {
 			l.heard[m.Header.Seat].Store(m.Header)
-			c.parrot(m.Batch)
+			c.parrot(m)
 		}
 	case *wire.Proposal:
 		if seat, seated := c.Seat(); seated {

@@ -60,7 +60,7 @@ func (d *lead) noteProposal(b *wire.Block, held time.Duration) time.Duration {
 }
 
 // noteVotes times the seat's blocks by its own commits.
-func (d *lead) noteVotes(b *cert.Batch) {
+func (d *lead) noteVotes(b *wire.Batch) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, e := range b.Entries {

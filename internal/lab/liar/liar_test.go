@@ -120,7 +120,7 @@ func (s *stage) connect(key record.PublicKey) *end {
 
 func (s *stage) batch(seat int, entries ...cert.Entry) *wire.Batch {
 	header := cert.Header{Roster: 1, Seat: seat, Number: 1}
-	return &wire.Batch{Batch: cert.NewBatch(s.verifier.ID(), s.keys[seat], header, entries)}
+	return wire.NewBatch(s.verifier.ID(), s.keys[seat], header, entries)
 }
 
 func (s *stage) claim(name string, owner byte) *record.Record {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -13,7 +14,7 @@ import (
 // twins holds the false counterparts of true messages, so that each is made once, however many connections carry it.
 type twins struct {
 	sync.Mutex
-	batches  memo[*cert.Batch, *cert.Batch]
+	batches  memo[*wire.Batch, *wire.Batch]
 	reports  [2]memo[*wire.Report, *wire.Report] // by audience
 	blocks   memo[record.Digest, *wire.Block]
 	parroted [2]memo[vote, bool]
@@ -86,7 +87,7 @@ func (l *Liar) twin(m wire.Message, audience int) wire.Message {
 	}
 	switch m := m.(type) {
 	case *wire.Batch:
-		return &wire.Batch{Batch: t.batches.get(m.Batch, func() *cert.Batch { return l.twinBatch(m.Batch) })}
+		return t.batches.get(m, func() *wire.Batch { return l.twinBatch(m) })
 	case *wire.Proposal:
 		parent := m.Block.Parent
 		if twin, ok := t.blocks.find(parent); ok {
@@ -116,14 +117,18 @@ func (l *Liar) twinReport(r *wire.Report, audience int) *wire.Report {
 
 // twinBatch has the same number as a true one, and each of its entries is about nothing. A gang that is large enough to make a
 // second quorum also turns them into entries that nobody counts, since only its first vote on a subject counts: see parrot.
-func (l *Liar) twinBatch(b *cert.Batch) *cert.Batch {
+func (l *Liar) twinBatch(b *wire.Batch) *wire.Batch {
 	entries := slices.Clone(b.Entries)
 	for i := range entries {
 		if entries[i].Digest[0] ^= 1; l.gang.Len() > l.verifier.Size().Liars() {
 			entries[i].Kind, entries[i].Name = cert.KindReport, record.NameHash{}
 		}
 	}
-	return cert.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries)
+	early := slices.Clone(b.Early)
+	for i := range early { // They name the true updates, and sign none of them.
+		early[i].Roots = make([]record.Digest, len(early[i].Roots))
+	}
+	return wire.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries, early...)
 }
 
 // twinBlock has the seat's own reports signed afresh. So it is as valid as the true block and makes the same claims due, but it
@@ -165,7 +170,7 @@ func spoilPaths(m *wire.Paths) *wire.Paths {
 
 // parrot votes, before one audience, for whatever one of its members has voted for. With one liar too many, each audience then
 // has a quorum of its own.
-func (c *Conn) parrot(b *cert.Batch) {
+func (c *Conn) parrot(b *wire.Batch) {
 	l := c.liar
 	if !l.will(equivocate) {
 		return
@@ -178,11 +183,16 @@ func (c *Conn) parrot(b *cert.Batch) {
 			l.twins.parroted[audience].get(vote{b.Header.Epoch, e}, func() bool { entries = append(entries, e); return true })
 		}
 	}
+	var early []wire.Endorsement
+	for _, e := range b.Early {
+		said := cert.Entry{Kind: cert.KindEarly, Digest: record.Sum(codec.Append(nil, &e))}
+		l.twins.parroted[audience].get(vote{b.Header.Epoch, said}, func() bool { early = append(early, e); return true })
+	}
 	l.twins.Unlock()
-	if len(entries) == 0 {
+	if len(entries)+len(early) == 0 {
 		return
 	}
-	m := l.Say(b.Header, entries...)
+	m := l.mintEarly(l.cfg.Seat, b.Header, entries, early)
 	for seat := range l.audiences()[audience].Seats() {
 		if link := l.link(seat, wire.Votes); link != nil {
 			link.emit(m, equivocate)

@@ -302,19 +302,19 @@ func (a *adversary) overhear(from *machine, message wire.Message) {
 	}
 	m, ok := message.(*wire.Batch)
 	if ok && from.isMisled() {
-		a.overhearDeceived(from, m.Batch)
+		a.overhearDeceived(from, m)
 	}
 	if !ok || from.lies || m.Header != from.last {
 		return
 	}
-	if a.stormy && a.ambush != nil && slices.ContainsFunc(m.Entries, a.ambush) {
+	if a.stormy && a.ambush != nil && slices.ContainsFunc(a.referee.entriesOf(from, m), a.ambush) {
 		a.ambush = nil
 		a.note("ambushes", from)
 		from.later(a.upTo(2*a.network.latency), func() { from.crash(a.upTo(100 * ms)) })
 	}
 	if a.has(flattering) {
 		for seat := range a.seatsIn(from.verifier.RosterAt(m.Header.Roster)).Seats() {
-			a.tell(from, seat, &wire.Batch{Batch: a.say(*m.Header, seat, m.Entries...)})
+			a.tell(from, seat, a.endorse(*m.Header, seat, m.Early, m.Entries...))
 		}
 	}
 }
@@ -326,10 +326,15 @@ func (a *adversary) layAmbush() {
 }
 
 // say signs entries with a liar's key, in the shard and epoch of some header.
-func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *cert.Batch {
+func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *wire.Batch {
+	return a.endorse(like, seat, nil, entries...)
+}
+
+// endorse is say for a batch with early endorsements.
+func (a *adversary) endorse(like cert.Header, seat int, early []wire.Endorsement, entries ...cert.Entry) *wire.Batch {
 	a.numbers++
 	like.Seat, like.Number = seat, a.numbers
-	return cert.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries)
+	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, early...)
 }
 
 // tell sends a machine a message from a liar's seat, if the machine still takes the liar for that seat's holder.

@@ -73,7 +73,7 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 				w.adversary.completed[e.Digest] = true
 			}
 			for seat := range w.adversary.seatsIn(w.referee.rosters[1]).Seats() {
-				w.adversary.tell(victim, seat, &wire.Batch{Batch: w.adversary.say(second, seat, b.Entries...)})
+				w.adversary.tell(victim, seat, w.adversary.say(second, seat, b.Entries...))
 			}
 		}
 		w.adversary.tell(victim, 3, &wire.Pulse{Run: 1, Serial: 1, Live: true, Roster: 2, Epoch: second.Epoch})

@@ -106,7 +106,7 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 	case *wire.Proposal:
 		r.blocks[m.Block.Digest()] = m.Block
 	case *wire.Bundle:
-		r.bundles[m.Key()] = m
+		r.meetBundle(m)
 	case *wire.Pulse:
 		for _, h := range m.Headers {
 			to.reminded = to.reminded || to.onDisk != nil && h == to.batches[place{epoch: h.Epoch, number: h.Number}] && h.Compare(to.onDisk) > 0

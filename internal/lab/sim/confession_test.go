@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // A liar contradicts itself in every entry of a batch, which costs it one signature. If each entry made a case, and the operator checked
@@ -19,7 +18,7 @@ func TestAttackByConfessingThousandsOfTimes(t *testing.T) {
 			entries[i] = cert.Entry{Kind: cert.KindCheckpoint, Number: victim.checkpoint + 6}
 			binary.LittleEndian.PutUint64(entries[i].Digest[:], uint64(i))
 		}
-		confession := &wire.Batch{Batch: w.adversary.say(w.present(), 3, entries...)}
+		confession := w.adversary.say(w.present(), 3, entries...)
 		hear := testing.AllocsPerRun(5, func() { victim.node.Receive(3, confession) })
 		victim.node.Tick()
 		both := testing.AllocsPerRun(5, func() { victim.node.Receive(3, confession); victim.node.Tick() })

@@ -147,7 +147,7 @@ func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) 
 func (r *referee) judgeFraming(m *machine, h *cert.Header) {
 	reader := cert.NewVerifier(r.cast.genesis)
 	must(0, reader.Follow(r.changes()...))
-	other := cert.NewBatch(r.cast.id, m.key, *h, nil).Header
+	other := wire.NewBatch(r.cast.id, m.key, *h, nil).Header
 	if reader.Evidence(&cert.Evidence{A: cert.Signed{Member: cert.Member{Header: h}}, B: cert.Signed{Member: cert.Member{Header: other}}}) == nil {
 		r.violate("what %v signs in a forged epoch of roster %d could convict it", m, h.Roster)
 	}

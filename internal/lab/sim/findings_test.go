@@ -62,8 +62,8 @@ func TestAttackByAnOustedLiarWithAbsurdViews(t *testing.T) {
 			for seat := range int(w.size) {
 				if like, speaks := headers[seat]; speaks {
 					said := w.adversary.say(like, seat, cert.Entry{Kind: cert.KindComplaint, Round: view}, cert.Entry{Kind: cert.KindLeave, Round: view})
-					w.tell(w.honest(), seat, &wire.Batch{Batch: said})
-					w.tell(w.honest(), 6, &wire.Batch{Batch: said})
+					w.tell(w.honest(), seat, said)
+					w.tell(w.honest(), 6, said)
 				}
 			}
 		}

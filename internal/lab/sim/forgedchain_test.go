@@ -47,7 +47,7 @@ func TestAttackByFramingAnOperatorOnAForgedChain(t *testing.T) {
 		var votes []cert.Signed
 		for _, seat := range w.adversary.signers(1) {
 			h := cert.Header{Roster: genuine.Roster, Seat: seat, Number: 1}
-			votes = append(votes, cert.NewBatch(w.cast.id, w.cast.keys[seat], h, []cert.Entry{s.Checkpoint.Entry()}).Signed(0))
+			votes = append(votes, wire.NewBatch(w.cast.id, w.cast.keys[seat], h, []cert.Entry{s.Checkpoint.Entry()}).Signed(0))
 		}
 		s.Checkpoint.Certificate = ballot.Assemble(votes, s.Checkpoint.Entry(), w.size)
 		w.referee.noteForgery(s)

@@ -40,9 +40,9 @@ func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
 				w.network.drops = func(from, to *machine, m wire.Message) bool {
 					switch m := m.(type) {
 					case *wire.Batch:
-						if i := slices.Index(m.Entries, cert.EarlyEntry(loser)); i >= 0 && from.seat != outgoing &&
+						if vote, ok := w.earlyEntryIn(m, loser); ok && from.seat != outgoing &&
 							!slices.ContainsFunc(votes, func(s cert.Signed) bool { return s.Header.Seat == from.seat }) {
-							votes = append(votes, m.Signed(i))
+							votes = append(votes, vote)
 						}
 					case *wire.Bundle:
 						if *hidden && to.lies && slices.ContainsFunc(m.Updates, func(r *record.Record) bool { return r.Digest() == loser.Digest() }) {

@@ -32,7 +32,7 @@ func TestAttackOnTheLastFrameOfATerm(t *testing.T) {
 							commits[e.Number].Add(ballot.Vote{Batch: w.adversary.say(*b.Header, liar, e)}, w.size)
 						}
 					}
-					commits[e.Number].Add(ballot.Vote{Batch: b.Batch, Index: i}, w.size)
+					commits[e.Number].Add(ballot.Vote{Batch: b, Index: i}, w.size)
 				}
 			}
 		}

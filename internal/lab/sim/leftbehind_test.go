@@ -62,7 +62,7 @@ func baitOutOfEveryEpoch(t *testing.T, withPages bool) {
 					break
 				}
 				if rest := slices.DeleteFunc(slices.Clone(m.Entries), signs); len(rest) > 0 {
-					w.adversary.tell(to, from.seat, &wire.Batch{Batch: w.adversary.say(*m.Header, from.seat, rest...)})
+					w.adversary.tell(to, from.seat, w.adversary.say(*m.Header, from.seat, rest...))
 				}
 				return true
 			case *wire.Checkpoint, *wire.Snapshot:

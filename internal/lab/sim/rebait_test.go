@@ -33,7 +33,7 @@ func TestAttackByOneBaitAfterAnother(t *testing.T) {
 			case *wire.Batch:
 				if from.lies && !to.lies && slices.ContainsFunc(m.Entries, signs) {
 					if rest := slices.DeleteFunc(slices.Clone(m.Entries), signs); len(rest) > 0 {
-						w.adversary.tell(to, from.seat, &wire.Batch{Batch: w.adversary.say(*m.Header, from.seat, rest...)})
+						w.adversary.tell(to, from.seat, w.adversary.say(*m.Header, from.seat, rest...))
 					}
 					return true
 				}

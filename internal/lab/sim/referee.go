@@ -41,6 +41,7 @@ type referee struct {
 	decided     map[place]record.Digest
 	decidedIn   map[place]uint64 // the view
 	bundles     map[wire.BundleKey]*wire.Bundle
+	tagged      map[wire.BundleTag]*wire.Bundle // the same
 
 	shares map[seal.Share]*record.Record // of the claims that have been sealed
 	shown  map[record.Slot]showing
@@ -100,7 +101,7 @@ func newReferee(w *world) referee {
 		winners: map[record.Slot]*record.Record{}, newest: map[record.NameHash]*record.Record{}, landed: map[record.Slot]uint64{},
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
-		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{},
+		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
 		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
 }
@@ -141,7 +142,7 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 	case *wire.Proposal:
 		r.blocks[m.Block.Digest()] = m.Block
 	case *wire.Bundle:
-		r.bundles[m.Key()] = m
+		r.meetBundle(m)
 	}
 	if from.lies || r.judgeHearsay(from, message) {
 		return
@@ -149,7 +150,7 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Batch:
 		if from.says(m.Header) {
-			r.hear(from, m.Batch)
+			r.hear(from, m)
 		}
 	case *wire.Reports:
 		for _, report := range m.Reports {
@@ -164,13 +165,13 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 	}
 }
 
-func (r *referee) hear(from *machine, b *cert.Batch) {
+func (r *referee) hear(from *machine, b *wire.Batch) {
 	r.mix(binary.LittleEndian.Uint64(b.Header.Root[:]))
 	if epochs := &r.epochs[from.shard]; !slices.Contains(*epochs, b.Header.Epoch) {
 		*epochs = append(*epochs, b.Header.Epoch)
 	}
 	before := len(from.endorsements)
-	for _, e := range b.Entries {
+	for _, e := range r.entriesOf(from, b) {
 		for _, endorsed := range r.count(from, b.Header, e).endorsed {
 			from.endorsements = append(from.endorsements, endorsement{endorsed, b.Header.Epoch})
 		}
@@ -178,6 +179,22 @@ func (r *referee) hear(from *machine, b *cert.Batch) {
 	}
 	r.question(from, from.endorsements[before:])
 }
+
+// entriesOf returns all that an honest operator's batch signs. Its early entries must be those of the updates that it names.
+func (r *referee) entriesOf(from *machine, b *wire.Batch) (entries []cert.Entry) {
+	for _, e := range b.Early {
+		bundle := r.tagged[e.Bundle]
+		if bundle == nil || !slices.Equal(e.Roots, bundle.Endorsement(e.Items).Roots) {
+			r.violate("%v signs other early entries than its batch names", from)
+		}
+		for i := range e.Items.Indexes() {
+			entries = append(entries, cert.EarlyEntry(bundle.Updates[i]))
+		}
+	}
+	return append(entries, b.Entries...)
+}
+
+func (r *referee) meetBundle(b *wire.Bundle) { r.bundles[b.Key()], r.tagged[b.Key().Tag()] = b, b }
 
 // count takes an entry of an honest operator's.
 func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {

@@ -56,7 +56,7 @@ func (f *forger) underTheSecondRoster(e epoch.Epoch, number uint64, key func(sea
 	var votes []cert.Signed
 	for _, seat := range f.seats {
 		header := cert.Header{Roster: 2, Epoch: e.Number, Seat: seat, Number: 1}
-		votes = append(votes, cert.NewBatch(f.cast.id, key(seat), header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0))
+		votes = append(votes, wire.NewBatch(f.cast.id, key(seat), header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0))
 	}
 	m.Checkpoint.Certificate = ballot.Assemble(votes, m.Checkpoint.Entry(), f.size)
 	return m
@@ -106,7 +106,7 @@ func TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger(t *testing.T) {
 				f.forgeUnderADroppedChange(victim, forged.epoch, forged.checkpoint)
 				w.assume(!forged.believed || victim.status().State == wire.Live)
 				v, signedIn := victim.verifier, cert.Header{Roster: 2, Epoch: victim.status().Epoch, Seat: victim.seat, Number: 1}
-				signed := cert.NewBatch(v.Scope(v.RosterAt(2)), w.cast.keys[victim.seat], signedIn, []cert.Entry{{Kind: cert.KindPrepare}})
+				signed := wire.NewBatch(v.Scope(v.RosterAt(2)), w.cast.keys[victim.seat], signedIn, []cert.Entry{{Kind: cert.KindPrepare}})
 				w.assume(v.Header(signed.Header) == nil)
 				f.disregard(victim)
 				requests := w.keepRequests()
@@ -187,7 +187,7 @@ func TestAnOperatorWithAGivenUpChangeDoesNotTakeRescuedPeersForLiars(t *testing.
 		w.retireAtOnce().showRivalChange(victim, 2)
 		restart := rescue.RestartAfter(0)
 		must(0, honest.Follow(w.rescueAt(restart, rescuedSeats)))
-		h := cert.NewBatch(honest.Scope(honest.Roster()), w.cast.keys[0], cert.Header{Roster: 2, Epoch: restart, Number: 1}, []cert.Entry{{}}).Header
+		h := wire.NewBatch(honest.Scope(honest.Roster()), w.cast.keys[0], cert.Header{Roster: 2, Epoch: restart, Number: 1}, []cert.Entry{{}}).Header
 		if err := victim.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{h}}); errors.Is(err, cert.ErrInvalid) {
 			w.violate("%v hangs up on an honest peer: %v", victim, err)
 		}
@@ -202,7 +202,7 @@ func TestARescuedOperatorDoesNotTakeAPeerWithAGivenUpChangeForALiar(t *testing.T
 		scope := behind.verifier.Scope(behind.verifier.Roster())
 		must(0, rescued.verifier.Follow(w.rescue(rescuedSeats)))
 		verdict := func(epoch uint64) error {
-			h := cert.NewBatch(scope, w.cast.keys[0], cert.Header{Roster: 2, Epoch: epoch, Number: 1}, []cert.Entry{{}}).Header
+			h := wire.NewBatch(scope, w.cast.keys[0], cert.Header{Roster: 2, Epoch: epoch, Number: 1}, []cert.Entry{{}}).Header
 			return rescued.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{h}})
 		}
 		if err := verdict(rescuedAt - 1); !errors.Is(err, node.ErrStale) {

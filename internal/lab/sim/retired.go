@@ -226,12 +226,12 @@ func (a *adversary) leadOn(to *machine, seat int) {
 }
 
 // overhearDeceived completes the certificate of each checkpoint that an operator signs on the word of retired keys.
-func (a *adversary) overhearDeceived(from *machine, b *cert.Batch) {
+func (a *adversary) overhearDeceived(from *machine, b *wire.Batch) {
 	for _, e := range b.Entries {
 		if e.Kind == cert.KindCheckpoint && a.signers(b.Header.Roster) != nil {
 			a.completed[e.Digest] = true
 			for _, seat := range a.signers(b.Header.Roster)[1:] {
-				a.tell(from, seat, &wire.Batch{Batch: a.say(*b.Header, seat, e)})
+				a.tell(from, seat, a.say(*b.Header, seat, e))
 			}
 		}
 	}
@@ -276,7 +276,7 @@ func (a *adversary) forgeChange(old, current *roster.Roster, content record.Cont
 	var votes []cert.Signed
 	for _, seat := range a.signers(old.Version()) {
 		h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Epoch: forgedRestart, Seat: seat, Number: 1}
-		votes = append(votes, cert.NewBatch(a.cast.id, a.cast.private[old.Operators[seat].Key], h, []cert.Entry{e}).Signed(0))
+		votes = append(votes, wire.NewBatch(a.cast.id, a.cast.private[old.Operators[seat].Key], h, []cert.Entry{e}).Signed(0))
 	}
 	change.Certificate = ballot.Assemble(votes, e, a.size)
 	change.Certificate.Place = winners.Place(0)

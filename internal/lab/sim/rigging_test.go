@@ -12,7 +12,7 @@ import (
 // the others from being supplied by it.
 
 // leadersPrepare signs one for a block of the first view.
-func (r *rush) leadersPrepare(b *wire.Block) *cert.Batch {
+func (r *rush) leadersPrepare(b *wire.Block) *wire.Batch {
 	return r.adversary.say(r.present(), 0, cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Digest: b.Digest()})
 }
 
@@ -48,7 +48,7 @@ func TestAttackByFalseBlocksAndLateVotes(t *testing.T) {
 					}
 					return never
 				case isProposal:
-					r.tell(setOf(to.seat), 0, &wire.Batch{Batch: r.leadersPrepare(p.Block)})
+					r.tell(setOf(to.seat), 0, r.leadersPrepare(p.Block))
 				case is[*wire.Batch](m) && to.seat == victim:
 					return never
 				case is[*wire.Batch](m):

@@ -40,7 +40,7 @@ func TestAttackByAForgedLossOfASeat(t *testing.T) {
 		scope := victim.verifier.Scope(victim.verifier.RosterAt(2))
 		for i, member := range m.Checkpoint.Certificate.Members { // It believes no checkpoint of the first roster, which has lost its own key.
 			header := cert.Header{Roster: 2, Epoch: forgedEpoch, Seat: member.Header.Seat, Number: 1}
-			m.Checkpoint.Certificate.Members[i] = cert.NewBatch(scope, w.cast.keys[header.Seat], header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0).Member
+			m.Checkpoint.Certificate.Members[i] = wire.NewBatch(scope, w.cast.keys[header.Seat], header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0).Member
 		}
 		f.show(m, 3, victim)
 		w.assume(victim.status().State == wire.Retired)
@@ -61,7 +61,7 @@ func TestAttackWithAHeaderUnderAForgedRoster(t *testing.T) {
 		f, victim := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1)
 		w.adversary.silence()
 		f.showRivalChange(victim, 6)
-		forged := cert.NewBatch(w.cast.id, w.cast.keys[impostor], cert.Header{Roster: 2, Seat: 6, Number: 1}, []cert.Entry{{}}).Header
+		forged := wire.NewBatch(w.cast.id, w.cast.keys[impostor], cert.Header{Roster: 2, Seat: 6, Number: 1}, []cert.Entry{{}}).Header
 		w.adversary.tell(victim, 3, &wire.Pulse{Run: 1, Serial: 1, Headers: []*cert.Header{forged}})
 		w.pass(100 * ms)
 
@@ -84,7 +84,7 @@ func TestAnOperatorWithARivalChangeDoesNotTakePeersThatKnowMoreForLiars(t *testi
 		claim := w.claimed("a.ark")
 		f, victim, honest := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1), w.at(0).verifier
 		f.showRivalChange(victim, 6)
-		own := cert.NewBatch(honest.Scope(honest.RosterAt(2)), w.cast.keys[1], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
+		own := wire.NewBatch(honest.Scope(honest.RosterAt(2)), w.cast.keys[1], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
 		w.assume(honest.Header(own) == nil && victim.verifier.Header(own) != nil)
 		verdict := func(knows uint64) error {
 			return victim.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: knows, Headers: []*cert.Header{own}})
@@ -114,7 +114,7 @@ func TestAttackByASuccessorThatHidesWhatAnOldDiskHasForgotten(t *testing.T) {
 		w.until(func() bool { return w.at(0).verifier.Roster().Version() == 2 })
 		w.pass(200 * ms)
 		w.assume(w.at(0).status().Epoch == 0)
-		mask := cert.NewBatch(w.cast.id, w.cast.keys[13], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
+		mask := wire.NewBatch(w.cast.id, w.cast.keys[13], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
 		w.tell(w.honest(), 3, &wire.Pulse{Run: 1, Serial: 1, Headers: []*cert.Header{mask}})
 		w.pass(10 * ms)
 		w.drop(func(_, _ *machine, m wire.Message) bool { return !is[*wire.Pulse](m) })

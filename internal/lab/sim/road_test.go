@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -19,7 +18,7 @@ func TestAttackByLeavingForTheFirstView(t *testing.T) {
 	mislead(t, setOf(0, 1, 2, 3), func(w *world, _ *podium) {
 		w.pass(w.limits.Patience + 100*ms)
 		w.assume(w.at(4).status().View == 0)
-		w.tell(w.honest(), 3, &wire.Batch{Batch: w.adversary.say(w.present(), 3, new(wire.Leave).Entry())})
+		w.tell(w.honest(), 3, w.adversary.say(w.present(), 3, new(wire.Leave).Entry()))
 		w.inTime(4*(w.limits.Patience+w.limits.Settle)+time.Second, "a claim", func() { w.mustWin(w.insist(w.sign("a.ark", nil))) })
 	})
 }
@@ -72,8 +71,7 @@ func TestAttackByCrowdingOutTheRepairsThatEndAnEpoch(t *testing.T) {
 		w.pass(5 * time.Second)
 		for number := range uint64(depth) {
 			chain = w.sign(chain.Name, chain)
-			w.certifyAhead(five, 3, number, chain)
-			w.liarsSay(five, cert.EarlyEntry(chain))
+			w.liarsEndorse(five, w.certifyAhead(five, 3, number, chain).Endorsement(wire.All(1)))
 			w.pass(100 * ms)
 		}
 		askToRejoin(w, 3, depth)

@@ -121,7 +121,14 @@ func (w *world) tell(to roster.Set, liar int, message wire.Message) {
 // liarsSay has every liar say some entries to some of the honest.
 func (w *world) liarsSay(to roster.Set, entries ...cert.Entry) {
 	for liar := range w.adversary.seatsIn(w.referee.roster()).Seats() {
-		w.tell(to, liar, &wire.Batch{Batch: w.adversary.say(w.present(), liar, entries...)})
+		w.tell(to, liar, w.adversary.say(w.present(), liar, entries...))
+	}
+}
+
+// liarsEndorse has every liar give some of the honest an early endorsement.
+func (w *world) liarsEndorse(to roster.Set, e wire.Endorsement) {
+	for liar := range w.adversary.seatsIn(w.referee.roster()).Seats() {
+		w.tell(to, liar, w.adversary.endorse(w.present(), liar, []wire.Endorsement{e}))
 	}
 }
 
@@ -157,13 +164,14 @@ func (w *world) bundle(to roster.Set, liar int, updates ...*record.Record) *wire
 // certifyAhead has an update endorsed early by five operators, and keeps it out of the log. The liars show it to those five
 // alone, and show them reports that mark it first. The leader has been given other reports under the same numbers, and
 // takes those.
-func (w *world) certifyAhead(five roster.Set, liar int, number uint64, updates ...*record.Record) {
+func (w *world) certifyAhead(five roster.Set, liar int, number uint64, updates ...*record.Record) *wire.Bundle {
 	b, leader := w.bundle(five, liar, updates...), w.serving()[0].status().Leader
 	w.assume(five.Len() == 5 && !five.Has(leader))
 	w.liarsReport(setOf(leader), wire.Report{Number: number})
 	w.liarsReport(five, vouch(number, b))
 	last := updates[len(updates)-1]
 	w.until(func() bool { return w.referee.winners[last.Slot()] == last })
+	return b
 }
 
 // claimed returns the claim of a name, once it is in every ledger.

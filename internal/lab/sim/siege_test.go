@@ -204,7 +204,7 @@ func (w *world) junk(liar int, number uint64) []wire.Message {
 		bundle.Updates = append(bundle.Updates, must(content.With([]record.Share{{}})))
 	}
 	return []wire.Message{
-		&wire.Batch{Batch: w.adversary.say(present, liar, entries...)}, reports, bundle,
+		w.adversary.say(present, liar, entries...), reports, bundle,
 		&wire.Proposal{Block: &wire.Block{Epoch: present.Epoch, Height: 1 + number, Parent: invent(), Reports: reports.Reports}},
 		&wire.Shares{Epoch: present.Epoch, Height: 1 + number, Column: make([]byte, 1000*seal.ShareSize)},
 	}

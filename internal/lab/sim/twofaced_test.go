@@ -16,8 +16,8 @@ func TestAttackByTwoBatchesUnderOneNumber(t *testing.T) {
 		like, key := w.present(), w.machines[liar].key
 		like.Seat, like.Number = liar, 1<<20
 		for _, seat := range []int{1, 2} {
-			face := cert.NewBatch(w.cast.id, key, like, []cert.Entry{{Kind: cert.KindCheckpoint, Number: uint64(seat)}})
-			w.tell(setOf(seat), liar, &wire.Batch{Batch: face})
+			face := wire.NewBatch(w.cast.id, key, like, []cert.Entry{{Kind: cert.KindCheckpoint, Number: uint64(seat)}})
+			w.tell(setOf(seat), liar, face)
 		}
 		w.pass(10 * time.Second)
 		for _, m := range w.serving() {

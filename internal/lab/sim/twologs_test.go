@@ -20,7 +20,7 @@ func (w *world) recordLog() func() []*wire.Blocks {
 					if commits[e.Number] == nil {
 						commits[e.Number] = new(ballot.Box)
 					}
-					commits[e.Number].Add(ballot.Vote{Batch: b.Batch, Index: i}, w.size)
+					commits[e.Number].Add(ballot.Vote{Batch: b, Index: i}, w.size)
 				}
 			}
 		}

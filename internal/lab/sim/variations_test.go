@@ -104,7 +104,7 @@ func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
 				w.assume(victim.node.Err() != nil)
 				for _, f := range victim.stored() {
 					if f.Batch != nil {
-						w.referee.overhear(victim, &wire.Batch{Batch: f.Batch})
+						w.referee.overhear(victim, f.Batch)
 					}
 				}
 				victim.crash(0)

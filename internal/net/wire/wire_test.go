@@ -42,6 +42,8 @@ func fill(v reflect.Value) {
 			part.Name = record.NameHash{} // its kind is KindWinners, so that a quorum has a place
 		case *Receipt:
 			part.Bundle.Count, part.Good, part.First = 70, All(70), Selection{1, 1 << 5}
+		case *Endorsement:
+			part.Bundle.Count, part.Items = 70, Selection{3, 1 << 5}
 		case *Bundle:
 			part.Updates = nil // it has envelopes instead
 		}

@@ -94,7 +94,7 @@ func TestAPeerIsHungUpOnForALieButNotForNews(t *testing.T) {
 			}
 			defer conn.Close()
 			header := cert.Header{Roster: version, Seat: 3, Number: 1}
-			conn.Send(&wire.Batch{Batch: cert.NewBatch(c.Genesis.ID(), record.GenerateKey(), header, make([]cert.Entry, 1))})
+			conn.Send(wire.NewBatch(c.Genesis.ID(), record.GenerateKey(), header, make([]cert.Entry, 1)))
 			conn.Send(&wire.GetStatus{})
 			if _, err := conn.Recv(); (err == nil) != wantServed {
 				t.Errorf("after a stranger's signature under roster %d: %v", version, err)

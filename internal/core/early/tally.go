@@ -1,0 +1,113 @@
+package early
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A tally counts the early endorsements of one bundle's updates, all at once. Each update needs nine of its own, whatever else those
+// nine have endorsed, so one that has a rival holds up no other.
+type tally struct {
+	wire.Subtrees
+	endorsed [roster.MaxSeats]wire.Selection   // by each seat
+	runs     [roster.MaxSeats][]wire.SignedRun // that prove it
+	offered  [roster.MaxSeats]int              // how many items each seat has had this operator check
+	complete wire.Selection                    // the items that nine have endorsed
+	handed   wire.Selection                    // those of them whose marks know that
+}
+
+// mostOffers is how many times over a seat may have a bundle's items checked. A few bytes can name hundreds of items, and so cost
+// hundreds of hashes. An honest operator names an item again only after a restart.
+const mostOffers = 3
+
+// Arrived begins to count the endorsements of a bundle that has come, unless that has begun.
+func (ms *Marks) Arrived(b *lanes.Bundle) {
+	if tag := b.Key().Tag(); b.Class() == lanes.Updates && ms.tallies[tag] == nil {
+		ms.tallies[tag] = &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}}
+	}
+}
+
+// Dropped stops counting for a bundle that the log is done with.
+func (ms *Marks) Dropped(b *lanes.Bundle) { delete(ms.tallies, b.Key().Tag()) }
+
+// tallyOf returns that of a bundle of updates. It is an empty one if the bundle has been dropped, or its seat has made another with the same tag.
+func (ms *Marks) tallyOf(b *lanes.Bundle) *tally {
+	if t := ms.tallies[b.Key().Tag()]; t != nil && t.Bundle.Key() == b.Key() {
+		return t
+	}
+	return &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}}
+}
+
+// Count takes the early endorsements of a verified batch. One that comes before its bundle is dropped: the fold's certificate will do instead.
+func (ms *Marks) Count(b *wire.Batch) {
+	seat := b.Header.Seat
+	for i, e := range b.Early {
+		t := ms.tallies[e.Bundle]
+		if t == nil || e.Items.Without(t.endorsed[seat].With(t.complete)).Len() == 0 || t.offered[seat] >= mostOffers*e.Bundle.Count {
+			continue
+		}
+		if t.offered[seat] += e.Items.Len(); !slices.Equal(e.Roots, t.Endorsement(e.Items).Roots) {
+			continue
+		}
+		t.endorsed[seat], t.runs[seat] = t.endorsed[seat].With(e.Items), append(t.runs[seat], b.Runs(i)...)
+		t.complete = wire.Common(t.endorsed[:], ms.term.Size.Quorum())
+		ms.certify(t)
+	}
+}
+
+// certify gives certificates to the updates that nine have endorsed, as far as this operator has marked them.
+func (ms *Marks) certify(t *tally) {
+	for i := range t.complete.Without(t.handed).Indexes() {
+		m := ms.marks[t.Bundle.Updates[i].Digest()]
+		if m == nil {
+			continue
+		}
+		if t.handed.Add(i); m.tally != nil {
+			continue
+		}
+		m.tally, m.index = t, i
+		name := m.Record.Slot().Name
+		if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
+			ms.certified[name] = m
+		}
+		ms.Certified = append(ms.Certified, m.Record.Slot())
+		ms.term.Counters.Early++
+	}
+}
+
+// certificate is for a mark that has a tally. Most operators are never asked for a given certificate, so it is put together only here.
+func (m *mark) certificate(size roster.Size) *cert.Certified {
+	if m.quorum == nil {
+		m.quorum = &cert.Quorum{Entry: cert.EarlyEntry(m.Record), Members: make([]cert.Member, 0, size.Quorum())}
+		for _, runs := range &m.tally.runs {
+			at := slices.IndexFunc(runs, func(run wire.SignedRun) bool { return run.Items.Has(m.index) })
+			if at >= 0 && len(m.quorum.Members) < size.Quorum() {
+				m.quorum.Members = append(m.quorum.Members, m.tally.Member(runs[at], m.index))
+			}
+		}
+	}
+	return &cert.Certified{Record: m.Record, Certificate: m.quorum}
+}
+
+// Certificate returns the newest record of a slot's name that has been certified early, unless that is older than the slot.
+func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
+	if m := ms.certified[slot.Name]; m != nil && m.Record.Version >= slot.Version {
+		return m.certificate(ms.term.Size)
+	}
+	return nil
+}
+
+// Certificates returns all the early certificates of records that are not in the ledger.
+func (ms *Marks) Certificates() (all []*cert.Certified) {
+	for _, m := range ms.all {
+		if m.tally != nil {
+			all = append(all, m.certificate(ms.term.Size))
+		}
+	}
+	return all
+}

@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Batch goes from its signer to every other operator. It must not be modified.
+//
+// Its header covers one early entry for each update that it endorses. Those entries would be most of the traffic between operators, who
+// have the updates already. So they are left out, and Early gives the roots of the subtrees that they fill. A peer that lacks
+// an update can therefore still verify the batch, and a withheld bundle holds up no vote.
+type Batch struct {
+	Header  *cert.Header
+	Entries []cert.Entry // all but those that Early stands for. They are the last leaves of the tree
+	Early   []Endorsement
+
+	build  sync.Once
+	levels []level
+	starts [][]int // the index of each run's first entry, as Early lists their roots
+}
+
+// A level is the part of one level of a batch's tree that lies in no run's subtree. The longest runs come first, so that is its right end.
+type level struct {
+	first int // the index of nodes[0]
+	nodes []record.Digest
+}
+
+// NewBatch completes a header with the count and root of all the entries, and signs it for the Scope of its roster.
+func NewBatch(scope record.Digest, key record.PrivateKey, header cert.Header, entries []cert.Entry, early ...Endorsement) *Batch {
+	b := &Batch{Header: &header, Entries: entries, Early: early}
+	header.Count, header.Root = b.summit()
+	header.Signature = key.Sign(header.Message(scope))
+	return b
+}
+
+func (b *Batch) Code(c *codec.Codec) {
+	b.CodeEntries(c)
+	b.CodeEarly(c)
+}
+
+// CodeEntries is the layout of the header and the entries, which is that of a cert.Batch.
+func (b *Batch) CodeEntries(c *codec.Codec) {
+	codec.Pointer(&b.Header, c)
+	codec.List(c, &b.Entries, cert.MaxEntries, (*cert.Entry).Code)
+}
+
+// CodeEarly is the layout of the rest.
+func (b *Batch) CodeEarly(c *codec.Codec) {
+	codec.List(c, &b.Early, cert.MaxEntries, (*Endorsement).Code)
+}
+
+// Verify checks that the header is signed, and covers exactly these entries and endorsements.
+func (b *Batch) Verify(v *cert.Verifier) error {
+	if count, root := b.summit(); count != b.Header.Count || root != b.Header.Root {
+		return fmt.Errorf("%w: the entries do not match the header", cert.ErrInvalid)
+	}
+	return v.Header(b.Header)
+}
+
+// summit returns the number of the tree's leaves, and its root.
+func (b *Batch) summit() (count int, root record.Digest) {
+	b.build.Do(b.buildTree)
+	return b.levels[0].first + len(b.levels[0].nodes), merkle.Root(b.levels[len(b.levels)-1].nodes)
+}
+
+// buildTree puts the longest runs first. Each then begins at a multiple of its length, and so is a whole subtree.
+func (b *Batch) buildTree() {
+	count := len(b.Entries)
+	b.starts = make([][]int, len(b.Early))
+	for i, e := range b.Early {
+		b.starts[i], count = make([]int, 0, len(e.Roots)), count+e.Items.Len()
+	}
+	b.levels = make([]level, 1+bits.Len(uint(max(count, 1)-1)))
+	for height, placed := len(b.levels)-1, 0; height >= 0; height-- {
+		l := &b.levels[height]
+		l.first = placed >> height
+		for i, e := range b.Early {
+			if e.Items.Len()>>height&1 == 1 {
+				l.nodes, b.starts[i] = append(l.nodes, e.Roots[len(b.starts[i])]), append(b.starts[i], placed)
+				placed += 1 << height
+			}
+		}
+	}
+	for i := range b.Entries {
+		b.levels[0].nodes = append(b.levels[0].nodes, b.Entries[i].Hash())
+	}
+	for height := 1; height < len(b.levels); height++ {
+		b.levels[height].nodes = merkle.AppendParents(b.levels[height].nodes, b.levels[height-1].nodes)
+	}
+}
+
+// Signed extracts one of Entries, with all that is needed to verify it alone.
+func (b *Batch) Signed(index int) cert.Signed {
+	count, _ := b.summit()
+	return cert.Signed{Entry: b.Entries[index], Member: b.member(count-len(b.Entries)+index, 0)}
+}
+
+// member returns the path from the node at some height above a leaf.
+func (b *Batch) member(leaf, height int) cert.Member {
+	m := cert.Member{Header: b.Header, Index: leaf, Path: make([]record.Digest, 0, len(b.levels)-1-height)}
+	for ; height < len(b.levels); height++ {
+		l := &b.levels[height]
+		if sibling := (leaf>>height ^ 1) - l.first; sibling < len(l.nodes) {
+			m.Path = append(m.Path, l.nodes[sibling])
+		}
+	}
+	return m
+}
+
+// Runs extracts those of one of Early, in a form that does not need the batch.
+func (b *Batch) Runs(index int) (runs []SignedRun) {
+	b.build.Do(b.buildTree)
+	for items := range b.Early[index].Items.runs() {
+		runs = append(runs, SignedRun{items, b.member(b.starts[index][len(runs)], bits.TrailingZeros(uint(items.Len())))})
+	}
+	return runs
+}

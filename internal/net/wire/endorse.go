@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"errors"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A BundleTag is a BundleKey that has been cut short. Nothing is believed for a tag's sake, and a seat that makes two bundles with one
+// tag delays only what it could as well have dropped.
+type BundleTag struct {
+	Seat, Count int
+	ID          [8]byte
+}
+
+// Tag returns the key's short form.
+func (k BundleKey) Tag() BundleTag { return BundleTag{k.Seat, k.Count, [8]byte(k.ID[:])} }
+
+// An Endorsement stands in a Batch for the early entries of some updates of one bundle.
+//
+// The entries are cut, in the bundle's order, into runs whose lengths are descending powers of two: 13 make runs of 8, 4 and 1.
+// Each run is a subtree of the batch's tree, and is the same in the batches of all who endorse the same items.
+type Endorsement struct {
+	Bundle BundleTag
+	Items  Selection
+	Roots  []record.Digest // of the runs. Only these are signed, so the rest counts only if it leads to them
+}
+
+func (e *Endorsement) Code(c *codec.Codec) {
+	codec.Uint(c, &e.Bundle.Seat, roster.MaxSeats-1)
+	codec.Uint(c, &e.Bundle.Count, MaxBundle)
+	c.Fixed(e.Bundle.ID[:])
+	e.Items.CodeFor(c, e.Bundle.Count)
+	runs := bits.OnesCount(uint(e.Items.Len()))
+	if c.Reading() {
+		e.Roots = make([]record.Digest, runs)
+	}
+	if runs == 0 || runs != len(e.Roots) {
+		c.Fail(errors.New("an endorsement must have some items, and one root for each run of them"))
+	}
+	for i := range e.Roots {
+		e.Roots[i].Code(c)
+	}
+}
+
+// runs cuts a selection as an Endorsement does.
+func (s Selection) runs() iter.Seq[Selection] {
+	return func(yield func(Selection) bool) {
+		var run Selection
+		left, length := s.Len(), 0
+		for i := range s.Indexes() {
+			run.Add(i)
+			if length++; length < 1<<(bits.Len(uint(left))-1) {
+				continue
+			}
+			if !yield(run) {
+				return
+			}
+			run, left, length = Selection{}, left-length, 0
+		}
+	}
+}
+
+// A SignedRun is one run of one operator's Endorsement.
+type SignedRun struct {
+	Items Selection
+	above cert.Member // has the index of the run's first entry, and the path from the run's root
+}
+
+// Subtrees works out the subtrees for the runs of one bundle's updates. It remembers them, since most operators endorse the same items.
+type Subtrees struct {
+	Bundle *Bundle
+	known  map[Selection]merkle.Tree
+}
+
+func (s *Subtrees) of(run Selection) merkle.Tree {
+	if tree, ok := s.known[run]; ok {
+		return tree
+	}
+	leaves := make([]record.Digest, 0, run.Len())
+	for i := range run.Indexes() {
+		entry := cert.EarlyEntry(s.Bundle.Updates[i])
+		leaves = append(leaves, entry.Hash())
+	}
+	if s.known == nil {
+		s.known = map[Selection]merkle.Tree{}
+	}
+	s.known[run] = merkle.New(leaves)
+	return s.known[run]
+}
+
+// Endorsement returns what stands for the early entries of some of the bundle's updates.
+func (s *Subtrees) Endorsement(items Selection) Endorsement {
+	e := Endorsement{Bundle: s.Bundle.Key().Tag(), Items: items}
+	for run := range items.runs() {
+		e.Roots = append(e.Roots, s.of(run).Root())
+	}
+	return e
+}
+
+// Member returns the proof that a run's signer has said the early entry of one of its items.
+func (s *Subtrees) Member(run SignedRun, item int) cert.Member {
+	index := run.Items.Len() - run.Items.Without(All(item)).Len()
+	return cert.Member{Header: run.above.Header, Index: run.above.Index + index, Path: slices.Concat(s.of(run.Items).Path(index), run.above.Path)}
+}
+
+// Endorsement is Subtrees.Endorsement for a caller that has no more use for the subtrees.
+func (b *Bundle) Endorsement(items Selection) Endorsement {
+	return (&Subtrees{Bundle: b}).Endorsement(items)
+}
