@@ -109,6 +109,13 @@ func (r *Rig) Work() {
 	r.check(r.Err())
 }
 
+// StartWork does the oldest piece of background work, and returns the turn that takes its result.
+func (r *Rig) StartWork() (finish func()) {
+	work := r.work[0]
+	r.work = r.work[1:]
+	return work()
+}
+
 // Flush makes durable what the operator has said, and returns the frame.
 func (r *Rig) Flush() (written *signer.Frame) {
 	r.Signer.Write(nil, nil, func(f *signer.Frame) { written = f })

@@ -20,9 +20,11 @@ type folded struct{ *record.Record }
 func (f *folded) Newest(record.NameHash) cert.Leaf {
 	return cert.Leaf{Slot: f.Slot(), Digest: f.Digest()}
 }
-func (f *folded) Recent(record.NameHash) *record.Record { return f.Record }
-func (f *folded) IsFrozen(*record.Record) bool          { return false }
-func (f *folded) Settled(slot record.Slot) bool         { return slot.Version <= f.Version }
+func (f *folded) Stored(record.NameHash) cert.Leaf         { return cert.Leaf{} }
+func (f *folded) Prefetch(_ []*record.Record, then func()) { then() }
+func (f *folded) Recent(record.NameHash) *record.Record    { return f.Record }
+func (f *folded) IsFrozen(*record.Record) bool             { return false }
+func (f *folded) Settled(slot record.Slot) bool            { return slot.Version <= f.Version }
 
 type rig struct {
 	*coretest.Rig

@@ -1,0 +1,64 @@
+package fold
+
+import (
+	"maps"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// An update has its name looked up about ten times on its way through the core, and in a large ledger each of those would miss the
+// processor's caches, or wait for the disk. So the name's leaf is fetched once, beside the core, and remembered until the update has landed.
+
+// A fetched is what the ledger has for a name.
+type fetched struct {
+	version uint64
+	digest  record.Digest
+	at      uint64 // the ledger's checkpoint when it was fetched
+}
+
+const (
+	// fetchedLife is for how many checkpoints a leaf is remembered. An update lands with the first or the second.
+	fetchedLife = 2
+	// mostFetched bounds the leaves while no checkpoint lands. They then take some 30 MB.
+	mostFetched = 1 << 18
+)
+
+// Prefetch makes Newest and Stored quick for these records' names, and then calls a function in a turn.
+func (f *Fold) Prefetch(records []*record.Record, then func()) {
+	leaves, at := make([]cert.Leaf, len(records)), f.certified
+	f.term.Background(func() error {
+		for i, r := range records {
+			leaves[i] = f.term.Ledger.Newest(r.Slot().Name)
+		}
+		return nil
+	}, func() {
+		// If a checkpoint has landed meanwhile, a leaf may be from before it, and nothing would bring that up to date.
+		for i := 0; i < len(records) && f.certified == at && len(f.fetched) < mostFetched; i++ {
+			f.fetched[records[i].Slot().Name] = fetched{leaves[i].Slot.Version, leaves[i].Digest, at}
+		}
+		then()
+	})
+}
+
+// Stored returns a name's leaf in the ledger, as of the last checkpoint that has landed or the next.
+func (f *Fold) Stored(name record.NameHash) cert.Leaf {
+	switch leaf, ok := f.fetched[name]; {
+	case !ok:
+		return f.term.Ledger.Newest(name)
+	case leaf.version == 0:
+		return cert.Leaf{}
+	default:
+		return cert.Leaf{Slot: record.Slot{Name: name, Version: leaf.version}, Digest: leaf.digest}
+	}
+}
+
+// refresh brings the fetched leaves up to a checkpoint that has landed. Its winners are in the order in which they won.
+func (f *Fold) refresh(done *filing) {
+	maps.DeleteFunc(f.fetched, func(_ record.NameHash, leaf fetched) bool { return leaf.at+fetchedLife < done.number })
+	for _, w := range done.winners {
+		if leaf, ok := f.fetched[w.Slot().Name]; ok {
+			f.fetched[w.Slot().Name] = fetched{w.Version, w.Digest(), leaf.at}
+		}
+	}
+}

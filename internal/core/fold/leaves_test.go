@@ -1,0 +1,40 @@
+package fold
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A checkpoint may land before a leaf is read, between that and the turn which takes it, or afterwards.
+func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
+	for _, lands := range []string{"before", "meanwhile", "afterwards"} {
+		l := newLog(t)
+		f, claim := New(l.Term, l.Signer, nil, l.State), l.Claim("example")
+		land := func(when string) {
+			if when != lands {
+				return
+			}
+			update, err := l.Ledger.Prepare([]*record.Record{claim})
+			if err == nil {
+				err = l.Ledger.Commit(update, l.Quorum(update.Checkpoint.Entry()))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.filings = []*filing{{number: 1, winners: []*winner{f.award(claim)}}}
+			f.land(f.filings[0])
+		}
+		f.Prefetch([]*record.Record{claim}, func() {})
+		land("before")
+		finish := l.StartWork()
+		land("meanwhile")
+		finish()
+		if land("afterwards"); f.Newest(claim.Slot().Name).Digest != claim.Digest() {
+			t.Errorf("the fold has lost a record that landed %s", lands)
+		}
+		if f.refresh(&filing{number: 1 + fetchedLife}); len(f.fetched) > 0 {
+			t.Error("a leaf is remembered for too long")
+		}
+	}
+}
