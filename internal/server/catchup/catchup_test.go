@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"flag"
 	"net"
 	"slices"
 	"sync"
@@ -307,23 +308,41 @@ func TestReachEndsWithTheDiskOrOnClose(t *testing.T) {
 	})
 }
 
+var sourceDir = flag.String("dir", "", "a directory from the ledger's benchmarks of size, to fetch in place of 2 million names")
+
 // BenchmarkReach runs in real time, into a real directory, with three liars. The peers share its cores; there is no TLS.
 func BenchmarkReach(b *testing.B) {
-	const names = 2_000_000
-	g, fs := ledgertest.New(b, 1), faultfs.NewMemory()
-	g.Import(fs, names)
+	g, fs := ledgertest.New(b, 1), disk.FS(disk.ReadOnly(*sourceDir))
+	if *sourceDir != "" {
+		g.Adopt(fs)
+	} else {
+		fs = faultfs.NewMemory()
+		g.Import(fs, 2_000_000)
+	}
 	n := &network{source: g.Open(fs), bytesPerS: 125e6}
 	lie := lies(n.source)
 	n.liars = []behaviour{lie["forge"], lie["drip"], lie["omit"]}
 	var fetched uint64
+	var indexing time.Duration
+	pages, err := fs.Open("ledger-pages")
+	g.Must(err)
+	k := n.source.Checkpoint()
 	for b.Loop() {
 		dir, err := disk.OpenDir(b.TempDir())
 		g.Must(err)
-		f := New(g.Open(dir), n.dial, seats, seats-1, nil)
-		g.Must(f.Reach(b.Context(), n.source.Checkpoint()))
+		l, err := ledger.OpenToServe(dir, g.Verifier, 0, nil)
+		g.Must(err)
+		f := New(l, n.dial, seats, seats-1, nil)
+		go tend(f.ctx, l)
+		g.Must(f.Fetch(b.Context(), &k.Checkpoint))
+		came := time.Now()
+		g.Must(f.Reach(b.Context(), k))
+		indexing += time.Since(came)
+		g.Must(l.Close())
 		f.Close()
 		fetched += f.bytes.Load()
 	}
-	b.ReportMetric(float64(b.N*names)/b.Elapsed().Seconds(), "names/s")
-	b.ReportMetric(float64(fetched)/float64(b.N)/float64(fs.Used()), "states")
+	b.ReportMetric(indexing.Seconds()/float64(b.N), "s-after-last-page")
+	b.ReportMetric(float64(b.N)*float64(k.Names)/b.Elapsed().Seconds(), "names/s")
+	b.ReportMetric(float64(fetched)/float64(b.N)/float64(pages.Size()), "states")
 }

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
 )
 
 // OpenSmall is OpenToServe for a ledger that has images, and takes a catch-up for a long one, at a few hundred names.
@@ -18,3 +21,23 @@ func NewSmallImport(fs disk.FS, unsaved uint64) *Import {
 
 // PagesSkipped returns how many pages the start did not have to read.
 func (l *Ledger) PagesSkipped() uint64 { return l.unchecked }
+
+// ImportPagesFirst is an import of claims that writes all the pages, calls then, and makes the tree from them as a start without images does.
+func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, then func()) (k cert.Checkpoint, err error) {
+	im := NewImport(fs, 0)
+	for some := range claims {
+		for _, r := range some {
+			im.binder.add(r, 0)
+		}
+		im.binder.close()
+		err, im.binder.pages = cmp.Or(err, im.log.append(im.binder.pages)), nil
+	}
+	if err := cmp.Or(err, im.log.sync()); err != nil {
+		return k, err
+	}
+	then()
+	if err := (&builder{tree: im.tree}).load(im.log, im.log.len()); err != nil {
+		return k, err
+	}
+	return im.Finish()
+}

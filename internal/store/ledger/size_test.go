@@ -20,14 +20,14 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
-// These benchmarks are for sizes at which an import takes minutes, and need Linux. Run each in a process of its own, the import first:
+// These benchmarks are for sizes at which an import takes minutes, and need Linux. Run each in a process of its own, beginning with one of the first two:
 //
 //	go test ./internal/store/ledger -run - -benchtime 1x -bench SizeImport -names 40000000 -dir DIR
 var (
 	sizeDir     = flag.String("dir", "", "the directory that the benchmarks of size share")
+	sizeData    = flag.Int("data", 130, "bytes of data in each of their records")
 	sizeSeconds = flag.Int("seconds", 60, "how long BenchmarkSizeRush lasts")
 )
 
@@ -47,7 +47,7 @@ func own(file, field string) float64 {
 
 func manyClaims(g *ledgertest.Registry, first, count int) []*record.Record {
 	chunks := make([][]*record.Record, count/1000)
-	parallel.For(len(chunks), true, func(i int) { chunks[i] = g.Unsigned(first+1000*i, first+1000*(i+1), 130) })
+	parallel.For(len(chunks), true, func(i int) { chunks[i] = g.Unsigned(first+1000*i, first+1000*(i+1), *sizeData) })
 	return slices.Concat(chunks...)
 }
 
@@ -60,16 +60,32 @@ func BenchmarkSizeImport(b *testing.B) {
 		b.StartTimer()
 		g.Must(im.Add(claims...))
 	}
-	k := sure(im.Finish())
-	g.Must(disk.WriteFile(dir, "digest", sure(k.Digest().MarshalText())))
+	noteImport(b, g, dir, sure(im.Finish()))
+}
+
+// BenchmarkSizeRebuild fills the directory too, but times only what a start does if there are no images.
+func BenchmarkSizeRebuild(b *testing.B) {
+	defer watchMemory(b)()
+	g, dir := sizedDir(b)
+	claims := make(chan []*record.Record)
+	go func() {
+		for first := 0; first < *benchNames; first += 100_000 {
+			claims <- manyClaims(g, first, 100_000)
+		}
+		close(claims)
+	}()
+	noteImport(b, g, dir, sure(ledger.ImportPagesFirst(dir, claims, b.ResetTimer)))
+}
+
+func noteImport(b *testing.B, g *ledgertest.Registry, dir disk.FS, k cert.Checkpoint) {
+	g.Must(disk.WriteFile(dir, ledgertest.DigestFile, sure(k.Digest().MarshalText())))
 	b.ReportMetric(own("io", "wchar")/float64(k.Names), "written-B/name")
 }
 
 func startSized(b *testing.B) (*ledgertest.Registry, *ledger.Ledger) {
 	g, dir := sizedDir(b)
-	var digest record.Digest
-	g.Must(digest.UnmarshalText(sure(disk.ReadFile(dir, "digest"))))
-	return g, sure(ledger.OpenToServe(dir, cert.NewOperatorVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{digest}}), 0, nil))
+	g.Adopt(dir)
+	return g, sure(ledger.OpenToServe(dir, g.Verifier, 0, nil))
 }
 
 // watchMemory reports the most that the process held and the system could not have taken back, which leaves out mapped files.

@@ -103,7 +103,22 @@ func (g *Registry) Import(fs disk.FS, names int) {
 	}
 	k, err := im.Finish()
 	g.Must(err)
-	g.Verifier = cert.NewOperatorVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{k.Digest()}})
+	g.startFrom(k.Digest())
+}
+
+// DigestFile is where a benchmark leaves the digest of its import, for other processes.
+const DigestFile = "digest"
+
+// Adopt puts the import that a benchmark has left in fs in the genesis file.
+func (g *Registry) Adopt(fs disk.FS) {
+	var digest record.Digest
+	text, err := disk.ReadFile(fs, DigestFile)
+	g.Must(errors.Join(err, digest.UnmarshalText(text)))
+	g.startFrom(digest)
+}
+
+func (g *Registry) startFrom(imported record.Digest) {
+	g.Verifier = cert.NewOperatorVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{imported}})
 }
 
 // Certify returns a certificate for k.
