@@ -38,6 +38,8 @@ type Change struct {
 	Request string
 	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
 	Current *client.Result
+	// Kept spares the read of the history. It returns the caller's copy of an earlier version, or nil, and is not trusted.
+	Kept func(version uint64) *record.Record
 
 	// Revise works out the data of a Set, or of a Transfer that changes the data too, from the version that it is to follow. It returns
 	// ErrInapplicable, perhaps wrapped, if the change makes no sense for that version.

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -55,10 +56,7 @@ func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Rec
 	if harmless || ch.Confirmed || current.Version == 1 || needless && ch.canSignFor(current.Owner) {
 		return nil
 	}
-	if current.Version == 2 && ch.Verb != Set && !needless { // The name has had one change, and that is not this one.
-		return nil
-	}
-	history, err := patiently(ctx, func() ([]*record.Record, error) { return t.w.Registry.History(ctx, t.name) })
+	history, err := t.history(ctx, ch, current)
 	if err != nil {
 		return &ReadError{Name: t.name, History: true, Cause: err}
 	}
@@ -72,6 +70,22 @@ func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Rec
 		break // Nothing has happened since, so the client finds that there is nothing to do.
 	}
 	return nil
+}
+
+// history returns a name's versions. It asks no server if the caller has kept them all, since each one's successor has its digest.
+func (t *Turn) history(ctx context.Context, ch *Change, current *record.Record) ([]*record.Record, error) {
+	kept := []*record.Record{current}
+	for later := current; ch.Kept != nil; {
+		r := ch.Kept(later.Version - 1)
+		if r == nil || r.Digest() != later.Prev {
+			break
+		}
+		if kept, later = append(kept, r), r; r.Version == 1 {
+			slices.Reverse(kept)
+			return kept, nil
+		}
+	}
+	return patiently(ctx, func() ([]*record.Record, error) { return t.w.Registry.History(ctx, t.name) })
 }
 
 // couldHaveMade reports whether an earlier request for the change could have signed the last version of a history.

@@ -119,9 +119,13 @@ func TestATransferChangesTheDataInTheSameRecordAndIsNotRepeatedBlindly(t *testin
 		t.Errorf("the record is %+v", r.Content)
 	}
 	must(w.Do(t.Context(), owner.Change{Verb: owner.Transfer, Name: ch.Name, Owner: record.Sole(alice.Public()), Keys: []record.Signer{bob}}))
-	_, err := w.Do(t.Context(), ch)
-	if _, ok := errors.AsType[*owner.RepeatError](err); !ok {
-		t.Error(err)
+	history := must(c.History(t.Context(), ch.Name))
+	truly, falsely := func(version uint64) *record.Record { return history[version-1] }, func(uint64) *record.Record { return history[0] }
+	for _, ch.Kept = range []func(uint64) *record.Record{nil, truly, falsely} {
+		_, err := w.Do(t.Context(), ch)
+		if _, ok := errors.AsType[*owner.RepeatError](err); !ok {
+			t.Error(err)
+		}
 	}
 	ch.From = 1
 	want(t, owner.Duplicate, 2)(w.Do(t.Context(), ch))
