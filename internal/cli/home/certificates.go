@@ -11,6 +11,9 @@ import (
 	"github.com/ark-registry/ark/internal/store/namefiles"
 )
 
+// CertificateFile returns the name of the file that has the certificate of a version.
+func CertificateFile(version uint64) string { return fmt.Sprintf("%d.cert", version) }
+
 // ReadCertificate reads one of a name's files of certificates, and verifies nothing in it.
 func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, error) {
 	path := h.NamePath(v, name, file)
@@ -41,7 +44,7 @@ func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents ce
 // KeepCertificate stores the certificate of a version of a name, and returns the path that it has if it is loose.
 func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (path string, err error) {
 	r := certified.Record
-	file := fmt.Sprintf("%d.cert", r.Version)
+	file := CertificateFile(r.Version)
 	// If the home has a certificate of another record for that version, a rescue has given the other up. Its certificate may be the
 	// only copy of that write, and "ark renew" needs it to tell the owner.
 	if kept, err := h.ReadCertificate(v, r.Name, file); err == nil && len(kept.Certificates) > 0 {

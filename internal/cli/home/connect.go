@@ -26,6 +26,9 @@ func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 
 // Connected runs use with a client, for as long as ctx lasts.
 func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	if h.Client != nil {
+		return use(ctx, h.Client)
+	}
 	v, err := h.Verifier()
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@
 package home
 
 import (
+	"cmp"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -48,13 +50,20 @@ type Home struct {
 
 	Opened     map[string]record.Signer // the keys that have been read, by file
 	OnProgress func(client.Progress)    // client.Config.Progress for the command's write, if it makes one
+	Client     *client.Client           // if it is set, Connected uses it, and dials nothing
 
 	// Form is how the command writes its files about names. One that sets it to Packed, before it uses any, must commit its notes.
 	Form   namefiles.Form
 	stores sync.Map // of *namefiles.Store, by registry
+	whole  *Home    // whose stores this one uses, if it is from NotingTo
 
 	defaultPublic atomic.Pointer[record.PublicKey] // of DefaultKey, once it has been read
 	unlisted      error                            // why MyNames has left names out
+}
+
+// NotingTo returns the home for one of a command's many names, whose notes and warnings are kept apart.
+func (h *Home) NotingTo(notes io.Writer) *Home {
+	return &Home{Shell: &shell.Shell{Stderr: notes}, Dir: h.Dir, GenesisPath: h.GenesisPath, Mirrors: h.Mirrors, Timeout: h.Timeout, whole: h}
 }
 
 // DefaultDir returns the directory to use without --home.
@@ -91,6 +100,7 @@ func FileName(name string) string { return namefiles.FileName(name) }
 
 // Files returns the files that the home has about the names of a registry.
 func (h *Home) Files(v *cert.Verifier) *namefiles.Store {
+	h = cmp.Or(h.whole, h)
 	store, ok := h.stores.Load(v.ID())
 	if !ok {
 		store, _ = h.stores.LoadOrStore(v.ID(), namefiles.New(h.RegistryPath(v), h.Form))

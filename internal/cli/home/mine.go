@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -44,14 +45,14 @@ func (h *Home) NoteWanted(v *cert.Verifier, name string) {
 
 // NoteIfMine notes a name whose owner includes the default key, as it may after a transfer made elsewhere.
 func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
-	key := h.defaultPublic.Load()
+	key := cmp.Or(h.whole, h).defaultPublic.Load()
 	if key == nil {
 		read, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey()))
 		if err != nil {
 			return
 		}
 		key = &read
-		h.defaultPublic.Store(key)
+		cmp.Or(h.whole, h).defaultPublic.Store(key)
 	}
 	if slices.Contains(r.Owner.Keys, *key) {
 		h.NoteMine(v, r.Name, []record.PublicKey{*key})

@@ -1,0 +1,74 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/cli/exit"
+)
+
+const (
+	// window is how many rows are under way. At a second for each, it allows five times what a server takes from one address.
+	window = 10_000
+	// retryPause is the least wait before a row that has had no answer is tried again.
+	retryPause = 250 * time.Millisecond
+)
+
+var errNotTried = exit.Errorf(exit.Unavailable, "the command ended before it came to this row")
+
+func isUnanswered(err error) bool {
+	return err != nil && (exit.Of(err) == exit.Unavailable || exit.Of(err) == exit.Unknown)
+}
+
+// each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again while others get theirs, so
+// a file that is more than the servers take at once is only slower. Once none has had an answer for --timeout, the rest are not tried.
+func (a *App) each(ctx context.Context, doing string, rows []*row, do func(*row) error) {
+	var next, done, lastAnswer atomic.Int64
+	var givenUp atomic.Bool
+	began := time.Now()
+	defer a.showProgress(doing, &done, len(rows))()
+	var workers sync.WaitGroup
+	for range min(window, len(rows)) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(rows)); i = next.Add(1) - 1 {
+				r := rows[i]
+				for r.err = cmp.Or(r.err, errNotTried); ctx.Err() == nil && !givenUp.Load(); {
+					if r.err = do(r); !isUnanswered(r.err) {
+						lastAnswer.Store(int64(time.Since(began)))
+						done.Add(1)
+						break
+					}
+					if time.Since(began)-time.Duration(lastAnswer.Load()) >= a.Timeout {
+						givenUp.Store(true)
+					} else if ctx.Err() == nil {
+						time.Sleep(retryPause + rand.N(retryPause))
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// progressEvery is how often a step says how far it has come. One that is quicker says nothing.
+const progressEvery = 2 * time.Second
+
+func (a *App) showProgress(doing string, done *atomic.Int64, total int) (stop func()) {
+	stopped := make(chan struct{})
+	var shower sync.WaitGroup
+	shower.Go(func() {
+		for {
+			select {
+			case <-time.After(progressEvery):
+				a.say("%s: %d of %d.", doing, done.Load(), total)
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() { close(stopped); shower.Wait() }
+}

@@ -1,0 +1,98 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/parallel"
+)
+
+// lookupStep is how many names are looked up between two counts of progress.
+const lookupStep = 25_000
+
+// lookUp gives each row its name's newest record, or an error. If it is private, a name that was never claimed is shown to nobody.
+func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private bool) {
+	var done atomic.Int64
+	defer a.showProgress("Looked up", &done, len(rows))()
+	isSecret := make([]bool, len(rows))
+	parallel.For(len(rows), true, func(i int) { isSecret[i] = private && !a.ShowsClaimed(c.Verifier(), rows[i].name) })
+	groups := map[bool][]*row{}
+	for i, r := range rows {
+		groups[isSecret[i]], r.err = append(groups[isSecret[i]], r), errNotTried
+	}
+	for secret, group := range groups {
+		lookupAll := c.LookupAll
+		if secret {
+			lookupAll = c.LookupAllPrivately
+		}
+		for step := range slices.Chunk(group, lookupStep) {
+			names := make([]string, len(step))
+			for i, r := range step {
+				names[i] = r.name
+			}
+			records, errs := lookupAll(ctx, names, a.Timeout)
+			for i, r := range step {
+				if r.current, r.err = records[i], nil; errs[i] != nil {
+					r.err = exit.Errorf(exit.Unavailable, "no answer can be proven: %w", errs[i])
+				}
+			}
+			if done.Add(int64(len(step))); !slices.Contains(errs, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (a *App) lookup(ctx context.Context, path string, private bool) error {
+	s, err := a.read(path, layout{ignoresRest: true})
+	if err != nil {
+		return err
+	}
+	a.prepare(s, func(r *row, h *home.Home) (err error) {
+		r.name, err = h.NameToRead(s.cell(r, nameColumn))
+		return err
+	})
+	if err := a.refuseFaults(s, "nothing was looked up"); err != nil {
+		return err
+	}
+	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		v, rows := c.Verifier(), s.distinct()
+		a.lookUp(ctx, c, rows, private)
+		names := make([]string, len(rows))
+		var unread, free atomic.Int64
+		parallel.For(len(rows), true, func(i int) {
+			r := rows[i]
+			switch names[i] = r.name; {
+			case r.err != nil:
+				unread.Add(1)
+			case r.current.Free():
+				r.result = "free"
+				free.Add(1)
+			default:
+				r.result = "owned"
+			}
+			if r.current != nil {
+				r.version, r.found = r.current.Version, shell.ViewRecord(r.current)
+				h := a.homeOf(r)
+				h.NoteSeen(v, r.current)
+				h.NoteIfMine(v, r.current)
+			}
+		})
+		if a.report(s, true); a.Unprinted != nil {
+			return a.Unprinted
+		}
+		_ = a.Files(v).Commit(names...) // A failure only makes "ark set" more careful, and a lookup needs no home that can be written to.
+		switch {
+		case unread.Load() > 0:
+			return exit.Errorf(exit.Unavailable, "%d of %s cannot be read. See \"ark status\".", unread.Load(), shell.Counted(len(rows), "name"))
+		case free.Load() > 0:
+			return exit.Errorf(exit.NoOwner, "there is no owner for %d of %s", free.Load(), shell.Counted(len(rows), "name"))
+		}
+		return nil
+	})
+}

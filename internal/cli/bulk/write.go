@@ -1,0 +1,161 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/own"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/owner"
+)
+
+const nothingWritten = "this run has written nothing"
+
+// write checks every row by itself, then against the registry, and only then makes the changes.
+func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout) error {
+	s, err := a.read(path, l)
+	if err != nil {
+		return err
+	}
+	if err := batch.Open(s.has(toColumn) || s.has(requestColumn)); err != nil {
+		return err
+	}
+	a.prepare(s, func(r *row, h *home.Home) (err error) {
+		r.change, err = batch.Prepare(h, own.Cells{
+			Name: s.cell(r, nameColumn), Data: s.cell(r, dataColumn), To: s.cell(r, toColumn), Request: s.cell(r, requestColumn),
+			From: s.cell(r, fromColumn), HasFrom: s.has(fromColumn),
+		})
+		r.name = r.change.Name()
+		return err
+	})
+	if err := a.refuseFaults(s, nothingWritten); err != nil {
+		return err
+	}
+	return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+		batch.Connect(c)
+		open, err := a.openRows(ctx, c, cmd, s.distinct())
+		if err == nil {
+			err = a.check(ctx, c, batch.Verb, open)
+		}
+		if err == nil {
+			err = a.refuseFaults(&sheet{rows: open}, nothingWritten)
+		}
+		if err != nil {
+			return err
+		}
+		if len(open) > 0 {
+			a.warnOf(open)
+			if err := a.carryOut(ctx, c, batch, open); err != nil {
+				return err
+			}
+		}
+		a.report(s, false)
+		return a.verdict(s.distinct())
+	})
+}
+
+// openRows returns the rows that have no result from an earlier run of the job.
+func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command, rows []*row) (open []*row, _ error) {
+	if resumed, err := a.chooseJob(c.Verifier(), cmd); err != nil || !resumed {
+		return rows, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
+	if _, err := home.NewestRoster(ctx, c); err != nil { // It shows whether a rescue may have given up what is stored as saved.
+		return nil, exit.Errorf(exit.Unknown, "the job cannot be resumed now: %v", err)
+	}
+	for _, r := range rows {
+		if found, err := a.recallResult(c.Verifier(), r); err != nil {
+			return nil, err
+		} else if !found {
+			open = append(open, r)
+		}
+	}
+	a.say("Resuming job %s: %d of %s are done.", a.job, len(rows)-len(open), shell.Counted(len(rows), "name"))
+	return open, nil
+}
+
+// check leaves an error in each row that would be refused. It never looks up a name that is to be claimed.
+func (a *App) check(ctx context.Context, c *client.Client, verb owner.Verb, rows []*row) error {
+	unsettled, err := (&owner.Writer{Store: a.Files(c.Verifier())}).Unreported()
+	if err != nil {
+		return err
+	}
+	// What a name will be is not known while it has a record with no outcome. Its row meets the same checks once that is settled.
+	var settled []*row
+	for _, r := range rows {
+		if r.inDoubt = unsettled[r.name]; !r.inDoubt && verb != owner.Claim {
+			settled = append(settled, r)
+		}
+	}
+	a.lookUp(ctx, c, settled, true)
+	readable := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.err != nil })
+	a.each(ctx, "Checked", readable, func(r *row) error {
+		if err := r.change.CheckOtherNames(ctx); err != nil || r.inDoubt || verb == owner.Claim {
+			return err
+		}
+		return r.change.Check(ctx, r.current)
+	})
+	if i := slices.IndexFunc(rows, func(r *row) bool { return isUnanswered(r.err) }); i >= 0 {
+		return exit.Errorf(exit.Unavailable, "%s, since row %d cannot be checked: %v", nothingWritten, rows[i].number, rows[i].err)
+	}
+	return nil
+}
+
+func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, rows []*row) error {
+	changes := make([]*own.Row, len(rows))
+	for i, r := range rows {
+		changes[i] = r.change
+	}
+	if err := batch.ConfirmAll(changes); err != nil {
+		return err
+	}
+	if err := a.beginJob(c.Verifier()); err != nil {
+		return err
+	}
+	a.each(ctx, "Done", rows, func(r *row) error {
+		err := r.change.Write(ctx, a.request(r), func(result *owner.Result, failure error) error {
+			if result.Status != owner.Lost {
+				r.result, r.version = string(result.Status), result.Certified.Record.Version
+			}
+			return a.stageResult(c.Verifier(), r, failure)
+		})
+		r.inDoubt = r.inDoubt || err != nil && exit.Of(err) == exit.Unknown
+		return err
+	})
+	for _, r := range rows {
+		if isUnanswered(r.err) && r.inDoubt {
+			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet. To find out, run the command again with --resume %s", a.job)
+		}
+	}
+	return nil
+}
+
+// verdict returns the error of a run whose results have been reported.
+func (a *App) verdict(rows []*row) error {
+	unfinished, failed, code := 0, 0, exit.Unavailable
+	for _, r := range rows {
+		if r.result == string(owner.Saved) || r.inDoubt { // Unavailable would say that nothing has changed.
+			code = exit.Unknown
+		}
+		if isUnanswered(r.err) {
+			unfinished++
+		} else if r.err != nil {
+			failed++
+		}
+	}
+	switch {
+	case unfinished > 0:
+		return exit.Errorf(code, "the job is not finished for %d of %s.\nSee \"ark status\", and run the command again with --resume %s", unfinished, shell.Counted(len(rows), "name"), a.job)
+	case a.Unprinted != nil:
+		return exit.Errorf(exit.Error, "%w\nMend that, and run the command again with --resume %s", a.Unprinted, a.job)
+	case failed > 0:
+		return exit.Errorf(lowestCode(rows), "%d of %s did not end as asked. The results say why.", failed, shell.Counted(len(rows), "name"))
+	}
+	return nil
+}

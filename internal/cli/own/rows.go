@@ -1,0 +1,264 @@
+package own
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Batch makes one kind of change to many names, with the protections and the words of the command for one name. Call Open, Prepare for
+// each row, and Connect, and then the methods of the rows. Different rows may be used at the same time.
+type Batch struct {
+	Verb owner.Verb
+
+	app             *App
+	flags           writeFlags
+	named           ownerFlags
+	empty, unproven bool
+
+	keys       []record.Signer
+	owner      record.Owner // for the rows that name none
+	recipients sync.Map     // of func() (record.Owner, error), by the text of a cell
+	asking     sync.Mutex   // held while a passphrase may be asked for
+
+	client *client.Client
+	writes *owner.Writer
+	others otherNames
+}
+
+// NewBatch gives a command the flags of a claim, a set or a transfer that apply to all rows.
+func NewBatch(h *home.Home, verb owner.Verb, cmd *cobra.Command) *Batch {
+	b := &Batch{Verb: verb, app: New(h)}
+	home.RegisterKeys(cmd, &b.flags.keyFiles)
+	// Each switch is explained where the command for one name has it.
+	switch verb {
+	case claim:
+		b.named.register(cmd, "owner", "the owner, if not just the signing key")
+	case set:
+		cmd.Flags().BoolVar(&b.empty, "empty", false, "allow a cell with no records to remove a name's data")
+		cmd.Flags().BoolVar(&b.flags.base.force, "force", false, "replace data even if it has not been seen here")
+	case transfer:
+		b.named.register(cmd, "to", "the new owner of all the names")
+		cmd.Flags().BoolVar(&b.unproven, "unproven", false, "go on although nothing here shows that anybody holds a new owner's keys")
+		cmd.Flags().BoolVarP(&b.flags.yes, "yes", "y", false, "do not ask")
+	}
+	return b
+}
+
+// Open reads the keys that the flags name.
+func (b *Batch) Open(rowsNameOwners bool) (err error) {
+	if b.Verb == transfer && rowsNameOwners == (len(b.named.keys) > 0 || b.named.threshold != 0) {
+		return exit.Errorf(exit.Usage, `name the new owner either with --to, or in a column "to" or "request"`)
+	}
+	if b.keys, err = b.app.signers(&b.flags); err != nil || b.Verb == set || rowsNameOwners {
+		return err
+	}
+	if b.Verb == claim {
+		b.owner, err = b.named.owner(b.keys)
+	} else {
+		b.owner, _, err = b.app.recipient(&b.flags, &b.named, b.unproven)
+	}
+	if err != nil {
+		return err
+	}
+	sample := record.Content{Name: "a.ark", Version: 1, Owner: b.owner}
+	if _, err := sample.With(nil); errors.Is(err, record.ErrBadOwner) {
+		return err
+	}
+	if b.Verb == claim && !b.owner.CanSign(record.PublicKeys(b.keys)) {
+		return notOwner("each claim", b.owner)
+	}
+	return nil
+}
+
+// Cells are the text of a row.
+type Cells struct {
+	Name, Data, From, To, Request string
+	HasFrom                       bool // there is a column for From, so an empty cell may be a version that a script has failed to read
+}
+
+// A Row is one change of a Batch.
+type Row struct {
+	batch       *Batch
+	writer      writer
+	flags       writeFlags
+	change      change
+	fingerprint string
+	request     *owner.Change // nil until it is needed
+}
+
+// Prepare understands a row, as far as that needs no registry. The row's warnings go to h. The Row is not nil even after an error.
+func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
+	r := &Row{batch: b, flags: b.flags, change: change{Verb: b.Verb, Owner: b.owner}}
+	r.flags.yes, r.flags.unshown = true, true // ConfirmAll shows no versions, so a row needs the protection of a run that does not ask.
+	a, ch := New(h), &r.change
+	if ch.Name, err = a.OwnedName(cells.Name); err != nil {
+		return r, err
+	}
+	a.others, r.writer = &b.others, writer{App: a, target: ch.Name, flags: &r.flags}
+	if cells.From != "" || cells.HasFrom && b.Verb != claim {
+		if bad := (*versionFlag)(&r.flags.base.version).Set(cells.From); bad != nil {
+			err = exit.Errorf(exit.Usage, "%q is no version: %w.", cells.From, bad)
+		}
+	}
+	var cellErr error
+	if b.Verb == transfer {
+		ch.Owner, cellErr = b.recipientOf(ch.Name, cells)
+	} else if cells.Data != "" {
+		ch.Data, cellErr = a.readData(new(dataFlags), ch.Name, []string{cells.Data})
+	}
+	if b.Verb == set && !b.empty {
+		ch.check = func(from *record.Record) error {
+			return checkNotErased(from, ch.Data, &dataFlags{file: "a cell", inFile: ch.Data})
+		}
+	}
+	// The cell stands for the data, since another release may mend it otherwise, and must still know the row when it resumes a job.
+	r.fingerprint = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, b.Verb, ch.Name, r.flags.base.version, ch.Owner.Threshold, ch.Owner.Keys, cells.Data)))
+	return r, errors.Join(err, cellErr)
+}
+
+func (b *Batch) recipientOf(name string, cells Cells) (record.Owner, error) {
+	switch {
+	case !b.owner.IsNobody():
+		return b.owner, nil
+	case (cells.To == "") == (cells.Request == ""):
+		return record.Owner{}, exit.Errorf(exit.Usage, `name the new owner in one of the columns "to" and "request"`)
+	case cells.Request != "":
+		return b.app.requester(name, []string{cells.Request})
+	}
+	once, _ := b.recipients.LoadOrStore(cells.To, sync.OnceValues(func() (record.Owner, error) {
+		if !b.unproven {
+			b.asking.Lock()
+			defer b.asking.Unlock()
+		}
+		recipient, _, err := b.app.recipient(&b.flags, &ownerFlags{keys: []string{cells.To}}, b.unproven)
+		return recipient, err
+	}))
+	return once.(func() (record.Owner, error))()
+}
+
+// Name returns the canonical name, or "" if the row has none.
+func (r *Row) Name() string { return r.change.Name }
+
+// Fingerprint is the same for two rows just if they ask the same of one name.
+func (r *Row) Fingerprint() string { return r.fingerprint }
+
+// Connect gives the rows their registry.
+func (b *Batch) Connect(c *client.Client) {
+	b.client, b.writes = c, b.app.newWriter(c)
+	var once sync.Once
+	b.writes.Notify = func(event owner.Event, name string, version uint64) {
+		if event == owner.Waiting {
+			once.Do(func() { b.app.showEvent(event, name, version) })
+		}
+	}
+}
+
+// otherNames remembers whether each name that rows refer to has been claimed. A thousand delegations usually share their servers, and
+// that private question costs far more than a lookup.
+type otherNames struct {
+	answers sync.Map // of *func() (bool, error), by name
+}
+
+func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, error) {
+	once, _ := o.answers.LoadOrStore(name, new(sync.OnceValues(ask)))
+	claimed, err := (*once.(*func() (bool, error)))()
+	if err != nil {
+		o.answers.CompareAndDelete(name, once)
+	}
+	return claimed, err
+}
+
+// CheckOtherNames fails if the row's data depends on a name that has no owner. It shows the row's own name to nobody.
+func (r *Row) CheckOtherNames(ctx context.Context) error {
+	r.writer.Client = r.batch.client
+	return r.writer.checkServers(ctx, &r.flags, r.change.Name, nil, r.change.Data)
+}
+
+func (r *Row) asked() *owner.Change {
+	if r.request == nil {
+		r.writer.client = r.batch.client
+		r.request = new(r.writer.request(r.change, r.batch.keys))
+		r.request.Kept = r.kept
+	}
+	return r.request
+}
+
+// kept returns a version from the home's certificates. Servers give out histories more slowly than they take writes.
+func (r *Row) kept(version uint64) *record.Record {
+	file, err := r.writer.ReadCertificate(r.batch.client.Verifier(), r.change.Name, home.CertificateFile(version))
+	if err != nil || len(file.Certificates) == 0 {
+		return nil
+	}
+	return file.Certificates[0].Record
+}
+
+// Check fails if a set or a transfer would be refused for a name whose newest version has just been read. Write then follows that version.
+func (r *Row) Check(ctx context.Context, current *record.Record) error {
+	return r.writer.explain(r.batch.writes.Check(ctx, r.asked(), current))
+}
+
+// maxOwnersShown bounds the list of new owners that a person is asked about.
+const maxOwnersShown = 20
+
+// ConfirmAll shows who is to get how many names, and asks once.
+func (b *Batch) ConfirmAll(rows []*Row) error {
+	if b.Verb != transfer || b.flags.yes {
+		return nil
+	}
+	given := map[string][]string{}
+	for _, r := range rows {
+		recipient := shell.DescribeOwner(&r.change.Owner)
+		given[recipient] = append(given[recipient], r.Name())
+	}
+	b.app.Notef("about to transfer %s to %s", shell.Counted(len(rows), "name"), shell.Counted(len(given), "new owner"))
+	for _, recipient := range slices.Sorted(maps.Keys(given))[:min(len(given), maxOwnersShown)] {
+		shell.PrintField(b.app.Stderr, "new owner", fmt.Sprintf("%s\ngets %s, beginning with %s", recipient, shell.Counted(len(given[recipient]), "name"), given[recipient][0]))
+	}
+	return b.app.Confirm("Only the new owners will be able to change them, or give them back.")
+}
+
+// Write makes the change as an owner.Change.Request, and returns the error with which a single command would end. If there is a
+// certificate, it first calls stage with that error. What stage puts into the home is committed as the request is forgotten.
+func (r *Row) Write(ctx context.Context, request string, stage func(*owner.Result, error) error) (err error) {
+	w, asked := &r.writer, r.asked()
+	if w.turn, err = r.batch.writes.Take(ctx, w.target); errors.Is(err, context.Canceled) {
+		return exit.Errorf(exit.Unavailable, "nothing was written: %w", shell.ErrInterrupted)
+	} else if err != nil {
+		return err
+	}
+	defer w.turn.Close()
+	w.ctx, asked.Request = ctx, request
+	if err := w.settle(); err != nil {
+		return err
+	}
+	result, err := w.turn.Make(ctx, *asked)
+	if w.noteAttempt(r.change, r.batch.keys, result, err); err != nil {
+		return errors.Join(w.explain(err), r.batch.writes.Store.Commit(w.target))
+	}
+	failure := failureOf(r.change, result)
+	if _, err = w.keep(result); err == nil {
+		err = stage(result, failure)
+	}
+	if err == nil {
+		err = w.turn.ForgetRequest(request)
+	}
+	if err != nil {
+		return exit.Errorf(exit.Error, "the write was %s, but that cannot be stored: %w\nMend that, and resume the job.", result.Status, err)
+	}
+	w.noteIfOvertaken(result)
+	return failure
+}
