@@ -1,6 +1,7 @@
 // Package cli assembles the ark command from the packages below it, each of which has one job:
 //
 //	govern            found a registry, change its roster, rescue it
+//	bulk              write and look up all the names in a file
 //	own, read, serve  write names; look them up and check proofs; run a server
 //	home              the home directory, and the connection to its registry
 //	shell             output, the terminal and signals
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/cli/bulk"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/govern"
 	"github.com/ark-registry/ark/internal/cli/home"
@@ -68,6 +70,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	add("Try it:", serving.DevCommand())
 	add("Own a name:", owning.ClaimCommand(), owning.AddCommand(), owning.RemoveCommand(), owning.EditCommand(), owning.SetCommand(), owning.RevertCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
+	add("Own many names:", bulk.Command(h))
 	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), owning.SubmitCommand())
 	add("Read and check:", reading.LookupCommand(), reading.AvailableCommand(), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())

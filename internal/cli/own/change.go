@@ -79,6 +79,7 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 		return err
 	}
 	switch {
+	case w.flags.unshown:
 	case ch.Verb == set:
 		shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, next.Data))
 	case !w.flags.yes && w.flags.propose == "":

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -92,9 +93,7 @@ var headlines = map[owner.Status]string{
 // finish stores the certificate and reports the outcome. Only then is the pending record forgotten.
 func (w *writer) finish(result *owner.Result) error {
 	v := w.client.Verifier()
-	if result.Overtaken { // The owner must not take the version that is shown for the name's present state.
-		w.Notef("other commands have written to %s since version %d; see \"ark history %[1]s\"", w.target, result.Certified.Record.Version)
-	}
+	w.noteIfOvertaken(result)
 	path, err := w.keep(result)
 	if out := w.flags.out; err == nil && out != "" && result.Status != owner.Lost {
 		path, err = out, certfile.WriteCertificate(v, out, result.Certified)
@@ -113,13 +112,26 @@ func (w *writer) finish(result *owner.Result) error {
 	if w.Unprinted != nil {
 		return fmt.Errorf("the write was %s, but %w\n%s", result.Status, w.Unprinted, w.afterMending(result))
 	}
-	switch err := w.turn.Reported(); {
-	case err != nil:
+	if err := w.turn.Reported(); err != nil {
 		return err
-	case result.Status == owner.Duplicate:
+	}
+	return failureOf(change{Name: w.target}, result)
+}
+
+// noteIfOvertaken keeps the owner from taking the version that is shown for the name's present state.
+func (w *writer) noteIfOvertaken(result *owner.Result) {
+	if result.Overtaken {
+		w.Notef("other commands have written to %s since version %d; see \"ark history %[1]s\"", w.target, result.Certified.Record.Version)
+	}
+}
+
+// failureOf returns the error of a write that has a certificate, which is nil if the write is saved or was needless.
+func failureOf(ch change, result *owner.Result) error {
+	switch result.Status {
+	case owner.Duplicate:
 		return exit.Errorf(exit.Duplicate, "the change is saved, but this run has written nothing: it is a rival's work, or that of an earlier run which has ended")
-	case result.Status == owner.Lost:
-		return exit.Errorf(exit.Lost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)
+	case owner.Lost:
+		return cmp.Or(lostToNoRival(ch, result), exit.Errorf(exit.Lost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", ch.Name))
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ type writeFlags struct {
 	base         baseFlags
 	yes          bool
 	released     bool // a claim that is drafted is of a name that has been released
+	unshown      bool // the change is one of many, so its steps are not shown
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -73,8 +74,12 @@ type writer struct {
 
 // limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
 // name's turn, or the last of many commands would fail for no fault of the registry's.
-func (w *writer) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	return withTimeoutFrom(ctx, w.claimAt, w.Timeout, time.Now)
+func (a *App) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return withTimeoutFrom(ctx, a.claimAt, a.Timeout, time.Now)
+}
+
+func (a *App) newWriter(c *client.Client) *owner.Writer {
+	return &owner.Writer{Registry: c, Store: a.Files(c.Verifier()), Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
 }
 
 // writing waits for a name's turn, settles whatever is pending for it, and then runs write.
@@ -85,8 +90,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	a.OnProgress = a.showProgress
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
-		writes := &owner.Writer{Registry: c, Store: a.Files(c.Verifier()), Limit: w.limit, Notify: a.showEvent}
-		writes.Claimed = a.unlessKnown(c, c.WasClaimed)
+		writes := a.newWriter(c)
 		if a.Handover {
 			writes.Registry = handingOver{c}
 		}
@@ -112,6 +116,9 @@ func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (b
 		if a.ShowsClaimed(c.Verifier(), name) {
 			return true, nil
 		}
+		if a.others != nil {
+			return a.others.wasClaimed(name, func() (bool, error) { return ask(ctx, name) })
+		}
 		return ask(ctx, name)
 	}
 }
@@ -136,7 +143,9 @@ func (w *writer) settle() error {
 	if result.Status != owner.Lost {
 		ended, w.settledOne = owner.Saved, true
 	}
-	w.Notef("that write was %s", ended)
+	if !w.flags.unshown {
+		w.Notef("that write was %s", ended)
+	}
 	if _, err := w.keep(result); err != nil {
 		return fmt.Errorf("an earlier write was %s, but that cannot be stored, so nothing more was written: %w\n"+
 			"Mend that, and run the same command again", ended, err)
@@ -164,33 +173,35 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 		request.From = repeat.Current
 		result, err = w.turn.Make(w.ctx, request)
 	}
-	unknown := errors.Is(err, client.ErrOutcomeUnknown)
-	if unknown && ch.Verb == claim {
-		w.NoteWanted(v, ch.Name)
-	}
-	if unknown || err == nil && result.Status != owner.Lost {
-		w.NoteMine(v, ch.Name, record.PublicKeys(keys))
-	}
-	switch {
-	case err != nil:
+	if w.noteAttempt(ch, keys, result, err); err != nil {
 		return err
-	case ch.Verb == claim && result.Status == owner.Lost:
-		return w.finishLostClaim(ch, result)
+	}
+	if reason := lostToNoRival(ch, result); reason != nil {
+		return errors.Join(reason, w.turn.Reported())
 	}
 	return w.finish(result)
 }
 
-// finishLostClaim reports a claim that has not got its name. There may be no rival behind that.
-func (w *writer) finishLostClaim(ch change, result *owner.Result) error {
-	var reason error
+// noteAttempt tells the home of a name that a change has made the user's, or may have.
+func (w *writer) noteAttempt(ch change, keys []record.Signer, result *owner.Result, err error) {
+	unknown := errors.Is(err, client.ErrOutcomeUnknown)
+	if unknown && ch.Verb == claim {
+		w.NoteWanted(w.client.Verifier(), ch.Name)
+	}
+	if unknown || err == nil && result.Status != owner.Lost {
+		w.NoteMine(w.client.Verifier(), ch.Name, record.PublicKeys(keys))
+	}
+}
+
+// lostToNoRival returns why a claim has not got its name, if there is no rival behind that.
+func lostToNoRival(ch change, result *owner.Result) error {
 	switch holder := result.Certified.Record; {
+	case ch.Verb != claim || result.Status != owner.Lost:
 	case holder.Released():
-		reason = exit.Errorf(exit.Lost, "nothing more was written: %s has been released, as version %d, and this claim may repeat an earlier one.\n"+
+		return exit.Errorf(exit.Lost, "nothing more was written: %s has been released, as version %d, and this claim may repeat an earlier one.\n"+
 			"To claim the name now, add --from %[2]d.", ch.Name, holder.Version)
 	case holder.Owner.Equal(ch.Owner):
-		reason = exit.Errorf(exit.Refused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
-	default:
-		return w.finish(result)
+		return exit.Errorf(exit.Refused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
 	}
-	return errors.Join(reason, w.turn.Reported())
+	return nil
 }
