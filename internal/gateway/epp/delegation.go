@@ -112,6 +112,9 @@ func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 			want = append(want, rr)
 		}
 	}
+	if _, includes := zone.IncludeOf(d.Name, data); d.has(clientHold) && !before.has(clientHold) && (len(want) > 0 || includes) {
+		return nil, refuse(againstPolicy, "%s has records that were not set over EPP, and a hold would leave them in service", d.Name)
+	}
 	rewritten, err := zone.Rewrite(d.Name, data, want)
 	if err == nil && !bytes.Equal(rewritten, data) {
 		err = want.CheckResolvable(d.Name, had)

@@ -135,6 +135,7 @@ func TestRecordsThatEPPCannotExpressAreKept(t *testing.T) {
 	mine := record.Sole(r.cfg.Key.Public())
 	must(r.reader.Claim(t.Context(), "site.ark", mine, []byte("www A 192.0.2.1\n"), r.cfg.Key))
 	r.want(2306, domain("update", "site.ark", add(servers("a.example.net"))))
+	r.want(2306, domain("update", "site.ark", add(status("clientHold"))))
 	r.wantServed("site.ark", "www.site.ark. A 192.0.2.1")
 
 	must(r.reader.Claim(t.Context(), "shop.ark", mine, []byte("; a note\n@ 7200 NS a.example.net.\n"), r.cfg.Key))

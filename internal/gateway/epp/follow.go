@@ -84,6 +84,9 @@ func (s *Server) startFollowing() error {
 		var names []string
 		err := s.store.do(func(t *tx) error {
 			for after = range t.under(domains, after) {
+				if get[struct{}](t, writes.of(after.lastWord())) != nil {
+					continue // A rescue may have frozen that write's version, and the other names must not wait for it.
+				}
 				if names = append(names, after.lastWord()); len(names) == 8*followedAtOnce {
 					break
 				}

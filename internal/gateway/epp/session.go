@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ const (
 	loginPatience = 30 * time.Second
 	// idlePatience is how long a session that has logged in has to send its next command, and to take a reply.
 	idlePatience = 10 * time.Minute
+	// closingPatience is how long a client has to hang up after the last reply.
+	closingPatience = 10 * time.Second
 	// maxFailedLogins ends a connection (RFC 5730, section 2.9.1.1).
 	maxFailedLogins = 3
 )
@@ -41,7 +44,11 @@ func (s *session) run() {
 		}
 		return
 	}
-	for body, isLast := greeting(), false; s.send(body) == nil && !isLast; {
+	for body, isLast := greeting(), false; s.send(body) == nil; {
+		if isLast {
+			s.linger()
+			return
+		}
 		frame, err := ReadFrame(s.conn, MaxFrame)
 		if _, refused := errors.AsType[*reply](err); err != nil && !refused {
 			return
@@ -50,6 +57,14 @@ func (s *session) run() {
 			s.leave() // A client that has been told that its session is over may log in again at once.
 		}
 	}
+}
+
+// linger discards what the client is still sending, such as the rest of a frame that is too large. To close a socket with unread bytes
+// resets the connection, and the client would then never see why.
+func (s *session) linger() {
+	s.conn.CloseWrite()
+	s.conn.SetReadDeadline(time.Now().Add(closingPatience))
+	io.Copy(io.Discard, s.conn)
 }
 
 func (s *session) send(body *node) error {

@@ -3,6 +3,7 @@ package epp_test
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -112,10 +113,48 @@ func TestBadXMLIsRefusedAndTheSessionGoesOn(t *testing.T) {
 	}
 }
 
+// Each command is sent without each of its elements, attributes and texts in turn, and with each of them twice.
+func TestNoPartOfACommandIsTakenForGranted(t *testing.T) {
+	r := newRegistrar(t)
+	glued := `<ns><hostAttr><hostName>ns.shop.ark</hostName><hostAddr ip="v4">192.0.2.1</hostAddr></hostAttr></ns>`
+	part := regexp.MustCompile(`<(\w+)| \w+="[^"]*"|>[^<]+`)
+	for _, frame := range []string{
+		epptest.Login(r.ID, "<pw>"+r.Password+"</pw>", "domain-1.0"),
+		epptest.NewContact("ada"),
+		contact("update", "ada", chg(`<postalInfo type="loc"><addr><city>Ulm</city><cc>DE</cc></addr></postalInfo><fax x="1">+1.555</fax>`)),
+		contact("info", "ada", withCode),
+		domain("create", "shop.ark", glued+`<contact type="tech">ada</contact>`+withCode, dsData("7")),
+		domain("update", "shop.ark", add(glued)+rem(status("clientHold"))+chg(withCode), rem("<all>1</all>")+add(dsData("7"))),
+		domain("check", "shop.com", ""),
+		domain("info", "shop.ark", withCode),
+		domain(request, "shop.ark", withCode),
+		host("create", "ns2.shop.ark", "<addr>192.0.2.2</addr>"),
+		host("update", "ns2.shop.ark", add("<addr>192.0.2.3</addr>")+chg("<name>ns3.shop.ark</name>")),
+		host("delete", "ns3.shop.ark", ""),
+		epptest.Command(`<poll op="ack" msgID="1"/>`),
+	} {
+		for _, at := range part.FindAllStringSubmatchIndex(frame, -1) {
+			from, to := at[0], at[1]
+			if frame[from] == '>' {
+				from++
+			} else if at[2] >= 0 {
+				end := "</" + frame[at[2]:at[3]] + ">"
+				to += strings.Index(frame[to:], end) + len(end)
+			}
+			for _, changed := range []string{frame[:from] + frame[to:], frame[:to] + frame[from:]} {
+				if reply, err := r.session.Send(changed); err != nil || reply.Code >= 2400 {
+					t.Fatalf("%s\ngets %v, %v", changed, reply, err)
+				}
+			}
+		}
+	}
+}
+
 func TestFrameOfABadLengthEndsTheSessionBeforeItsBodyIsRead(t *testing.T) {
 	r := newRegistrar(t)
 	largest := contact("check", "ada", "")
 	r.want(1000, largest+strings.Repeat(" ", epp.MaxFrame-4-len(largest)))
+	r.want(2500, largest+strings.Repeat(" ", 16<<20))
 	for _, length := range []uint32{0, 3, epp.MaxFrame + 1, 1<<32 - 1} {
 		r.session = must(r.LogIn())
 		must(r.session.Write(binary.BigEndian.AppendUint32(nil, length)))

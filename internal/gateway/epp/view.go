@@ -136,6 +136,7 @@ func (s *Server) ownerFor(d *domain) record.Owner {
 // learnOwner is the inverse of ownerFor. An owner of any other form is somebody else's arrangement, and the gateway leaves it alone.
 func (s *Server) learnOwner(d *domain, r *record.Record) {
 	keys := r.Owner.Keys
+	isAsLeft := d.Digest == r.Digest()
 	d.Version, d.Digest = r.Version, r.Digest()
 	switch d.Owned = r.Owner.Threshold == 1 && len(keys) <= 2 && keys[0] == s.cfg.Key.Public(); {
 	case d.Owned && len(keys) == 2:
@@ -144,7 +145,7 @@ func (s *Server) learnOwner(d *domain, r *record.Record) {
 	case !d.Owned:
 		d.Code = nil
 		delete(d.Statuses, clientTransferProhibited)
-	case !d.has(clientTransferProhibited):
+	case !d.has(clientTransferProhibited) || !isAsLeft: // A store from a backup may have a code that has been withdrawn since.
 		d.Code = nil
 	}
 }

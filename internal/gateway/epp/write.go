@@ -35,6 +35,7 @@ type write struct {
 	// answered is set by the command when it stops waiting, or by the write when it has an outcome. If the command is first, the
 	// outcome goes to the queue of messages.
 	answered atomic.Bool
+	resumed  bool // an earlier run has stored the write
 }
 
 // A change is the part of an owner.Change that has to outlast the process.
@@ -172,6 +173,7 @@ func (s *Server) resumeWrites() error {
 		if err != nil {
 			return err
 		}
+		w.resumed = true
 		w.answered.Store(true)
 		s.start(turn, w)
 	}
@@ -248,7 +250,11 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 	}
 	result, err := turn.Make(s.life, ch)
 	if err == nil && ch.Verb == owner.Claim && result.Status == owner.Lost && result.Certified.Record.Released() {
-		// A name that has been deleted is created again as it was before. This request's own record is not saved, so that undoes nothing.
+		// A name that has been deleted is to be created just as it was before. A live command means that. A stored write may come from a
+		// backup, and be the very create that the delete followed.
+		if w.resumed {
+			return nil, refuse(failed, "nothing was changed, since the gateway has restarted and %s was deleted before: send the command again", w.Name)
+		}
 		ch.From = result.Certified.Record.Version
 		result, err = turn.Make(s.life, ch)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -61,14 +63,14 @@ func (c deafConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A deafeningKey cuts the gateway off from answers at the moment when it signs, so that the record is saved and its outcome is not known.
-type deafeningKey struct {
+// A watchedKey lets a test act at the moment when the gateway signs.
+type watchedKey struct {
 	record.Signer
-	deafen func()
+	act func()
 }
 
-func (k deafeningKey) SignMessage(message []byte) (record.Signature, error) {
-	k.deafen()
+func (k watchedKey) SignMessage(message []byte) (record.Signature, error) {
+	k.act()
 	return k.Signer.SignMessage(message)
 }
 
@@ -79,7 +81,7 @@ func TestLateOutcomeComesByPoll(t *testing.T) {
 			var deaf atomic.Bool
 			defer deaf.Store(false)
 			r := newRegistrar(t, func(r *registrar) {
-				r.cfg.Timeout, r.cfg.Key = time.Second, deafeningKey{r.cfg.Key, sync.OnceFunc(func() { deaf.Store(true) })}
+				r.cfg.Timeout, r.cfg.Key = time.Second, watchedKey{r.cfg.Key, sync.OnceFunc(func() { deaf.Store(true) })}
 				r.cfg.Client = r.cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 					conn, err := r.cluster.Dial(ctx, addr)
 					return deafConn{conn, &deaf}, err
@@ -122,6 +124,33 @@ func TestGatewayWithAnEmptyDiskKeepsItsNames(t *testing.T) {
 	r.want(1000, host("info", "ns.shop.ark", ""), "addr=192.0.2.1")
 	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))))
 	r.want(1000, domain("info", "shop.ark", withCode), "clID=acme", "hostObj=ns.shop.ark b.example.net", "keyTag=7", "crDate=")
+}
+
+func TestGatewayFromABackupUndoesNothing(t *testing.T) {
+	backup := t.TempDir()
+	var backsUp atomic.Bool
+	r := newRegistrar(t, func(r *registrar) {
+		r.cfg.Key = watchedKey{r.cfg.Key, func() {
+			if backsUp.Swap(false) { // The write is stored by now, and its record is not.
+				must(0, os.CopyFS(backup, os.DirFS(filepath.Join(r.Dir, "objects"))))
+			}
+		}}
+	})
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net")+withCode))
+	r.want(1000, domain("update", "shop.ark", add(status("clientTransferProhibited"))))
+	backsUp.Store(true)
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", ""))
+	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))+chg("<authInfo><null/></authInfo>")))
+
+	r.stop()
+	r.loseDisk()
+	must(0, os.CopyFS(filepath.Join(r.Dir, "objects"), os.DirFS(backup)))
+	r.start()
+	r.want(2303, domain("update", "blog.ark", ""))
+	r.want(1000, domain("update", "shop.ark", rem(status("clientTransferProhibited"))))
+	r.want(2202, domain("info", "shop.ark", withCode))
+	r.wantServed("shop.ark", "shop.ark. NS a.example.net.", "shop.ark. NS b.example.net.")
 }
 
 func TestDirectoryIsForOneGatewayOfOneRegistry(t *testing.T) {
