@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 )
@@ -14,9 +17,13 @@ func (m *Abridge) Code(*codec.Codec) {}
 // its certificate, and all the records in one list of winners have the same ones. So each end of the connection remembers the
 // lists that have lately crossed it, and an Outcome of such a list travels with no members.
 //
+// The updates of one run of an Endorsement are answered one after another, and their members differ only in the way into that run. So each end
+// also remembers the last whole early certificate, and the next of that run travels with one member, which has only that part of its path.
+//
 // Both ends must see every Outcome, in the same order. An Abridger is not safe for concurrent use.
 type Abridger struct {
 	lists [256]*cert.Quorum // by the first byte of the list's digest
+	early []cert.Member
 }
 
 // placeFor returns where the certificate of an Outcome is remembered, or nil if it is not of a list of winners.
@@ -30,6 +37,9 @@ func (a *Abridger) placeFor(m *Outcome) **cert.Quorum {
 // Abridge returns what to send for an Outcome.
 func (a *Abridger) Abridge(m *Outcome) *Outcome {
 	place, q := a.placeFor(m), m.Certified.Certificate
+	if q != nil && q.Kind == cert.KindEarly {
+		return a.abridgeEarly(m)
+	}
 	if place == nil || len(q.Members) == 0 {
 		return m
 	}
@@ -45,6 +55,8 @@ func (a *Abridger) Abridge(m *Outcome) *Outcome {
 func (a *Abridger) Restore(m *Outcome) *Outcome {
 	place, q := a.placeFor(m), m.Certified.Certificate
 	switch {
+	case q != nil && q.Kind == cert.KindEarly:
+		return a.restoreEarly(m)
 	case place == nil:
 	case len(q.Members) > 0:
 		*place = q
@@ -52,6 +64,41 @@ func (a *Abridger) Restore(m *Outcome) *Outcome {
 		return withMembers(m, (*place).Members)
 	}
 	return m
+}
+
+func (a *Abridger) abridgeEarly(m *Outcome) *Outcome {
+	members := m.Certified.Certificate.Members
+	if len(a.early) > 1 {
+		first := members[0]
+		depth := min(bits.Len(uint(first.Index^a.early[0].Index)), len(first.Path))
+		way := cert.Member{Header: first.Header, Index: first.Index % (1 << depth), Path: first.Path[:depth]}
+		if slices.EqualFunc(a.early, members, func(known, want cert.Member) bool { return leadsTo(way, known, want) }) {
+			return withMembers(m, []cert.Member{way})
+		}
+	}
+	a.early = members
+	return m
+}
+
+// leadsTo reports whether restoreEarly makes one member of another and a way.
+func leadsTo(way, known, want cert.Member) bool {
+	depth := len(way.Path)
+	return *known.Header == *want.Header && min(len(known.Path), len(want.Path)) >= depth && known.Index>>depth<<depth+way.Index == want.Index &&
+		slices.Equal(way.Path, want.Path[:depth]) && slices.Equal(known.Path[depth:], want.Path[depth:])
+}
+
+func (a *Abridger) restoreEarly(m *Outcome) *Outcome {
+	sent := m.Certified.Certificate.Members
+	if len(sent) != 1 || len(a.early) <= 1 {
+		a.early = sent
+		return m
+	}
+	way, members := sent[0], slices.Clone(a.early)
+	for i, known := range members {
+		depth := min(len(way.Path), len(known.Path))
+		members[i].Index, members[i].Path = known.Index>>depth<<depth+way.Index, slices.Concat(way.Path, known.Path[depth:])
+	}
+	return withMembers(m, members)
 }
 
 // withMembers returns a copy, since other clients' Outcomes share the parts of this one.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -36,6 +37,43 @@ func TestAnAbridgedOutcomeIsRestored(t *testing.T) {
 		}
 		if !reflect.DeepEqual(relay.Restore(sent), step.outcome) {
 			t.Errorf("%s: it was not restored", step.what)
+		}
+	}
+}
+
+// Each signer has the bundle's runs at another place in its batch. One may also have left an update out, and so cut its runs elsewhere.
+func TestEarlyCertificatesOfOneRunAreAbridged(t *testing.T) {
+	const count, signers = 13, 9
+	s, key := &Subtrees{Bundle: bundleOf(t, count)}, record.KeyFromSeed([32]byte{1})
+	for lastSigned, most := range map[Selection]int{All(count): 3, All(count).Without(All(1)): count} {
+		members := make([][]cert.Member, count)
+		for seat := range signers {
+			items := All(count)
+			if seat == signers-1 {
+				items = lastSigned
+			}
+			b := NewBatch(record.Digest{}, key, cert.Header{Seat: seat}, nil, bundleOf(t, 14+seat).Endorsement(All(14+seat)), s.Endorsement(items))
+			for _, run := range b.Runs(1) {
+				for i := range run.Items.Indexes() {
+					members[i] = append(members[i], s.Member(run, i))
+				}
+			}
+		}
+		var operator, relay Abridger
+		whole := 0
+		for i := range lastSigned.Indexes() {
+			r := s.Bundle.Updates[i]
+			outcome := &Outcome{Certified: &cert.Certified{Record: r, Certificate: &cert.Quorum{Entry: cert.EarlyEntry(r), Members: members[i]}}}
+			sent := encode(operator.Abridge(outcome))
+			if 4*len(sent) > len(encode(outcome)) {
+				whole++
+			}
+			if m, err := Decode(sent); err != nil || !bytes.Equal(encode(relay.Restore(m.(*Outcome))), encode(outcome)) {
+				t.Errorf("the outcome of update %d was not restored: %v", i, err)
+			}
+		}
+		if whole > most {
+			t.Errorf("%d outcomes were sent whole, and %d would do", whole, most)
 		}
 	}
 }
