@@ -14,11 +14,16 @@ import (
 // nine have endorsed, so one that has a rival holds up no other.
 type tally struct {
 	wire.Subtrees
+	marks    []*mark                           // by item, as far as the operator has marked them in this bundle
 	endorsed [roster.MaxSeats]wire.Selection   // by each seat
 	runs     [roster.MaxSeats][]wire.SignedRun // that prove it
 	offered  [roster.MaxSeats]int              // how many items each seat has had this operator check
 	complete wire.Selection                    // the items that nine have endorsed
 	handed   wire.Selection                    // those of them whose marks know that
+}
+
+func newTally(b *lanes.Bundle) *tally {
+	return &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}, marks: make([]*mark, b.Len())}
 }
 
 // mostOffers is how many times over a seat may have a bundle's items checked. A few bytes can name hundreds of items, and so cost
@@ -28,7 +33,7 @@ const mostOffers = 3
 // Arrived begins to count the endorsements of a bundle that has come, unless that has begun.
 func (ms *Marks) Arrived(b *lanes.Bundle) {
 	if tag := b.Key().Tag(); b.Class() == lanes.Updates && ms.tallies[tag] == nil {
-		ms.tallies[tag] = &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}}
+		ms.tallies[tag] = newTally(b)
 	}
 }
 
@@ -40,7 +45,15 @@ func (ms *Marks) tallyOf(b *lanes.Bundle) *tally {
 	if t := ms.tallies[b.Key().Tag()]; t != nil && t.Bundle.Key() == b.Key() {
 		return t
 	}
-	return &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}}
+	return newTally(b)
+}
+
+// markIn returns the mark of one of a tally's updates, or nil if that has none.
+func (ms *Marks) markIn(t *tally, item int) *mark {
+	if m := t.marks[item]; m != nil && m.rivals != nil {
+		return m
+	}
+	return ms.marks[t.Bundle.Digests()[item]]
 }
 
 // Count takes the early endorsements of a verified batch. One that comes before its bundle is dropped: the fold's certificate will do instead.
@@ -63,11 +76,11 @@ func (ms *Marks) Count(b *wire.Batch) {
 // certify gives certificates to the updates that nine have endorsed, as far as this operator has marked them.
 func (ms *Marks) certify(t *tally) {
 	for i := range t.complete.Without(t.handed).Indexes() {
-		m := ms.marks[t.Bundle.Updates[i].Digest()]
+		m := ms.markIn(t, i)
 		if m == nil {
 			continue
 		}
-		if t.handed.Add(i); m.tally != nil {
+		if t.handed.Add(i); m.isCertified() {
 			continue
 		}
 		m.tally, m.index = t, i
@@ -80,7 +93,7 @@ func (ms *Marks) certify(t *tally) {
 	}
 }
 
-// certificate is for a mark that has a tally. Most operators are never asked for a given certificate, so it is put together only here.
+// certificate is for a mark that isCertified. Most operators are never asked for a given certificate, so it is put together only here.
 func (m *mark) certificate(size roster.Size) *cert.Certified {
 	if m.quorum == nil {
 		m.quorum = &cert.Quorum{Entry: cert.EarlyEntry(m.Record), Members: make([]cert.Member, 0, size.Quorum())}
@@ -105,7 +118,7 @@ func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
 // Certificates returns all the early certificates of records that are not in the ledger.
 func (ms *Marks) Certificates() (all []*cert.Certified) {
 	for _, m := range ms.all {
-		if m.tally != nil {
+		if m.isCertified() {
 			all = append(all, m.certificate(ms.term.Size))
 		}
 	}
