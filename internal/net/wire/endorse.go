@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"iter"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -81,19 +82,31 @@ type Subtrees struct {
 }
 
 func (s *Subtrees) of(run Selection) merkle.Tree {
-	if tree, ok := s.known[run]; ok {
-		return tree
+	if s.known == nil {
+		s.Bundle.hash.Do(s.Bundle.identify)
+		s.known = maps.Clone(s.Bundle.subtrees)
 	}
+	if s.known[run] == nil {
+		s.known[run] = s.Bundle.subtree(run)
+	}
+	return s.known[run]
+}
+
+func (b *Bundle) subtree(run Selection) merkle.Tree {
 	leaves := make([]record.Digest, 0, run.Len())
 	for i := range run.Indexes() {
-		entry := cert.EarlyEntry(s.Bundle.Updates[i])
+		entry := cert.EarlyEntry(b.Updates[i])
 		leaves = append(leaves, entry.Hash())
 	}
-	if s.known == nil {
-		s.known = map[Selection]merkle.Tree{}
+	return merkle.New(leaves)
+}
+
+// hashUsualRuns makes the subtrees for an endorsement of all the updates. It is a part of identifying a bundle, which is done beside the core.
+func (b *Bundle) hashUsualRuns() {
+	b.subtrees = map[Selection]merkle.Tree{}
+	for run := range All(len(b.Updates)).runs() {
+		b.subtrees[run] = b.subtree(run)
 	}
-	s.known[run] = merkle.New(leaves)
-	return s.known[run]
 }
 
 // Endorsement returns what stands for the early entries of some of the bundle's updates.
