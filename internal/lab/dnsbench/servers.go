@@ -107,9 +107,11 @@ func (b *bench) start(ctx context.Context, s *server) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
+	ctx, ended := context.WithCancelCause(ctx)
+	go func() { ended(s.process.Crash()) }()
 	for !s.ready(ctx) {
-		if s.process.Crash() != nil || !cluster.Sleep(ctx, time.Now().Add(200*time.Millisecond)) {
-			return errors.Join(s.process.Crash(), ctx.Err())
+		if !cluster.Sleep(ctx, time.Now().Add(200*time.Millisecond)) {
+			return context.Cause(ctx)
 		}
 	}
 	if s.command == Knot && b.ServerCores != "" { // It has signed on more cores, and has pinned its workers itself.
@@ -189,7 +191,7 @@ type usage struct{ seconds, operatorSeconds, signatures, residentBytes float64 }
 func (b *bench) usage(s *server) (u usage, _ error) {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.process.Pid()))
 	if err != nil {
-		return u, errors.Join(s.process.Crash(), err)
+		return u, fmt.Errorf("the server may have stopped: %w", err)
 	}
 	// The fields are numbered as in proc(5). The second is the program's name, which may have spaces.
 	const userTicks, systemTicks, residentPages, ticksPerSecond = 14, 15, 24, 100
