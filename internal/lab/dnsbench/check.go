@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -141,15 +142,19 @@ func judge(reply *dns.Msg, name, address string, signed bool, key *dns.DNSKEY) e
 		return nil
 	}
 	denied := false
-	for ; len(section) >= 2; section = section[2:] {
-		if sig, ok := section[1].(*dns.RRSIG); !ok || !sig.ValidityPeriod(time.Now()) || sig.Verify(key, section[:1]) != nil {
-			break
+	for _, rr := range section {
+		signs := func(other dns.RR) bool {
+			sig, ok := other.(*dns.RRSIG)
+			return ok && sig.ValidityPeriod(time.Now()) && sig.Verify(key, []dns.RR{rr}) == nil
 		}
-		denial, ok := section[0].(*dns.NSEC3)
+		if rr.Header().Rrtype != dns.TypeRRSIG && !slices.ContainsFunc(section, signs) {
+			return errors.New("a record has no good signature")
+		}
+		denial, ok := rr.(*dns.NSEC3)
 		denied = denied || ok && denial.Cover(name)
 	}
-	if len(section) > 0 || address == "" && !denied {
-		return errors.New("a record has no good signature, or the denial is missing")
+	if address == "" && !denied {
+		return errors.New("no record denies the name")
 	}
 	return nil
 }
