@@ -1,7 +1,6 @@
 package dns
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -14,7 +13,7 @@ func addressOf(host int) []dns.RR {
 }
 
 func TestASignatureCanBeReplayedForFiveMinutesAtMost(t *testing.T) {
-	s := signer{newKey(t), newMemo[[sha256.Size]byte, string](maxSignatures)}
+	s := newSigner(newKey(t))
 	for second := range 600 {
 		now := time.Unix(1_800_000_000+int64(second), 0)
 		sig := s.sign(addressOf(second%7), now)
@@ -29,7 +28,7 @@ func TestASignatureCanBeReplayedForFiveMinutesAtMost(t *testing.T) {
 
 func TestSignaturesAreUsedAgainAndNotAllRenewedAtOnce(t *testing.T) {
 	const hosts, step = 600, 10 * time.Second
-	s, last := signer{newKey(t), newMemo[[sha256.Size]byte, string](maxSignatures)}, make([]string, hosts)
+	s, last := newSigner(newKey(t)), make([]string, hosts)
 	for elapsed := time.Duration(0); elapsed <= signingPeriod; elapsed += step {
 		renewed := 0
 		for host := range last {

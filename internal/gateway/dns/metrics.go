@@ -19,9 +19,10 @@ type metrics struct {
 }
 
 // newMetrics registers with r, which may be nil.
-func newMetrics(r prometheus.Registerer, pending func() float64) metrics {
+func newMetrics(r prometheus.Registerer, pending, signatures func() float64) metrics {
 	with := promauto.With(r)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ark_dns_pending_queries", Help: "Queries in hand."}, pending)
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "ark_dns_signatures_total", Help: "Signatures computed, as opposed to used again."}, signatures)
 	m := metrics{
 		queries: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "ark_dns_queries_total", Help: "Queries, by transport and by the reply's code, or slipped or dropped by the rate limit.",
