@@ -47,11 +47,17 @@ type parseKey struct {
 	data, included [sha256.Size]byte
 }
 
-// apex returns the records of "ark." itself.
-func (s *server) apex() zone.Records {
-	key := s.Key.public
-	key.Hdr.Ttl = s.ttl
-	return append(s.Top.Records(1, s.ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, s.ttl), Hash: dns.SHA1})
+// An apex is the records of "ark." itself, and those that deny a name under it.
+type apex struct {
+	records                 zone.Records
+	soa, exists, noWildcard denial
+}
+
+func newApex(top zone.Top, key dns.DNSKEY, ttl uint32) *apex {
+	key.Hdr.Ttl = ttl
+	a := &apex{records: append(top.Records(1, ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, ttl), Hash: dns.SHA1})}
+	a.soa.record, a.exists.record, a.noWildcard.record = a.records[0], matching(zone.Apex, a.records.Types(zone.Apex), ttl), covering("*."+zone.Apex, ttl)
+	return a
 }
 
 // answer adds what q.holding says about q.name to the reply, as in RFC 1034, section 4.3.2. It returns false if it has
@@ -59,11 +65,11 @@ func (s *server) apex() zone.Records {
 func (s *server) answer(q *query) (done bool) {
 	q.reply.Authoritative = true
 	if q.name == zone.Apex {
-		return s.answerFrom(q, s.apex(), zone.Apex)
+		return s.answerFrom(q, s.apex.records, zone.Apex)
 	}
 	top := q.holding.name + "."
 	if !q.holding.owned {
-		s.noSuchName(q, s.apex(), top)
+		s.noSuchName(q, nil, top)
 		return true
 	}
 	records, afforded := s.parse(q)
@@ -101,7 +107,9 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 	}
 	set := records.Set(source, rrtype)
 	if len(set) == 0 {
-		s.deny(q, matching(q.name, types, s.ttl))
+		if s.deny(q, &s.apex.soa); q.wantsDNSSEC() {
+			s.deny(q, &denial{record: matching(q.name, types, s.ttl)})
+		}
 		return true
 	}
 	if !q.affordRecords(set) {
@@ -144,20 +152,24 @@ func (q *query) follow(target string) (done bool) {
 // noSuchName denies missing, whose parent exists in records and has no wildcard, and so all that is under it.
 func (s *server) noSuchName(q *query, records zone.Records, missing string) {
 	q.reply.Rcode = dns.RcodeNameError
-	encloser := zone.Parent(missing)
-	denials := []dns.RR{matching(encloser, records.Types(encloser), s.ttl), covering(missing, s.ttl)}
-	if wildcard := "*." + encloser; wildcard != missing {
-		denials = append(denials, covering(wildcard, s.ttl))
+	if s.deny(q, &s.apex.soa); !q.wantsDNSSEC() {
+		return
 	}
-	s.deny(q, denials...)
+	encloser, exists, noWildcard := zone.Parent(missing), &s.apex.exists, &s.apex.noWildcard
+	if encloser != zone.Apex {
+		exists, noWildcard = &denial{record: matching(encloser, records.Types(encloser), s.ttl)}, &denial{record: covering("*."+encloser, s.ttl)}
+	}
+	s.deny(q, exists)
+	s.deny(q, &denial{record: covering(missing, s.ttl)})
+	if "*."+encloser != missing {
+		s.deny(q, noWildcard)
+	}
 }
 
-func (s *server) deny(q *query, denials ...dns.RR) {
-	q.reply.Ns = s.signed(q, s.Top.Records(1, s.ttl)[0])
-	if q.wantsDNSSEC() {
-		for _, denial := range denials {
-			q.reply.Ns = append(q.reply.Ns, s.signed(q, denial)...)
-		}
+// deny adds one record of a denial to the reply.
+func (s *server) deny(q *query, part *denial) {
+	if q.reply.Ns = append(q.reply.Ns, part.record); q.wantsDNSSEC() {
+		q.reply.Ns = append(q.reply.Ns, s.signer.signDenial(part, time.Now()))
 	}
 }
 
