@@ -19,8 +19,6 @@ const (
 	maxUDP     = edns.MaxUDP
 	// maxQuery is far more than any honest query needs.
 	maxQuery = 4096
-	// paddingBlock is what encrypted replies are padded to a multiple of (RFC 8467).
-	paddingBlock = 468
 )
 
 // A transport is the way that a query came.
@@ -73,6 +71,11 @@ type query struct {
 	holding, manager holding
 	included         []byte // the manager's data, if the line that includes it is in force
 	err              error
+
+	recalled  string // takes the place of the reply's records, if its answer was remembered
+	memorable bool   // its answer may be remembered, under key
+	key       answerKey
+	firstHeld string // the registered name whose data the key stands for
 }
 
 // isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.
@@ -175,49 +178,11 @@ func (q *query) fail(rcode int, extended uint16, text string) {
 	}
 }
 
-func (q *query) clear() { q.reply.Answer, q.reply.Ns, q.reply.Extra = nil, nil, nil }
+func (q *query) clear() {
+	q.reply.Answer, q.reply.Ns, q.reply.Extra, q.recalled, q.memorable = nil, nil, nil, "", false
+}
 
 // recursive reports whether the query both asks for recursion and may have it.
 func (q *query) recursive() bool { return q.reply.RecursionDesired && q.reply.RecursionAvailable }
 
 func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }
-
-// pack encodes the reply. Nothing in it is optional, glue included, so one that does not fit is sent empty and truncated.
-func (q *query) pack() []byte {
-	for _, section := range [][]dns.RR{q.reply.Answer, q.reply.Ns, q.reply.Extra} {
-		for _, rr := range section {
-			q.made += dns.Len(rr)
-		}
-	}
-	packet, err := q.packOnce()
-	switch {
-	case err != nil || q.from.transport != overUDP && len(packet) > q.room:
-		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the answer does not fit in a message")
-	case len(packet) > q.room:
-		q.clear()
-		q.reply.Truncated = true
-	default:
-		return bytes.Clone(packet) // It may wait long to be read, and the library's buffer has the size from before compression.
-	}
-	packet, _ = q.packOnce()
-	return packet
-}
-
-func (q *query) packOnce() ([]byte, error) {
-	var opt dns.OPT // a copy, since a reply may be packed twice
-	if q.opt != nil {
-		opt = *q.opt
-		q.reply.Extra = append(q.reply.Extra, &opt)
-	}
-	if q.cookie != nil {
-		opt.Option = append(opt.Option, cookieOption(q.cookie))
-	}
-	packet, err := q.reply.Pack()
-	if err != nil || !q.padded || len(packet) > q.room-2*paddingBlock {
-		return packet, err
-	}
-	const optionHeader = 4
-	padding := make([]byte, paddingBlock-1-(len(packet)+optionHeader-1)%paddingBlock)
-	opt.Option = append(opt.Option, &dns.EDNS0_PADDING{Padding: padding})
-	return q.reply.Pack()
-}

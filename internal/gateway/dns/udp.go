@@ -116,6 +116,7 @@ type outbox struct {
 	n       int
 	batch   [batchSize]ipv4.Message
 	packets [batchSize][]byte
+	scratch [4 * maxUDP]byte // in which a reply is encoded
 }
 
 // add copies the packet.
