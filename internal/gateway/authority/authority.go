@@ -75,17 +75,19 @@ func acceptRequests(h dns.Header) dns.MsgAcceptAction {
 	return dns.MsgAccept
 }
 
-// masking hides each request's OPT record from the library.
+// masking hides each request's OPT record from the library, and its fragile ones.
 type masking struct{ inner dns.Reader }
 
 func (m masking) ReadTCP(conn net.Conn, timeout time.Duration) ([]byte, error) {
 	packet, err := m.inner.ReadTCP(conn, timeout)
+	maskFragile(packet)
 	edns.Mask(packet)
 	return packet, err
 }
 
 func (m masking) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.SessionUDP, error) {
 	packet, session, err := m.inner.ReadUDP(conn, timeout)
+	maskFragile(packet)
 	edns.Mask(packet)
 	return packet, session, err
 }
@@ -96,6 +98,7 @@ type unmasking struct{ Keys }
 func (u unmasking) Verify(message []byte, t *dns.TSIG) error {
 	message = bytes.Clone(message)
 	edns.Mask(message)
+	maskFragile(message)
 	return u.Keys.Verify(message, t)
 }
 
@@ -107,6 +110,8 @@ func (ks Keys) Check(w dns.ResponseWriter, m *dns.Msg) *Request {
 	case r.Err != nil:
 	case opt != nil && opt.Version() != 0:
 		r.Err = Refuse(dns.RcodeBadVers, "the request has EDNS version %d, and only 0 is known", opt.Version())
+	case !unmaskFragile(m):
+		r.Err = Refuse(dns.RcodeFormatError, "the message has a record that cannot be read")
 	case badOPT != nil:
 		r.Err = Refuse(dns.RcodeFormatError, "%w", badOPT)
 	}
@@ -121,7 +126,7 @@ func (ks Keys) authenticate(m *dns.Msg, verified error) (*Key, error) {
 	isStray := func(rr dns.RR) bool { other, ok := rr.(*dns.TSIG); return ok && other != t }
 	switch now := uint64(time.Now().Unix()); {
 	case len(m.Question) == 0: // The guard has passed on only the header.
-		return nil, Refuse(dns.RcodeFormatError, "the message is malformed, or has a record that cannot be read, such as an AMTRELAY with a relay and the D bit")
+		return nil, Refuse(dns.RcodeFormatError, "the message is malformed, or has a record that cannot be read")
 	case len(m.Question) > 1 || slices.ContainsFunc(slices.Concat(m.Answer, m.Ns, m.Extra), isStray):
 		return nil, Refuse(dns.RcodeFormatError, "the message is malformed")
 	case t == nil:

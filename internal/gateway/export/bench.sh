@@ -25,7 +25,7 @@ for _ in $(seq "${ROUNDS:-3}"); do
 done
 for ark in "$@"; do
 	"$ark" zone serve --secondary 127.0.0.1 --tsig-key "$dir/tsig.key" --listen 127.0.0.1:5301 2>"$dir/primary.log" &
-	until dig @127.0.0.1 -p 5301 -y "$key" +tries=1 +time=1 ark SOA | grep -q NOERROR; do kill -0 $!; sleep 0.2; done
+	until dig @127.0.0.1 -p 5301 -y "$key" +tries=1 +time=1 ark SOA | grep -q 'status: NOERROR'; do kill -0 $!; sleep 0.2; done
 	for _ in $(seq "${ROUNDS:-3}"); do
 		echo "$ark transfer:" $(dig @127.0.0.1 -p 5301 -y "$key" +noall +stats ark AXFR | grep -E 'Query time|XFR size|verify|failed')
 	done

@@ -61,10 +61,13 @@ func NewIndex[S Shard](shards []S) *Index {
 	for _, shard := range shards {
 		x.shards = append(x.shards, shard)
 	}
-	x.histories = zone.NewHistories(func(_ context.Context, name string, version uint64, _ record.Digest) ([]*record.Record, error) {
-		return x.history(name, version, 256)
-	})
+	x.histories = zone.NewHistories(x)
 	return x
+}
+
+// Versions makes an Index a zone.Historian.
+func (x *Index) Versions(_ context.Context, name string, version uint64, _ record.Digest) ([]*record.Record, error) {
+	return x.history(name, version, 256)
 }
 
 func (x *Index) shardOf(name string) int { return record.HashName(name).Shard(len(x.shards)) }

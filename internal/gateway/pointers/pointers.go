@@ -95,10 +95,20 @@ func Measure(packet []byte, limit int) (memory int, err error) {
 	return len(packet) + entries*recordSize + allowed - w.memoryLeft, err
 }
 
+// Retype gives each record of a request the type that change returns for it, unless the request is not safe to unpack. Its bytes may be
+// followed by others.
+func Retype(packet []byte, change func(rrtype uint16) uint16) {
+	if check(packet) == nil {
+		w := walker{packet: packet, memoryLeft: memoryAllowed(packet), retype: change}
+		w.message()
+	}
+}
+
 // A walker goes through the names in a message. Its methods take the offset at which a part begins.
 type walker struct {
 	packet     []byte
 	memoryLeft int
+	retype     func(uint16) uint16 // may be nil
 }
 
 // message pays for the names and lists in the whole message, and returns how many questions and records it has. It refuses whatever it
@@ -133,6 +143,9 @@ func (w *walker) record(at int) (end int, err error) {
 		return 0, errMalformed
 	}
 	rrtype := uint16(uint16At(w.packet, at))
+	if w.retype != nil {
+		binary.BigEndian.PutUint16(w.packet[at:], w.retype(rrtype))
+	}
 	if w.memoryLeft -= itemSize * itemsIn(rrtype, w.packet[start:end]); w.memoryLeft < 0 {
 		return 0, errTooLarge
 	}

@@ -251,7 +251,7 @@ func TestAddTakesNoTTLThatWouldNotBeServed(t *testing.T) {
 
 // An earlier build may have saved a record that this one refuses.
 func TestRemoveSaysHowToBeRidOfALineThatCannotBeRead(t *testing.T) {
-	_, err := zone.Remove("a.ark", []byte("x AMTRELAY 10 1 1 203.0.113.15\n"), "x")
+	_, err := zone.Remove("a.ark", []byte("x AMTRELAY 10 1 1 203.0.113\n"), "x")
 	if err == nil || !strings.Contains(err.Error(), "ark edit") {
 		t.Error(err)
 	}

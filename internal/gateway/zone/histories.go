@@ -29,9 +29,9 @@ const (
 // That takes the name's history, so it remembers what it has read. It does so by digests, which fix all the versions before them, so
 // nothing that it remembers can go out of date. It is safe for concurrent use.
 type Histories struct {
-	versions Versions
-	fetches  singleflight.Group
-	turns    *semaphore.Weighted
+	source  Historian
+	fetches singleflight.Group
+	turns   *semaphore.Weighted
 
 	mu           sync.RWMutex
 	newer, older map[record.Digest]stretch // by the record at which each begins
@@ -44,12 +44,14 @@ type stretch struct {
 	released bool // that version is known to be a release
 }
 
-// Versions returns a page of a name's history, newest first, as client.Client.Versions does.
-type Versions func(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
+// A Historian returns a page of a name's history, newest first, as a *client.Client does.
+type Historian interface {
+	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
+}
 
 // NewHistories returns Histories that remember nothing yet.
-func NewHistories(versions Versions) *Histories {
-	return &Histories{versions: versions, turns: semaphore.NewWeighted(maxFetches)}
+func NewHistories(source Historian) *Histories {
+	return &Histories{source: source, turns: semaphore.NewWeighted(maxFetches)}
 }
 
 // InForce reports whether a line counts, given the newest record of the name that it includes, which may be nil.
@@ -59,14 +61,22 @@ func (h *Histories) InForce(ctx context.Context, include Include, newest *record
 		if unread.version == 0 {
 			return inForce, nil
 		}
-		var fetched singleflight.Result
-		select {
-		case fetched = <-h.fetches.DoChan(string(unread.digest[:]), func() (any, error) { return nil, h.fetch(ctx, include.Name, unread) }):
-		case <-ctx.Done():
-			fetched.Err = &client.RefusedError{Reason: fmt.Errorf("%w: %w", client.ErrUnavailable, ctx.Err())}
+		var err error
+		isOwn := false
+		fetch := func() (any, error) {
+			isOwn = true
+			return nil, h.fetch(ctx, include.Name, unread)
 		}
-		if fetched.Err != nil {
-			return false, fmt.Errorf("the history of the included name %s cannot be read: %w", include.Name, fetched.Err)
+		select {
+		case fetched := <-h.fetches.DoChan(string(unread.digest[:]), fetch):
+			if isOwn { // Another caller's fetch may have failed for that caller's own limits.
+				err = fetched.Err
+			}
+		case <-ctx.Done():
+			err = &client.RefusedError{Reason: fmt.Errorf("%w: %w", client.ErrUnavailable, ctx.Err())}
+		}
+		if err != nil {
+			return false, fmt.Errorf("the history of the included name %s cannot be read: %w", include.Name, err)
 		}
 	}
 }
@@ -111,7 +121,7 @@ func (h *Histories) fetch(ctx context.Context, name string, from stretch) error 
 		return err
 	}
 	defer h.turns.Release(1)
-	page, err := h.versions(ctx, name, from.version, from.digest)
+	page, err := h.source.Versions(ctx, name, from.version, from.digest)
 	if err != nil {
 		return err
 	} else if len(page) == 0 {

@@ -25,7 +25,7 @@ func (i Include) String() string { return fmt.Sprintf("%s %s %d", includeDirecti
 
 // include reads the argument of an $INCLUDE line.
 func (p *parser) include(argument string) error {
-	name, version := cutWord(argument)
+	name, version := cutWord(strings.TrimLeft(argument, " "))
 	version = strings.TrimLeft(version, " ")
 	since, err := strconv.ParseUint(version, 10, 53) // Every verifier's language has integers of that size.
 	switch {
@@ -43,7 +43,7 @@ func (p *parser) include(argument string) error {
 // cutInclude returns the argument of an entry, if that is an $INCLUDE line.
 func cutInclude(entry string) (argument string, found bool) {
 	first, rest := cutWord(entry)
-	return strings.TrimSpace(rest), strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
+	return rest, strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
 }
 
 // IncludeOf returns the $INCLUDE line that counts in a name's data, if there is one. It parses no records, so it costs far less than Parse.

@@ -127,7 +127,7 @@ var unclear = map[string]string{
 	"@ TXT a;b c":                           "starts a comment",
 	"@ HTTPS 0 b. port=1":                   "priority 0",
 	"@ SVCB 1 . alpn=h2 dohpath=/q":         "the variable dns",
-	"@ DSYNC CDS 1 53 x":                    "TYPE66",
+	"@ DSYNC CDS 1 x":                       "not a valid DSYNC",
 	"@ NEWTYPE x":                           "TYPE4000",
 	"@ NS ns1\n@ NS ns2":                    "'ns1 A 192.0.2.53'",
 	"x NS ns":                               "has no address",
@@ -135,7 +135,7 @@ var unclear = map[string]string{
 	"x NS ns\nns CNAME ns.example.net.":     "is an alias",
 	"x CNAME y\ny CNAME x":                  "leads back",
 
-	"@ URI 1 1 " + strings.Repeat("x", 256):    "at most 255 bytes",
+	"@ URI 1 1 " + strings.Repeat("x", 4096):   "room for 4096",
 	"; " + strings.Repeat("x", record.MaxData): "room for 4096 bytes, and this is 4098",
 	strings.Repeat("@ TXT a\n", maxEntries+1):  "room for 100 records",
 }

@@ -30,9 +30,6 @@ func (m *mender) mendValue(e *typedEntry) {
 		m.mendText(e, first)
 	case e.rrtype == dns.TypeCAA, e.rrtype == dns.TypeURI:
 		m.mendText(e, min(first+2, len(e.words)))
-		if len(strings.Trim(anyEscape.ReplaceAllString(e.words[len(e.words)-1], "x"), `"`)) > 255 {
-			m.refuse(e, "the value of a %s record can have at most 255 bytes", typeName(e.rrtype))
-		}
 	case e.rrtype == dns.TypeGPOS, e.rrtype == dns.TypeX25: // BIND writes these in quotes, and the library takes none.
 		for at := first; at < len(e.words); at++ {
 			if quotedNumber.MatchString(e.words[at]) {

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +28,9 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 	}
 	offered := read(name, included)
 	owners, problems := slices.Concat(own.records, own.loneDS), offered.problems
+	for i, problem := range problems {
+		problems[i] = fmt.Errorf("in the included text, %w", problem)
+	}
 	if offered.include != (Include{}) {
 		problems = append(problems, fmt.Errorf("%q does nothing in a name that is itself included", offered.include))
 	}
@@ -40,7 +44,9 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 			return reason != ""
 		})
 	}
-	admitted := leaveOut(append(offered.records, offered.loneDS...), func(h *dns.RR_Header) string { return owners.objection(h, name+".") })
+	admitted := leaveOut(append(offered.records, offered.loneDS...), func(h *dns.RR_Header) string {
+		return cmp.Or(owners.objection(h), own.records.objectionOfWildcard(h, name+"."))
+	})
 	// The owner's DS record says that only the holder of its key may answer for a host. Records that stood there with no delegation would
 	// be signed by the gateway, and so get around that key.
 	undelegated := slices.DeleteFunc(slices.Clone(own.loneDS), func(ds dns.RR) bool { return len(admitted.Set(ds.Header().Name, dns.TypeNS)) > 0 })
@@ -58,7 +64,7 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 }
 
 // objection says why an included record may not stand beside these, which are the owner's. It returns "" if it may.
-func (rs Records) objection(h *dns.RR_Header, top string) string {
+func (rs Records) objection(h *dns.RR_Header) string {
 	for _, rr := range rs {
 		own := rr.Header()
 		sameHost, isAbove, isBelow := own.Name == h.Name, Within(own.Name, h.Name), Within(h.Name, own.Name)
@@ -74,7 +80,12 @@ func (rs Records) objection(h *dns.RR_Header, top string) string {
 			return "would join the owner's delegation of " + own.Name
 		}
 	}
-	// A wildcard answers only for hosts that do not exist, so any record at or under such a host would end that.
+	return ""
+}
+
+// objectionOfWildcard is objection for the owner's wildcards. One answers only for hosts that do not exist, so any record at or under such
+// a host would end that.
+func (rs Records) objectionOfWildcard(h *dns.RR_Header, top string) string {
 	if encloser, missing := rs.Encloser(h.Name, top); missing != "" && rs.Exists("*."+encloser) {
 		return "would hide the owner's wildcard *." + encloser
 	}

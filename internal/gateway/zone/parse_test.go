@@ -63,10 +63,11 @@ func TestARecordIsServedAsItIsWrittenOrElseRefused(t *testing.T) {
 	for line, want := range map[string]string{
 		"@ AMTRELAY 10 0 1 203.0.113.15":       "0a01cb00710f",
 		"@ AMTRELAY 10 1 0 .":                  "0a80",
-		"@ AMTRELAY 10 1 1 203.0.113.15":       "",
-		"@ AMTRELAY 10 1 3 relay.example.":     "",
+		"@ AMTRELAY 10 1 1 203.0.113.15":       "0a81cb00710f",
+		"@ AMTRELAY 10 1 3 relay.example.":     "0a830572656c6179076578616d706c6500",
 		`@ TYPE256 \# 7 00010001612f62`:        "00010001612f62",
-		`@ TYPE256 \# 7 00010001615c62`:        "",
+		`@ TYPE256 \# 7 00010001615c62`:        "00010001615c62",
+		`@ AMTRELAY \# 5 0a81cb0071`:           "",
 		"@ LOC 0 0 8.001 N 0 0 16.06 W 0.5 1m": "0012161380001f417fffc144009896b2",
 		"@ loc 0 0 59.999 n 0 0 1 e 0":         "001216138000ea5f800003e800989680",
 		`@ TXT " LOC 0 0 8.001 N 0 0 1 E 0"`:   fmt.Sprintf("1a%x", " LOC 0 0 8.001 N 0 0 1 E 0"),
@@ -116,7 +117,11 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data string) {
 		records, _ := Parse("a.ark", []byte(data))
 		for _, rr := range records {
-			again, err := dns.NewRR(Line(rr))
+			text := Line(rr)
+			if _, isOpaque := rr.(*dns.RFC3597); isOpaque { // The library misreads some bytes if it knows their type.
+				text = strings.Replace(text, fmt.Sprint("\tTYPE", rr.Header().Rrtype), "\tTYPE65280", 1)
+			}
+			again, err := dns.NewRR(text)
 			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(Line(rr), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
 				t.Fatalf("kept %q: %v", rr, err)
 			}

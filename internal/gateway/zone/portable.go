@@ -49,7 +49,7 @@ func portable(rr dns.RR) bool {
 		return true
 	}
 	rrtype := rr.Header().Rrtype
-	return slices.Contains(plainTypes, rrtype) || rrtype >= firstPrivateType && rrtype <= lastPrivateType && len(Rdata(rr)) > 0
+	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || rrtype >= firstPrivateType && rrtype <= lastPrivateType && len(Rdata(rr)) > 0
 }
 
 func unusualParameter(p dns.SVCBKeyValue) bool {
@@ -67,7 +67,7 @@ func unusualParameter(p dns.SVCBKeyValue) bool {
 func Line(rr dns.RR) string {
 	h := rr.Header()
 	unusual := func(name *string) bool { return *name != "." && !plain(*name) }
-	if slices.Contains(plainTypes, h.Rrtype) && !slices.ContainsFunc(append(namesIn(rr), &h.Name), unusual) {
+	if _, isOpaque := rr.(*dns.RFC3597); !isOpaque && slices.Contains(plainTypes, h.Rrtype) && !slices.ContainsFunc(append(namesIn(rr), &h.Name), unusual) {
 		return rr.String()
 	}
 	rdata := Rdata(rr)

@@ -10,7 +10,14 @@ import (
 
 // Data may have been signed for servers that read only the basic records, and leave the extended ones out. If an extended record could
 // displace a basic one, a name that works would stop working when its servers were upgraded. So where the two clash the basic one wins,
-// wherever it stands. Whatever else the parser is taught to read must count as extended too.
+// wherever it stands. Whatever else the parser is taught to read must have a later rank still.
+type rank int
+
+const (
+	basic    rank = iota
+	extended      // see isExtended
+	opaque        // see scanOpaque
+)
 
 // isExtended reports whether a record that the library has read, and that Normalize has yet to see, is beyond the basic ones. So is any
 // record that the library cannot read by itself.
@@ -34,12 +41,12 @@ func isExtended(rr dns.RR) bool {
 func reconcile(readings []reading) (records Records, problems []error) {
 	var kept Records
 	rdata := map[dns.RR][]byte{}
-	for _, extended := range []bool{false, true} {
-		basic := kept
+	for rank := range opaque + 1 {
+		senior := kept
 		for i, r := range readings {
 			switch {
-			case r.rr == nil || r.extended != extended:
-			case basic.hiddenBy(r.rr.Header()):
+			case r.rr == nil || r.rank != rank:
+			case senior.hiddenBy(r.rr.Header()):
 				readings[i].err = fmt.Errorf("this %s record of %s would hide other records", typeName(r.rr.Header().Rrtype), r.rr.Header().Name)
 			default:
 				readings[i].err = kept.add(r.rr, rdata)

@@ -16,7 +16,7 @@ type Registry interface {
 // An Archive is a Registry that also has the names' histories. It is a *client.Client.
 type Archive interface {
 	Registry
-	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
+	Historian
 }
 
 // A Reader follows $INCLUDE lines, by fresh lookups. It is safe for concurrent use.
@@ -26,7 +26,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader that remembers nothing yet.
-func NewReader(archive Archive) *Reader { return &Reader{NewHistories(archive.Versions), archive} }
+func NewReader(archive Archive) *Reader { return &Reader{NewHistories(archive), archive} }
 
 // An Inclusion is what an $INCLUDE line leads to.
 type Inclusion struct {
@@ -43,6 +43,14 @@ func (i *Inclusion) Data() []byte {
 	return i.Record.Data
 }
 
+// WhyInert explains a line that is not in force.
+func (i *Inclusion) WhyInert() string {
+	if i.Record == nil || i.Record.Version < i.Since {
+		return fmt.Sprintf("%q does nothing yet, since %s has no version %d, and whoever writes that version will be the manager", i.Include, i.Name, i.Since)
+	}
+	return fmt.Sprintf("%q has lapsed, since %s has been released", i.Include, i.Name)
+}
+
 // Records returns the records that a version of a name serves, with those that it includes by a fresh lookup. If that fails it returns
 // none, since the owner's records alone would deny hosts that exist.
 func (r *Reader) Records(ctx context.Context, of *record.Record) (Records, error) {
@@ -52,6 +60,16 @@ func (r *Reader) Records(ctx context.Context, of *record.Record) (Records, error
 	}
 	records, _ := Merge(of.Name, of.Data, inclusion.Data())
 	return records, nil
+}
+
+// Find makes a fresh lookup of a name, and then Follows its record if it has one.
+func (r *Reader) Find(ctx context.Context, name string) (*client.Result, *Inclusion, error) {
+	found, err := r.archive.Lookup(ctx, name)
+	if err != nil || found.Record == nil {
+		return found, nil, err
+	}
+	inclusion, err := r.Follow(ctx, found.Name, found.Record.Data)
+	return found, inclusion, err
 }
 
 // Follow makes a fresh lookup of what a name's data includes. It returns nil if the data includes nothing.

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -19,9 +20,6 @@ import (
 // maxRdata bounds one record, since 4 KiB of text can stand for 21 KiB. Given a record of over 16 KiB, NSD answers every
 // request for a transfer with empty messages, for ever.
 const maxRdata = 4096
-
-// discoveryOptional is the D bit of an AMTRELAY record, which shares a byte with the type of its relay (RFC 8777).
-const discoveryOptional = 0x80
 
 var (
 	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,15}$`)
@@ -79,9 +77,7 @@ func Normalize(rr dns.RR) error {
 		given := int(h.Rdlength)
 		ok = given == 0 || given == len(Rdata(rr))
 	case *dns.AMTRELAY: // The library takes the D bit for a part of the relay's type, and then leaves the relay out.
-		if rr.GatewayType > discoveryOptional {
-			return errors.New("an AMTRELAY record that names a relay can be served only with a D bit of 0")
-		}
+		ok = rr.GatewayType <= discoveryOptional
 	}
 	switch {
 	case h.Class != dns.ClassINET:
@@ -146,7 +142,11 @@ func throughWire(rr dns.RR) bool {
 			}
 		}
 	}
-	_, mayBeEmpty := rr.(*dns.RFC3597)
+	raw, mayBeEmpty := rr.(*dns.RFC3597)
+	if mayBeEmpty && slices.Contains(Fragile, raw.Hdr.Rrtype) {
+		data, err := hex.DecodeString(raw.Rdata)
+		return err == nil && FromRdata(raw.Hdr, data) != nil
+	}
 	wire := make([]byte, dns.Len(rr)+1)
 	n, err := dns.PackRR(rr, wire, 0, nil, false)
 	if err != nil || rr.Header().Rdlength == 0 && !mayBeEmpty {

@@ -24,6 +24,9 @@ func ServersInOtherNames(name string, data []byte) (hosts []string) {
 
 // CheckServer returns an error if a name's data gives no way to find the address of a name server inside that name.
 func CheckServer(name string, data []byte, host string) error {
+	if _, includes := IncludeOf(name, data); includes {
+		return nil // The address may be among the included records.
+	}
 	records, _ := Parse(name, data)
 	if records.whyUnreachable(host, name+".", records.reachableCuts(name+".")) != "" {
 		return fmt.Errorf("%s gives the name server %s no address", name, host)

@@ -34,6 +34,7 @@ var (
 		"TLSA 0 0 0 00", "TLSA 3 1 1 00", "TLSA 255 255 255 " + strings.Repeat("ab", 1900),
 		"NS x\n DS 0 0 2 " + hex32, "NS x\n DS 1 255 1 " + hex32[:40], "SSHFP 0 2 " + hex32, "SSHFP 255 1 " + hex32[:40],
 		`CAA 128 iodef "a b"`, `CAA 0 issue ""`, `CAA 0 ISSUE ";"`, `CAA 0 1 a`, `CAA 0 in a`, `TYPE257 \# 4 00016161`,
+		`CAA 0 issue "\"\000\255"`, `CAA 0 issue "` + strings.Repeat("x", 1000) + `"`, `URI 1 1 "` + strings.Repeat("x", 1000) + `"`,
 		"DNAME NAME", "DNAME a.\n DNAME b.", "DNAME a.\n NS y.x\ny.x A 1.2.3.4", "DNAME a.\n@ MX 1 y.x\nz NS y.x\ny.x A 1.2.3.4",
 		"SVCB 0 NAME", "SVCB 1 NAME", "SVCB 1 . alpn=h2", "SVCB 1 . mandatory=port,port port=1", "HTTPS 1 . no-default-alpn", "HTTPS 1 . dohpath=x",
 		`NAPTR 1 1 "" "" "" NAME`, `NAPTR 1 1 "!" "\000" "" .`, `NAPTR 1 1 "u" "" "!(!" .`, `URI 1 1 ""`, `URI 1 1 "\000 a"`, `HINFO "" ""`, `SPF ""`,
@@ -149,6 +150,14 @@ func sameRecords(t *testing.T, got, want []dns.RR) {
 		}
 		if len(odd) > 0 {
 			t.Errorf("%d records are %s, such as:\n%s", len(odd), what, strings.Join(odd[:min(len(odd), 10)], "\n"))
+		}
+	}
+	for _, rr := range got { // The library unpacks these values as bytes, and packs them as text with escapes.
+		switch rr := rr.(type) {
+		case *dns.CAA:
+			rr.Value = strings.ReplaceAll(rr.Value, `\`, `\\`)
+		case *dns.URI:
+			rr.Target = strings.ReplaceAll(rr.Target, `\`, `\\`)
 		}
 	}
 	served, written := index(got), index(want)

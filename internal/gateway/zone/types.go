@@ -20,15 +20,15 @@ const typeWALLET, typeCLA = 262, 263 // Both have the form of TXT.
 
 // otherTypes are the registered types that the library cannot parse. Each can be given as bytes (RFC 3597).
 var otherTypes = map[string]uint16{
-	"WKS": 11, "NSAP": 22, "ATMA": 34, "A6": 38, "SINK": 40, "DSYNC": 66, "HHIT": 67, "BRID": 68, "DOA": 259,
-	"WALLET": typeWALLET, "CLA": typeCLA, "IPN": 264,
+	"WKS": typeWKS, "NSAP": typeNSAP, "ATMA": typeATMA, "A6": typeA6, "SINK": typeSINK, "DSYNC": typeDSYNC, "HHIT": typeHHIT, "BRID": typeBRID,
+	"DOA": typeDOA, "WALLET": typeWALLET, "CLA": typeCLA, "IPN": typeIPN,
 }
 
 // nameFields says which words of a record's value are domain names, by its type.
 var nameFields = map[uint16][]int{
 	dns.TypeNS: {0}, dns.TypeCNAME: {0}, dns.TypeDNAME: {0}, dns.TypePTR: {0}, dns.TypeMB: {0}, dns.TypeMG: {0}, dns.TypeMR: {0},
 	dns.TypeMX: {1}, dns.TypeAFSDB: {1}, dns.TypeKX: {1}, dns.TypeRT: {1}, dns.TypeLP: {1}, dns.TypeSVCB: {1}, dns.TypeHTTPS: {1},
-	dns.TypeRP: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypePX: {1, 2}, dns.TypeSRV: {3}, dns.TypeNAPTR: {5},
+	dns.TypeRP: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypePX: {1, 2}, dns.TypeSRV: {3}, dns.TypeNAPTR: {5}, typeDSYNC: {3},
 }
 
 // isMailbox reports whether one of nameFields stands for an e-mail address, and not for a host.
@@ -97,6 +97,14 @@ func scanBasic(text, origin string, ttl uint32) (dns.RR, error) {
 
 // scanRecord reads all of a record but its owner.
 func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
+	if rr := scanOpaque(text, origin, ttl); rr != nil {
+		return rr, nil
+	}
+	return scanExtended(text, origin, ttl)
+}
+
+// scanExtended is scanRecord for what the library can read with some help.
+func scanExtended(text, origin string, ttl uint32) (dns.RR, error) {
 	scan := func(text string) (dns.RR, error) { return scanBasic(text, origin, ttl) }
 	rr, err := scan(withExactSeconds(text))
 	if err == nil {
@@ -142,7 +150,7 @@ func scanRecord(text, origin string, ttl uint32) (dns.RR, error) {
 		generic.Hdr.Rrtype = rrtype
 		return generic, nil
 	}
-	return nil, fmt.Errorf(`a %s record can be given only as bytes: write TYPE%d \# LENGTH HEX (RFC 3597)`, typeName(rrtype), rrtype)
+	return nil, fmt.Errorf("not a valid %s record", typeName(rrtype))
 }
 
 // valueOf returns the text that follows a record's type.
@@ -151,6 +159,9 @@ func valueOf(rr dns.RR) string {
 		if txt, err := scanRecord(fmt.Sprintf(`TXT \# %d %s`, len(generic.Rdata)/2, generic.Rdata), ".", 0); err == nil {
 			rr = txt
 		}
+	}
+	if generic, ok := rr.(*dns.RFC3597); ok && opaqueValue(generic) != "" {
+		return opaqueValue(generic)
 	}
 	if null, ok := rr.(*dns.NULL); ok { // It has no text of its own.
 		return fmt.Sprintf(`\# %d %x`, len(null.Data), null.Data)

@@ -1,0 +1,56 @@
+package authority
+
+import (
+	"encoding/hex"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/pointers"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// The library fails a whole message over some lawful records, and alters others. So it is shown the types in zone.Fragile under numbers
+// whose data it keeps as bytes, as package edns does for the OPT record.
+
+// firstMask is the first of those numbers. They are unassigned, and in the range that no zone can hold (RFC 6895, section 3.1).
+const firstMask = 200
+
+// swapped gives a fragile type its mask, and a mask its type.
+func swapped(rrtype uint16) uint16 {
+	if i := slices.Index(zone.Fragile, rrtype); i >= 0 {
+		return firstMask + uint16(i)
+	} else if i := int(rrtype) - firstMask; i >= 0 && i < len(zone.Fragile) {
+		return zone.Fragile[i]
+	}
+	return rrtype
+}
+
+// maskFragile hides the fragile records in a packet. A second call gives the original back, which is what a TSIG signature covers.
+func maskFragile(packet []byte) { pointers.Retype(packet, swapped) }
+
+// unmaskFragile reads the records that were hidden, and reports whether they are well formed.
+func unmaskFragile(m *dns.Msg) bool {
+	for _, section := range [][]dns.RR{m.Answer, m.Ns, m.Extra} {
+		for i, rr := range section {
+			h := rr.Header()
+			if swapped(h.Rrtype) == h.Rrtype {
+				continue
+			}
+			raw, wasMasked := rr.(*dns.RFC3597)
+			if !wasMasked {
+				return false
+			}
+			if h.Rrtype = swapped(h.Rrtype); h.Rdlength == 0 { // In an update this stands for a whole set.
+				section[i], _, _ = dns.UnpackRRWithHeader(*h, nil, 0)
+				continue
+			}
+			data, _ := hex.DecodeString(raw.Rdata)
+			if rr = zone.FromRdata(*h, data); rr == nil {
+				return false
+			}
+			section[i] = rr
+		}
+	}
+	return true
+}

@@ -1,0 +1,108 @@
+package zone
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+)
+
+var rareRecords = []string{
+	"APL", `APL \# 0`, `NULL \# 0`,
+	`CAA 0 issue "a\"b"`, `CAA 128 iodef "a\\b\000\255"`, `CAA 0 issue "\097"`, `CAA 0 issue "` + strings.Repeat("x", 256) + `"`,
+	`CAA 0 issue "` + strings.Repeat("x;", 700) + `"`, `CAA \# 5 0001615c62`,
+	`URI 1 2 "a\\b"`, `URI 1 2 "` + strings.Repeat("x", 256) + `"`, `URI 1 2 "` + strings.Repeat("x", 1500) + `"`, `URI \# 7 00010001615c62`,
+	"AMTRELAY 10 1 1 203.0.113.15", "AMTRELAY 10 1 2 2001:db8::15", "AMTRELAY 10 1 3 relay", `AMTRELAY \# 6 0a81cb00710f`,
+	`HTTPS \# 23 0001000006001000000000000000000000ffffc0000201`,
+	"WKS 192.0.2.1 6 25 80 1023", "WKS 192.0.2.1 17", "NSAP 0x47.0005.80.005a00.0000.0001.e133.ffffff000161.00",
+	"ATMA +1.800.555", "ATMA 39.246f00e7c9c0312000100100001234567800", "A6 0 2001:db8::1", "A6 61 ::7:1:2:3:4 net", "A6 128 net",
+	"SINK 1 2 3", "SINK 1 2 3 YW Jj", `DOA 0 1 2 "" -`, `DOA 0 1 2 "image/gif" YWJj`,
+}
+
+func rdataOf(data []byte, err error) string {
+	records, problems := Parse("a.ark", data)
+	if err != nil || problems != nil || len(records) != 1 {
+		return fmt.Sprint(records, err, problems)
+	}
+	return fmt.Sprintf("%X", Rdata(records[0]))
+}
+
+// expectRdata checks each way by which a record can get into a name's data.
+func expectRdata(t *testing.T, value, want string) {
+	t.Helper()
+	line := []byte("x 60 IN " + value + "\n")
+	mended, _, mendErr := Mend("a.ark", nil, line)
+	records, _ := Parse("a.ark", line)
+	imported, err := Import("a.ark", line, "a.ark")
+	if err != nil {
+		imported = new(Imported)
+	}
+	for way, got := range map[string]string{
+		"stored": rdataOf(line, nil), "typed": rdataOf(mended, mendErr), "imported": rdataOf(imported.Data, err),
+		"updated": rdataOf(Rewrite("a.ark", nil, records)),
+	} {
+		if got != want {
+			t.Errorf("%.60s, %s, is %.200s, want %.80s", value, way, got, want)
+		}
+	}
+	if rest, err := Remove("a.ark", line, string(line)); err != nil || len(rest) > 0 {
+		t.Errorf("%.60s cannot be removed: %v", value, err)
+	}
+	// A server that cannot read the record serves the alias, and so must this one.
+	if records, _ := Parse("a.ark", append(line, `x CNAME a\032b.example.`...)); len(records.Set("x.a.ark.", dns.TypeCNAME)) != 1 {
+		t.Errorf("%.60s displaces an alias", value)
+	}
+}
+
+func TestRareRecordsHaveTheBytesThatBINDGivesThem(t *testing.T) {
+	for _, value := range rareRecords {
+		checker := exec.Command(dnstest.Need(t, "named-rrchecker"), "-u", "-o", "a.ark.")
+		checker.Stdin = strings.NewReader("IN " + value + "\n")
+		out, err := checker.CombinedOutput()
+		if err != nil {
+			t.Errorf("BIND refuses %.60s: %s", value, out)
+			continue
+		}
+		expectRdata(t, value, strings.Join(strings.Fields(string(out))[4:], ""))
+	}
+}
+
+// Not every release of BIND knows these types, or these names of ports.
+func TestNewTypesAreReadFromTheirText(t *testing.T) {
+	for value, want := range map[string]string{
+		"DSYNC CDS NOTIFY 5359 b.": "003B0114EF016200", "DSYNC CSYNC 1 53 b": "003E010035016201610361726B00",
+		"HHIT YWJj": "616263", "BRID YW Jj": "616263", "IPN 1.2": "0000000100000002", "IPN 258": "0000000000000102",
+		"WKS 192.0.2.1 TCP smtp FTP": "C00002010600000440",
+	} {
+		expectRdata(t, value, want)
+	}
+}
+
+func TestRareRecordsThatAreMalformedAreRefused(t *testing.T) {
+	for _, value := range []string{
+		"NULL", `NULL \# 1`, `CAA 0 is-sue "a\"b"`, `CAA 256 issue "\""`, `CAA 0 issue "a" "b"`, `CAA 0 issue "open`, `CAA \# 3 000961`, `CAA \# 0`,
+		"URI 1 2", "AMTRELAY 1 1 1 ::1", "AMTRELAY 1 2 1 192.0.2.1", `AMTRELAY \# 5 0a81cb0071`, "WKS ::1 6 25", "WKS 192.0.2.1 6 65535",
+		"WKS 192.0.2.1 6 nonsense", "NSAP 47", "NSAP 0x4", "NSAP 0x", "DSYNC CDS 1 53", "DSYNC NONSENSE 1 53 b.", "DSYNC CDS 1 53 a..b",
+		"DSYNC CDS 1 53 " + strings.Repeat("x.", 128), "A6 129 b.", "A6 0 x", "IPN 1.2.3", "IPN", "HHIT", "DOA 0 1 2",
+	} {
+		if records, err := Parse("a.ark", []byte("x "+value)); err == nil || len(records) > 0 {
+			t.Errorf("%s is served as %v", value, records)
+		}
+	}
+}
+
+func FuzzFromRdata(f *testing.F) {
+	f.Add(uint8(0), []byte("\x00\x01a\\b"))
+	f.Add(uint8(2), []byte("\x0a\x83\x01a\x00"))
+	f.Add(uint8(4), []byte("\x00\x01\x00\x00\x06\x00\x10\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\xff\xff\xc0\x00\x02\x01"))
+	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
+		rr := FromRdata(dns.RR_Header{Name: "a.ark.", Rrtype: Fragile[int(kind)%len(Fragile)], Class: dns.ClassINET}, data)
+		if rr != nil && (!strings.EqualFold(string(Rdata(rr)), string(data)) || valueOf(rr) == "") {
+			t.Errorf("%x is read as %v", data, rr)
+		}
+	})
+}

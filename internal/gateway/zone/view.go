@@ -1,0 +1,59 @@
+package zone
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A View is what a name serves, as the commands and the HTTP API show it.
+type View struct {
+	Records []RecordView `json:"records"`
+	Include *IncludeView `json:"include,omitempty"`
+}
+
+// A RecordView is one DNS record. Its value is zone-file text.
+type RecordView struct {
+	Host  string `json:"host"`
+	TTL   uint32 `json:"ttl"`
+	Type  string `json:"type"`
+	Value string `json:"value"`
+}
+
+// An IncludeView is an Inclusion.
+type IncludeView struct {
+	Include
+	Version uint64   `json:"version"` // the included name's newest, or 0
+	InForce bool     `json:"in_force"`
+	LeftOut []string `json:"left_out,omitempty"`
+}
+
+// ViewOf takes a version of a name, and what Follow returns for it.
+func ViewOf(r *record.Record, inclusion *Inclusion) View {
+	view := View{Records: []RecordView{}}
+	records, leftOut := Merge(r.Name, r.Data, inclusion.Data())
+	for _, rr := range records {
+		h := rr.Header()
+		view.Records = append(view.Records, RecordView{h.Name, h.Ttl, typeName(h.Rrtype), valueOf(rr)})
+	}
+	if inclusion == nil {
+		return view
+	}
+	view.Include = &IncludeView{Include: inclusion.Include, InForce: inclusion.InForce}
+	if inclusion.Record != nil {
+		view.Include.Version = inclusion.Record.Version
+	}
+	if leftOut != nil {
+		view.Include.LeftOut = strings.Split(leftOut.Error(), "\n")
+	}
+	return view
+}
+
+// Lines returns the records as lines of a zone file.
+func (v View) Lines() (lines []string) {
+	for _, r := range v.Records {
+		lines = append(lines, fmt.Sprintf("%s %d %s %s", r.Host, r.TTL, r.Type, r.Value))
+	}
+	return lines
+}
