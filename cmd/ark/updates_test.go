@@ -39,7 +39,8 @@ func TestUpdateRecipes(t *testing.T) {
 			}
 			return string(out)
 		}
-		shell("ark keygen; ark claim example; ark add example www A 192.0.2.1")
+		shell("ark keygen; ark claim example")
+		shell(dnstest.Recipe(t, "Giving the server a name of its own") + "ark add example-dns www A 192.0.2.1 --key updates.key")
 		dnstest.Daemon(t, "127.0.0.1:5300", "ark", "dns", "--timeout", "1m")
 		dnstest.Daemon(t, "127.0.0.1:5302", "bash", "-e", "-c", dnstest.Recipe(t, "Taking updates", "ark updates", "exec ark updates"))
 
@@ -53,7 +54,7 @@ func TestUpdateRecipes(t *testing.T) {
 		if err != nil || pair.Leaf.VerifyHostname("www.example.ark") != nil {
 			t.Errorf("lego has no certificate for the name: %v", err)
 		}
-		if history := shell("ark history example"); !strings.Contains(history, "_acme-challenge.www") {
+		if history := shell("ark history example-dns"); !strings.Contains(history, "_acme-challenge.www") {
 			t.Errorf("the challenge was never saved:\n%s", history)
 		}
 		if now := shell("ark lookup example"); strings.Contains(now, "_acme-challenge") {

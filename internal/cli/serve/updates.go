@@ -3,8 +3,10 @@ package serve
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/updates"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
 )
 
 type updatesFlags struct {
@@ -29,8 +32,9 @@ func (a *App) UpdatesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "updates NAME...",
 		Short: "Let nsupdate, ACME clients and other DNS tools edit your names",
-		Long: `Take dynamic updates (RFC 2136), sign them with the owner's key, and answer once they are saved.
-The tools hold only a TSIG secret, which cannot transfer or release a name.
+		Long: `Take dynamic updates (RFC 2136) for NAME, and answer once they are saved. They are written to the name
+that NAME includes (see "ark appoint"), with that name's key. So neither the tools, which hold only a TSIG
+secret, nor this server can transfer or release NAME. NAME's own key is used only if --key names it.
 
 The --tsig file holds secrets as tsig-keygen writes them. Each may change only what the file grants
 it, in lines like these. docs/dns.md has a recipe.
@@ -38,8 +42,8 @@ it, in lines like these. docs/dns.md has a recipe.
   grant web name _acme-challenge.example.ark TXT;
   grant dhcp subdomain lan.example.ark A AAAA;
   grant admin subdomain example.ark ANY;`,
-		Example: "  (umask 077; tsig-keygen web > tsig.conf)\n  echo 'grant web name www.example.ark A AAAA;' >> tsig.conf\n" +
-			"  ark updates example --listen 127.0.0.1:5302 --tsig tsig.conf",
+		Example: setUpManager("example") + "  (umask 077; tsig-keygen web > tsig.conf)\n  echo 'grant web name www.example.ark A AAAA;' >> tsig.conf\n" +
+			"  ark updates example --key updates.key --listen 127.0.0.1:5302 --tsig tsig.conf",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) error { return a.updates(cmd.Context(), f, names) },
 	}
@@ -52,8 +56,18 @@ it, in lines like these. docs/dns.md has a recipe.
 	return shell.Required(cmd, "tsig")
 }
 
+// setUpManager returns the commands that give a name a second one for the server to edit.
+func setUpManager(name string) string {
+	name = strings.TrimSuffix(name, record.Suffix)
+	other := name + "-dns"
+	if record.CheckName(other+record.Suffix) != nil || strings.HasPrefix(name, "xn--") {
+		other = "ANOTHER-NAME"
+	}
+	return fmt.Sprintf("  ark keygen updates.key\n  ark claim %s --key updates.key\n  ark appoint %s %[1]s\n", other, name)
+}
+
 func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err error) {
-	cfg := updates.Config{Timeout: a.Timeout}
+	cfg := updates.Config{Timeout: a.Timeout, AsOwner: len(f.keyFiles) > 0}
 	for _, typed := range names {
 		name, err := a.OwnedName(typed)
 		if err != nil {
@@ -100,7 +114,13 @@ func (a *App) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error
 	})
 	// Neither an outage nor the loss of one name is a reason not to start.
 	s.tasks.Go(func() error {
-		if err := server.Check(s.ctx); err != nil && s.ctx.Err() == nil {
+		err := server.Check(s.ctx)
+		if owned, ok := errors.AsType[*updates.OwnersKeyError](err); ok {
+			return exit.Errorf(exit.Usage, "%w.\nGive the server a name and a key of its own, and run it again with --key updates.key:\n%s"+
+				"Records that the tools change must then be in that name. To run with the owner's key all the same, add --key %s",
+				owned, setUpManager(owned.Name), a.DefaultKey())
+		}
+		if err != nil && s.ctx.Err() == nil {
 			s.log.Warn("some updates would fail now", "err", err)
 		}
 		return nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/zone"
-	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -26,7 +25,7 @@ func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request
 	host := dns.CanonicalName(q.Name)
 	name, isTransfer := zone.Registered(host), q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR
 	switch {
-	case s.names[name] == nil || q.Qclass != dns.ClassINET:
+	case !s.names[name] || q.Qclass != dns.ClassINET:
 		return authority.Refuse(dns.RcodeRefused, "%s is not under this server's names", host)
 	case isTransfer && (signer == nil || host != name+"." || r.OverUDP() && q.Qtype == dns.TypeAXFR):
 		return authority.Refuse(dns.RcodeRefused, "a transfer must be signed, over TCP, and of the zone %s", name)
@@ -36,7 +35,7 @@ func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request
 		return errBusy
 	}
 	defer s.waiting[signer].Release(1)
-	newest, err := s.newest(ctx, name)
+	newest, err := s.find(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -53,18 +52,18 @@ func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request
 	return nil
 }
 
-// zoneOf returns a version of a name as a zone. It makes up what tools expect of one: first an SOA record, whose serial is the version, and
+// zoneOf returns a name as a zone. It makes up what tools expect of one: first an SOA record, whose serial is the edited version, and
 // an NS record if the owner has none.
-func zoneOf(r *record.Record) zone.Records {
-	top := r.Name + "."
+func zoneOf(t target) zone.Records {
+	top := t.own.Name + "."
 	header := func(rrtype uint16) dns.RR_Header {
 		return dns.RR_Header{Name: top, Rrtype: rrtype, Class: dns.ClassINET}
 	}
-	records, _ := zone.Parse(r.Name, r.Data)
+	records := t.records()
 	if len(records.Set(top, dns.TypeNS)) == 0 {
 		records = append(records, &dns.NS{Hdr: header(dns.TypeNS), Ns: ownHost})
 	}
-	soa := &dns.SOA{Hdr: header(dns.TypeSOA), Ns: ownHost, Mbox: "nobody.invalid.", Serial: uint32(r.Version), Refresh: 600, Retry: 300, Expire: 604800}
+	soa := &dns.SOA{Hdr: header(dns.TypeSOA), Ns: ownHost, Mbox: "nobody.invalid.", Serial: uint32(t.edited().Version), Refresh: 600, Retry: 300, Expire: 604800}
 	return append(zone.Records{soa}, records...)
 }
 

@@ -28,14 +28,15 @@ func stamped(data []byte, signer *secret, signed uint64) []byte {
 
 // checkStamps returns an error if an update may have been applied before the server started. The caller has the name's turn.
 func (s *Server) checkStamps(ctx context.Context, u *update, newest *record.Record) (err error) {
-	name := s.names[u.name]
-	if name.stamps == nil {
-		if name.stamps, err = readStamps(ctx, s.cfg.Registry, newest); err != nil {
+	stamps, known := s.stamps.Load(newest.Name)
+	if !known {
+		if stamps, err = readStamps(ctx, s.cfg.Registry, newest); err != nil {
 			return err
 		}
+		s.stamps.Store(newest.Name, stamps)
 	}
-	if u.signed <= name.stamps[u.signer.stampName()] {
-		return fmt.Errorf("%w: the history of %s has an update that this secret signed no earlier", errForgotten, u.name)
+	if u.signed <= stamps.(signingTimes)[u.signer.stampName()] {
+		return fmt.Errorf("%w: the history of %s has an update that this secret signed no earlier", errForgotten, newest.Name)
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package updates lets ordinary DNS tools edit a name. It takes dynamic updates (RFC 2136) that are signed with a shared
-// secret, and writes them to the registry with the owner's keys, which the tools then need not hold. It only ever sets a
-// name's data, so no secret can change an owner or release a name.
+// secret, and writes them to the registry with keys that the tools then need not hold. It edits the name that the served one
+// includes, so that not even the server itself can change the served name's owner, or release it.
 package updates
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -43,6 +44,7 @@ const (
 // A Registry reads and writes names. It is a *client.Client.
 type Registry interface {
 	owner.Registry
+	LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
 }
 
@@ -50,32 +52,32 @@ type Registry interface {
 type Config struct {
 	Registry Registry
 	Names    []string        // canonical
-	Keys     []record.Signer // of their owners
-	Secrets  Secrets
-	Dir      disk.FS       // for what keeps an update from being replayed after a restart
-	Timeout  time.Duration // how long a request may wait for the registry
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	Keys     []record.Signer // of the names that they include
+	// AsOwner lets Keys be the names' own, which spares each a second name. It is off because whoever breaks into the server can then take
+	// the names. Turn it on for a name whose loss would not matter. See journal/managers.md.
+	AsOwner bool
+	Secrets Secrets
+	Dir     disk.FS       // for what keeps an update from being replayed after a restart
+	Timeout time.Duration // how long a request may wait for the registry
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Server is safe for concurrent use.
 type Server struct {
-	cfg      Config
-	replays  *replayGuard
-	early    *earlyUpdates
-	waiting  map[*secret]*semaphore.Weighted // under nil for unsigned queries
-	writer   owner.Writer
-	names    map[string]*servedName
+	cfg     Config
+	replays *replayGuard
+	early   *earlyUpdates
+	waiting map[*secret]*semaphore.Weighted // under nil for unsigned queries
+	writer  owner.Writer
+	reader  *zone.Reader
+	names   map[string]bool
+	// stamps has, for each name that has been edited, the signingTimes that its history had after the start.
+	stamps   sync.Map
 	answered *prometheus.CounterVec
 	clashes  prometheus.Counter
 	// strangers limits what is logged of requests that anyone could have sent.
 	strangers *rate.Limiter
-}
-
-type servedName struct {
-	// stamps are those that the name's history had after the start. They are nil until they have been read, and only the writer that has
-	// the name's turn uses them.
-	stamps signingTimes
 }
 
 // New returns a server that has yet to be run.
@@ -90,9 +92,10 @@ func New(cfg Config) (*Server, error) {
 	}
 	s := &Server{
 		writer: owner.Writer{Registry: cfg.Registry},
+		reader: zone.NewReader(cfg.Registry),
 		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
-		names:   map[string]*servedName{},
+		names:   map[string]bool{},
 		answered: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "ark_updates_total", Help: "Dynamic updates that have been answered, by the code of the reply.",
 		}, []string{"outcome"}),
@@ -104,18 +107,18 @@ func New(cfg Config) (*Server, error) {
 		s.waiting[secret] = semaphore.NewWeighted(maxWaiting)
 	}
 	for _, name := range cfg.Names {
-		s.names[name] = new(servedName)
+		s.names[name] = true
 	}
 	return s, errors.Join(cfg.Metrics.Register(s.answered), cfg.Metrics.Register(s.clashes))
 }
 
-// Check returns nil if each name can be read now, and the server's keys can sign for it.
+// Check returns nil if each name can be read now, and the server's keys can sign for it or for the name that it includes.
 func (s *Server) Check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.cfg.Timeout)
 	defer cancel()
 	var problems []error
 	for _, name := range s.cfg.Names {
-		_, err := s.newest(ctx, name)
+		_, err := s.find(ctx, name)
 		problems = append(problems, err)
 	}
 	return errors.Join(problems...)
@@ -241,7 +244,7 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 	if err != nil {
 		return err
 	}
-	if s.names[u.name] == nil {
+	if !s.names[u.name] {
 		return authority.Refuse(dns.RcodeNotAuth, "%s is not one of this server's names", u.name)
 	}
 	return s.save(ctx, u)
@@ -253,28 +256,37 @@ var errNoChange = errors.New("the update changes nothing")
 // save applies an update to the newest version of its name. If another writer is first, the prerequisites may have ceased to hold, so the
 // update is judged again from the start.
 func (s *Server) save(ctx context.Context, u *update) error {
+	first, err := s.find(ctx, u.name)
+	if err != nil {
+		return err
+	}
 	var clashing []dns.RR
+	edited := first.edited().Name
 	revise := func(from *record.Record) (data []byte, err error) {
+		t, err := s.findAgain(ctx, u.name, from)
+		if err != nil {
+			return nil, err
+		}
 		if err := s.checkStamps(ctx, u, from); err != nil {
 			return nil, err
 		}
-		if data, clashing, err = u.apply(from); err != nil {
+		if data, clashing, err = u.apply(t); err != nil {
 			return nil, err
 		} else if bytes.Equal(data, from.Data) {
 			return nil, errNoChange
 		}
 		return data, s.checkServers(ctx, zone.NewServers(u.name, from.Data, data))
 	}
-	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: u.name, Keys: s.cfg.Keys, Revise: revise, Redo: true}); {
+	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true}); {
 	case errors.Is(err, errNoChange):
 	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
-		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", u.name, err)
+		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", edited, err)
 	case err != nil:
 		return err
 	case result.Status == owner.Lost:
-		return fmt.Errorf("other writers of %s were first every time", u.name)
+		return fmt.Errorf("other writers of %s were first every time", edited)
 	default:
-		s.cfg.Log.Info("saved", "name", u.name, "version", result.Certified.Record.Version, "secret", u.signer.Name)
+		s.cfg.Log.Info("saved", "name", edited, "version", result.Certified.Record.Version, "secret", u.signer.Name)
 	}
 	for _, rr := range clashing {
 		s.clashes.Inc()
@@ -296,18 +308,3 @@ func (s *Server) checkServers(ctx context.Context, hosts []string) error {
 }
 
 var errBusy = errors.New("too many requests are waiting")
-
-// newest returns a name's newest version, if the server's keys can sign the next.
-func (s *Server) newest(ctx context.Context, name string) (*record.Record, error) {
-	found, err := s.cfg.Registry.Lookup(ctx, name)
-	if err != nil {
-		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
-	}
-	if found.Record.Free() {
-		return nil, authority.Refuse(dns.RcodeNotAuth, "%s has no owner", name)
-	}
-	if !found.Record.Owner.CanSign(record.PublicKeys(s.cfg.Keys)) {
-		return nil, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s", name)
-	}
-	return found.Record, nil
-}

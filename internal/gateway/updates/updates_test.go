@@ -23,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
@@ -92,7 +93,10 @@ func (w *world) serve(cfg Config) (addr string, stop func()) {
 	if cfg.Timeout == 0 {
 		cfg.Timeout = patience
 	}
-	cfg.Names, cfg.Keys, cfg.Secrets = []string{"a.ark", "b.ark"}, []record.Signer{w.owner}, must(ParseSecrets(testSecrets))
+	if cfg.Keys == nil {
+		cfg.Keys, cfg.AsOwner = []record.Signer{w.owner}, true
+	}
+	cfg.Names, cfg.Secrets = []string{"a.ark", "b.ark"}, must(ParseSecrets(testSecrets))
 	cfg.Log, cfg.Metrics = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or[prometheus.Registerer](cfg.Metrics, prometheus.NewRegistry())
 	ctx, cancel := context.WithCancel(w.Context())
 	listening, ended := make(chan string), make(chan error, 1)
@@ -590,13 +594,39 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 	}
 }
 
-// The library drops a backslash from a URI that it has unpacked.
-func TestARecordThatWouldBeSavedAlteredIsRefused(t *testing.T) {
+// The library alters these records when it unpacks them, or fails.
+func TestRecordsThatTheLibraryMisreadsAreSavedExactly(t *testing.T) {
 	w := newWorld(t)
 	addr, _ := w.serve(Config{})
-	m := adding("x.a.ark. 5 TXT hi")
-	m.Ns[0] = &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: dns.TypeURI, Class: dns.ClassINET, Ttl: 5}, Rdata: "00010001615c62"}
-	w.expect(dial(t, "udp", addr), signed(m, "all"), "REFUSED")
+	conn := dial(t, "tcp", addr)
+	records := func() (all []dns.RR) {
+		for rrtype, values := range map[uint16][]string{
+			dns.TypeURI:      {"00010001615c62", "00010001" + strings.Repeat("78", 1100)},
+			dns.TypeCAA:      {"0001615c2200", "000161" + strings.Repeat("78", 300)},
+			dns.TypeAMTRELAY: {"0a81cb00710f", "0a83016100"},
+			dns.TypeHTTPS:    {"0001000003000201bb0006001000000000000000000000ffffc0000201"},
+			dns.TypeAPL:      {""},
+			dns.TypeNULL:     {""},
+		} {
+			for _, value := range values {
+				all = append(all, &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: rrtype, Ttl: 5}, Rdata: value})
+			}
+		}
+		return all
+	}
+	m := adding()
+	m.Insert(records())
+	w.expect(conn, signed(m, "all"), "NOERROR")
+	saved := must(zone.Parse("a.ark", w.newest().Data))
+	for _, rr := range records() {
+		if !saved.Has(rr) {
+			t.Errorf("%.100s is not in:\n%s", rr, w.data())
+		}
+	}
+	m = adding()
+	m.Used(records())
+	m.Remove(records())
+	w.expect(dial(t, "tcp", addr), signed(m, "all"), "NOERROR")
 	w.expectData("")
 }
 
@@ -604,14 +634,15 @@ func TestARecordThatWouldBeSavedAlteredIsRefused(t *testing.T) {
 func TestAnUpdateThatCannotBeReadIsAnsweredAsAnUpdateAndLogged(t *testing.T) {
 	w, logged := newWorld(t), make(logLines, 1)
 	addr, _ := w.serve(Config{Log: slog.New(slog.NewTextHandler(logged, nil))})
-	for _, network := range []string{"udp", "tcp"} {
+	for network, rrtype := range map[string]uint16{"udp": dns.TypeAAAA, "tcp": dns.TypeAAAA, "udp4": dns.TypeAMTRELAY} {
 		m, conn := adding(), dial(t, network, addr)
-		m.Insert([]dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: dns.TypeAMTRELAY, Ttl: 5}, Rdata: "0a81cb00710f"}})
+		m.Insert([]dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: rrtype, Ttl: 5}, Rdata: "0a81cb0071"}})
 		must(conn.Write(signed(m, "all")))
-		if reply := must(conn.ReadMsg()); reply.Opcode != dns.OpcodeUpdate || reply.Rcode != dns.RcodeFormatError {
+		var reply dns.Msg
+		if must(0, reply.Unpack(must(conn.ReadMsgHeader(nil)))); reply.Opcode != dns.OpcodeUpdate || reply.Rcode != dns.RcodeFormatError {
 			t.Fatalf("over %s the reply is %v", network, &reply.MsgHdr)
 		}
-		if line := <-logged; !strings.Contains(line, "AMTRELAY") {
+		if line := <-logged; !strings.Contains(line, "cannot be read") {
 			t.Errorf("the log says: %s", line)
 		}
 	}
@@ -658,7 +689,7 @@ func TestAnUpdateIsNotAppliedAgainThoughTheDirectoryIsLostAndTheClockSetBack(t *
 	}
 	setBack := func() *offlineServer {
 		o := startOffline(faultfs.NewMemory())
-		o.server.writer.Registry = w.client
+		o.server.writer.Registry, o.server.cfg.AsOwner = w.client, true
 		o.server.cfg.Registry, o.server.cfg.Keys, o.server.replays.opened = w.client, []record.Signer{w.owner}, 0
 		return o
 	}

@@ -1,0 +1,159 @@
+package updates
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/authority"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// A target is a name that the server serves, as fresh lookups have shown it.
+type target struct {
+	own      *record.Record
+	included *record.Record // nil unless an $INCLUDE line is in force
+	managed  bool           // the server edits included, and not own
+}
+
+// edited returns the record whose text the server changes.
+func (t target) edited() *record.Record {
+	if t.managed {
+		return t.included
+	}
+	return t.own
+}
+
+// recordsWith returns what the name would serve if the edited record had some data, and what would be left out of the included text.
+func (t target) recordsWith(data []byte) (zone.Records, error) {
+	switch {
+	case t.managed:
+		return zone.Merge(t.own.Name, t.own.Data, data)
+	case t.included != nil:
+		return zone.Merge(t.own.Name, data, t.included.Data)
+	}
+	return zone.Merge(t.own.Name, data, nil)
+}
+
+func (t target) records() zone.Records {
+	records, _ := t.recordsWith(t.edited().Data)
+	return records
+}
+
+// written returns the records of the edited text alone, under the served name.
+func (t target) written() zone.Records {
+	records, _ := zone.Parse(t.own.Name, t.edited().Data)
+	return records
+}
+
+// checkServed returns an error unless new data for the edited record makes the name serve the records in want, where it had others. A
+// tool must not hear that an update is saved if the other text keeps it from taking effect.
+func (t target) checkServed(data []byte, had, want zone.Records) error {
+	got, leftOut := t.recordsWith(data)
+	ttl := func(rr dns.RR) uint32 { return min(rr.Header().Ttl, zone.MaxIncludedTTL) }
+	for _, rr := range want {
+		if !slices.ContainsFunc(got, func(served dns.RR) bool { return zone.SameRecord(rr, served) && ttl(rr) == ttl(served) }) {
+			return errors.Join(fmt.Errorf("%v would not be served as it is, since the records in %s itself win", rr, t.own.Name), leftOut)
+		}
+	}
+	for _, rr := range got {
+		// The owner's DS record comes into force with the delegation that it has waited for.
+		if !want.Has(rr) && (rr.Header().Rrtype != dns.TypeDS || had.Has(rr)) {
+			return fmt.Errorf("%v would be served all the same, since this server edits only %s", rr, t.edited().Name)
+		}
+	}
+	return nil
+}
+
+// An OwnersKeyError means that the server's keys could give a name away, and Config.AsOwner is not set.
+type OwnersKeyError struct{ Name string }
+
+func (e *OwnersKeyError) Error() string {
+	return fmt.Sprintf("the key owns %s, so whoever broke into this server could take the name", e.Name)
+}
+
+// find looks a name up, and what it includes. It fails unless the server's keys can sign for one of the two.
+func (s *Server) find(ctx context.Context, name string) (target, error) {
+	found, err := s.cfg.Registry.Lookup(ctx, name)
+	if err != nil {
+		return target{}, fmt.Errorf("%s cannot be read: %w", name, err)
+	}
+	return s.targetOf(ctx, name, found.Record)
+}
+
+// findAgain is find for a writer that has its turn, and the newest record of the name that it means to edit. The owner may have changed
+// the records, or the manager, during the wait.
+func (s *Server) findAgain(ctx context.Context, name string, edited *record.Record) (t target, err error) {
+	if edited.Name == name {
+		t, err = s.targetOf(ctx, name, edited)
+	} else {
+		t, err = s.find(ctx, name)
+	}
+	switch {
+	case err != nil:
+		return t, err
+	case t.edited().Name != edited.Name:
+		return t, fmt.Errorf("%s has just been given another manager", name)
+	case t.managed:
+		t.included = edited
+		return t, s.checkUnshared(ctx, t)
+	}
+	return t, nil
+}
+
+func (s *Server) targetOf(ctx context.Context, name string, own *record.Record) (target, error) {
+	if own.Free() {
+		return target{}, authority.Refuse(dns.RcodeNotAuth, "%s has no owner", name)
+	}
+	t, keys := target{own: own}, record.PublicKeys(s.cfg.Keys)
+	if own.Owner.CanSign(keys) && !s.cfg.AsOwner {
+		return t, errors.Join(&OwnersKeyError{name}, authority.Refuse(dns.RcodeNotAuth, "run the server with a manager's key, or name the owner's with --key"))
+	}
+	inclusion, err := s.reader.Follow(ctx, name, own.Data)
+	if err != nil {
+		return t, err
+	}
+	if inclusion != nil && inclusion.InForce {
+		t.included, t.managed = inclusion.Record, inclusion.Record.Owner.CanSign(keys)
+	}
+	if !t.edited().Owner.CanSign(keys) {
+		return t, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s, or for a name that it includes", name)
+	}
+	return t, nil
+}
+
+// An edit of an included name reaches every name that includes it, so a secret with a grant for one name would change the others. The
+// server therefore notes in the text which name it is edited for, where any other server with the same key sees it too.
+var dedicationLine = regexp.MustCompile(`(?m)^; dynamic updates for (\S+)\r?(?:\n|\z)`)
+
+func dedicated(data []byte, name string) []byte {
+	return append(fmt.Appendf(nil, "; dynamic updates for %s\n", name), dedicationLine.ReplaceAll(data, nil)...)
+}
+
+// checkUnshared refuses to edit an included name that is known to serve a second one.
+func (s *Server) checkUnshared(ctx context.Context, t target) error {
+	others := slices.Clone(s.cfg.Names)
+	if line := dedicationLine.FindSubmatch(t.included.Data); line != nil && string(line[1]) == t.own.Name {
+		return nil
+	} else if line != nil && record.WellSpelt(string(line[1])) {
+		others = append(others, string(line[1]))
+	}
+	others = slices.DeleteFunc(others, func(other string) bool { return other == t.own.Name })
+	records, errs := s.cfg.Registry.LookupAll(ctx, others, 0)
+	for i, r := range records {
+		if errs[i] != nil {
+			return fmt.Errorf("%s cannot be read: %w", others[i], errs[i])
+		} else if r == nil {
+			continue
+		}
+		if include, _ := zone.IncludeOf(r.Name, r.Data); include.Name == t.included.Name {
+			return authority.Refuse(dns.RcodeRefused, "%s includes %s too, and would be changed with %s: appoint another name for one of them", r.Name, include.Name, t.own.Name)
+		}
+	}
+	return nil
+}
