@@ -132,8 +132,11 @@ func explainRecords(err error) error {
 const draftPatience = 5 * time.Second
 
 // checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
-// this one. It does not give such a name away. Only a draft goes on without an answer.
+// this one. It does not give such a name away. Only a draft goes on without an answer. An included name is checked likewise.
 func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
+	if err := a.checkInclude(ctx, f, name, before, data); err != nil {
+		return err
+	}
 	hosts := zone.NewServers(name, before, data)
 	if len(hosts) == 0 {
 		return nil

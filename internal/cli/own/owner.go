@@ -211,7 +211,8 @@ func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 	isBlank := func(text []byte) bool { return len(bytes.TrimSpace(text)) == 0 }
 	hasRecords := func(text []byte) bool {
 		records, _ := zone.Parse(from.Name, text)
-		return len(records) > 0
+		_, includes := zone.IncludeOf(from.Name, text)
+		return len(records) > 0 || includes
 	}
 	hasFile := f.file != "" || f.imported != ""
 	if hasFile {

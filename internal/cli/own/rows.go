@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -158,6 +159,7 @@ func (r *Row) Fingerprint() string { return r.fingerprint }
 
 // Connect gives the rows their registry.
 func (b *Batch) Connect(c *client.Client) {
+	b.others.histories = zone.NewHistories(c)
 	b.client, b.writes = c, b.app.newWriter(c)
 	var once sync.Once
 	b.writes.Notify = func(event owner.Event, name string, version uint64) {
@@ -170,7 +172,8 @@ func (b *Batch) Connect(c *client.Client) {
 // otherNames remembers whether each name that rows refer to has been claimed. A thousand delegations usually share their servers, and
 // that private question costs far more than a lookup.
 type otherNames struct {
-	answers sync.Map // of *func() (bool, error), by name
+	histories *zone.Histories
+	answers   sync.Map // of *func() (bool, error), by name
 }
 
 func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, error) {

@@ -8,6 +8,7 @@ import (
 
 	openrdap "github.com/openrdap/rdap"
 
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -30,7 +31,7 @@ func TestOpenRDAP(t *testing.T) {
 	if _, err := c.Release(t.Context(), released.Record, key); err != nil {
 		t.Fatal(err)
 	}
-	server := httptest.NewServer(New(c))
+	server := httptest.NewServer(New(zone.NewReader(c)))
 	defer server.Close()
 
 	for args, wanted := range map[string][]string{

@@ -1,0 +1,164 @@
+package own
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *App) AppointCommand() *cobra.Command {
+	var f writeFlags
+	cmd := &cobra.Command{
+		Use:   "appoint NAME OTHER",
+		Short: "Let another name's owner manage your records, with no power to take the name",
+		Long: `Serve the records of the name OTHER as if they stood in NAME, by an $INCLUDE line. OTHER's owner is then
+the manager, in place of any earlier one. Your own records win over the manager's, and only your key can
+change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" removes it.` + redoHelp,
+		Example: "  ark appoint example hosting-plan",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.OwnedName(args[0])
+			if err != nil {
+				return err
+			}
+			other, err := a.OwnedName(args[1])
+			if err != nil {
+				return err
+			} else if other == name {
+				return exit.Errorf(exit.Usage, "a name cannot include itself. The manager claims another name, with a key of its own.")
+			}
+			revise := func(from *record.Record) ([]byte, error) { return a.appoint(cmd.Context(), from, other) }
+			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise})
+		},
+	}
+	f.register(cmd)
+	f.base.register(cmd)
+	return cmd
+}
+
+// appoint returns a version's data with a line that includes another name from its newest version on.
+func (a *App) appoint(ctx context.Context, from *record.Record, other string) (data []byte, _ error) {
+	err := a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		included, err := a.lookUpQuietly(ctx, c, other)
+		if err != nil {
+			return exit.Errorf(exit.Unavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", other, err)
+		} else if included.Free() {
+			return exit.Errorf(exit.NoOwner, "nothing was written, since %s has no owner. The manager claims it first.", other)
+		}
+		data = zone.WithInclude(from.Data, zone.Include{Name: other, Since: included.Version})
+		if err := a.checkData(from.Name, from.Data, data); err != nil {
+			return err
+		}
+		shell.PrintField(a.Stderr, "manager", shell.DescribeOwner(&included.Owner))
+		a.warnOfLeftOut(from.Name, nil, data, included.Data)
+		return nil
+	})
+	return data, err
+}
+
+// lookUpQuietly does not give away a name that is free.
+func (a *App) lookUpQuietly(ctx context.Context, c *client.Client, name string) (*record.Record, error) {
+	found, err := (&owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}).Lookup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return found.Record, nil
+}
+
+func (a *App) DismissCommand() *cobra.Command {
+	var f writeFlags
+	cmd := &cobra.Command{
+		Use:   "dismiss NAME",
+		Short: "Stop serving a manager's records",
+		Long: `Remove a name's $INCLUDE line, and leave the rest of its data as it is. The manager cannot delay that.
+Gateways stop serving the manager's records at once, and resolvers forget them within an hour.` + redoHelp,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.OwnedName(args[0])
+			if err != nil {
+				return err
+			}
+			// No flaw in the other lines, and no failure to read the included name, may keep a manager in place.
+			revise := func(from *record.Record) ([]byte, error) {
+				data := zone.WithoutInclude(from.Data)
+				a.warnOfRecords(linesOf(zone.Check(name, data)))
+				return data, nil
+			}
+			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise})
+		},
+	}
+	f.register(cmd)
+	f.base.register(cmd)
+	return cmd
+}
+
+// checkInclude fails if data has a new $INCLUDE line that is not in force. If that names a version which does not exist yet, whoever came
+// to write it would be the manager. A line that the data before has too never stops a write, and nor does a failed lookup stop a draft.
+func (a *App) checkInclude(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
+	include, ok := zone.IncludeOf(name, data)
+	if !ok {
+		return nil
+	}
+	old, _ := zone.IncludeOf(name, before)
+	mayGoOn, patience := old == include || f.propose != "", a.Timeout
+	if mayGoOn {
+		patience = min(patience, draftPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	inclusion := zone.Inclusion{Include: include}
+	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		histories := zone.NewHistories(c)
+		if a.others != nil {
+			histories = a.others.histories
+		}
+		if inclusion.Record, err = a.lookUpQuietly(ctx, c, include.Name); err == nil {
+			inclusion.InForce, err = histories.InForce(ctx, include, inclusion.Record)
+		}
+		return err
+	})
+	switch {
+	case err != nil && mayGoOn:
+		a.Notef("warning: could not check who owns %s, which %s includes", include.Name, name)
+	case err != nil:
+		return exit.Errorf(exit.Unavailable, "nothing was written, since the included name %s cannot be read: %w\nSee \"ark status\", and try again.", include.Name, err)
+	case inclusion.InForce:
+		a.warnOfLeftOut(name, before, data, inclusion.Data())
+	case old == include:
+		a.Notef("warning: %s", inclusion.WhyInert())
+	default:
+		return exit.Errorf(exit.Usage, "nothing was written: %s.\nLeave the line out, and use \"ark appoint\".", inclusion.WhyInert())
+	}
+	return nil
+}
+
+// warnOfLeftOut names the included records that data keeps from being served, and the data before did not.
+func (a *App) warnOfLeftOut(name string, before, data, included []byte) {
+	var known []string
+	if before != nil {
+		_, err := zone.Merge(name, before, included)
+		known = linesOf(err)
+	}
+	_, err := zone.Merge(name, data, included)
+	for _, line := range linesOf(err) {
+		if !slices.Contains(known, line) {
+			a.warnOfRecords([]string{"not served: " + line})
+		}
+	}
+}
+
+func linesOf(err error) []string {
+	if err == nil {
+		return nil
+	}
+	return strings.Split(err.Error(), "\n")
+}

@@ -1,0 +1,51 @@
+package read
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// A servedView is what gateways serve for a name that has an $INCLUDE line.
+type servedView struct {
+	*zone.View
+	Manager *shell.OwnerView `json:"manager,omitempty"`
+	Warning string           `json:"warning,omitempty"`
+}
+
+// viewServed returns nil for a name that includes nothing. If the included name cannot be proven, the view has only a warning: the owner
+// must still be able to read her own record, and a manager could make a history too long to read in time.
+func (a *App) viewServed(ctx context.Context, c *client.Client, result *client.Result) *servedView {
+	if result.Record == nil || !result.Fresh {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
+	inclusion, err := zone.NewReader(c).Follow(ctx, result.Name, result.Record.Data)
+	if err != nil {
+		return &servedView{Warning: "unknown, since " + err.Error()}
+	} else if inclusion == nil {
+		return nil
+	}
+	view := zone.ViewOf(result.Record, inclusion)
+	if !inclusion.InForce {
+		return &servedView{View: &view, Warning: inclusion.WhyInert()}
+	}
+	return &servedView{View: &view, Manager: &shell.OwnerView{Owner: inclusion.Record.Owner}}
+}
+
+func (a *App) printServed(view *servedView) {
+	switch {
+	case view == nil:
+	case view.Manager == nil:
+		a.Field("manager", view.Warning)
+	default:
+		a.Field("manager", fmt.Sprintf("%s\nwho owns %s, at version %d", shell.DescribeOwner(&view.Manager.Owner), view.Include.Name, view.Include.Version))
+		a.Field("served", strings.Join(view.Lines(), "\n"))
+		a.Field("not served", strings.Join(view.Include.LeftOut, "\n"))
+	}
+}

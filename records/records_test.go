@@ -1,0 +1,58 @@
+package records_test
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/records"
+)
+
+func TestALookupHasTheIncludedRecordsUntilTheirNameIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, c, key := t.Context(), inproc.StartSimulated(t, inproc.Options{Shards: 2}).Client(), record.GenerateKey()
+		saved := func(outcome *client.Outcome, err error) *record.Record {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+			return outcome.Certified.Record
+		}
+		reader := records.NewReader(c)
+		expect := func(want string) {
+			t.Helper()
+			if got, err := reader.Lookup(ctx, "Shop"); err != nil || strings.Join(strings.Fields(fmt.Sprint(got)), " ") != want {
+				t.Errorf("got %v, %v; want %s", got, err, want)
+			}
+		}
+		const own = "[shop.ark. 300 IN A 192.0.2.1"
+		plan := saved(c.Claim(ctx, "plan", record.Sole(key.Public()), nil, key))
+		shop := saved(c.Claim(ctx, "shop", record.Sole(key.Public()), []byte("$INCLUDE plan.ark 1\n@ A 192.0.2.1"), key))
+		plan = saved(c.Set(ctx, plan, []byte("www CNAME @\n@ A 192.0.2.66"), key))
+		expect(own + " www.shop.ark. 300 IN CNAME shop.ark.]")
+		if got, err := records.Parse(shop); len(got) != 1 || !errors.Is(err, records.ErrIncludes) {
+			t.Errorf("Parse gives %v, %v", got, err)
+		}
+
+		saved(c.Release(ctx, plan, key))
+		if _, err := reader.Lookup(ctx, "plan"); !errors.Is(err, client.ErrNotClaimed) {
+			t.Errorf("a released name gives %v", err)
+		}
+		thief := record.GenerateKey()
+		saved(c.Claim(ctx, "plan", record.Sole(thief.Public()), []byte("www A 192.0.2.66"), thief))
+		expect(own + "]")
+	})
+}
+
+func TestAVerifierDoesNotDependOnTheDNSLibrary(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", "../client", "../cert", "../record", "../roster", "../seal").CombinedOutput()
+	if err != nil || strings.Contains(string(out), "miekg/dns") || !strings.Contains(string(out), "ark/cert") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
