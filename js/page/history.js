@@ -24,7 +24,7 @@ function change(record, prev) {
  * Returns some of the versions before one that is verified, newest first.
  * @type {(registry: Registry, later: Version, most: number) => Promise<Version[]>}
  */
-function versionsBefore(registry, later, most) {
+export function versionsBefore(registry, later, most) {
   /** @param {{records: {encoded: string}[]}} page */
   async function accept({ records }) {
     const chain = [later];

@@ -6,6 +6,7 @@ import { advise, showUnserved } from './advice.js';
 import { $, button, h, mark, seat, verdict } from './dom.js';
 import { showHistory } from './history.js';
 import { keys } from './keyring.js';
+import { exactText, showManager } from './manager.js';
 import { showData, showOwner } from './record.js';
 import { gateway, signs, unbase64 } from './registry.js';
 import { standing } from './standing.js';
@@ -170,7 +171,7 @@ function facts({ registry, name, tone, found }) {
   const unserved = h('div');
   if (record.data.length > 0) advise(registry, name, new TextDecoder().decode(record.data)).then((advice) => unserved.append(...(advice?.unserved ?? []).slice(0, MOST_UNSERVED).map(showUnserved)));
   const contents = record.owner.keys.length > 0
-    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved]
+    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved, tone === 'good' && showManager(registry, name, exactText(record))]
     : h('p', `Its owner released this name in version ${record.version}.`);
   return h('div.facts', title, contents, h('h3', 'History'), history);
 }

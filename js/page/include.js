@@ -1,0 +1,157 @@
+// The $INCLUDE line, and the rule by which included records are merged with the owner's. This follows internal/gateway/zone, and shares its
+// test cases. It reads only hosts and types, so whether a record's value is valid is not judged here.
+
+const MAX_ENTRIES = 100;
+const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'CNAME', 15: 'MX', 16: 'TXT', 28: 'AAAA', 39: 'DNAME', 43: 'DS', 257: 'CAA' });
+
+/** @typedef {{name: string, since: number}} Include */
+/** @typedef {{words: string[], first: number, end: number}} Entry its first word is '' if it begins with a space, and it has the lines from first up to end */
+/** @typedef {{host: string, type: string, value: string, server?: string}} DNSRecord */
+
+/** @type {(text: string) => string[]} */
+const linesOf = (text) => text.match(/[^\n]*\n|[^\n]+/g) ?? [];
+
+/**
+ * Returns each record or directive, without its comments and parentheses.
+ * @type {(text: string) => Entry[]}
+ */
+function entries(text) {
+  /** @type {Entry[]} */
+  const found = [];
+  let [entry, depth, first] = ['', 0, 0];
+  linesOf(text).forEach((line, i, lines) => {
+    entry += line.replace(/\n$/, '').replace(/"(?:[^"\\]|\\.?)*"?|\\.|;.*|[()\t\r]/gs, (part) => {
+      if (/^["\\]/.test(part) || (part === ')' && depth === 0)) return part;
+      depth += Number(part === '(') - Number(part === ')');
+      return part.startsWith(';') ? '' : ' ';
+    });
+    if (depth > 0) entry += i + 1 < lines.length ? ' ' : '(';
+    if (depth > 0 && i + 1 < lines.length) return;
+    const words = entry.match(/(?:"(?:[^"\\]|\\.?)*"?|\\.?|[^ "\\])+/gs);
+    if (words) found.push({ words: entry.startsWith(' ') ? ['', ...words] : words, first, end: i + 1 });
+    [entry, first] = ['', i + 1];
+  });
+  return found;
+}
+
+/** @type {(entry: Entry) => boolean} */
+const isInclude = ({ words }) => words[0].toUpperCase() === '$INCLUDE';
+
+/**
+ * Returns the line that counts in a name's text, if there is one.
+ * @type {(domain: string, text: string) => Include | null}
+ */
+export function includeOf(domain, text) {
+  for (const { words } of entries(text).slice(0, MAX_ENTRIES).filter(isInclude)) {
+    const [, name, since] = words.slice(1).join(' ').match(/^((?!(?!xn)..--)[a-z0-9](?:[a-z0-9-]{0,61}[a-z0-9])?\.ark) ([1-9]\d*)$/) ?? [];
+    if (name && name !== domain && Number.isSafeInteger(Number(since))) return { name, since: Number(since) };
+  }
+  return null;
+}
+
+/**
+ * Takes out every $INCLUDE line, or a second would come into force.
+ * @type {(text: string) => string}
+ */
+export function withoutInclude(text) {
+  const lines = linesOf(text);
+  for (const { first, end } of entries(text).filter(isInclude)) lines.fill('', first, end);
+  return lines.join('');
+}
+
+/** @type {(text: string, include: Include) => string} */
+export const withInclude = (text, { name, since }) => `$INCLUDE ${name} ${since}\n${withoutInclude(text)}`;
+
+/**
+ * Returns a host whole and in lower case, with one spelling for each escape.
+ * @type {(word: string, origin: string) => string}
+ */
+function absolute(word, origin) {
+  const name = word.replace(/\\(\d{3}|.)/g, (_, escaped) => {
+    const character = escaped.length === 3 ? String.fromCharCode(Number(escaped)) : escaped;
+    return /[\w*-]/.test(character) ? character : `\\${String(character.charCodeAt(0)).padStart(3, '0')}`;
+  }).toLowerCase();
+  return name === '@' ? origin : name.endsWith('.') ? name : `${name}.${origin}`;
+}
+
+/** @type {(host: string, ancestor: string) => boolean} */
+const within = (host, ancestor) => `.${host}`.endsWith(`.${ancestor}`);
+
+/** @type {(record: DNSRecord) => boolean} */
+const isAddress = ({ type }) => type === 'A' || type === 'AAAA';
+
+/**
+ * Leaves out what a DNAME or a delegation hides, and sets apart each DS that has no delegation.
+ * @type {(all: DNSRecord[]) => {kept: DNSRecord[], loneDS: DNSRecord[]}}
+ */
+function visible(all) {
+  /** @type {(records: DNSRecord[], host: string) => string | undefined} */
+  const cutOf = (records, host) => records.filter((r) => r.type === 'NS' && within(host, r.host)).sort((r, s) => r.host.length - s.host.length)[0]?.host;
+  const redirections = all.filter((r) => r.type === 'DNAME' && !cutOf(all, r.host));
+  const rest = all.filter((r) => !redirections.some(({ host }) => host !== r.host && within(r.host, host)));
+  const servers = rest.filter((r) => r.type === 'NS' && cutOf(rest, r.host) === r.host).map((r) => r.server);
+  const loneDS = rest.filter((r) => r.type === 'DS' && !cutOf(rest, r.host));
+  const kept = rest.filter((r) => {
+    const cut = cutOf(rest, r.host);
+    return cut ? (cut === r.host && ['NS', 'DS'].includes(r.type)) || (isAddress(r) && servers.includes(r.host)) : r.type !== 'DS';
+  });
+  return { kept, loneDS };
+}
+
+/** @typedef {{text: string, invalid?: number[]}} Text with the indexes of the lines that are known not to parse */
+
+/** @type {(domain: string, text: Text) => {kept: DNSRecord[], loneDS: DNSRecord[]}} */
+function read(domain, { text, invalid = [] }) {
+  /** @type {DNSRecord[]} */
+  const records = [];
+  let [origin, host] = [`${domain}.`, `${domain}.`];
+  for (const { words: [start, ...rest], first } of entries(text).slice(0, MAX_ENTRIES)) {
+    if (start.toUpperCase() === '$ORIGIN') origin = absolute(rest.join(' '), origin);
+    if (start.startsWith('$')) continue;
+    if (start) host = absolute(start, origin);
+    const at = rest.findIndex((word) => !/^(\d|IN$|CLASS)/i.test(word));
+    if (at < 0 || /(?<!\\)\($/.test(rest[rest.length - 1]) || invalid.includes(first) || !within(host, `${domain}.`)) continue;
+    const type = rest[at].toUpperCase().replace(/^TYPE0*(\d+)$/, (_, number) => NUMBERED[number] ?? `TYPE${number}`);
+    const value = rest.slice(at + 1).join(' ');
+    const clashes = records.some((r) => r.host === host && (r.type === 'CNAME' || type === 'CNAME' || (r.type === type && (type === 'DNAME' || r.value === value))));
+    if (!clashes) records.push({ host, type, value, server: type === 'NS' ? absolute(value, origin) : undefined });
+  }
+  return visible(records);
+}
+
+/**
+ * Says why an included record may not stand beside the owner's, or returns ''.
+ * @type {(owners: DNSRecord[], record: DNSRecord, top: string) => string}
+ */
+function objection(owners, record, top) {
+  const { host, type } = record;
+  /** @type {(name: string) => boolean} */
+  const exists = (name) => owners.some((own) => own.type !== 'DS' && within(own.host, name));
+  const hasAddress = owners.some((own) => own.host === host && isAddress(own));
+  for (const own of owners) {
+    const [sameHost, isAbove] = [own.host === host, within(own.host, host)];
+    if (sameHost && own.type === type) return 'would join the owner’s records';
+    if (sameHost && (own.type === 'CNAME' || type === 'CNAME')) return 'would put a CNAME beside another record';
+    if (isAbove && ((type === 'NS' && !(sameHost && own.type === 'DS')) || (type === 'DNAME' && !sameHost))) return 'would hide the owner’s records';
+    if (own.type === 'NS' && (within(host, own.host) || (own.server === host && isAddress(record) && hasAddress))) return 'would join the owner’s delegation';
+  }
+  let encloser = host;
+  while (encloser !== top && !exists(encloser)) encloser = encloser.slice(encloser.indexOf('.') + 1);
+  return encloser !== host && exists(`*.${encloser}`) ? 'would hide the owner’s wildcard' : '';
+}
+
+/**
+ * Returns the records that a name serves, the owner's first, and the included ones that the owner's keep out.
+ * @type {(domain: string, own: Text, included: Text) => {served: DNSRecord[], leftOut: (DNSRecord & {why: string})[]}}
+ */
+export function mergeRecords(domain, ownText, includedText) {
+  const [own, included] = [read(domain, ownText), read(domain, includedText)];
+  const [owners, offered] = [own, included].map(({ kept, loneDS }) => [...kept, ...loneDS]);
+  const admitted = offered.filter((record) => !objection(owners, record, `${domain}.`));
+  const undelegated = own.loneDS.filter((ds) => !admitted.some(({ host, type }) => host === ds.host && type === 'NS'));
+  /** @type {(record: DNSRecord) => string} */
+  const bypass = ({ host }) => (undelegated.some((ds) => within(host, ds.host)) ? 'would get around the owner’s DS record' : '');
+  const served = visible([...owners, ...admitted.filter((record) => !bypass(record))]).kept;
+  const leftOut = offered.filter((record) => !served.includes(record));
+  return { served, leftOut: leftOut.map((record) => ({ ...record, why: objection(owners, record, `${domain}.`) || bypass(record) || 'is hidden, or lacks its delegation' })) };
+}
