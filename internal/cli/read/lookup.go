@@ -99,7 +99,7 @@ func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupF
 		}
 		a.NoteIfMine(c.Verifier(), result.Record)
 	}
-	return a.reportLookup(c, result)
+	return a.reportLookup(c, result, a.viewServed(ctx, c, result))
 }
 
 func (a *App) lookup(ctx context.Context, c *client.Client, name string, f lookupFlags) (*client.Result, error) {
@@ -155,12 +155,13 @@ func viewLookup(v *cert.Verifier, name string, r *record.Record, vouchers roster
 	return view
 }
 
-func (a *App) reportLookup(c *client.Client, result *client.Result) error {
+func (a *App) reportLookup(c *client.Client, result *client.Result, served *servedView) error {
 	view := struct {
 		lookupView
-		Fresh bool      `json:"fresh"`
-		AsOf  time.Time `json:"as_of,omitzero"`
-	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh, result.AsOf.Round(time.Second)}
+		Fresh  bool        `json:"fresh"`
+		AsOf   time.Time   `json:"as_of,omitzero"`
+		Served *servedView `json:"served,omitempty"`
+	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh, result.AsOf.Round(time.Second), served}
 	a.Report(view, func() {
 		if !view.Fresh {
 			a.Printf("NOT PROVEN FRESH: this was true once, but may have changed since.")
@@ -175,6 +176,7 @@ func (a *App) reportLookup(c *client.Client, result *client.Result) error {
 		} else {
 			a.Printf("%s version %d", view.Name, view.Record.Version)
 			a.PrintRecord(view.Record)
+			a.printServed(served)
 		}
 		if view.Fresh {
 			a.Field("fresh", fmt.Sprintf("say %d operators: %s", len(view.Vouchers), strings.Join(view.Vouchers, ", ")))

@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/rdap"
 	"github.com/ark-registry/ark/internal/gateway/web"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/server/relay"
@@ -33,6 +34,7 @@ const patience, writePatience = 5 * time.Second, front.WriteLife
 type api struct {
 	client                    *client.Client
 	seat                      *relay.Seat // nil unless the mirror is certified
+	reader                    *zone.Reader
 	histories, forwards       *queue
 	handshakes                [roster.MaxSeats]admit.Budget // for forwarded claims
 	status, evidence, mirrors sharedAnswer
@@ -46,8 +48,10 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	for seat := range a.handshakes {
 		a.handshakes[seat] = admit.NewBudget(forwardsPerSecond)
 	}
+	a.reader = zone.NewReader(billedArchive{parsedLookups{c}, a})
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
+	endpoints.Handle("/v1/names/{name}/records", only(http.MethodGet, endpoint(a.records)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
@@ -68,7 +72,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/", endpoint(func(*http.Request) (any, error) {
 		return nil, problem{http.StatusNotFound, "see /v1/openapi.yaml"}
 	}))
-	endpoints.Handle("/rdap/", rdap.New(parsedLookups{c}))
+	endpoints.Handle("/rdap/", rdap.New(a.reader))
 
 	mux, public := http.NewServeMux(), publicAPI(endpoints)
 	mux.Handle("/v1/", public)

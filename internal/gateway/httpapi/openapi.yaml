@@ -76,6 +76,52 @@ paths:
                   records: { $ref: "#/components/schemas/Records" }
                   older: { $ref: "#/components/schemas/Older" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/names/{name}/records:
+    get:
+      operationId: records
+      summary: The DNS records that a name serves, with those that it includes
+      description: |
+        The name, and the one in its `$INCLUDE` line, are looked up fresh and merged as a DNS gateway does it. The status is 404
+        if the name has no owner, and 503 if either cannot be proven.
+
+        This answer carries no proof. To check it, look both names up, and read the included one's history back to `since`.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The records.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, version, records]
+                properties:
+                  name: { type: string }
+                  version: { type: integer, format: int64 }
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [host, ttl, type, value]
+                      properties:
+                        host: { type: string, description: "Absolute, and in lower case." }
+                        ttl: { type: integer }
+                        type: { type: string }
+                        value: { type: string, description: As in a zone file. }
+                  include:
+                    type: object
+                    description: The name's `$INCLUDE` line, if it has one.
+                    additionalProperties: false
+                    required: [name, since, version, in_force]
+                    properties:
+                      name: { type: string }
+                      since: { type: integer, format: int64, description: The version in the line. }
+                      version: { type: integer, format: int64, description: "The included name's newest, or 0." }
+                      in_force: { type: boolean, description: "The included name has that version, and has not been released since." }
+                      left_out: { type: array, items: { type: string }, description: Why some of the included text is not served. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{key}/names:
     get:
       operationId: namesOfKey
