@@ -1,11 +1,21 @@
 package disk
 
-import "math"
+import (
+	"io"
+	"math"
+)
 
-// Mapped takes over a file that will not change again, and returns one whose small reads need no system call, where that can be done.
-// A read that fails still gives an error. Close must not be called during a read.
-func Mapped(f File) File {
-	if m, ok := f.(interface{ Mapped() File }); ok {
+// A Reader is a file that can only be read.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
+	Size() int64
+}
+
+// Mapped takes over a file that will not change again, and maps it into memory where that can be done. It then needs no system call for
+// a read, and does not count against the limit of open files. A read that fails still gives an error. Close must not be called during a read.
+func Mapped(f File) Reader {
+	if m, ok := f.(interface{ Mapped() Reader }); ok {
 		return m.Mapped()
 	}
 	return f

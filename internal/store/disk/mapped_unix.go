@@ -3,55 +3,78 @@
 package disk
 
 import (
-	"errors"
+	"bytes"
 	"math"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxMappedRead is the most that is read through a mapping. A longer read is worth a system call, which lets the system read ahead.
-const maxMappedRead = 4096
+const (
+	// longRead is the length from which a read is taken to be one of a pass through the whole file.
+	longRead = 4096
+	// releaseEvery is how many bytes of such a pass may count as the process's own memory. They stay in the system's cache.
+	releaseEvery = 512 << 10
+)
 
-type mappedFile struct {
-	*file
-	data    []byte
-	cleanup runtime.Cleanup
+// A mapping has a file twice: for short reads, and for long ones, ahead of which the system reads.
+type mapping struct {
+	short, long []byte
+	passed      atomic.Int64
+	cleanup     runtime.Cleanup
 }
 
-func (f *file) Mapped() File {
-	data, err := unix.Mmap(int(f.Fd()), 0, int(f.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return f
+func (f *file) Mapped() Reader {
+	var views [2][]byte
+	for i := range views {
+		var err error
+		if views[i], err = unix.Mmap(int(f.Fd()), 0, int(f.Size()), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+			unmap(views)
+			return f
+		}
 	}
-	_ = unix.Madvise(data, unix.MADV_RANDOM) // It is only advice.
-	m := &mappedFile{file: f, data: data}
-	m.cleanup = runtime.AddCleanup(m, func(data []byte) { _ = unix.Munmap(data) }, data)
+	f.Close()                                    // It will not be written.
+	_ = unix.Madvise(views[0], unix.MADV_RANDOM) // It is only advice.
+	m := &mapping{short: views[0], long: views[1]}
+	m.cleanup = runtime.AddCleanup(m, unmap, views)
 	return m
 }
 
-func (m *mappedFile) ReadAt(p []byte, off int64) (int, error) {
-	if len(p) <= maxMappedRead && off >= 0 && off+int64(len(p)) <= int64(len(m.data)) && m.copy(p, off) {
-		return len(p), nil
+func unmap(views [2][]byte) {
+	for _, view := range views {
+		_ = unix.Munmap(view) // It fails only for what is not mapped.
 	}
-	return m.file.ReadAt(p, off)
 }
 
-// copy reports whether it has filled p. The system signals a bad sector, or a file that has been cut short, as a fault of memory, which
-// would otherwise end the process.
-func (m *mappedFile) copy(p []byte, off int64) (ok bool) {
+func (m *mapping) Size() int64 { return int64(len(m.short)) }
+
+func (m *mapping) ReadAt(p []byte, off int64) (n int, err error) {
+	// The system signals a bad sector, or a file that has been cut short, as a fault of memory, which would otherwise end the process.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { ok = recover() == nil }()
-	copy(p, m.data[off:])
-	return true
+	defer func() {
+		if recover() != nil {
+			n, err = 0, unix.EIO
+		}
+		runtime.KeepAlive(m)
+	}()
+	if len(p) < longRead {
+		return bytes.NewReader(m.short).ReadAt(p, off)
+	}
+	n, err = bytes.NewReader(m.long).ReadAt(p, off)
+	if m.passed.Add(int64(n)) >= releaseEvery {
+		m.passed.Store(0)
+		_ = unix.Madvise(m.long, unix.MADV_DONTNEED)
+	}
+	return n, err
 }
 
-func (m *mappedFile) Close() (err error) {
-	if m.cleanup.Stop(); m.data != nil {
-		err, m.data = unix.Munmap(m.data), nil
-	}
-	return errors.Join(err, m.file.Close())
+func (m *mapping) Close() error {
+	m.cleanup.Stop()
+	unmap([2][]byte{m.short, m.long})
+	m.short, m.long = nil, nil
+	return nil
 }
 
 // Room is for the function of that name.

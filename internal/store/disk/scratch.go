@@ -56,6 +56,9 @@ func (s *scratch) Open(name string) (_ File, err error) {
 
 func (s *scratch) List() ([]string, error) { return slices.Sorted(maps.Keys(s.files)), nil }
 
+// Room says that there is none, so that no memory goes to files that the ledger can do without.
+func (s *scratch) Room() int64 { return 0 }
+
 func (s *scratch) Rename(from, to string) error {
 	file := s.files[from]
 	if err := s.Remove(from); err != nil {

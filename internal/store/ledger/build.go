@@ -121,7 +121,8 @@ func (l *Ledger) dropAhead() {
 func (l *Ledger) install(b *builder, k *cert.CertifiedCheckpoint) {
 	defer l.tree.Close()
 	l.exclusively(func() {
-		if l.tree, l.inherited, l.misled = b.tree, b.inherited, false; k != nil {
+		l.tree, l.inherited, l.misled = b.tree, b.inherited, false
+		if k != nil {
 			l.publish(k)
 		}
 	})

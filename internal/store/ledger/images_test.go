@@ -42,7 +42,8 @@ func newImaged(t *testing.T) *imaged {
 	m := &imaged{Registry: ledgertest.New(t, 1), t: t, disk: faultfs.NewMemory()}
 	l := m.open(m.disk)
 	for i := range 10 {
-		if m.grow(l, 40); i == 5 {
+		m.grow(l, 40)
+		if i == 5 {
 			m.early = m.disk.Clone()
 		}
 		tend(l)
@@ -172,7 +173,8 @@ func TestNoFalseImageIsBelievedAtAStart(t *testing.T) {
 	for what, image := range images {
 		for use, right := range uses {
 			fs := m.disk.Clone()
-			if fs.Put(file, image); !right(m.open(fs)) {
+			fs.Put(file, image)
+			if !right(m.open(fs)) {
 				t.Errorf("%s: %s is wrong", what, use)
 			}
 		}
@@ -185,7 +187,8 @@ func TestNoFalseImageIsBelievedAtAStart(t *testing.T) {
 			t.Fatalf("byte %d was not noticed", offset)
 		}
 		if offset%32 == 0 {
-			if tend(l); m.open(fs).PagesSkipped() == 0 {
+			tend(l)
+			if m.open(fs).PagesSkipped() == 0 {
 				t.Fatalf("after byte %d, the image was not written again", offset)
 			}
 		}
@@ -216,7 +219,8 @@ func TestRotUnderARunningLedgerGivesNoWrongAnswer(t *testing.T) {
 		for _, offset := range []int64{0, 31, 32, 64, 72} {
 			fs := m.disk.Clone()
 			l := m.open(fs)
-			if fs.Flip(file, entry+offset); !right(l) {
+			fs.Flip(file, entry+offset)
+			if !right(l) {
 				t.Errorf("%s is wrong after byte %d has changed", use, offset)
 			}
 		}
@@ -355,9 +359,11 @@ func TestImagesSurviveAFailureAKillOrAPowerCutAtEachStep(t *testing.T) {
 				for _, how := range []faultfs.Failure{faultfs.Lost, faultfs.Kept} {
 					fs := c.from.Clone()
 					l := open(fs)
-					if fs.FailStep(step+1, how); c.work(l, fs) == nil {
+					fs.FailStep(step+1, how)
+					if c.work(l, fs) == nil {
 						finishes(l)
-						if fs.Crash(nil); open(fs.Clone()).Checkpoint().Number != k.Number {
+						fs.Crash(nil)
+						if open(fs.Clone()).Checkpoint().Number != k.Number {
 							t.Fatalf("step %d: a stored checkpoint is lost", step)
 						}
 					}
@@ -382,15 +388,29 @@ func TestALedgerDoesWithoutImagesThatDoNotFit(t *testing.T) {
 	for fs, memory := range map[disk.FS]*faultfs.Memory{full: full, cramped{m.disk}: m.disk} {
 		l := m.open(fs)
 		tend(l)
-		if m.wantAll(l); !maps.Equal(before, memory.Contents()) {
+		m.wantAll(l)
+		if !maps.Equal(before, memory.Contents()) {
 			t.Error("the disk has changed")
 		}
 	}
 	l := m.open(full)
 	full.SetCapacity(0)
 	m.grow(l, 20)
-	if tend(l); m.open(full).PagesSkipped() == 0 {
+	tend(l)
+	if m.open(full).PagesSkipped() == 0 {
 		t.Error("no images were written once there was room")
+	}
+}
+
+// A rescue opens strangers' copies in this way. Images are written side by side, which such a view does not allow.
+func TestNoImageIsWrittenToAScratchView(t *testing.T) {
+	m := newImaged(t)
+	file := imageOf(m.newest[0])
+	m.disk.Put(file, forged(m.disk.Contents()[file], m.newest[0], func(e []byte) { e[32]++ }))
+	view := sure(disk.Scratch(m.disk))
+	m.wantAll(m.open(view))
+	if slices.ContainsFunc(sure(view.List()), tree.IsImage) {
+		t.Error("the view has images")
 	}
 }
 
@@ -431,12 +451,14 @@ func TestCheckpointsAndLookupsGoOnWhileAnImageIsWritten(t *testing.T) {
 	fs, interruptions := &watched{Memory: m.disk}, 0
 	l := m.open(fs)
 	fs.renaming = func() {
-		if interruptions++; interruptions <= 5 {
+		interruptions++
+		if interruptions <= 5 {
 			wantState(t, m.Registry, l, m.grow(l, 30), m.newest)
 		}
 	}
 	m.grow(l, 30)
-	if tend(l); interruptions < 5 {
+	tend(l)
+	if interruptions < 5 {
 		t.Fatalf("%d images were written", interruptions)
 	}
 	wantState(t, m.Registry, l, l.Checkpoint(), m.newest)
@@ -471,7 +493,8 @@ func TestACatchUpIsIndexedAsItComesAndThroughAPowerCut(t *testing.T) {
 	l := m.open(fs)
 	for page := range k.Pages {
 		m.fetch(l, page, 1)
-		if tend(l); page == 7 {
+		tend(l)
+		if page == 7 {
 			m.Must(sure(fs.Open(pagesFile)).Sync())
 			fs.Crash(nil)
 			l = m.open(fs)
@@ -517,7 +540,8 @@ func TestAnImportLeavesImagesUnlessItIsAbandoned(t *testing.T) {
 	g.Must(im.Add(records...))
 	sure(im.Finish())
 	l := sure(ledger.OpenSmall(fs, g.Verifier, unsaved))
-	if wantState(t, g, l, l.Checkpoint(), records); l.PagesSkipped() == 0 {
+	wantState(t, g, l, l.Checkpoint(), records)
+	if l.PagesSkipped() == 0 {
 		t.Error("the start read every page")
 	}
 }

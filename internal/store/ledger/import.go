@@ -83,7 +83,8 @@ func (im *Import) Has(name record.NameHash) bool {
 
 func (im *Import) flush() error {
 	pages := im.binder.pages
-	if im.binder.pages = nil; len(pages) == 0 {
+	im.binder.pages = nil
+	if len(pages) == 0 {
 		return nil
 	}
 	if err := im.log.append(pages); err != nil {

@@ -151,10 +151,12 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 	var built *builder
 	if whole {
 		var err error
-		if built, err = l.build(k.Pages, k); err != nil && !errors.Is(err, ErrCorrupt) {
+		built, err = l.build(k.Pages, k)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		if whole = err == nil; l.tended || built.first == 0 {
+		whole = err == nil
+		if l.tended || built.first == 0 {
 			good, l.unchecked = built.at.Pages, built.first
 		}
 	}

@@ -39,7 +39,8 @@ func (l *Ledger) find(name record.NameHash) (e tree.Entry, err error) {
 func (l *Ledger) Record(name record.NameHash) (r *record.Record, err error) {
 	err = l.healing(func() (err error) {
 		var at place
-		if r, at, err = l.record(name); errors.Is(err, ErrCorrupt) && at != 0 && l.awaitRepair(at) {
+		r, at, err = l.record(name)
+		if errors.Is(err, ErrCorrupt) && at != 0 && l.awaitRepair(at) {
 			r, _, err = l.record(name)
 		}
 		return err
@@ -87,7 +88,8 @@ func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []ce
 	}, func(now *state) (err error) {
 		for i := 0; i < len(items) && err == nil; i++ {
 			if end := &ends[i]; end.Place != 0 {
-				if items[i].Path.End = &end.Leaf; end.Slot.Name == names[i] {
+				items[i].Path.End = &end.Leaf
+				if end.Slot.Name == names[i] {
 					items[i].Record, err = l.read(now, end)
 				}
 			}
@@ -130,10 +132,12 @@ func (l *Ledger) answer(look func() error, read func(*state) error) (*cert.Certi
 	err := l.healing(func() error {
 		l.proving.RLock()
 		err := ErrNotReady
-		if now = l.current.Load(); !l.rebuilding {
+		now = l.current.Load()
+		if !l.rebuilding {
 			err = look()
 		}
-		if l.proving.RUnlock(); err != nil || read == nil {
+		l.proving.RUnlock()
+		if err != nil || read == nil {
 			return err
 		}
 		return read(now)
@@ -159,7 +163,8 @@ func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record,
 	}
 	err := l.healing(func() error {
 		start, err := l.nearest(from)
-		if history = nil; err != nil || from.Version == 0 || start.Slot.Version < from.Version {
+		history = nil
+		if err != nil || from.Version == 0 || start.Slot.Version < from.Version {
 			return err
 		}
 		for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {

@@ -31,12 +31,17 @@ var (
 	sizeSeconds = flag.Int("seconds", 60, "how long BenchmarkSizeRush lasts")
 )
 
+// sized gives all these benchmarks one name, and so one registry.
+type sized struct{ *testing.B }
+
+func (sized) Name() string { return "size" }
+
 func sizedDir(b *testing.B) (*ledgertest.Registry, *disk.Dir) {
 	if *sizeDir == "" {
 		b.Skip("it needs -dir")
 	}
 	headroom.Tune()
-	return ledgertest.New(b, 1), sure(disk.OpenDir(*sizeDir))
+	return ledgertest.New(sized{b}, 1), sure(disk.OpenDir(*sizeDir))
 }
 
 // own returns a figure from one of this process's files in /proc.

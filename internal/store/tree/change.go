@@ -40,7 +40,8 @@ func (t *Tree) Prepare(entries []Entry) (*Change, error) {
 	c := &Change{versions: len(entries)}
 	var versions [parts]int32
 	for i := range entries {
-		if versions[entries[i].Slot.Name[0]]++; entries[i].Slot.Version%milestoneEvery == 0 {
+		versions[entries[i].Slot.Name[0]]++
+		if entries[i].Slot.Version%milestoneEvery == 0 {
 			c.milestones = append(c.milestones, entries[i])
 		}
 	}

@@ -51,7 +51,8 @@ func (t *Tree) Fits(d *Draft) bool { return t.parts[d.part].image == d.old }
 
 // Write replaces the part's file, all or nothing. Meanwhile the tree may be read, and changes may be applied to it.
 func (d *Draft) Write() {
-	if d.err = d.old.check(); d.err != nil {
+	d.err = d.old.check()
+	if d.err != nil {
 		return
 	}
 	names := d.old.len() + len(d.later)
@@ -67,7 +68,8 @@ func (d *Draft) Write() {
 	if d.err = disk.Replace(d.config.FS, imageName(d.part), func(w io.Writer) error { return d.encode(w, &x) }); d.err != nil {
 		return
 	}
-	if d.spare, d.err = openImage(d.config.FS, d.part); d.err == nil {
+	d.spare, d.err = openImage(d.config.FS, d.part)
+	if d.err == nil {
 		x.finish()
 		d.spare.trailer, d.spare.index, d.spare.milestones = d.trailer, x, d.milestones
 	}
@@ -79,7 +81,8 @@ func (d *Draft) encode(file io.Writer, x *index) error {
 	defer readers.Put(with)
 	var err error
 	write := func(data []byte) {
-		if sum.Write(data); err == nil {
+		sum.Write(data)
+		if err == nil {
 			_, err = file.Write(data)
 		}
 	}
@@ -87,7 +90,8 @@ func (d *Draft) encode(file io.Writer, x *index) error {
 	indexed := len(out) // how much of out the index has, or does not need
 	add := func(e *packed) {
 		d.Names++
-		if out = append(out, e[:]...); len(out)-indexed == chunkBlocks*blockSize {
+		out = append(out, e[:]...)
+		if len(out)-indexed == chunkBlocks*blockSize {
 			x.add(out[indexed:])
 			write(out)
 			out, indexed = out[:0], 0
@@ -103,7 +107,8 @@ func (d *Draft) encode(file io.Writer, x *index) error {
 		for raw := range slices.Chunk(entries, entrySize) {
 			old, order := (*packed)(raw), 1
 			for ; len(later) > 0 && order != 0; later = later[1:] {
-				if order = compare(&later[0].Slot.Name, old.name()); order > 0 {
+				order = compare(&later[0].Slot.Name, old.name())
+				if order > 0 {
 					break
 				}
 				next.set(&later[0])
@@ -139,7 +144,8 @@ func (t *Tree) Adopt(d *Draft, exclusively func(func())) error {
 		if t.resting < t.versions {
 			t.config.Log.Warn("an image of the tree of names could not be written, so its names stay in memory", "err", d.err)
 		}
-		if t.resting = t.versions + t.allowance()/8; d.old != nil && d.old.damaged.Load() && errors.Is(d.err, ErrDamaged) {
+		t.resting = t.versions + t.allowance()/8
+		if d.old != nil && d.old.damaged.Load() && errors.Is(d.err, ErrDamaged) {
 			return d.err
 		}
 		return nil

@@ -42,7 +42,7 @@ type Mark struct {
 // milestones by slot, a trailer, and the CRC-32C of all those.
 type image struct {
 	part int
-	file disk.File
+	file disk.Reader
 	trailer
 	index      // empty until the image has been checked
 	milestones []Entry
@@ -120,7 +120,7 @@ func openImage(fs disk.FS, part int) (*image, error) {
 		return nil, err
 	}
 	im := &image{part: part, file: disk.Mapped(file)}
-	size := file.Size()
+	size := im.file.Size()
 	err = binary.Read(io.NewSectionReader(im.file, max(0, size-trailerSize), trailerSize), binary.LittleEndian, &im.trailer)
 	if err == nil && size != int64(len(imageLine))+(int64(im.Names)+int64(im.Milestones))*entrySize+trailerSize {
 		err = errors.New("it has the wrong size")
@@ -155,7 +155,8 @@ func (im *image) readWhole() error {
 	file := io.TeeReader(io.NewSectionReader(im.file, 0, im.file.Size()), sum)
 	var err error
 	next := func(size int) []byte {
-		if with.raw = slices.Grow(with.raw[:0], size)[:size]; err == nil {
+		with.raw = slices.Grow(with.raw[:0], size)[:size]
+		if err == nil {
 			_, err = io.ReadFull(file, with.raw)
 		}
 		return with.raw

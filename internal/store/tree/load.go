@@ -18,7 +18,8 @@ func (t *Tree) Load(entries ...Entry) {
 			p.savedAt = t.versions + uint64(saved)
 		}
 	}
-	if t.versions += uint64(len(entries)); len(entries) < manyEntries {
+	t.versions += uint64(len(entries))
+	if len(entries) < manyEntries {
 		t.load(len(entries), func(i int) *Entry { return &entries[i] })
 		return
 	}
@@ -44,7 +45,8 @@ func (t *Tree) load(n int, entry func(i int) *Entry) {
 
 // load stores e, and clears the hashes above it. It reads no image, so it splits a bucket only if the later entries alone are too many.
 func (p *part) load(e *Entry) {
-	if p.unsaved++; e.Slot.Version%milestoneEvery == 0 {
+	p.unsaved++
+	if e.Slot.Version%milestoneEvery == 0 {
 		p.mark(e)
 	}
 	name, at, depth := &e.Slot.Name, &p.root, partBits
@@ -85,7 +87,8 @@ func (p *part) rehash(b branch) error {
 	h := rehasher{part: p, with: readers.Get().(*reader), most: p.bucketSize()}
 	defer readers.Put(h.with)
 	p.root, p.hash = h.refresh(p.root, p.hash, b)
-	if p.names = h.counted; p.image == nil {
+	p.names = h.counted
+	if p.image == nil {
 		p.names = uint64(p.leaves.len)
 	}
 	return h.err
@@ -116,7 +119,8 @@ func (h *rehasher) refresh(r ref, hash record.Digest, b branch) (ref, record.Dig
 		return r, merkle.Parent(&h.below(r)[0], &h.below(r)[1])
 	}
 	var entries []Entry
-	if entries, h.err = h.bucket(h.with, r, &b); h.err != nil {
+	entries, h.err = h.bucket(h.with, r, &b)
+	if h.err != nil {
 		return r, hash
 	}
 	h.counted, h.steps = h.counted+uint64(len(entries)), h.steps[:0]

@@ -63,7 +63,8 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 
 // bucket returns all the entries of a bucket. They are good until the reader is next used.
 func (p *part) bucket(with *reader, r ref, b *branch) ([]Entry, error) {
-	if with.later = p.later(with.later[:0], r); p.image == nil {
+	with.later = p.later(with.later[:0], r)
+	if p.image == nil {
 		return with.later, nil
 	}
 	if err := p.image.under(with, b); err != nil || len(with.later) == 0 {
