@@ -365,6 +365,11 @@ func (r *referee) inspectLedger(m *machine) {
 	if r.followForgery(m); k == nil || m.onForgery || k.Number == m.checkpoint {
 		return
 	}
+	if k.Number == m.checkpoint+1 && m.checkpoint > 0 && k.Listed != cert.ListDigest(nil) {
+		if time, err := m.ledger.PageTime(k.Pages - 1); err == nil && time != k.Time {
+			r.violate("%v has the time %d in the pages of checkpoint %d, which states %d", m, time, k.Number, k.Time)
+		}
+	}
 	m.checkpoint, m.questioned = k.Number, false
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
 	r.learnState(m, k)

@@ -55,8 +55,10 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 		logBytes = 100_000
 		// versionBytes is what a saved write adds to the ledger, and rushLength for how long the disk must have room for them.
 		versionBytes, rushLength = 450, 10 * time.Minute
-		// A process holds the tree of names in memory, and workingMemory besides.
-		nameMemory, workingMemory = 150, 2 << 30
+		// imageBytes is what a saved write makes the ledger write again, in the images of its tree.
+		imageBytes = 720
+		// A process holds 20 bytes for each name, and workingMemory besides. In a rush the system must also cache the images, with 80.
+		nameMemory, workingMemory = 100, 2 << 30
 	)
 	seats, core := float64(r.Size()), limits.Default()
 	ownLanes := float64(r.Rules.ClaimBytes) + float64(r.Rules.UpdateBytes)
@@ -69,7 +71,7 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 		OtherWork: otherWork,
 
 		Fsync:     core.BatchEvery,
-		DiskBytes: claimBytes + updateBytes + writes*versionBytes,
+		DiskBytes: claimBytes + updateBytes + writes*(versionBytes+imageBytes),
 		// A damaged ledger is copied aside before it is fetched again.
 		FreeDisk: stored.Bytes + uint64(writes*versionBytes*rushLength.Seconds()),
 		Memory:   workingMemory + nameMemory*stored.Names,
