@@ -25,7 +25,7 @@ func (v volatileFS) Open(name string) (disk.File, error) {
 func (v volatileFS) Room() int64 { return disk.Room(v.FS) }
 
 // Mapped is for disk.Mapped. A file that will not change again has nothing to lose.
-func (f *volatileFile) Mapped() disk.File { return disk.Mapped(f.File) }
+func (f *volatileFile) Mapped() disk.Reader { return disk.Mapped(f.File) }
 
 type volatileFile struct {
 	disk.File
