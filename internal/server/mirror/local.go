@@ -235,6 +235,19 @@ func (r *round) expire() {
 	}
 }
 
+// read is Ledger.Prove, but leaves out the paths if the question is a round's.
+func (q *question) read(names []record.NameHash) (*cert.CertifiedCheckpoint, []cert.Item, error) {
+	if _, local := q.asks[0].conn.(*round); !local {
+		return q.Ledger.Prove(names)
+	}
+	checkpoint, records, err := q.Ledger.Records(names)
+	items := make([]cert.Item, len(records))
+	for i, r := range records {
+		items[i].Record = r
+	}
+	return checkpoint, items, err
+}
+
 // deliver ends the lookups that a question has settled with one checkpoint. A mirror's own checks only spare its readers a bad answer, so
 // the statements and the checkpoint are judged here by the reader's code. The verifier remembers their signatures, which makes that cheap.
 func (r *round) deliver(q *question, part []*lookup) {
