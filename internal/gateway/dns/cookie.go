@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"net/netip"
 	"time"
 )
@@ -26,10 +25,9 @@ func (k *Key) cookieSecret() cookieSecret {
 	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), private...))
 }
 
-// parseCookie reads the option's text, and reports whether it has a lawful length.
-func parseCookie(text string) (cookie []byte, ok bool) {
-	cookie, err := hex.DecodeString(text)
-	return cookie, err == nil && (len(cookie) == clientCookieSize || len(cookie) >= 16 && len(cookie) <= 40)
+// isCookie reports whether an option's data has a lawful length.
+func isCookie(data []byte) bool {
+	return len(data) == clientCookieSize || len(data) >= 16 && len(data) <= 40
 }
 
 // issue returns the client's part of cookie, followed by a new server's part.

@@ -320,9 +320,14 @@ func malformed() map[string]int {
 		edit(func(m *dns.Msg) { m.Question[0].Qclass = dns.ClassCHAOS }):               dns.RcodeRefused,
 		edit(func(m *dns.Msg) { m.Question[0].Qtype = dns.TypeMAILB }):                 dns.RcodeNotImplemented,
 	}
-	for end := headerSize; end < len(good); end++ {
-		cases[good[:end]] = dns.RcodeFormatError
+	for _, whole := range []string{good, edit(func(m *dns.Msg) { withCookie(m.SetEdns0(512, false), []byte("8 bytes.")) })} {
+		for end := headerSize; end < len(whole); end++ {
+			cases[whole[:end]] = dns.RcodeFormatError
+		}
 	}
+	cases[edit(func(m *dns.Msg) { withCookie(m.SetEdns0(512, false), nil) })] = dns.RcodeFormatError
+	cases[edit(func(m *dns.Msg) { m.SetEdns0(512, false).IsEdns0().Hdr.Name = "ark." })] = dns.RcodeFormatError
+	cases[edit(func(m *dns.Msg) { m.SetIxfr("ark.", 1, "a.", "b.") })] = dns.RcodeRefused
 	return cases
 }
 

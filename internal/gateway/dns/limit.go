@@ -118,7 +118,7 @@ const (
 // limit gives q's reply a cookie if it asked for one, and reports whether its source is within its budget. If not, it replaces the
 // reply. It is called before any lookup, so that a flood costs the registry nothing.
 func (s *server) limit(q *query) (within bool) {
-	now := time.Now()
+	now := q.arrived
 	switch {
 	case q.from.transport == overNothing || s.isClient(q.from):
 		q.standing = ownClient

@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"encoding/hex"
 	"net/netip"
 	"strings"
 	"testing"
@@ -96,7 +97,7 @@ func TestRealClientsGetThroughTheLimit(t *testing.T) {
 		}
 		ask := func() *dns.Msg { return request("other.ark.", dns.TypeA).SetEdns0(maxUDP, false) }
 		reply := exchange(t, "tcp", addr, withCookie(ask(), []byte("8 bytes.")))
-		cookie, _ := parseCookie(reply.IsEdns0().Option[0].(*dns.EDNS0_COOKIE).Cookie)
+		cookie := must(hex.DecodeString(reply.IsEdns0().Option[0].(*dns.EDNS0_COOKIE).Cookie))
 		for range 100 {
 			for _, reply := range []*dns.Msg{exchange(t, "udp", addr, withCookie(ask(), cookie)), exchange(t, "tcp", addr, ask())} {
 				if len(reply.Answer) != 1 {

@@ -1,8 +1,6 @@
 package dns
 
 import (
-	"bytes"
-	"encoding/binary"
 	"net/netip"
 	"strings"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/edns"
-	"github.com/ark-registry/ark/internal/gateway/pointers"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
@@ -80,76 +77,6 @@ type query struct {
 
 // isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.
 func isQuery(packet []byte) bool { return len(packet) >= headerSize && packet[2]&0x80 == 0 }
-
-// open reads the request. If it returns false, the reply is already complete.
-func (q *query) open(packet []byte, offerRecursion bool) bool {
-	var request dns.Msg
-	wellFormed := unpack(&request, packet)
-	q.room = dns.MinMsgSize
-	q.reply.SetReply(&request)
-	q.reply.Compress, q.reply.RecursionAvailable = true, offerRecursion
-	if !wellFormed {
-		q.reply.Question, request.Extra = nil, nil
-	}
-	badOPT := edns.Unmask(&request)
-	opt := request.IsEdns0()
-	if opt != nil {
-		wellFormed = q.readOptions(opt) && badOPT == nil && wellFormed
-	}
-	if q.from.transport != overUDP {
-		q.room = dns.MaxMsgSize
-	}
-	switch {
-	case request.Opcode != dns.OpcodeQuery:
-		q.reply.Rcode = dns.RcodeNotImplemented
-	case opt != nil && opt.Version() != 0: // A later version may have other rules for its options.
-		q.reply.Rcode = dns.RcodeBadVers
-	case wellFormed && len(request.Question) == 0 && q.cookie != nil: // It asks only for a cookie (RFC 7873, section 5.4).
-		return false
-	case !wellFormed || len(request.Question) != 1:
-		q.reply.Rcode = dns.RcodeFormatError
-	default:
-		q.admit(request.Question[0])
-	}
-	return q.reply.Rcode == dns.RcodeSuccess
-}
-
-// readOptions takes in a request's EDNS options, and reports whether they are well formed.
-func (q *query) readOptions(opt *dns.OPT) bool {
-	q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
-	q.opt.SetDo(opt.Do())
-	q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
-	for _, option := range opt.Option {
-		switch option := option.(type) {
-		case *dns.EDNS0_COOKIE:
-			cookie, ok := parseCookie(option.Cookie)
-			if !ok {
-				q.cookie = nil
-				return false
-			}
-			q.cookie = cookie
-		case *dns.EDNS0_PADDING:
-			q.padded = q.from.transport == overTLS || q.from.transport == overHTTPS
-		}
-	}
-	return true
-}
-
-// unpack is stricter than Msg.Unpack, which forgives a message that ends early. It always fills in the header. The OPT record is
-// left masked.
-func unpack(m *dns.Msg, packet []byte) bool {
-	count := func(section int) int { return int(binary.BigEndian.Uint16(packet[4+2*section:])) }
-	if len(packet) > maxQuery || count(0) > 1 || count(1) > 0 || count(2) > 1 || count(3) > 2 {
-		m.Unpack(packet[:headerSize])
-		return false
-	}
-	packet = bytes.Clone(packet)
-	edns.Mask(packet)
-	if err := pointers.Unpack(m, packet); err != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
-		return false
-	}
-	return len(m.Question) == 0 || m.Question[0].Qclass != 0
-}
 
 // admit takes in the question, and fails the query if it is of a kind that the gateway does not answer.
 func (q *query) admit(question dns.Question) {

@@ -80,21 +80,38 @@ func Unmask(m *dns.Msg) (err error) {
 }
 
 func usedOptions(data []byte) (options []dns.EDNS0, wellFormed bool) {
-	for hasCookie := false; len(data) >= optionHead; {
+	used, wellFormed := ReadOptions(data)
+	if used.Cookie != nil {
+		options = append(options, &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(used.Cookie)})
+	}
+	if used.Padding {
+		options = append(options, new(dns.EDNS0_PADDING))
+	}
+	return options, wellFormed
+}
+
+// Options are those of a request that a server here uses.
+type Options struct {
+	Cookie  []byte // a part of the request; nil if there is none
+	Padding bool
+}
+
+// ReadOptions reads the data of an OPT record.
+func ReadOptions(data []byte) (used Options, wellFormed bool) {
+	for len(data) >= optionHead {
 		end := optionHead + int(binary.BigEndian.Uint16(data[2:]))
 		if end > len(data) {
-			return nil, false
+			return Options{}, false
 		}
 		switch binary.BigEndian.Uint16(data) {
 		case dns.EDNS0COOKIE:
-			if !hasCookie { // Any but the first is ignored (RFC 7873, section 5.2).
-				options = append(options, &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(data[optionHead:end])})
+			if used.Cookie == nil { // Any but the first is ignored (RFC 7873, section 5.2).
+				used.Cookie = data[optionHead:end]
 			}
-			hasCookie = true
 		case dns.EDNS0PADDING:
-			options = append(options, new(dns.EDNS0_PADDING))
+			used.Padding = true
 		}
 		data = data[end:]
 	}
-	return options, len(data) == 0
+	return used, len(data) == 0
 }
