@@ -291,7 +291,7 @@ func (q *question) prove(lookups []*lookup) error {
 	for i, e := range lookups {
 		names[i] = e.name
 	}
-	checkpoint, items, err := q.Ledger.Prove(names)
+	checkpoint, items, err := q.read(names)
 	if err != nil {
 		if !errors.Is(err, ledger.ErrNotReady) {
 			q.Log.Error("cannot read the ledger", "err", err)
