@@ -172,8 +172,12 @@ func (a *App) exportZone(ctx context.Context, to io.Writer, top zone.Top) error 
 		return err
 	}
 	defer a.KeepRemembering(v)()
+	notes, err := a.ServerDir(v, "", "audited-")
+	if err != nil {
+		notes = "" // An export needs no home.
+	}
 	buffered := bufio.NewWriter(to)
-	if err := export.File(ctx, buffered, v, top, a.Progress()); err != nil {
+	if err := export.File(ctx, buffered, v, top, notes, a.Progress()); err != nil {
 		return shell.AuditError(err)
 	}
 	return buffered.Flush()

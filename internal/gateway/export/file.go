@@ -14,8 +14,9 @@ import (
 )
 
 // File writes the newest checkpoint of every shard as one zone file. It downloads the ledgers into a temporary
-// directory and audits them before it writes anything. progress may be nil.
-func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, progress audit.Progress) error {
+// directory and audits them before it writes anything. If notes is not "", files that begin with that path spare
+// the next export the signatures that this one has checked. progress may be nil.
+func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, notes string, progress audit.Progress) error {
 	scratch, err := os.MkdirTemp("", "ark-zone-")
 	if err != nil {
 		return err
@@ -33,6 +34,9 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, prog
 			return err
 		}
 		defer follower.Close()
+		if notes != "" {
+			follower.NoteIn(notes + strconv.Itoa(shard))
+		}
 		followers = append(followers, follower)
 	}
 	checkpoints, err := audit.EachShard(v, func(shard int) (*cert.CertifiedCheckpoint, error) { return followers[shard].Advance(ctx, progress) })

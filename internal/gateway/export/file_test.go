@@ -18,7 +18,7 @@ func TestExport(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2})
 	export := func() string {
 		var file bytes.Buffer
-		if err := File(t.Context(), &file, cert.NewVerifier(cluster.Genesis), zone.Top{}, nil); err != nil {
+		if err := File(t.Context(), &file, cert.NewVerifier(cluster.Genesis), zone.Top{}, "", nil); err != nil {
 			t.Fatal(err)
 		}
 		dnstest.CheckZone(t, file.Bytes())

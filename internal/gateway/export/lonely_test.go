@@ -22,7 +22,7 @@ func TestNeitherAZoneNorAnAuditRestsOnTheEmptyDisksOfAFew(t *testing.T) {
 	for seat := range 2 {
 		cluster.Wipe(seat)
 		cluster.Restart(seat)
-		if err := File(t.Context(), io.Discard, cert.NewVerifier(cluster.Genesis), zone.Top{}, nil); !errors.Is(err, audit.ErrUnreachable) {
+		if err := File(t.Context(), io.Discard, cert.NewVerifier(cluster.Genesis), zone.Top{}, "", nil); !errors.Is(err, audit.ErrUnreachable) {
 			t.Errorf("the zone of %d empty disks: %v", seat+1, err)
 		}
 		if _, err := audit.Registry(t.Context(), cert.NewVerifier(cluster.Genesis), 0, nil, nil); !errors.Is(err, audit.ErrUnreachable) {

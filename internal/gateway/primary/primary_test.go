@@ -295,7 +295,7 @@ func TestANameServerInsideArkNeedsAnOwnerAndAnAddress(t *testing.T) {
 		fails := func(want string) {
 			t.Helper()
 			dnstest.Eventually(t, "the primary and the export say: "+want, func() bool {
-				exported := export.File(t.Context(), io.Discard, cfg.Verifier, cfg.Top, nil)
+				exported := export.File(t.Context(), io.Discard, cfg.Verifier, cfg.Top, "", nil)
 				return strings.Contains(fmt.Sprint(exported), want) && strings.Contains(New(cfg).Run(t.Context()).Error(), want)
 			})
 		}
@@ -303,7 +303,7 @@ func TestANameServerInsideArkNeedsAnOwnerAndAnAddress(t *testing.T) {
 		nic := must(c.Claim(t.Context(), "nic", record.Sole(owner.Public()), []byte("b A 192.0.2.1"), owner)).Certified.Record
 		fails("has no A or AAAA record")
 		nic = must(c.Set(t.Context(), nic, []byte("a A 192.0.2.1"), owner)).Certified.Record
-		dnstest.Eventually(t, "the zone can be exported", func() bool { return export.File(t.Context(), io.Discard, cfg.Verifier, cfg.Top, nil) == nil })
+		dnstest.Eventually(t, "the zone can be exported", func() bool { return export.File(t.Context(), io.Discard, cfg.Verifier, cfg.Top, "", nil) == nil })
 		cfg.Secondaries = realAddresses()
 		run(t, cfg)
 		startSecondaries(t)

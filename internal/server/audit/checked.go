@@ -1,0 +1,51 @@
+package audit
+
+import (
+	"encoding/json"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+// A checkedNote says which pages an audit has found sound. Their root fixes every byte of them, so it holds for any copy with that root.
+type checkedNote struct {
+	Program  string // Another release may check more.
+	Registry record.Digest
+	Shard    int
+	ledger.Mark
+}
+
+// NoteIn has a Follower keep a note, in a file, of the pages whose signatures it has checked, and believe the note that it finds there.
+// Signatures are nearly all the work of an audit. Chains and roots are checked again all the same. A note that cannot be read or written
+// only costs that time. Call it before Advance.
+func (f *Follower) NoteIn(path string) { f.notePath = path }
+
+func (f *Follower) noteOf(m ledger.Mark) checkedNote {
+	return checkedNote{buildinfo.Version(), f.verifier.ID(), f.shard, m}
+}
+
+// replayUnchecked is Replayer.To from the first page, but shows visit no records of the pages that the note covers.
+func (f *Follower) replayUnchecked(k *cert.CertifiedCheckpoint, visit visitor) error {
+	var note checkedNote
+	text, err := files.Read(f.notePath, files.MaxSmall)
+	if err != nil || json.Unmarshal(text, &note) != nil || note != f.noteOf(note.Mark) || note.Pages > k.Pages || !f.ledger.Begins(note.Mark) {
+		note.Pages = 0
+	}
+	return f.replayer.To(k, func(records, prevs []*record.Record) error {
+		if note.Pages > 0 {
+			note.Pages--
+			return visit(nil, nil)
+		}
+		return visit(records, prevs)
+	})
+}
+
+func (f *Follower) noteChecked(k *cert.CertifiedCheckpoint) {
+	if mark := (ledger.Mark{Pages: k.Pages, Root: k.LogRoot}); f.notePath != "" && mark != f.noted {
+		f.noted = mark
+		files.WriteJSON(files.Replace, f.notePath, f.noteOf(mark))
+	}
+}
