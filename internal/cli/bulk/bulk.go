@@ -34,6 +34,7 @@ type row struct {
 	sameAs  *row           // an earlier row that asks the same, and has the result
 	change  *own.Row       // nil for a lookup
 	current *record.Record // once the name has been looked up
+	seen    home.Sighting  // before that lookup
 	inDoubt bool           // the name has had a signed record with no outcome
 
 	result  string // empty if the kind of err says it

@@ -20,7 +20,11 @@ func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private
 	var done atomic.Int64
 	defer a.showProgress("Looked up", &done, len(rows))()
 	isSecret := make([]bool, len(rows))
-	parallel.For(len(rows), true, func(i int) { isSecret[i] = private && !a.ShowsClaimed(c.Verifier(), rows[i].name) })
+	parallel.For(len(rows), true, func(i int) {
+		r := rows[i]
+		r.seen = a.LastSeen(c.Verifier(), r.name)
+		isSecret[i] = private && r.seen.Version == 0
+	})
 	groups := map[bool][]*row{}
 	for i, r := range rows {
 		groups[isSecret[i]], r.err = append(groups[isSecret[i]], r), errNotTried
@@ -79,7 +83,9 @@ func (a *App) lookup(ctx context.Context, path string, private bool) error {
 			if r.current != nil {
 				r.version, r.found = r.current.Version, shell.ViewRecord(r.current)
 				h := a.homeOf(r)
-				h.NoteSeen(v, r.current)
+				if r.seen.Digest != r.found.Digest {
+					h.NoteSeen(v, r.current)
+				}
 				h.NoteIfMine(v, r.current)
 			}
 		})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/parallel"
 )
 
 // formulaStarts are the characters with which a spreadsheet takes a cell for a formula, and the apostrophe that prevents it.
@@ -55,6 +56,25 @@ func (s *sheet) view(r *row) rowView {
 	return view
 }
 
+func (v rowView) cells() []string {
+	var version, owner, data string
+	if v.Version > 0 {
+		version = strconv.FormatUint(v.Version, 10)
+	}
+	if v.Record != nil && v.Record.Owner != nil {
+		owner, data = shell.OneLine(shell.DescribeOwner(&v.Record.Owner.Owner)), strings.ReplaceAll(v.Record.Data, "\r\n", "\n")
+		// Data that was altered to be shown would be saved like that by "ark bulk set". An empty cell is refused there.
+		if v.Record.Binary != nil || shell.Printable(data) != data {
+			data, v.Message = "", strings.TrimSpace("The data is not plain text: see it with --json. "+v.Message)
+		}
+	}
+	cells := []string{strconv.Itoa(v.Row), shell.OneLine(v.Name), v.Result, version, owner, strings.TrimSuffix(data, "\n"), v.Message}
+	for i := range cells {
+		cells[i] = disarmed(cells[i])
+	}
+	return cells
+}
+
 // report gives one result for each row, as CSV with the file's own separator, which is the one that the user's spreadsheet expects.
 func (a *App) report(s *sheet, withRecords bool) {
 	views, counts := make([]rowView, len(s.rows)), map[string]int{}
@@ -69,29 +89,13 @@ func (a *App) report(s *sheet, withRecords bool) {
 	}{a.job, counts, views}, func() {
 		table := csv.NewWriter(a.Stdout)
 		table.Comma = s.separator
-		write := func(cells ...string) {
+		lines := make([][]string, len(views))
+		parallel.For(len(views), true, func(i int) { lines[i] = views[i].cells() })
+		for _, cells := range slices.Insert(lines, 0, []string{"row", "name", "result", "version", "owner", "data", "message"}) {
 			if !withRecords {
 				cells = slices.Delete(cells, 4, 6)
 			}
-			for i := range cells {
-				cells[i] = disarmed(cells[i])
-			}
 			_ = table.Write(cells) // Report gives it a buffer.
-		}
-		write("row", "name", "result", "version", "owner", "data", "message")
-		for _, v := range views {
-			var version, owner, data string
-			if v.Version > 0 {
-				version = strconv.FormatUint(v.Version, 10)
-			}
-			if v.Record != nil && v.Record.Owner != nil {
-				owner, data = shell.OneLine(shell.DescribeOwner(&v.Record.Owner.Owner)), strings.ReplaceAll(v.Record.Data, "\r\n", "\n")
-				// Data that was altered to be shown would be saved like that by "ark bulk set". An empty cell is refused there.
-				if v.Record.Binary != nil || shell.Printable(data) != data {
-					data, v.Message = "", strings.TrimSpace("The data is not plain text: see it with --json. "+v.Message)
-				}
-			}
-			write(strconv.Itoa(v.Row), shell.OneLine(v.Name), v.Result, version, owner, strings.TrimSuffix(data, "\n"), v.Message)
 		}
 		table.Flush()
 	})

@@ -155,7 +155,7 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 	}
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(version(a), version(b)) })
 	newest := paths[len(paths)-1]
-	if !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
+	if len(paths) > 1 && !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
 		paths = append([]string{newest}, paths[:len(paths)-1]...)
 	}
 	for _, path := range paths {

@@ -24,6 +24,9 @@ func Unicode(name string) string {
 
 // Warning says why a canonical name may deceive, or returns "" if there is no reason to think so.
 func Warning(name string) string {
+	if !strings.HasPrefix(name, "xn--") { // The search of every script's table costs as much as a lookup.
+		return ""
+	}
 	label := strings.TrimSuffix(Unicode(name), record.Suffix)
 	var reasons []string
 	if used := scripts(label); mixed(used) {
