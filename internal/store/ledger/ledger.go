@@ -90,6 +90,9 @@ type Ledger struct {
 	hasSpare     bool
 }
 
+// noTree is the tree of every ledger that has yet to build one. It is never changed.
+var noTree tree.Tree
+
 // A state is what changes with each checkpoint.
 type state struct {
 	checkpoint *cert.CertifiedCheckpoint
@@ -134,7 +137,7 @@ func open(fs disk.FS, v *cert.Verifier, shard int, o options) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, tree: new(tree.Tree), rebuilding: true, options: o, chores: make(chan struct{}, 1)}
+	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, tree: &noTree, rebuilding: true, options: o, chores: make(chan struct{}, 1)}
 	l.damage, l.damagedHeads, l.hasSpare = found.damage, found.damaged, found.hasSpare
 	l.firstRoster = v.Genesis().Roster.Record.Digest()
 	l.current.Store(&state{stored: k, replaced: make(chan struct{})})

@@ -246,7 +246,7 @@ func (l *Ledger) giveUp(kept uint64) error {
 	l.imaging.Lock()
 	old := l.tree
 	l.exclusively(func() {
-		l.tree, l.indexed, l.rebuilding, l.refetched, l.inherited = new(tree.Tree), 0, true, false, false
+		l.tree, l.indexed, l.rebuilding, l.refetched, l.inherited = &noTree, 0, true, false, false
 		l.current.Store(&state{replaced: l.current.Load().replaced})
 	})
 	old.Close()
