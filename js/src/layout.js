@@ -63,7 +63,9 @@ const restart = (r) => ({ from: r.int(), kept: r.int(), checkpoint: bareCheckpoi
 
 const rescue = (r) => ({ ...r.keeping(() => ({ restarts: r.list(64, restart) })), shares: r.list(16, share) });
 
-const path = (r) => ({ siblings: r.bytes(8192), end: r.option(() => r.keeping(slotAndDigest)) });
+export const leaf = (r) => r.keeping(slotAndDigest);
+
+const path = (r) => ({ siblings: r.bytes(8192), end: r.option(leaf) });
 
 export function certified(r) {
   const c = { record: record(r), later: r.list(2 ** 20, record), certificate: null };
@@ -84,7 +86,9 @@ const statement = (r) =>
     exceptions: r.list(4096, () => ({ ask: r.int(4095), position: r.int(4095), version: r.int() })),
   }));
 
-const item = (r) => ({ position: r.int(4095), path: path(r), record: r.option(record), certificate: r.option(quorum) });
+export const shown = (r) => ({ record: r.option(record), certificate: r.option(quorum) });
+
+const item = (r) => ({ position: r.int(4095), path: path(r), ...shown(r) });
 
 export const answer = (r) => ({
   index: r.int(4095),

@@ -8,8 +8,9 @@ import time
 from contextlib import suppress
 
 from .hashes import name_hash
+from .packed import unpack
 from .verdicts import Rejected, require
-from .wire import Reader, ask_for, expect, put_int
+from .wire import Reader, ask_for, decode, expect, put_int, put_list
 
 VERSION = 4
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
@@ -94,15 +95,20 @@ def request_answer(registry, address, name, patience, kind, fields):
             reached = follow_changes(registry, connection, after)
             if reached - after < MAX_CHANGES - 1:  # A full message begins with the change that the others follow.
                 reply = connection.request(kind, fields, ANSWER)
-                require(not reply.int(1), "an answer lacks its checkpoint")
-                return reply.answer()
+                is_packed, is_brief = divmod(reply.int(3), 2)
+                require(not is_brief, "an answer lacks its checkpoint")
+                if not is_packed:
+                    return reply.answer()
+                require(kind == ASK, "an answer is packed that was not asked to be")
+                return decode(unpack(reply, Reader(fields).ask()), Reader.answer)
         after = reached
 
 
 def ask_server(registry, address, name, patience):
     """Returns one server's fresh record of the name, or None if the name is absent."""
     ask = ask_for(name, secrets.token_bytes(16))
-    return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, ask.bytes + put_int(0)))
+    has, known, tree = put_int(0), put_list([put_int(0)]), bytes(8)
+    return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, ask.bytes + has + known + tree))
 
 
 def addresses(registry, name):

@@ -12,11 +12,13 @@ const MaxBranches = 64
 // GetLeaves requests every leaf in some branches of the tree of names.
 type GetLeaves struct {
 	ID       uint64
+	From     uint64 // a server whose checkpoint has a lower number sends no subtree
 	Branches []crowd.Branch
 }
 
 func (m *GetLeaves) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
+	c.Uint64(&m.From)
 	codec.List(c, &m.Branches, MaxBranches, (*crowd.Branch).Code)
 }
 

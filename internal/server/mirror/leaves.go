@@ -11,6 +11,12 @@ const leavesPerLookup = 4
 // leaves returns the subtrees of as many branches as make a large reply, and how many lookups that is worth.
 func (s *Service) leaves(m *wire.GetLeaves) (_ wire.Message, lookups int) {
 	reply, count := &wire.Leaves{ID: m.ID, Checkpoint: s.Ledger.Checkpoint()}, 0
+	if reply.Checkpoint == nil {
+		return refusal(m.ID, wire.NotReady), 0
+	}
+	if reply.Checkpoint.Number < m.From {
+		return reply, 0
+	}
 	for i, b := range m.Branches {
 		checkpoint, subtree, err := s.Ledger.Subtree(b)
 		if count += len(subtree.Leaves) + leavesPerLookup; subtree.Depth() > b.Depth {
@@ -25,9 +31,6 @@ func (s *Service) leaves(m *wire.GetLeaves) (_ wire.Message, lookups int) {
 		if reply.Checkpoint, reply.Subtrees = checkpoint, append(reply.Subtrees, subtree); count >= crowd.MaxLeaves {
 			break
 		}
-	}
-	if reply.Checkpoint == nil {
-		return refusal(m.ID, wire.NotReady), 0
 	}
 	return reply, count / leavesPerLookup
 }

@@ -119,6 +119,12 @@ func (q *question) begin() error {
 	}
 	q.message.Checkpoint, q.began = checkpoint.Number, time.Now()
 	q.send()
+	for _, a := range q.asks {
+		if len(a.Known) > 0 && a.Has != 0 && a.Has <= checkpoint.Number {
+			a.told = checkpoint.Number + 1
+			a.conn.Send(&wire.Basis{ID: a.ID, Checkpoint: checkpoint})
+		}
+	}
 	q.tree = q.message.Tree()
 	if q.readAhead.Load() >= maxReadAhead {
 		return nil
@@ -463,7 +469,7 @@ func (q *question) deliver(part []*lookup) {
 	m := &wire.Answer{ID: q.asks[index].ID, Answer: cert.Answer{
 		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
 	}}
-	m.Brief = q.asks[index].Has == m.Checkpoint.Number+1
+	m.Brief, m.PackedFor = cmp.Or(q.asks[index].told, q.asks[index].Has) == m.Checkpoint.Number+1, q.asks[index].Ask
 	extra := 0
 	for i, e := range part {
 		if m.Items[i] = e.item; e.item.Record != nil {

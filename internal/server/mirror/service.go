@@ -105,6 +105,7 @@ type Service struct {
 // An ask is a reader's, with the way back.
 type ask struct {
 	*wire.Ask
+	told   uint64 // takes the place of Has, once the reader has been sent a Basis
 	conn   transport.Conn
 	source *admit.Source
 }
@@ -162,7 +163,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Ask:
-		if reason, why, ok := s.admit(&ask{m, conn, source}); !ok {
+		if reason, why, ok := s.admit(&ask{Ask: m, conn: conn, source: source}); !ok {
 			s.refused[why].Add(uint64(len(m.Names)))
 			conn.Send(refusal(m.ID, reason))
 		}

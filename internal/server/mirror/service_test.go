@@ -26,7 +26,7 @@ func TestAsksThatGetNoTurnAreRefusedBeforeAnyWork(t *testing.T) {
 	// It has no ledger and no links to work with, and no turn ever comes.
 	s, conn := &Service{proving: make(chan struct{})}, &inbox{}
 	admitted := func(names int) *ask {
-		a := &ask{&wire.Ask{ID: 7, Ask: cert.Ask{Names: make([]record.NameHash, names)}}, conn, &admit.Source{}}
+		a := &ask{Ask: &wire.Ask{ID: 7, Ask: cert.Ask{Names: make([]record.NameHash, names)}}, conn: conn, source: &admit.Source{}}
 		a.source.Asking.Add(int64(names))
 		s.names += names
 		return a

@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Statements take 200 ms, in which the reader sends several more asks.
+func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var mu sync.Mutex
+		copies, answers, siblings := map[uint64]int{}, 0, 0
+		count := func(_ transport.Conn, m wire.Message) wire.Message {
+			mu.Lock()
+			defer mu.Unlock()
+			switch sent := must(wire.Decode(must(wire.Append(nil, m)))).(type) {
+			case *wire.Basis:
+				copies[sent.Checkpoint.Number]++
+			case *wire.Answer:
+				if answers, siblings = answers+1, siblings+len(sent.Packed.Siblings); !sent.Brief {
+					copies[sent.Checkpoint.Number]++
+				}
+			}
+			return m
+		}
+		delay := func(conn transport.Conn, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Statement); !ok {
+				return m
+			}
+			time.AfterFunc(200*time.Millisecond, func() { conn.Send(m) })
+			return nil
+		}
+		ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Wrap: tapped(func(s inproc.Server) tap {
+			if s.Seat < 0 {
+				return tap{out: count}
+			}
+			return tap{out: delay}
+		})})
+		for i := range 4 {
+			must(c.Submit(ctx, claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)))
+		}
+		var lookups sync.WaitGroup
+		for i := range 400 {
+			if mu.Lock(); i == 100 {
+				answers, siblings = 0, 0
+				clear(copies)
+			}
+			mu.Unlock()
+			lookups.Go(func() { must(c.Lookup(ctx, "name-0")) })
+			time.Sleep(40 * time.Millisecond)
+		}
+		lookups.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		if answers < 100 || len(copies) == 0 || siblings > 0 {
+			t.Errorf("%d answers had %d checkpoints, and %d bytes of siblings", answers, len(copies), siblings)
+		}
+		for number, n := range copies {
+			if n > 1 {
+				t.Errorf("checkpoint %d was sent %d times", number, n)
+			}
+		}
+	})
+}

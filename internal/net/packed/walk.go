@@ -1,0 +1,111 @@
+package packed
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+)
+
+// The paths of an answer make up a part of the tree of names, and both ends walk that part alike. Where all the paths through a node turn
+// the same way, the other child's hash is needed. Where they part, the reader can work out both.
+
+// endAt reports whether any of the paths through a node ends there, and whether all do.
+func endAt(paths []path, depth int) (some, all bool) {
+	all = true
+	for _, p := range paths {
+		some, all = some || p.depth() == depth, all && p.depth() == depth
+	}
+	return some, all
+}
+
+// split divides the paths through a node between its children.
+func split(paths []path, depth int) [2][]path {
+	n := 0
+	for n < len(paths) && paths[n].name[depth/8]&(0x80>>(depth%8)) == 0 {
+		n++
+	}
+	return [2][]path{paths[:n], paths[n:]}
+}
+
+func isKnown(paths []path, depth int) bool {
+	return slices.ContainsFunc(paths, func(p path) bool { return depth < p.known })
+}
+
+type packer struct {
+	*Answer
+	gap int // the siblings since the last that was empty
+}
+
+// walk reports false if the paths are not of one tree.
+func (p *packer) walk(paths []path, depth int) bool {
+	if some, all := endAt(paths, depth); some {
+		return all
+	}
+	for _, side := range split(paths, depth) {
+		switch sibling := (*record.Digest)(paths[0].Siblings[depth*hashSize:]); {
+		case len(side) > 0:
+			if !p.walk(side, depth+1) {
+				return false
+			}
+		case isKnown(paths, depth):
+		case sibling.IsZero():
+			p.Empty, p.gap = append(p.Empty, p.gap), 0
+		default:
+			p.Siblings, p.gap = append(p.Siblings, sibling[:]...), p.gap+1
+		}
+	}
+	return true
+}
+
+type unpacker struct {
+	siblings []byte
+	empty    []int
+	gap      int
+	top      *Top
+	forks    []Fork
+	failed   bool
+}
+
+// walk fills in the siblings below a node, and returns its hash.
+func (u *unpacker) walk(paths []path, depth int) (hash record.Digest) {
+	if some, all := endAt(paths, depth); some || u.failed {
+		if u.failed = u.failed || !all; paths[0].End != nil {
+			hash = paths[0].End.Hash()
+		}
+		return hash
+	}
+	var children [2]record.Digest
+	sides, known := split(paths, depth), isKnown(paths, depth)
+	if known {
+		children = u.top.children(paths[0].name, depth)
+	}
+	for i, side := range sides {
+		if len(side) > 0 {
+			children[i] = u.walk(side, depth+1)
+		} else if !known {
+			children[i] = u.take()
+		}
+	}
+	for i, side := range sides {
+		for _, p := range side {
+			copy(p.Siblings[depth*hashSize:], children[1-i][:])
+		}
+	}
+	if !known && depth < topLevels {
+		u.forks = append(u.forks, Fork{nodeOf(paths[0].name, depth), children})
+	}
+	return merkle.Parent(&children[0], &children[1])
+}
+
+func (u *unpacker) take() (sibling record.Digest) {
+	switch {
+	case len(u.empty) > 0 && u.empty[0] == u.gap:
+		u.empty, u.gap = u.empty[1:], 0
+	case len(u.siblings) >= hashSize:
+		sibling, u.siblings, u.gap = record.Digest(u.siblings), u.siblings[hashSize:], u.gap+1
+	default:
+		u.failed = true
+	}
+	return sibling
+}
