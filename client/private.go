@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -61,11 +62,11 @@ func (c *Client) proveAbsent(ctx context.Context, name string) (*Result, error) 
 	}
 	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
 	glance := func(ctx context.Context, s *server) (parts, error) {
-		sized, err := s.branches(ctx, nil, 0)
+		sized, err := s.subtrees(ctx, nil, sh.lately())
 		if err != nil {
 			return nil, err
 		}
-		return s.branches(ctx, branchAt(sized[0].checkpoint), 0)
+		return s.branches(ctx, branchAt(sized[0].checkpoint), sized[0].checkpoint.Number)
 	}
 	return underOneRoster(ctx, c, func(ctx context.Context) (*Result, error) {
 		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
@@ -202,6 +203,20 @@ func (sh *shard) horizon(ctx context.Context) (*Result, error) {
 	return sh.lookup(ctx, &lookup{hash: crowd.Horizon(sh.number), isHorizon: true})
 }
 
+// lately returns the number of a checkpoint that honest servers should have, by those that this Client has seen. A liar could otherwise
+// answer with the first, which has no names. Only the horizon would then show that a name is claimed, and in an outage there is none.
+func (sh *shard) lately() (number uint64) {
+	const usualLag = 3
+	sh.reads.locked(func(*callbacks) {
+		for _, s := range sh.reads.sources {
+			if k := s.standing.checkpoint; k != nil && k.Number > usualLag {
+				number = max(number, k.Number-usualLag)
+			}
+		}
+	})
+	return number
+}
+
 // A part is a subtree that has been verified.
 type part struct {
 	crowd.Subtree
@@ -226,35 +241,65 @@ func (sh *shard) branches(ctx context.Context, branches []crowd.Branch, floor ui
 	})
 }
 
-// branches returns one part, with a checkpoint alone, if no branch is asked for.
-func (s *server) branches(ctx context.Context, open []crowd.Branch, floor uint64) (ps parts, _ error) {
-	for {
+func (s *server) branches(ctx context.Context, open []crowd.Branch, floor uint64) (all parts, _ error) {
+	for len(open) > 0 {
 		asked := open[:min(len(open), wire.MaxBranches)]
-		m, err := exchange[*wire.Leaves](ctx, s, func(id uint64) wire.Message { return &wire.GetLeaves{ID: id, Branches: asked} })
+		some, err := s.subtrees(ctx, asked, floor)
 		if err != nil {
 			return nil, err
 		}
-		if err := s.verify(ctx, func() error { return s.shard.verifier.Checkpoint(m.Checkpoint, s.shard.number) }); err != nil {
-			return nil, err
-		}
-		switch {
-		case m.Checkpoint.Number < floor:
-			return nil, errBehindHorizon
-		case len(asked) == 0:
-			return parts{{checkpoint: m.Checkpoint}}, nil
-		case len(m.Subtrees) == 0 || len(m.Subtrees) > len(asked):
-			return nil, fmt.Errorf("%w: %d subtrees for %d branches", cert.ErrInvalid, len(m.Subtrees), len(asked))
-		}
-		open = slices.Clip(open[len(m.Subtrees):])
-		for i, subtree := range m.Subtrees {
-			if err := subtree.Check(m.Checkpoint.Root, asked[i]); err != nil {
-				return nil, err
-			}
-			ps = append(ps, part{subtree, crowd.BranchOf(asked[i].First, subtree.Depth()), m.Checkpoint})
-			open = append(open, asked[i].After(subtree.Depth())...)
-		}
-		if len(open) == 0 {
-			return ps, nil
+		all, open = append(all, some...), slices.Clip(open[len(some):])
+		for i, p := range some {
+			open = append(open, asked[i].After(p.Depth())...)
 		}
 	}
+	return all, nil
+}
+
+// subtrees returns the first part of each of the first branches. If there is no branch, it returns one part with a checkpoint alone.
+func (s *server) subtrees(ctx context.Context, asked []crowd.Branch, floor uint64) (ps parts, _ error) {
+	m, err := exchange[*wire.Leaves](ctx, s, func(id uint64) wire.Message { return &wire.GetLeaves{ID: id, From: floor, Branches: asked} })
+	if err != nil {
+		return nil, err
+	}
+	if m.Checkpoint.Number < floor {
+		return nil, errBehindHorizon
+	}
+	if err := s.verify(ctx, func() error { return s.shard.verifier.Checkpoint(m.Checkpoint, s.shard.number) }); err != nil {
+		return nil, err
+	}
+	if len(asked) == 0 {
+		return parts{{checkpoint: m.Checkpoint}}, nil
+	}
+	if len(m.Subtrees) == 0 || len(m.Subtrees) > len(asked) {
+		return nil, fmt.Errorf("%w: %d subtrees for %d branches", cert.ErrInvalid, len(m.Subtrees), len(asked))
+	}
+	for i, subtree := range m.Subtrees {
+		if err := subtree.Check(m.Checkpoint.Root, asked[i]); err != nil {
+			return nil, err
+		}
+		ps = append(ps, part{subtree, crowd.BranchOf(asked[i].First, subtree.Depth()), m.Checkpoint})
+	}
+	return ps, nil
+}
+
+func (c forwarder) Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert.Answer, error) {
+	result, err := c.lookup(ctx, &lookup{hash: crowd.Horizon(shard), isHorizon: true, nonce: &nonce})
+	if err != nil {
+		return nil, err
+	}
+	return result.answer, nil
+}
+
+func (c forwarder) Subtree(ctx context.Context, shard int, branch *crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, crowd.Subtree, error) {
+	var asked []crowd.Branch
+	if branch != nil {
+		asked = append(asked, *branch)
+	}
+	floor = min(max(floor, c.shards[shard].lately()), codec.MaxUint64) // No message can hold more, and trying to send one would close the connection.
+	ps, err := fetchWhole(ctx, c.shards[shard], stalledAfter, func(ctx context.Context, s *server) (parts, error) { return s.subtrees(ctx, asked, floor) })
+	if err != nil {
+		return nil, crowd.Subtree{}, err
+	}
+	return ps[0].checkpoint, ps[0].Subtree, nil
 }

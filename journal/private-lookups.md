@@ -30,6 +30,9 @@ A filter of all names would be 30 times smaller and tell nothing, but nobody cer
 An attacker can fill one branch with 2¹² hashes for each name. A fixed limit would then have let it stop the default lookup of a victim, so a large branch comes in parts.
 One server must send all the parts, and another is asked if it is slow. Otherwise a liar could send one true leaf at a time, and always be the quickest.
 
+The first look takes any checkpoint, so that a name which is claimed waits for no horizon. The page's test found the cost of that, once the lab's liars answered with checkpoint 0: in an outage the page had no answer where it had shown a stale one.
+A client now refuses a checkpoint well below the newest that it has seen. One that starts during an outage has seen none, and a liar can still do this to it.
+
 ## What still leaks
 
 - The first bits of the hash: 12 among a million names, 18 among 40 million. A liar with a million guesses has about 250 or 4 left. A larger crowd costs bytes in proportion, on every lookup from the command line.

@@ -61,6 +61,8 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
 	for shard := range c.Verifier().Shards() {
 		endpoints.Handle(fmt.Sprint("/v1/checkpoints/", shard), only(http.MethodGet, a.share(new(sharedAnswer), a.checkpointOf(shard))))
+		endpoints.Handle(fmt.Sprint("/v1/horizons/", shard), only(http.MethodGet, a.horizonOf(shard)))
+		endpoints.Handle(fmt.Sprint("/v1/leaves/", shard), only(http.MethodGet, a.leavesOf(shard)))
 	}
 	endpoints.Handle("/v1/status", only(http.MethodGet, a.share(&a.status, a.gatherStatus)))
 	endpoints.Handle("/v1/evidence", only(http.MethodGet, a.share(&a.evidence, a.gatherEvidence)))

@@ -26,6 +26,9 @@ const (
 // stays to read it. By default that allows ten pages a second.
 const pageCost = 3 * 256 << 10
 
+// subtreeCost is how many of a source's Bytes a request for leaves counts as: the largest reply that a server may send for it.
+const subtreeCost = 300 << 10
+
 func chargeForParsing(ctx context.Context, data, times int) {
 	sourceOf(ctx).Requests.Charge(times * data / parsedBytes)
 }

@@ -29,10 +29,14 @@ paths:
           in: query
           description: Answer from the newest checkpoint at hand, with no statements. Authentic, but not proven fresh. A server that has just started, or is catching up, gives no answer.
           schema: { type: boolean, default: false }
+        - name: packed
+          in: query
+          description: Send only the proof, without all that you can work out. See "Packed answers" in docs/protocol.md.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The name's newest record, or its absence.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Lookup" } } }
+          content: { application/json: { schema: { oneOf: [{ $ref: "#/components/schemas/Lookup" }, { $ref: "#/components/schemas/PackedLookup" }] } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/names/{name}/history:
     get:
@@ -291,6 +295,36 @@ paths:
           description: The checkpoint.
           content: { application/json: { schema: { $ref: "#/components/schemas/LatestCheckpoint" } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/horizons/{shard}:
+    get:
+      operationId: horizon
+      summary: A checkpoint that is proven to hold every name that has been claimed
+      description: |
+        With `/v1/leaves`, this proves that a name is free and shows it to nobody: see "Lookups that name nothing" in docs/protocol.md.
+        While claims are being made, it waits about a second for the next checkpoint.
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/Roster"
+        - { name: nonce, in: query, description: "16 random bytes, drawn just now.", schema: { $ref: "#/components/schemas/Nonce" } }
+      responses:
+        "200":
+          description: The answer for the horizon.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Horizon" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/leaves/{shard}:
+    get:
+      operationId: leaves
+      summary: Every name in a branch of the tree, by its hash
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/Roster"
+        - { name: branch, in: query, description: "An encoded `Branch`, in hexadecimal. Without it you get only the checkpoint, which says how many names there are.", schema: { type: string } }
+        - { name: from, in: query, description: The least number that the checkpoint may have., schema: { type: integer, format: int64, minimum: 0 } }
+      responses:
+        "200":
+          description: The branch, or its first part if it has more than 4,096 names.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Leaves" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/status:
     get:
       operationId: status
@@ -434,6 +468,29 @@ components:
         older: { $ref: "#/components/schemas/Older" }
     Records: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Record" } }
     Older: { type: string, description: The path of the next page. The last page has none. }
+    PackedLookup:
+      type: object
+      additionalProperties: false
+      required: [packed, roster_changes]
+      properties:
+        packed: { type: string, format: byte, description: "An encoded `Packed`." }
+        checkpoint: { type: string, format: byte, description: "An encoded `CertifiedCheckpoint`, unless you have named it." }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
+    Horizon:
+      type: object
+      additionalProperties: false
+      required: [answer, roster_changes]
+      properties:
+        answer: { type: string, format: byte, description: "An encoded `Answer` with one item." }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
+    Leaves:
+      type: object
+      additionalProperties: false
+      required: [checkpoint, roster_changes]
+      properties:
+        checkpoint: { type: string, format: byte, description: "An encoded `CertifiedCheckpoint`." }
+        subtree: { type: string, format: byte, description: "An encoded `Subtree`." }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
     LatestCheckpoint:
       type: object
       additionalProperties: false
