@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -59,6 +60,7 @@ type standing struct {
 	// checkpoint is the newest that its answers have shown under the present roster. Its answers can leave that one out. Another
 	// server's would not do, since servers reach a checkpoint at different times.
 	checkpoint *cert.CertifiedCheckpoint
+	top        *packed.Top // what its answers have shown of that checkpoint's tree
 }
 
 // isFull reports whether the server has said that it is overloaded, for a time that has yet to pass.

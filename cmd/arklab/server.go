@@ -140,9 +140,9 @@ func mirrorCommand() *cobra.Command {
 	f := &serverFlags{}
 	cmd := f.command("mirror WORKLOAD.json --genesis FILE --index N --dir DIR", "Run a standalone mirror, which lies if the operator of its city does")
 	cmd.Flags().IntVar(&f.Mirror, "index", 0, "the mirror's place in the genesis file, from 0")
-	// --upstream replaces the lab's tree of mirrors, which journal/cost-of-a-lookup.md measures. It is off so that runs are alike; give it
-	// to try another shape. No gain was measured.
-	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS`, or with \"\" from the operators (default: a tree in each city)")
+	// --upstream overrides the mirrors' own choice, which journal/one-feed-for-a-city.md measures. It is off so that runs are alike; give it
+	// to try another arrangement.
+	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS` (default: one that it finds)")
 	return cmd
 }
 

@@ -1,5 +1,5 @@
-// Package forwarding is what a gateway needs of a client.Client to pass on claims that browsers have sealed. No other program has a use
-// for it, so it is kept out of that package's public surface.
+// Package forwarding is what a gateway needs of a client.Client to pass on browsers' sealed claims and private lookups. No other
+// program has a use for it, so it is kept out of that package's public surface.
 package forwarding
 
 import (
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -21,6 +22,10 @@ type Forwarder interface {
 	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (Reply, error)
 	// Checkpoint returns a shard's checkpoint from a fresh answer of the last few seconds. The shard must exist.
 	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
+	// Horizon looks up a shard's crowd.Horizon, with a nonce that somebody else drew.
+	Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert.Answer, error)
+	// Subtree returns the first part of a branch, as of a checkpoint from floor on. If branch is nil, it returns only a checkpoint.
+	Subtree(ctx context.Context, shard int, branch *crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, crowd.Subtree, error)
 	// NearestSeat returns the nearest of a shard's seats that the client is connected to, or any seat if there is none.
 	NearestSeat(shard int) int
 	// CertifiedMirrors asks each operator which of its mirrors are running, and returns those whose warrants verify, by seat.

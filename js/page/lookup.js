@@ -1,6 +1,7 @@
 // One lookup. Of the mirror's reply only the proof is read; everything shown comes out of the verifier.
 
 import { nameProblem } from '../owner/index.js';
+import { checkHorizon, leavesPath, proveAbsent } from '../owner/private.js';
 import { canonical, newAsk } from '../src/index.js';
 import { advise, showUnserved } from './advice.js';
 import { $, button, h, mark, seat, verdict } from './dom.js';
@@ -29,7 +30,8 @@ const STEPS = {
   statements: ['The statements answer your nonce', (list, { ask }) => `${count(list.length, 'signature')} over ${short(ask.nonce)}`],
   path: [
     'The path leads to the checkpoint',
-    ({ leaf, depth }, { found }) => `${leaf ? 'present' : 'absent'}, at depth ${depth} among ${count(found.checkpoint.names, 'name')}`,
+    ({ leaf, depth }, { found, crowd }) =>
+      `${crowd === undefined ? `${leaf ? 'present' : 'absent'}, at depth ${depth}` : `absent from a branch of ${crowd}`} among ${count(found.checkpoint.names, 'name')}`,
   ],
   record: [
     'The answer is the certified one',
@@ -66,29 +68,45 @@ export async function lookUp(registry, typed) {
       if (!isEnough(lookup)) throw Object.assign(new Error(lookup.error.message), { lookup });
       return lookup;
     }
-    return registry.read(`names/${name}?${query}`, accept, { limitMS: LIMIT_MS }).catch(({ failures }) => {
-      // A reply whose changes of roster are refused does not reach accept.
-      const refused = failures.map(({ error }) => error.lookup ?? (error.verdict && { ...lookupOf(), found: {}, error, tone: toneOf(error) })).filter(Boolean);
-      return refused.find(({ tone }) => tone === 'warn') ?? refused[0] ?? null;
-    });
+    return registry.read(`names/${name}?${query}`, accept, { limitMS: LIMIT_MS }).catch(leastBad);
+  }
+
+  function leastBad({ failures }) {
+    // A reply whose changes of roster are refused does not reach accept.
+    const refused = failures.map(({ error }) => error.lookup ?? (error.verdict && { ...lookupOf(), found: {}, error, tone: toneOf(error) })).filter(Boolean);
+    return refused.find(({ tone }) => tone === 'warn') ?? refused[0] ?? null;
+  }
+
+  // Whoever is shown a free name can claim it first. So no request has the name in it until a checkpoint has shown that it is claimed.
+  const CLAIMED = {};
+  async function acceptAbsence(first, url, get) {
+    const absence = await proveAbsent(registry.verifier, name, first, get);
+    return absence ? check({ ...lookupOf(absence.reply, url), ...absence }) : CLAIMED;
   }
 
   // If no fresh answer comes soon, the page says why, and shows what was last true while it goes on asking.
-  let [isOver, fallback, why] = [false, null, null];
+  let [isOver, isClaimed, isSlow, fallback, why] = [false, false, false, null, null];
   const isWanted = () => turn === latest && !isOver;
   function fallBack() {
     why ??= diagnosis(registry);
+    if (!isClaimed) return null;
     return (fallback ??= attempt('stale=true', ({ error }) => error?.verdict === 'not-fresh'));
   }
-  const timer = setTimeout(async () => {
+  async function showWaiting() {
+    isSlow = true;
     if (!isWanted()) return;
     const asking = fallBack();
     showResult(verdict('idle', 'Asking', [`No answer yet about ${unicode(name)}. `, why]));
     const old = await asking;
     if (old?.tone === 'warn' && isWanted()) show({ ...old, note: h('span', 'Still asking. ', why) });
-  }, SLOW_MS);
+  }
+  const timer = setTimeout(showWaiting, SLOW_MS);
 
-  const lookup = (await attempt(`nonce=${ask.nonce}`, ({ error }) => !error)) ?? (await fallBack());
+  let lookup = await registry.read(leavesPath(registry.verifier, name), acceptAbsence, { limitMS: LIMIT_MS }).catch(leastBad);
+  isClaimed = lookup === CLAIMED;
+  if (isClaimed && isSlow) showWaiting();
+  if (isClaimed) lookup = await attempt(`nonce=${ask.nonce}`, ({ error }) => !error);
+  lookup ??= await fallBack();
   clearTimeout(timer);
   isOver = true;
   if (turn !== latest) return;
@@ -105,7 +123,9 @@ function check(unchecked) {
   const began = performance.now();
   try {
     lookup.found.roster = lookup.verifier.roster;
-    lookup.verifier.answer(lookup.ask.bytes, unbase64(lookup.reply.answer), (step, findings) => (lookup.found[step] = findings));
+    const evidence = [lookup.ask.bytes, unbase64(lookup.reply.answer), (step, findings) => (lookup.found[step] = findings)];
+    if (lookup.crowd === undefined) lookup.verifier.answer(...evidence);
+    else checkHorizon(lookup.verifier, ...evidence);
   } catch (error) {
     Object.assign(lookup, { error, tone: toneOf(error) });
   }
@@ -165,7 +185,7 @@ function facts({ registry, name, tone, found }) {
   const title = [h('h2', h('bdi', unicode(name))), unicode(name) !== name && h('code', name), warning && h('p.lookalike.warn', warning)];
   if (tone === 'bad' || !found.record) return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
   const { record } = found.record;
-  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. The mirror and the operators now know that you asked, so claim it soon if you want it.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
+  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. No server has been told which name you asked about.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
   const history = Object.assign(h('div'), { id: 'history' });
   showHistory(history, registry, record);
   const unserved = h('div');

@@ -49,10 +49,9 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	// name. Give it when all shards are too much for one machine. The gain was not measured; journal/separate-machines.md only foresees the
 	// need.
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
-	// --upstream spares the operators a copy of the ledger: with 39 mirrors they sent 16 copies in place of 39, in one run
-	// (journal/cost-of-a-lookup.md). It is off because only whoever runs a mirror knows of another nearby. Give it to every mirror of a
-	// site but the first.
-	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from, to spare the operators")
+	// --upstream names the server to fetch the ledger from. It is off because a mirror finds a nearby one among those of the genesis file
+	// and the roster. Give it at a site whose mirrors are in neither: each then spares the operators a copy (journal/one-feed-for-a-city.md).
+	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from (default: one that it finds)")
 	// --key and --warrant make this a certified mirror, which takes writes for a seat, from browsers too (journal/mirrors-for-crowds.md).
 	// They are off because only an operator can give a warrant. Give them to an operator's own mirrors. The gain was measured only for
 	// those that the roster lists as relays: see roster.Operator.

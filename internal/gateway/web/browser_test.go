@@ -15,6 +15,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -65,6 +66,7 @@ func TestPage(t *testing.T) {
 	b.holds(`document.querySelectorAll('.ring .seat.good').length >= 9 && !document.querySelector('#result img, #result script')`)
 	b.tap("#forge")
 	b.expect(".verdict.bad", "With one bit changed")
+	m.lie("names/xn--.*", func(body) { t.Error("the page has shown a free name to the mirror") })
 	b.lookUp("p\u0430ypal", ".verdict.good", "Verified")
 	b.expect(".facts", "Nobody has ever claimed")
 	b.expect(".lookalike", "looks like paypal.ark")
@@ -91,6 +93,14 @@ func TestPage(t *testing.T) {
 		b.lookUp("alice.ark", ".verdict."+lie.tone, lie.reason)
 		b.holds(fmt.Sprintf(`!document.querySelector('.ring .seat.good') && !!document.querySelector('.facts pre') == %v`, lie.tone == "warn"))
 	}
+	// Checkpoint 0 is authentic, and has no names. Only the operators' horizons show that it is too old.
+	m.lie("(leaves|horizons)/0", func(reply body) {
+		empty := new(cert.CertifiedCheckpoint)
+		if reply["checkpoint"], reply["subtree"] = quote(codec.Append(nil, empty)), quote([]byte{0, 0}); reply["answer"] != nil {
+			inAnswer(func(a *cert.Answer) { a.Checkpoint, a.Items[0] = empty, cert.Item{} })(reply)
+		}
+	})
+	b.lookUp("alice.ark", ".steps li.warn", "operators needed vouch for it")
 	m.lie("names/alice.ark/history/.*", func(reply body) { reply["records"] = quote([]any{map[string]any{"encoded": forged.Bytes()}}) })
 	b.lookUp("alice.ark", "#history .bad", "history is forged")
 	m.lie("evidence", func(reply body) { reply["cases"] = quote([]any{map[string]any{"evidence": forged.Bytes(), "seat": 0}}) })

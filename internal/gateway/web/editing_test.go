@@ -62,7 +62,7 @@ func (o *owner) hasData(name, want string) {
 func (o *owner) open(name string) {
 	o.t.Helper()
 	o.typeIn("#wanted", name)
-	o.agree("#open-name", "Look up")
+	o.tap("#open-name")
 	o.outcome("Yours")
 }
 

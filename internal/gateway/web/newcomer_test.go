@@ -32,19 +32,18 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 	b.resize(360, 740)
 	b.navigate(r.gateway)
 	b.expect("#trusting", "Page and genesis file") // On a narrow screen this moves all that is below it.
-	b.expect("#lookup-warning", "shows the name to the mirror and the operators")
+	b.expect("#lookup-warning", "shows no server a name that has never been claimed")
 	b.typeIn("#name", "hasty")
 	b.tap("#claim-instead")
 	b.openKey(alicesFile, "#none-listed:not([hidden])", "knows of none")
 	b.holds(`wanted.value == 'hasty'`)
 
-	t.Log("Enter sends nothing, and neither does a lookup that is declined")
+	t.Log("Enter sends nothing, and a lookup does not show a free name")
 	b.tap("#wanted")
 	b.press("\r\r")
 	b.expect("#choose:not([hidden])", "Nothing has been sent")
 	b.tap("#open-name")
-	b.expect("#review[open]", "shows the name to the mirror and the operators")
-	b.tap("#review[open] .cancel")
+	b.outcome("Free.*No server has been told")
 
 	t.Log("a claimed name is listed, and what is typed in the form becomes sound zone text")
 	b.typeIn("#wanted", "lighthouse")
@@ -82,7 +81,7 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 
 	t.Log("the form and the zone text show the same edit, and leave the rest of the text as it was")
 	b.typeIn("#wanted", "harbour")
-	b.agree("#open-name", "Look up harbour.ark")
+	b.tap("#open-name")
 	b.outcome("Yours")
 	b.typeIn("#rows .value", "192.0.2.2")
 	b.tap("#switch-view")
@@ -119,7 +118,7 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 	b.openKey(alicesFile, "#none-listed:not([hidden])", "knows of none")
 
 	if _, asked := r.paths.Load("/v1/names/hasty.ark"); asked || newest("hasty.ark") != nil {
-		t.Fatal("a name was looked up or claimed without the press of its button")
+		t.Fatal("a free name was shown to the mirror, or claimed without the press of its button")
 	}
 	if _, asked := r.paths.Load("/v1/names/harbour.ark"); !asked {
 		t.Fatal("lookups are not noted, so this test shows nothing")

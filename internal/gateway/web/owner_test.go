@@ -112,7 +112,7 @@ func TestOwning(t *testing.T) {
 	b.expect("#trusting", "Your own copy")
 	b.openKey(bobsFile, "#keys", bob.Checksummed())
 	b.fill("wanted", "lighthouse")
-	b.agree("#open-name", "Look up lighthouse.ark")
+	b.tap("#open-name")
 	b.outcome("Yours")
 	b.click("#switch-view")
 	b.fill("data", "")

@@ -24,7 +24,7 @@ func TestALookupSaysWhoseTheNameIsAndGrowsOld(t *testing.T) {
 		both := record.Owner{Threshold: 2, Keys: []record.PublicKey{o.key.Public(), stranger.Public()}}
 		saved(t)(o.other.Claim(t.Context(), "ours", both, nil, o.key, stranger))
 		o.typeIn("#wanted", "ours")
-		o.agree("#open-name", "Look up")
+		o.tap("#open-name")
 		o.outcome("Shared.*needs 2 of its 2 keys.*you have opened 1")
 
 		o.tap("#to-lookup")

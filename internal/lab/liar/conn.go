@@ -145,6 +145,8 @@ func (c *Conn) lie(m wire.Message) {
 		c.history(m)
 	case *wire.Pages:
 		c.pages(m)
+	case *wire.Leaves:
+		c.leaves(m)
 	case *wire.Checkpoint:
 		checkpoint, lies := c.liar.checkpoint(m.Certified)
 		c.emit(&wire.Checkpoint{Certified: checkpoint}, lies)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -176,6 +177,22 @@ func (c *Conn) history(m *wire.History) {
 		h.Records = nil
 	}
 	c.emit(&h, lies)
+}
+
+// leaves hides names from a reader who asks whether they are free.
+func (c *Conn) leaves(m *wire.Leaves) {
+	lie := &wire.Leaves{ID: m.ID, Checkpoint: m.Checkpoint, Subtrees: slices.Clone(m.Subtrees)}
+	lies := c.liar.choose(forge | stale | erase)
+	switch i := slices.IndexFunc(m.Subtrees, func(s crowd.Subtree) bool { return len(s.Leaves) > 0 }); {
+	case i < 0 || lies == truth:
+		lie, lies = m, truth
+	case lies == stale: // This is authentic if the registry started empty, so only the horizon can give it away.
+		lie.Checkpoint = &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Shard: m.Checkpoint.Shard}}
+		clear(lie.Subtrees)
+	default:
+		lie.Subtrees[i].Leaves = m.Subtrees[i].Leaves[1:]
+	}
+	c.emit(lie, lies)
 }
 
 // soleClaim is how a first version with one owner's key reads, from the end of its name up to that key.

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -205,13 +206,14 @@ type endorsement struct {
 // question demands that an operator's statements show these of its endorsements, and reports whether it gives any statements. It asks
 // as a mirror would that is as far behind as can be, and as one that is up to date. What an earlier epoch has left uncertified is void.
 func (r *referee) question(m *machine, about []endorsement) (answers bool) {
-	for some := range slices.Chunk(about, cert.MaxQuestion) {
+	for some := range slices.Chunk(about, cert.MaxQuestion-1) {
 		var ask cert.ShortAsk
 		for _, e := range some {
 			ask.Names = append(ask.Names, cert.PrefixOf(e.Slot().Name))
 		}
+		horizon := cert.ShortAsk{Names: []cert.Prefix{cert.PrefixOf(crowd.Horizon(m.shard))}}
 		for _, checkpoint := range []uint64{0, m.checkpoint} {
-			s := m.node.Statement(&cert.Question{Checkpoint: checkpoint, Asks: []cert.ShortAsk{ask}})
+			s := m.node.Statement(&cert.Question{Checkpoint: checkpoint, Asks: []cert.ShortAsk{ask, horizon}})
 			if s == nil {
 				return false
 			}
@@ -222,6 +224,11 @@ func (r *referee) question(m *machine, about []endorsement) (answers bool) {
 				counts := e.epoch >= epoch || certified && proof.epoch <= e.epoch
 				if counts && !r.hasLanded(e.Slot(), s.Checkpoint) && s.Exception(0, position) < e.Version {
 					r.violate("%v has endorsed %v, and its statement for checkpoint %d does not show that", m, e.Slot(), s.Checkpoint)
+				}
+				if told := max(s.Checkpoint, s.Exception(1, 0)); counts && e.Version == 1 {
+					if least, has := r.horizons[e.Slot()]; !has || told < least {
+						r.horizons[e.Slot()] = told
+					}
 				}
 			}
 		}

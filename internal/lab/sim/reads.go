@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -46,6 +48,11 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 // judgeReads keeps promise 3. For each read, it shows the version before the floor with the last checkpoint that lacks the
 // floor, which satisfies the most statements. That is done last, when it is known which checkpoint that is.
 func (r *referee) judgeReads() {
+	for _, slot := range slices.SortedFunc(maps.Keys(r.horizons), record.Slot.Compare) {
+		if r.landed[slot] > r.horizons[slot] {
+			r.violate("%v is first in checkpoint %d, and an operator that had endorsed it told the horizon %d", slot, r.landed[slot], r.horizons[slot])
+		}
+	}
 	for _, lookup := range r.reads {
 		for _, known := range r.rosters {
 			stale := &cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint)}

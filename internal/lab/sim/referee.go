@@ -31,6 +31,7 @@ type referee struct {
 	proofs  map[record.Slot]proof
 
 	landed   map[record.Slot]uint64 // the first checkpoint that holds it
+	horizons map[record.Slot]uint64 // the lowest that an endorser of a first version has told since
 	unlanded []record.Slot
 	epochs   [2][]uint64 // by shard
 
@@ -102,6 +103,7 @@ func newReferee(w *world) referee {
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
+		horizons:  map[record.Slot]uint64{},
 		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
 }

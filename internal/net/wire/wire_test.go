@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/crowd"
+	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
@@ -37,7 +38,7 @@ func fill(v reflect.Value) {
 		case *crowd.Branch:
 			*part = crowd.BranchOf(part.First, 20)
 		case *Answer:
-			part.Brief = false
+			part.Brief, part.PackedFor, part.Packed = false, nil, nil
 		case *cert.Entry:
 			part.Name = record.NameHash{} // its kind is KindWinners, so that a quorum has a place
 		case *Receipt:
@@ -85,7 +86,9 @@ func samples() (messages []Message) {
 	updates, early := &Bundle{Updates: filled[History]().Records}, filled[Outcome]()
 	certificate := early.Certified.Certificate
 	certificate.Entry, certificate.Place = cert.EarlyEntry(early.Certified.Record), nil
-	return append(messages, brief, updates, early, &Copy{}, &Leave{Member: certificate.Members[0]})
+	small := &Answer{Answer: cert.Answer{Checkpoint: filled[cert.CertifiedCheckpoint]()}, Packed: filled[packed.Answer](), Age: 1}
+	small.Packed.Statements[0].Same, small.Packed.Statements[1] = false, packed.Statement{Seat: 3, Same: true}
+	return append(messages, small, brief, updates, early, &Copy{}, &Leave{Member: certificate.Members[0]})
 }
 
 func encode(m Message) []byte {
@@ -104,6 +107,10 @@ func TestEveryFieldTravels(t *testing.T) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
 		switch m := m.(type) { // The last field of these is one that older releases leave out.
+		case *Ask:
+			older := *m
+			older.Known = nil
+			raw = encode(&older)
 		case *Answer:
 			older := *m
 			older.Age = 0

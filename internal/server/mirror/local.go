@@ -95,6 +95,7 @@ func (l *Local) Run(ctx context.Context) error {
 			group.Go(func() error { f.Run(following); return nil })
 			group.Go(func() error { return f.follow(following) })
 			group.Go(func() error { return m.repair(following, f) })
+			group.Go(func() error { m.chooseNeighbours(following, f); return nil })
 			group.Go(func() error { l.shards[shard].run(following, f); return nil })
 			if err := group.Wait(); err != nil && ctx.Err() == nil {
 				f.Log.Error("the copy of the ledger has failed, and is out of use until a restart", "err", err)
