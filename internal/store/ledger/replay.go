@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/tree"
 	"github.com/ark-registry/ark/record"
@@ -43,11 +44,10 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 
 // A Replayer does what Replay does, from one checkpoint on to the next. It has a tree of names of its own, all in memory.
 type Replayer struct {
-	log            *log
-	firstRoster    *record.Record
-	tree           tree.Tree
-	pages          uint64 // how many it has read
-	records, prevs []*record.Record
+	log         *log
+	firstRoster *record.Record
+	tree        tree.Tree
+	pages       uint64 // how many it has read
 }
 
 // Replayer returns one that starts at the ledger's first page.
@@ -60,41 +60,86 @@ func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*
 	if !p.log.holds(&k.Checkpoint) {
 		return fmt.Errorf("%w: its %d pages are not the %d of checkpoint %d", ErrCorrupt, p.log.len(), k.Pages, k.Number)
 	}
-	for ; p.pages < k.Pages; p.pages++ {
-		rows, err := p.log.readPage(nil, p.pages)
-		if err != nil {
-			return err
+	// Parsing and the tree's cache misses are most of the work, so many pages are read side by side, and go into the tree together.
+	var entries []tree.Entry
+	pending := map[record.NameHash]int{} // each name's newest among entries
+	for p.pages < k.Pages {
+		pages := make([]replayedPage, min(scanPages, k.Pages-p.pages))
+		parallel.For(len(pages), len(pages) > 1, func(i int) { pages[i] = p.read(p.pages + uint64(i)) })
+		for _, page := range pages {
+			for i, row := range page.rows {
+				if earlier, ok := pending[row.entry.Slot.Name]; ok {
+					page.rows[i].newest = entries[earlier]
+				}
+				pending[row.entry.Slot.Name] = len(entries)
+				entries = append(entries, row.entry)
+			}
+			prevs, err := p.link(page)
+			if err := cmp.Or(err, page.err); err != nil {
+				return fmt.Errorf("page %d: %w", p.pages, err)
+			}
+			if err := visit(page.records, prevs); err != nil {
+				return err
+			}
+			p.pages++
 		}
-		p.records, p.prevs = nil, nil
-		if err := eachRow(rows, p.log.start(p.pages), p.row); err != nil {
-			return fmt.Errorf("page %d: %w", p.pages, err)
-		}
-		if err := visit(p.records, p.prevs); err != nil {
-			return err
-		}
+		p.tree.Load(entries...)
+		entries = entries[:0]
+		clear(pending)
 	}
 	return cmp.Or(p.tree.Rehash(), matches(&p.tree, k))
 }
 
-func (p *Replayer) row(row row, at place) error {
-	r, err := record.Parse(row.raw)
+// A replayedPage has the rows of a page that come before its first error.
+type replayedPage struct {
+	records []*record.Record
+	rows    []replayedRow
+	err     error
+}
+
+type replayedRow struct {
+	entry, newest tree.Entry // of the record, and of its name before that
+	back          place      // where the row says that the latter is
+}
+
+// read changes nothing, so it finds each name as it is in the tree, and not in any page that has yet to be loaded.
+func (p *Replayer) read(number uint64) (page replayedPage) {
+	rows, err := p.log.readPage(nil, number)
 	if err != nil {
+		return replayedPage{err: err}
+	}
+	page.err = eachRow(rows, p.log.start(number), func(row row, at place) error {
+		r, err := record.Parse(row.raw)
+		if err != nil {
+			return err
+		}
+		newest, err := newestIn(&p.tree, r.Slot().Name, p.firstRoster.Digest())
+		if err == nil {
+			page.records, page.rows = append(page.records, r), append(page.rows, replayedRow{entryOf(r, at), newest, row.back})
+		}
 		return err
+	})
+	return page
+}
+
+// link checks that each record of a page follows its name's newest, and returns those.
+func (p *Replayer) link(page replayedPage) ([]*record.Record, error) {
+	prevs := make([]*record.Record, len(page.records))
+	for i, r := range page.records {
+		row := page.rows[i]
+		err := follows(r, row.newest.Leaf)
+		switch {
+		case err != nil:
+		case row.back != row.newest.Place:
+			err = fmt.Errorf("%s, version %d: %w", r.Name, r.Version, errRow)
+		case row.newest.Place != 0:
+			prevs[i], _, err = p.log.readRecord(row.newest.Place, row.newest.Digest)
+		case r.Name == record.RosterName:
+			prevs[i] = p.firstRoster
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	newest, err := newestIn(&p.tree, r.Slot().Name, p.firstRoster.Digest())
-	if err := cmp.Or(err, follows(r, newest.Leaf)); err != nil {
-		return err
-	}
-	var prev *record.Record
-	switch {
-	case row.back != newest.Place:
-		return fmt.Errorf("%s, version %d: %w", r.Name, r.Version, errRow)
-	case newest.Place != 0:
-		prev, _, err = p.log.readRecord(newest.Place, newest.Digest)
-	case r.Name == record.RosterName:
-		prev = p.firstRoster
-	}
-	p.tree.Load(entryOf(r, at))
-	p.records, p.prevs = append(p.records, r), append(p.prevs, prev)
-	return err
+	return prevs, nil
 }
