@@ -116,7 +116,7 @@ func TestARefusalBringsInTheNextSeatAndASecondEndsTheTry(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 50*ms)
 		d.direct(refusing(wire.Overloaded), 0, 1, 2, 3)
-		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
+		must(d.connected().Save(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1, 2, 3, 4)
 		for i, o := range offers[1:] {
