@@ -45,3 +45,21 @@ func TestASounderTellsAQueueFromALostPacketAndFromALongerRoute(t *testing.T) {
 		t.Errorf("a ping that has had no reply for a second shows a queue of %v, %v", delay, known)
 	}
 }
+
+func TestOrdinaryReadersAreRefusedOnlyForALongQueue(t *testing.T) {
+	const usual, wanted = 60e6, 20e6
+	s := steering{allowed: usual}
+	stand := func(queue time.Duration) {
+		for range 2 * time.Second / steerEvery {
+			s.step(queue, min(wanted, s.allowed), usual, wanted > s.allowed)
+		}
+	}
+	for range 2 {
+		if stand(20 * time.Millisecond); s.allowed < wanted {
+			t.Errorf("a busy machine leaves strangers %.0f", s.allowed)
+		}
+		if stand(longQueue); s.allowed != leastShare*usual {
+			t.Errorf("a full link leaves strangers %.0f", s.allowed)
+		}
+	}
+}
