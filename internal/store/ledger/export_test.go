@@ -23,7 +23,8 @@ func NewSmallImport(fs disk.FS, unsaved uint64) *Import {
 func (l *Ledger) PagesSkipped() uint64 { return l.unchecked }
 
 // ImportPagesFirst is an import of claims that writes all the pages, calls then, and makes the tree from them as a start without images does.
-func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, then func()) (k cert.Checkpoint, err error) {
+// It writes no image until it has loaded a share of the pages.
+func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, share float64, then func()) (k cert.Checkpoint, err error) {
 	im := NewImport(fs, 0)
 	for some := range claims {
 		for _, r := range some {
@@ -36,7 +37,11 @@ func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, then func()) (
 		return k, err
 	}
 	then()
-	if err := (&builder{tree: im.tree}).load(im.log, im.log.len()); err != nil {
+	held, err := im.log.scan(0, uint64(share*float64(im.log.len())), func(entries []tree.Entry, _ uint64) error {
+		im.tree.Load(entries...)
+		return nil
+	})
+	if err := cmp.Or(err, (&builder{tree: im.tree, at: im.log.mark(held)}).load(im.log, im.log.len())); err != nil {
 		return k, err
 	}
 	return im.Finish()

@@ -28,6 +28,7 @@ import (
 var (
 	sizeDir     = flag.String("dir", "", "the directory that the benchmarks of size share")
 	sizeData    = flag.Int("data", 130, "bytes of data in each of their records")
+	sizeHeld    = flag.Float64("held", 0, "the share of the names that BenchmarkSizeRebuild keeps in memory at first, to fill the directory sooner")
 	sizeSeconds = flag.Int("seconds", 60, "how long BenchmarkSizeRush lasts")
 )
 
@@ -79,7 +80,7 @@ func BenchmarkSizeRebuild(b *testing.B) {
 		}
 		close(claims)
 	}()
-	noteImport(b, g, dir, sure(ledger.ImportPagesFirst(dir, claims, b.ResetTimer)))
+	noteImport(b, g, dir, sure(ledger.ImportPagesFirst(dir, claims, *sizeHeld, b.ResetTimer)))
 }
 
 func noteImport(b *testing.B, g *ledgertest.Registry, dir disk.FS, k cert.Checkpoint) {
