@@ -22,6 +22,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
+| [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |

@@ -20,4 +20,7 @@ A tester then showed three things in the simulator, each in one run:
 
 The first is worse than the bug, and the third shows that a cure would have to pass the certificate itself on, which takes a new message.
 
+**Considered, and not built.** [An endorsement names its bundle](../endorsing-by-bundle.md), so the four could fetch one that five have endorsed, and give it a receipt. Five honest operators hold such a bundle, so that would be bounded, and should pass the test.
+But liars can use another bundle for each of the five, and still make a certificate. To fetch on one endorsement would let each liar choose what the others fetch.
+
 **The test.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` in the simulator, which is expected to fail.

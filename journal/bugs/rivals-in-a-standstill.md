@@ -10,7 +10,7 @@ Nine were answered when the log moved, and two by DNS were refused after 2 s. No
 **The cause.** Some operators endorse the first update early, and the others mark its rival first, and so may not. With five to eight endorsements there is no certificate to show, and no nine operators can vouch for the version before.
 
 **Why no answer is safe.** Four of those who say that they have not endorsed the update may be liars who have. It is then certified, its owner may have been told so, and the version before is stale. If they are honest, the rival may yet win.
-The reader sees the same in both cases, and only the log can settle it.
+The reader sees the same in both cases, and only the log can settle it. [Endorsing by bundle](../endorsing-by-bundle.md) changes nothing in that.
 
 **The test.** `TestANameWithRivalUpdatesIsReadWhileTheLogStandsStill` in the simulator is expected to fail. It passes if the log moves.
 

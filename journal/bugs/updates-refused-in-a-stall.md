@@ -26,4 +26,17 @@ A queue that keeps itself going is worse than a refusal. A cure would first have
 **What has shrunk it.** The default lanes of updates are three times as wide as in those runs, and the room is 0.9 s of a lane where it was 0.6. So the same load fills a seat in 4.5 times as long.
 Beside all of `delay`, on a simulated clock, no update of 2,000 a second was refused, where 25 to 36% had been. [Having seats wait for each other's hedges](../admission.md) was tried too, and gained nothing.
 
+**Two more cures that failed.** These are single runs on a simulated clock, at a scale of 0.04, with 4,900 updates a second and lanes of 1,500,000. Four liars were silent, and one honest operator was cut off for 6 s.
+
+| Refused, of about | 1,120 in the stall | 950 in the next 5 s | 2,050 in the 10 s after that | Median then |
+|---|--:|--:|--:|--:|
+| Before [endorsing by bundle](../endorsing-by-bundle.md) | 4 | 139 | 506 | 3.4 s |
+| With it | 10 | 165 | 525 | 3.4 s |
+| An update gives its room up once it is bundled | 0 | 62 | 443 | 4.1 s |
+| No second copy while the seat's own earlier bundles are overdue | 0 | 70 | 409 | 3.3 s |
+
+So **the refusals outlast the stall**, and had not ended 15 s after it. A count of what seats bundled showed why. The road stayed full, at 420 items a second, of which only 130 were first copies, where owners offered 196. The rest were hedges and repairs.
+By reading, the operator that was cut off serves its lanes no faster than they fill, so its receipts stay late, and that brings more copies. Beside all of `delay` the same load was still being refused 5 to 10 s after the attack, with either cure or none. Both were dropped.
+Charging the road only the length of an update that an operator has already marked has not been tried.
+
 **The tests.** In internal/core/desk, `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` passes, and `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds` is expected to fail.
