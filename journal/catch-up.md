@@ -16,9 +16,9 @@ roots of the subtrees to either side of it. A page is the same under every later
 stale, a crash loses only what was not synced (32 MiB at most), an old disk fetches only the end, and a mirror follows by the same
 code. The price is that old versions cannot be skipped.
 
-Pages are stored first and indexed afterwards, by the code that runs at every start. That forgoes some overlap (indexing
-2M names takes 1.3 to 1.8 s), but readers keep the old checkpoint throughout the download. They are turned away only while
-more than 64 MiB, of more than one checkpoint, is being indexed.
+At first, pages were stored and only then indexed, which took about 35 s of a return with 40 million names. A catch-up that at least doubles the ledger
+is now indexed as it comes, into a second [tree](images-of-the-tree.md), and its images let it resume after a kill. Readers keep the old checkpoint throughout.
+A shorter one is still indexed afterwards, and turns readers away meanwhile if it has more than 64 MiB, of more than one checkpoint.
 
 ## Who is asked for what
 

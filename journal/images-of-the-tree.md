@@ -1,0 +1,62 @@
+# The tree of names in mapped images
+
+**The problem.** The tree was all in memory, at 104 bytes a name, and every start built it from all the pages. At 40 million names that was 4.2 GB and 24 s. The goals were 1 GB and 5 s there, 3 GB and 15 s at 160 million, and 80,000 new names a second.
+An index on disk brings a danger that one in memory does not have. If it wrongly says that a name is free, an operator endorses a second owner.
+
+## The design
+
+The first byte of a name's hash chooses one of 256 parts. Each has:
+
+| | Bytes a name |
+|---|---|
+| an image: its entries, sorted, as of some page, in a file that never changes | 80, on disk |
+| the entries that have come since | at most 5.3 |
+| hashes, down to buckets of at most 16 names | 6.5 |
+| for each 8 entries of the image a key and a checksum, and a Bloom filter | 2.5 |
+
+When more than a sixteenth waits in memory, the part with the oldest image writes a new one. So the work comes in pieces of 1/256, and the parts end up evenly staggered. Checkpoints wait while a part's later entries are copied, and readers only for one assignment. Below two million versions nothing is written.
+
+**Why no image is believed.** A start hashes every entry, and compares the root with the certified one before anything is answered. The keys, checksums and filter are computed from the same bytes, with a secret seed, and are never stored. Every later read copies its block and checks the copy.
+The root does not cover where a record is stored. The file's CRC finds an accident there. A forgery is found when the place is used, by a reader or for a new row, since the page then shows another record.
+
+## Options
+
+| | |
+|---|---|
+| Store the hashes too, and check each bucket when it is first used | A prototype started in 0.2 s. But the replay of later entries touches a quarter of the buckets anyway, the filter could not be trusted before a check of all, and each bucket would have two states. Not built |
+| Hashes in an array of fixed depth, as that prototype had | A name that shares 22 bits with another costs 4 million hashes, so anyone could fill one bucket with thousands and make each of its paths slow. The trie of forks stayed |
+| One image for the shard | It needs room for two, and writes 13 GB in one burst. Not built |
+| Several levels of images | Less writing, but each path and each new name would read a bucket from every level. Not built |
+| Pebble | See [storage](storage.md) |
+| All in memory | [experiments/resident-tree](../experiments/resident-tree), and the old column below |
+
+## Measurements
+
+The ledger alone, on six cores of an AMD EPYC virtual machine whose other cores were busy, with 40 million records of 130 bytes of data: 10 GB of pages and 3.2 GB of images. The first five rows are three alternating runs on one directory, with the files cached. The others are single runs. `size_test.go` in the ledger has the commands.
+
+| | db7e27c | With images |
+|---|---|---|
+| Start | 23.2, 26.4, 24.4 s | 5.2, 5.5, 5.4 s |
+| Memory that the system cannot take back | 4.16 GB | 0.89 GB at the peak, of which 0.57 live |
+| The leaf of a name that is taken | 5.1, 6.2, 5.5 µs | 1.1, 1.1, 1.2 µs |
+| The same for a free name | 0.20 to 0.22 µs | 0.29 to 0.31 µs |
+| A record and its path, for any name alike | 9.6, 8.1, 7.9 µs | **13.0, 11.4, 11.0 µs** |
+| Start on eight shared cores | | 4.4 s |
+| Start with nothing in this machine's cache | | 8.9 s |
+| Start with one image lost | | 13.2 s |
+| Start with no images, as after an upgrade | | 31.6 s, 0.70 GB; each entry was written 4.8 times |
+| A checkpoint of 80,000 new names, each second for 30 s | | 436 ms at the median and 541 at worst; 1.02 GB; 875 bytes written for a name, of which 255 are its row |
+| Lookups meanwhile | | p99 0.03 ms, and 25 ms at worst |
+| An import of one million names; of 40 million | | 2.6 s; 120 s |
+
+Over half of a start's processor time is SHA-256, at 2.44 hashes a name. A path costs more than before because buckets have up to 16 names and not 6. They keep 6 up to 8 million names.
+
+A rush reads a bucket for each new name. So it needs the images in the system's cache, or a disk that serves as many reads. No run was made with less memory than the images take.
+
+## What went wrong on the way
+
+- Parts took turns by the age of their images alone. Among equals the same ones were chosen for ever, and a test hung.
+- Each image kept its file open for long reads. A server keeps only 1,024 descriptors from its clients, so a mob could have stopped a mirror of four shards. A file is mapped twice instead, with and without reading ahead, and closed.
+- A rescue opens strangers' ledgers through a view in memory, which is not safe for concurrent writes. It says that it has no room.
+- An empty tree takes 64 KB, and each ledger made two. That and the rest of `Open` were 2% of the simulator's time. Ledgers share their first one.
+- The first guess was to index a catch-up into the live tree. That would have turned readers away for the whole download, and let pages of a false target into it. It goes into a second tree.
