@@ -38,6 +38,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 |---|---|
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
+| [images-of-the-tree](images-of-the-tree.md) | the tree of names on disk, and why it is never believed |
+| [dates-in-pages](dates-in-pages.md) | where the time of each version is kept |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
 | [restarts](restarts.md) | a restart that ends no epoch, a leader that hands over, and the wait between rejoins |
 | [note-in-memory](note-in-memory.md) | telling a restarted process from a restored disk, and when a person must vouch |
