@@ -22,6 +22,7 @@ const (
 	lease = 100 * time.Millisecond
 	// patience bounds the wait for a process that does not let go of the database, such as one that has been suspended.
 	patience     = 30 * time.Second
+	maxReaders   = 8
 	pollInterval = 2 * time.Millisecond
 )
 
@@ -32,6 +33,11 @@ type database struct {
 	path  string
 	locks *locks
 
+	// readers bounds the transactions that are open. With thousands, they spend their time queueing for bbolt's own locks.
+	readers chan struct{}
+	// changing is held to begin or end a lease. If all who found no lease queued for mu, each of them would wait out a commit.
+	changing sync.Mutex
+
 	mu       sync.RWMutex // each transaction holds it for reading
 	db       *bbolt.DB    // nil between leases
 	err      error        // why this lease has no db, so that a thousand callers do not each wait to learn that
@@ -41,25 +47,14 @@ type database struct {
 
 // transact runs do in a transaction. A read of a database that does not exist does nothing.
 func (d *database) transact(write bool, do func(*bbolt.Tx) error) (err error) {
-	d.mu.RLock()
-	if d.isLeased(write) {
-		defer d.mu.RUnlock()
-	} else {
-		d.mu.RUnlock()
-		if _, err := os.Stat(d.path); !write && errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		d.mu.Lock()
-		if d.isLeased(write) {
-			d.mu.Unlock()
-			return d.transact(write, do)
-		}
-		defer d.mu.Unlock() // The lease could otherwise end before its first use.
-		d.close()
-		d.writable = d.writable || write
-		d.err = guard(d.open)
-		d.expiry = time.AfterFunc(lease, d.release)
+	if !write {
+		d.readers <- struct{}{}
+		defer func() { <-d.readers }()
 	}
+	if !d.enter(write) {
+		return nil
+	}
+	defer d.mu.RUnlock()
 	switch {
 	case d.err != nil:
 		err = d.err
@@ -74,7 +69,36 @@ func (d *database) transact(write bool, do func(*bbolt.Tx) error) (err error) {
 	return nil
 }
 
-func (d *database) isLeased(write bool) bool { return d.expiry != nil && (d.writable || !write) }
+// enter joins a lease, or begins one, and leaves mu locked for reading. It returns false if there is no database to read.
+func (d *database) enter(write bool) bool {
+	if d.join(write) {
+		return true
+	}
+	if _, err := os.Stat(d.path); !write && errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	if d.join(write) {
+		return true
+	}
+	d.mu.Lock()
+	d.close()
+	d.writable = d.writable || write
+	d.err = guard(d.open)
+	d.expiry = time.AfterFunc(lease, d.release)
+	d.mu.Unlock()
+	return d.join(write)
+}
+
+func (d *database) join(write bool) bool {
+	d.mu.RLock()
+	if d.expiry != nil && (d.writable || !write) {
+		return true
+	}
+	d.mu.RUnlock()
+	return false
+}
 
 // guard turns the panic with which bbolt meets a damaged page into an error.
 func guard(do func() error) (err error) {
@@ -136,6 +160,8 @@ func checkFormat(tx *bbolt.Tx) error {
 }
 
 func (d *database) release() {
+	d.changing.Lock()
+	defer d.changing.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.close()

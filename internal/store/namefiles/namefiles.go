@@ -48,6 +48,7 @@ type edits map[string][]byte
 func New(dir string, form Form) *Store {
 	s := &Store{dir: dir, form: form, staged: map[string]edits{}}
 	s.pack.path, s.pack.locks = filepath.Join(dir, "packed", "files.db"), &locks{dir: filepath.Join(dir, "locks")}
+	s.pack.readers = make(chan struct{}, maxReaders)
 	return s
 }
 
