@@ -55,6 +55,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 |---|---|
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 | [durable-write](durable-write.md) | one package for a write that survives a crash, and what counts as a repetition |
+| [bulk](bulk.md) | a home of 100,000 names, and resuming a file of writes |
 | [safe-defaults](safe-defaults.md) | defaults in place of warnings, for readers and signers |
 | [mending-records](mending-records.md) | rewriting slips before they are signed, and reading stored data by the letter |
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |

@@ -18,6 +18,7 @@ var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 
 func TestReadme(t *testing.T)         { runDocument(t, "../../README.md") }
 func TestOwnersGuide(t *testing.T)    { runDocument(t, "../../docs/owning.md") }
+func TestBulkGuide(t *testing.T)      { runDocument(t, "../../docs/bulk.md") }
 func TestScriptersGuide(t *testing.T) { runDocument(t, "../../docs/libraries.md") }
 
 // runDocument runs a document's commands, and looks for each line shown in what they print. An ellipsis stands for anything.
