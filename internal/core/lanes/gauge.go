@@ -13,9 +13,8 @@ import (
 // claims then would help nobody. A receipt for one of this seat's bundles has waited for the peer's link, road, processor and disk, and
 // for no leader. So a peer's queue is how much longer its receipts take than they can, much as in TCP Vegas (Brakmo and Peterson, 1995).
 type gauge struct {
-	peers [roster.MaxSeats]delays
-	// inLog is how long the log took over the last of this seat's bundles, but for any standstill that was excused.
-	inLog time.Duration
+	peers  [roster.MaxSeats]delays
+	voting time.Duration // how long the votes on the last block took
 
 	reading
 	readAt time.Duration
@@ -75,8 +74,9 @@ func (g *gauge) hear(t *world.Term, peer int, took time.Duration) {
 	slices.Sort(queues)
 	slices.Sort(distances)
 	// Liars can hide a slow operator by giving their receipts at once, and still leave the votes to it. One liar can as easily pose as
-	// that operator. So the longest queue counts only as far as the log is slower than a leader can make it without being deposed.
-	hidden := min(queues[len(queues)-1], g.inLog+t.QueueAim-(t.Patience-t.Slack))
+	// that operator. So the longest queue counts only as far as the votes are slower than a lying leader can make them, by showing its blocks
+	// to some operators sooner than to others.
+	hidden := min(queues[len(queues)-1], g.voting-2*t.FetchAfter)
 	ninth := t.Size.Quorum() - 1
 	g.reading, g.readAt = reading{max(queues[ninth], hidden), distances[ninth]}, t.Now
 }

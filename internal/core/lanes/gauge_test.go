@@ -37,22 +37,22 @@ func beside(liars, last time.Duration) func(peer, turn int) time.Duration {
 func TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		took   func(peer, turn int) time.Duration
-		inLog  time.Duration
+		voting time.Duration
 		queued bool
 	}{
 		"the nearest fall silent":           {beside(0, 300*ms), 0, false},
 		"liars are late":                    {beside(5*time.Second, 300*ms), 0, false},
-		"liars are late, and lead slowly":   {beside(5*time.Second, 300*ms), 900 * ms, false},
+		"liars are late, and lead slowly":   {beside(5*time.Second, 300*ms), 700 * ms, false},
 		"one is slow, and not needed":       {beside(10*ms, 800*ms), 500 * ms, false},
 		"one is slow, and needed":           {beside(0, 800*ms), 0, true},
-		"one is slow, and needed for votes": {beside(10*ms, 800*ms), 1100 * ms, true},
+		"one is slow, and needed for votes": {beside(10*ms, 800*ms), 800 * ms, true},
 		"packets are lost": {func(peer, turn int) time.Duration {
 			return beside(0, 300*ms+time.Duration(turn%4)*100*ms)(peer, turn)
 		}, 0, false},
 	} {
 		r := newRig(t)
 		r.sound(time.Second, beside(10*ms, 300*ms))
-		r.gauge.inLog = c.inLog
+		r.gauge.voting = c.voting
 		if seen := r.sound(2*time.Second, c.took); seen.queue > r.QueueAim != c.queued || seen.distance > 330*ms {
 			t.Errorf("%s: the gauge reads %+v", name, seen)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // In the first of these rushes claims are late although nothing is queued, and none may be refused. In the rest a link is full, and the
@@ -40,6 +41,39 @@ func TestRushBesideALeaderThatDallies(t *testing.T) {
 		r.hinder(200*ms, func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
 		r.pass(2 * time.Second)
 		r.mustAnswer(6*time.Second, 1450*ms)
+	})
+}
+
+// The leader keeps one operator content, and the others get its blocks from that one. A liar poses as an operator with a long queue, and
+// another has every block wait for a round of proofs. So claims are as late as liars can make them, and still nothing is queued.
+func TestRushBesideALeaderWithOneDarling(t *testing.T) {
+	race(t, setOf(0, 1, 2, 3), func(_ *rush, from, to *machine, m wire.Message) time.Duration {
+		switch {
+		case is[*wire.Proposal](m) && to.seat == 11:
+			return 60 * ms
+		case is[*wire.Reports](m) && from.seat == 3:
+			return time.Second
+		case is[*wire.Proposal](m) || is[*wire.Reports](m) || is[*wire.Paths](m):
+			return never
+		}
+		return 0
+	}, func(r *rush) {
+		carry := r.network.drops
+		r.network.drops = func(from, to *machine, m wire.Message) bool {
+			return to.lies && is[*wire.Bundle](m) && to.seat != 3 || from.lies && from.seat != 0 && is[*wire.Batch](m) || carry(from, to, m)
+		}
+		r.hinder(time.Second, func(_, to *machine, m wire.Message) bool { return to.seat == 3 && is[*wire.Bundle](m) })
+		misdealt := []seal.Envelope{r.misdeal(r.sign("void.ark", nil))}
+		var cheat func()
+		cheat = func() {
+			r.tell(r.honest(), 1, &wire.Bundle{Seat: 1, Number: uint64(r.now), Envelopes: misdealt})
+			r.after(100*ms, cheat)
+		}
+		cheat()
+		r.rate = landrush
+		r.pass(4 * time.Second)
+		r.mustAnswer(6*time.Second, 2*time.Second)
+		r.assume(r.at(4).status().View == 0)
 	})
 }
 

@@ -176,6 +176,8 @@ func (c *client) sendTo(m *machine) {
 	envelopes, updates := []seal.Envelope{c.envelope}, []*record.Record{c.record}
 	if c.envelope == nil {
 		envelopes = nil
+	} else if c.envelope.Check(c.size) != nil { // The server in front of the node refuses it.
+		return
 	} else {
 		updates = nil
 	}
