@@ -130,8 +130,13 @@ func (n *Node) wantsSnapshot() bool {
 
 // leftBehind reports whether the operator's peers have gone on to a later epoch than its term, and so no longer help with this one.
 // Liars can keep that epoch from certifying anything, so the word of five is enough, once all that they sent before has had time to come.
+// Peers that have restarted from a later checkpoint cannot help it there either.
 func (n *Node) leftBehind() bool {
 	w, k := n.world, n.newest
+	unable := n.peers.Where(func(p *wire.Pulse) bool { return n.term.joined(p) && p.Keeps > n.term.fold.Drawn() })
+	if unable.Len() >= w.Size.OneHonest() && w.Reached(n.behindSince+w.FetchAfter) {
+		return true
+	}
 	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.term.Epoch ||
 		n.peersHaveReached(n.term.Epoch+1) && w.Reached(n.behindSince+w.FetchAfter)
 }

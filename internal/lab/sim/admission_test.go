@@ -49,18 +49,18 @@ func TestRushBesideALeaderThatDallies(t *testing.T) {
 func TestRushBesideALeaderWithOneDarling(t *testing.T) {
 	race(t, setOf(0, 1, 2, 3), func(_ *rush, from, to *machine, m wire.Message) time.Duration {
 		switch {
-		case is[*wire.Proposal](m) && to.seat == 11:
+		case is[*wire.Proposal](m) && to.seat == 9:
 			return 60 * ms
 		case is[*wire.Reports](m) && from.seat == 3:
 			return time.Second
-		case is[*wire.Proposal](m) || is[*wire.Reports](m) || is[*wire.Paths](m):
+		case is[*wire.Proposal](m) || is[*wire.Reports](m) || is[*wire.Paths](m) || is[*wire.Batch](m) && from.seat != 0:
 			return never
 		}
 		return 0
 	}, func(r *rush) {
 		carry := r.network.drops
 		r.network.drops = func(from, to *machine, m wire.Message) bool {
-			return to.lies && is[*wire.Bundle](m) && to.seat != 3 || from.lies && from.seat != 0 && is[*wire.Batch](m) || carry(from, to, m)
+			return to.lies && is[*wire.Bundle](m) && to.seat != 3 || carry(from, to, m)
 		}
 		r.hinder(time.Second, func(_, to *machine, m wire.Message) bool { return to.seat == 3 && is[*wire.Bundle](m) })
 		misdealt := []seal.Envelope{r.misdeal(r.sign("void.ark", nil))}
