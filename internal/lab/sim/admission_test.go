@@ -53,7 +53,9 @@ func TestRushBesideALeaderWithOneDarling(t *testing.T) {
 			return 60 * ms
 		case is[*wire.Reports](m) && from.seat == 3:
 			return time.Second
-		case is[*wire.Proposal](m) || is[*wire.Reports](m) || is[*wire.Paths](m) || is[*wire.Batch](m) && from.seat != 0:
+		case is[*wire.Proposal](m):
+			return 550 * ms
+		case is[*wire.Reports](m) || is[*wire.Paths](m) || is[*wire.Batch](m) && from.seat != 0:
 			return never
 		}
 		return 0
