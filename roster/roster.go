@@ -65,12 +65,16 @@ func (r *Roster) layout(c *codec.Codec) {
 	c.String(&r.Label, 255)
 	r.Rules.layout(c)
 	codec.List(c, &r.Operators, MaxSeats, (*Operator).Code)
-	// A roster in which no seat has relays ends here.
+	// A roster ends before the relays or the rules of an opening, if it has nothing more to say.
+	hasOpening := r.Rules.Opening != Opening{}
 	hasRelays := func(o Operator) bool { return len(o.Relays) > 0 }
-	if c.Reading() && c.More() || slices.ContainsFunc(r.Operators, hasRelays) {
+	if c.Reading() && c.More() || slices.ContainsFunc(r.Operators, hasRelays) || hasOpening {
 		for seat := range r.Operators {
 			codec.List(c, &r.Operators[seat].Relays, MaxRelays, codeAddr)
 		}
+	}
+	if c.Reading() && c.More() || hasOpening {
+		r.Rules.Opening.layout(c)
 	}
 }
 
@@ -104,6 +108,9 @@ func New(label string, operators []Operator) (*Roster, error) {
 
 // NewWithRules returns the first roster of a registry.
 func NewWithRules(label string, rules Rules, operators []Operator) (*Roster, error) {
+	if err := rules.Opening.check(); err != nil {
+		return nil, err
+	}
 	rec, err := (&Roster{Label: label, Rules: rules, Operators: operators}).content().With(nil)
 	if err != nil {
 		return nil, err

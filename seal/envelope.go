@@ -140,14 +140,17 @@ func wrap(share *Share, secret *x25519.Key, id *record.Digest, seat int) (wrappe
 
 // bodyCipher returns the stream that encrypts a body. Each envelope has its own key, so the counter can start at zero. The
 // body needs no tag, because nobody can unwrap a share of an envelope whose body has been changed.
-func bodyCipher(shares *codeword, size roster.Size) cipher.Stream {
+func bodyCipher(key record.Digest) cipher.Stream {
+	block, _ := aes.NewCipher(key[:]) // any 32 bytes will do
+	return cipher.NewCTR(block, zeroCounter[:])
+}
+
+func bodyKey(shares *codeword, size roster.Size) record.Digest {
 	seed := make([]byte, 0, len(shares)*ShareSize)
 	for _, share := range shares[:size.OneHonest()] {
 		seed = append(seed, share[:]...)
 	}
-	key := hash("ark/envelope-key\x00", seed)
-	block, _ := aes.NewCipher(key[:]) // any 32 bytes will do
-	return cipher.NewCTR(block, zeroCounter[:])
+	return hash("ark/envelope-key\x00", seed)
 }
 
 var zeroCounter [aes.BlockSize]byte

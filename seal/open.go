@@ -61,6 +61,7 @@ type Opening struct {
 	state    state
 	held     roster.Set
 	shares   codeword // all of them, once the envelope is sound
+	key      record.Digest
 }
 
 type state uint8
@@ -138,6 +139,9 @@ func (g *Opening) Enough() bool { return g.state >= sound }
 // Misdealt reports whether the claimant has been found to have committed to shares that do not fit together.
 func (g *Opening) Misdealt() bool { return g.state == misdealt }
 
+// Key returns that of an envelope which Open has found a claim in. Only its claimant knew it before.
+func (g *Opening) Key() record.Digest { return g.key }
+
 // Refutes reports whether the opening knows a seat's true share, and this one is neither that nor zeros. No honest operator sends such a share.
 func (g *Opening) Refutes(seat int, share Share) bool {
 	return g.state == sound && share != g.shares[seat] && share != Share{}
@@ -166,7 +170,8 @@ func (g *Opening) read() *record.Record {
 		return nil
 	}
 	body := make([]byte, len(g.envelope.body(g.size)))
-	bodyCipher(&g.shares, g.size).XORKeyStream(body, g.envelope.body(g.size))
+	g.key = bodyKey(&g.shares, g.size)
+	bodyCipher(g.key).XORKeyStream(body, g.envelope.body(g.size))
 	length, rest := int(binary.BigEndian.Uint16(body)), body[lengthSize:]
 	if length > len(rest) {
 		return nil

@@ -104,7 +104,7 @@ func (s *Sealer) enclose(shard int, shares *codeword, body []byte) Envelope {
 	for seat := range int(size) {
 		*e.commitment(seat) = e.commit(seat, &shares[seat])
 	}
-	bodyCipher(shares, size).XORKeyStream(e.body(size), body)
+	bodyCipher(bodyKey(shares, size)).XORKeyStream(e.body(size), body)
 	id := e.id(s.registry, shard, size)
 	for seat := range int(size) {
 		*e.wrapped(seat, size) = wrap(&shares[seat], &s.secrets[seat], &id, seat)

@@ -1,13 +1,12 @@
 package fold
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -54,6 +53,8 @@ type opening struct {
 	claims     []*record.Record // nil for one that is void
 	forged     map[*record.Record]error
 	candidates []candidate
+	lot        cert.Lot
+	firstRound uint64 // of its lists of winners, which states the lot
 }
 
 type stage uint8
@@ -178,15 +179,11 @@ func (f *Fold) unseal(j *job, columns []column) {
 	replies := world.Take(&j.replies)
 	var found findings
 	f.term.Background(func() error {
-		parallel.Modestly(1, false, func(int) { // After a stall there are many blocks, which must not take every core.
-			if found = offer(j.openings, news, replies); found.complete {
-				found.judge(j, all)
-				j.claims, j.openings = f.opener.Open(j.openings), nil
-			}
-		})
-		if !found.complete {
+		if found = offer(j.openings, news, replies); !found.complete {
 			return nil
 		}
+		found.judge(j, all)
+		f.read(j)
 		return f.nominate(j)
 	}, func() {
 		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
@@ -208,17 +205,44 @@ type findings struct {
 
 func offer(openings []seal.Opening, columns []column, replies []reply) (found findings) {
 	prove(openings, replies)
+	inChunks(openings, func(first int, some []seal.Opening) {
+		for i := range some {
+			for _, c := range columns {
+				some[i].Offer(c.seat, c.share(first+i))
+			}
+		}
+	})
 	found.complete = true
 	for i := range openings {
 		g := &openings[i]
-		for _, c := range columns {
-			g.Offer(c.seat, c.share(i))
-		}
 		if found.complete = found.complete && g.Enough(); g.InDoubt() {
 			found.doubtful = append(found.doubtful, i)
 		}
 	}
 	return found
+}
+
+// inChunks spreads the work on a large block over some cores. After a stall there are many blocks, which must not take every core.
+func inChunks(openings []seal.Opening, work func(first int, some []seal.Opening)) {
+	const together = 2048
+	chunks := slices.Collect(slices.Chunk(openings, together))
+	parallel.Modestly(len(chunks), false, func(i int) { work(i*together, chunks[i]) })
+}
+
+// read decrypts a block's envelopes, and draws its lot. The keys of void ones are left out, since operators may differ on those.
+func (f *Fold) read(j *job) {
+	j.claims = make([]*record.Record, len(j.openings))
+	inChunks(j.openings, func(first int, some []seal.Opening) { copy(j.claims[first:], f.opener.Open(some)) })
+	keys := make([]record.Digest, 0, len(j.claims))
+	for i, r := range j.claims {
+		if r != nil {
+			keys = append(keys, j.openings[i].Key())
+		}
+	}
+	if j.openings = nil; j.timed {
+		j.lot = cert.NewLot(keys)
+		j.firstRound = j.lot.Round()
+	}
 }
 
 // judge finds out who has cheated, once every envelope has enough shares.
@@ -231,96 +255,6 @@ func (found *findings) judge(j *job, columns []column) {
 			if j.openings[i].Refutes(c.seat, c.share(i)) {
 				found.liars = found.liars.With(c.seat)
 			}
-		}
-	}
-}
-
-// A contest is the claims of a block that follow the same record, by rank.
-type contest struct {
-	entries []int // indexes into the job's claims
-	winner  *record.Record
-}
-
-// nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
-// that checking signatures, which is most of the fold's work, is spread over all cores.
-func (f *Fold) nominate(j *job) error {
-	contests := f.contests(j)
-	j.forged = map[*record.Record]error{}
-	// The favourites are checked first. Where one fails all its rivals are checked at once, or a race of forgeries would take a
-	// pass for each.
-	f.verify(j, contests, func(c *contest) []int { return c.entries[:1] })
-	f.verify(j, contests, func(c *contest) []int { return c.entries[1:] })
-	for _, c := range contests {
-		if c.winner == nil {
-			continue
-		}
-		next := candidate{Record: c.winner}
-		if c.winner.Version > 1 {
-			var err error
-			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
-				return err
-			}
-		}
-		j.candidates = append(j.candidates, next)
-	}
-	return nil
-}
-
-// contests groups a block's claims, and ranks each group by H(block ‖ envelope). It leaves out the claims of slots that the
-// ledger already has, which would lose in any case.
-func (f *Fold) contests(j *job) (contests []*contest) {
-	type subject struct {
-		slot record.Slot
-		prev record.Digest
-	}
-	bySubject := make(map[subject]*contest, len(j.claims))
-	for i, r := range j.claims {
-		if r == nil || f.term.Ledger.Newest(r.Slot().Name).Slot.Version >= r.Version {
-			continue
-		}
-		s := subject{r.Slot(), r.Prev}
-		if bySubject[s] == nil {
-			bySubject[s] = new(contest)
-			contests = append(contests, bySubject[s])
-		}
-		bySubject[s].entries = append(bySubject[s].entries, i)
-	}
-	lots := make([]record.Digest, len(j.claims))
-	for _, c := range contests {
-		if len(c.entries) > 1 {
-			for _, i := range c.entries {
-				identity := j.envelopes[i].Digest()
-				lots[i] = sha256.Sum256(slices.Concat(j.block[:], identity[:]))
-			}
-			slices.SortStableFunc(c.entries, func(a, b int) int { return bytes.Compare(lots[a][:], lots[b][:]) })
-		}
-	}
-	return contests
-}
-
-// verifiedTogether is how many signatures make one batch. A larger one saves little more, and one forgery spoils all of it.
-const verifiedTogether = 128
-
-// verify checks some claims of each contest that has no winner, and makes the first good one its winner.
-func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
-	var claims []*record.Record
-	var of []*contest
-	for _, c := range contests {
-		if c.winner == nil {
-			for _, i := range pick(c) {
-				claims, of = append(claims, j.claims[i]), append(of, c)
-			}
-		}
-	}
-	errs, chunks := make([]error, len(claims)), slices.Collect(slices.Chunk(claims, verifiedTogether))
-	parallel.Modestly(len(chunks), true, func(i int) {
-		copy(errs[i*verifiedTogether:], record.VerifyClaims(f.term.Verifier.ID(), chunks[i]))
-	})
-	for i, r := range claims {
-		if errs[i] != nil {
-			j.forged[r] = errs[i]
-		} else if of[i].winner == nil {
-			of[i].winner = r
 		}
 	}
 }

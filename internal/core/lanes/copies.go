@@ -32,6 +32,7 @@ type search struct {
 func (l *Lanes) Need(key wire.BundleKey, items wire.Selection, holders roster.Set) *Bundle {
 	b := l.bundle(key)
 	b.Due, b.until = b.Due.With(items), max(b.until, l.height)
+	l.setUnpaid(b, false)
 	if l.seek(b, holders); b.search != nil {
 		b.search.asked = 0 // A holder that had let the bundle go may have been given it again, and must now keep it.
 	}

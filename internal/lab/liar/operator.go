@@ -148,7 +148,7 @@ func repeatFirst[T any](items []T) []T {
 }
 
 func refill(b *wire.Bundle, envelopes []seal.Envelope, updates []*record.Record) *wire.Bundle {
-	return &wire.Bundle{Epoch: b.Epoch, Seat: b.Seat, Number: b.Number, Envelopes: envelopes, Updates: updates}
+	return &wire.Bundle{Epoch: b.Epoch, Seat: b.Seat, Number: b.Number, Priced: b.Priced, Envelopes: envelopes, Updates: updates}
 }
 
 // spoilShares leaves every second share true, so that no check of a sample would do.

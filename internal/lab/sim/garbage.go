@@ -30,6 +30,7 @@ func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
 			b.Envelopes = append(b.Envelopes, a.spoil(oneOf[seal.Envelope](a.world, seen.Envelopes...), a.someSeats()))
 		}
 	}
+	b.Priced = sealed && a.rules.Rationed() && a.chance(0.9)
 	return b
 }
 
@@ -56,7 +57,7 @@ func (a *adversary) smuggle() {
 	b, to := a.contraband(seat, first.shard, first.node.Status().Epoch), a.size.All()&^a.fewSeats()
 	if len(a.smuggled) > 0 && a.chance(0.3) { // The same writes come again, when their first tally may have lapsed.
 		again := oneOf(a.world, a.smuggled...)
-		b.Envelopes, b.Updates = again.Envelopes, again.Updates
+		b.Priced, b.Envelopes, b.Updates = again.Priced, again.Envelopes, again.Updates
 	}
 	if a.chance(0.3) { // They are shown to too few to fall due.
 		to = a.fewSeats().With(first.seat)

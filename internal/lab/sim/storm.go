@@ -61,7 +61,20 @@ func (w *world) drawSetting(seed uint64) setting {
 			tighten()
 		}
 	}
+	if seed%7 == 3 {
+		s.rules.Opening = w.drawOpening()
+	}
 	return s
+}
+
+// drawOpening returns rules whose times fall within a storm, or beyond the run.
+func (w *world) drawOpening() roster.Opening {
+	o := roster.Opening{ClaimsPerDay: 86_400 * oneOf(w, 5, 100), ClaimsBurst: oneOf(w, 20, 500)}
+	if w.chance(0.8) {
+		o.OpensAt = oneOf(w, 0, founded.Unix()+3)
+		o.DrawUntil, o.DrawCheckpoints = founded.Unix()+oneOf[int64](w, 3, 8, 3600), 1+w.IntN(5)
+	}
+	return o
 }
 
 // Owners fight over a few names, so that their chains grow long.

@@ -63,7 +63,7 @@ func OutcomeSlot(head []byte) (slot record.Slot, ok bool) {
 // A Reason says why a request was refused.
 type Reason uint8
 
-// The reasons. The first four may pass with time.
+// The reasons. Those that are Temporary may pass with time.
 const (
 	Overloaded    Reason = iota
 	NotReady             // starting, recovering, or unable to reach a quorum
@@ -77,11 +77,13 @@ const (
 	WrongParent
 	WrongShard
 	BadRoster
-	Unsealed  // a claim came without an envelope
-	Void      // an envelope held no claim of this shard
-	Frozen    // a rescue keeps the slot for a certificate from before it
-	NotFrozen // it keeps none for the certificate in a Restore
-	NoIndex   // the mirror keeps no index of keys
+	Unsealed    // a claim came without an envelope
+	Void        // an envelope held no claim of this shard
+	Frozen      // a rescue keeps the slot for a certificate from before it
+	NotFrozen   // it keeps none for the certificate in a Restore
+	NoIndex     // the mirror keeps no index of keys
+	Closed      // the roster's opening time has not come
+	NoAllowance // the seat can pay for no more claims for now, or for no more of this client's
 )
 
 var reasons = [...]error{
@@ -102,13 +104,17 @@ var reasons = [...]error{
 	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it"),
 	NotFrozen:     errors.New("no rescue has frozen this version for that certificate"),
 	NoIndex:       errors.New("the mirror keeps no index of keys"),
+	Closed:        errors.New("the registry has not opened for claims"),
+	NoAllowance:   errors.New("the seat has used up its allowance of claims"),
 }
 
 func (r Reason) known() bool { return int(r) < len(reasons) }
 
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
 // temporary, so that it is never taken for a verdict on a record.
-func (r Reason) Temporary() bool { return r <= OldRoster || !r.known() }
+func (r Reason) Temporary() bool {
+	return r <= OldRoster || r == Closed || r == NoAllowance || !r.known()
+}
 
 // Err returns the error that r stands for.
 func (r Reason) Err() error {

@@ -1,0 +1,55 @@
+package desk
+
+import (
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+// barred returns why the rules of an opening keep this seat from bundling an envelope, if they do. A bundle that the lane could not pay for
+// would never be due, so the desk counts what it has queued or sent as spent already.
+func (d *Desk) barred(e seal.Envelope) (_ wire.Reason, barred bool) {
+	switch p := d.parts; {
+	case p == nil || e == nil || !p.Term.Roster.Rules.Rationed():
+	case p.Fold.Phase() == fold.Closed:
+		return wire.Closed, true
+	case d.Allowance() < wire.PriceOf(e):
+		return wire.NoAllowance, true
+	}
+	return 0, false
+}
+
+// Allowance returns how many more claims this seat could take now, if the roster rations them.
+func (d *Desk) Allowance() int {
+	if d.parts == nil {
+		return 0
+	}
+	return max(d.parts.Fold.Allowance(d.world.Self)-d.parts.Lanes.Unpaid()-d.queuedPrice, 0)
+}
+
+// Entered notes that the due envelopes of a bundle wait for the end of a window. They need no more looking after.
+func (d *Desk) Entered(b *lanes.Bundle) {
+	if b.Bundle == nil || !b.Waits {
+		return
+	}
+	for i := range b.Due.Indexes() {
+		at := lanes.Item{Bundle: b, Index: i}
+		for _, it := range []*item{d.items[at.Digest()], d.twins[at]} {
+			if it != nil {
+				it.entered = true
+			}
+		}
+	}
+}
+
+// park keeps a ticket alive while its envelope waits for a draw, and moves it out of the places, which would otherwise limit the length of a window.
+func (d *Desk) park(t *ticket) {
+	if t.expires = d.world.Now + d.world.RequestLife; t.place.pool == &d.parked {
+		return
+	}
+	if place := d.parked.take(t.client.Source(), 1, fold.MostWaiting); place != nil {
+		t.place.release()
+		t.place = place
+	}
+}

@@ -1,0 +1,110 @@
+package fold
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/record"
+)
+
+// A contest is the claims of a block that follow the same record, by rank.
+type contest struct {
+	entries []int // indexes into the job's claims
+	winner  *record.Record
+}
+
+// nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
+// that checking signatures, which is most of the fold's work, is spread over all cores.
+func (f *Fold) nominate(j *job) error {
+	contests := f.contests(j)
+	j.forged = map[*record.Record]error{}
+	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
+	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
+	for from := 0; from < len(j.claims); from = 8*from + 1 {
+		f.verify(j, contests, func(c *contest) []int { return c.entries[min(from, len(c.entries)):min(8*from+1, len(c.entries))] })
+	}
+	for _, c := range contests {
+		if c.winner == nil {
+			continue
+		}
+		next := candidate{Record: c.winner}
+		if c.winner.Version > 1 {
+			var err error
+			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
+				return err
+			}
+		}
+		j.candidates = append(j.candidates, next)
+	}
+	return nil
+}
+
+// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of sranks that the
+// ledger already has, which would lose in any case.
+func (f *Fold) contests(j *job) (contests []*contest) {
+	type subject struct {
+		slot record.Slot
+		prev record.Digest
+	}
+	bySubject := make(map[subject]*contest, len(j.claims))
+	for i, r := range j.claims {
+		if r == nil {
+			continue
+		}
+		s := subject{r.Slot(), r.Prev}
+		if bySubject[s] == nil {
+			if bySubject[s] = new(contest); f.term.Ledger.Newest(s.slot.Name).Slot.Version < r.Version {
+				contests = append(contests, bySubject[s])
+			}
+		}
+		bySubject[s].entries = append(bySubject[s].entries, i)
+	}
+	ranks := make([]record.Digest, len(j.claims))
+	for _, c := range contests {
+		if len(c.entries) > 1 {
+			for _, i := range c.entries {
+				ranks[i] = j.rank(i)
+			}
+			slices.SortStableFunc(c.entries, func(a, b int) int { return bytes.Compare(ranks[a][:], ranks[b][:]) })
+		}
+	}
+	return contests
+}
+
+// rank returns a claim's place in its contest. An upgraded operator folds its last blocks of protocol 3 again, and must find the same winners.
+func (j *job) rank(claim int) record.Digest {
+	if j.timed {
+		return j.lot.Rank(j.claims[claim])
+	}
+	envelope := j.envelopes[claim].Digest()
+	return sha256.Sum256(slices.Concat(j.block[:], envelope[:]))
+}
+
+// verifiedTogether is how many signatures make one batch. A larger one saves little more, and one forgery spoils all of it.
+const verifiedTogether = 128
+
+// verify checks some claims of each contest that has no winner, and makes the first good one its winner.
+func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
+	var claims []*record.Record
+	var of []*contest
+	for _, c := range contests {
+		if c.winner == nil {
+			for _, i := range pick(c) {
+				claims, of = append(claims, j.claims[i]), append(of, c)
+			}
+		}
+	}
+	errs, chunks := make([]error, len(claims)), slices.Collect(slices.Chunk(claims, verifiedTogether))
+	parallel.Modestly(len(chunks), true, func(i int) {
+		copy(errs[i*verifiedTogether:], record.VerifyClaims(f.term.Verifier.ID(), chunks[i]))
+	})
+	for i, r := range claims {
+		if errs[i] != nil {
+			j.forged[r] = errs[i]
+		} else if of[i].winner == nil {
+			of[i].winner = r
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package lanes
+
+import "github.com/ark-registry/ark/internal/net/wire"
+
+// mustBePriced reports whether a bundle gets a receipt only if its key states a price. The fold never sees the bundle, so it takes one with no
+// price for updates, and would let it past the allowance, the opening time and the draw.
+func (l *Lanes) mustBePriced(m *wire.Bundle) bool {
+	return classOf(m) == Claims && l.term.Roster.Rules.Rationed()
+}
+
+// Unpaid returns the price of this seat's bundles that may yet become due.
+func (l *Lanes) Unpaid() int { return l.unpaid }
+
+func (l *Lanes) setUnpaid(b *Bundle, unpaid bool) {
+	if unpaid && !b.unpaid {
+		l.unpaid += b.key.Price
+	} else if !unpaid && b.unpaid {
+		l.unpaid -= b.key.Price
+	}
+	b.unpaid = unpaid
+}

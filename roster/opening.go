@@ -1,0 +1,65 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+// An Opening is the rules that say when names may be claimed, and how many. Each is absent by default, and each needs the next: a registry
+// that opened with no draw would give its best names to whoever was quickest, and a draw with no allowance to whoever entered most often.
+// None of them bears on updates. See journal/opening.md.
+type Opening struct {
+	// OpensAt is the agreed time, in seconds since 1970, before which no claim is taken.
+	OpensAt int64 `json:"opens_at,omitzero"`
+	// From then until DrawUntil, claims are gathered in windows of DrawCheckpoints checkpoints, and those of one window tie.
+	DrawUntil       int64 `json:"draw_until,omitzero"`
+	DrawCheckpoints int   `json:"draw_checkpoints,omitzero"`
+	// ClaimsPerDay is the rate at which each seat's allowance in each shard fills, and ClaimsBurst the most that it holds. A claim takes one
+	// for each full 1,000 of its cost, whether or not it wins.
+	ClaimsPerDay int `json:"claims_per_day,omitzero"`
+	ClaimsBurst  int `json:"claims_burst,omitzero"`
+}
+
+const (
+	// DefaultDrawCheckpoints makes a window last about ten seconds among operators all over the world.
+	DefaultDrawCheckpoints = 12
+	mostDrawCheckpoints    = 60
+	// lastTime is the end of the year 9999. It catches a time that was given in milliseconds.
+	lastTime = 253_402_300_799
+)
+
+// Rationed reports whether claims are paid for from an allowance.
+func (o Opening) Rationed() bool { return o.ClaimsPerDay > 0 }
+
+func (o *Opening) layout(c *codec.Codec) {
+	for _, moment := range []*int64{&o.OpensAt, &o.DrawUntil} {
+		seconds := uint64(*moment)
+		if c.Uint64(&seconds); c.Reading() {
+			*moment = int64(seconds)
+		}
+	}
+	c.Int(&o.DrawCheckpoints)
+	c.Int(&o.ClaimsPerDay)
+	if c.Int(&o.ClaimsBurst); *o == (Opening{}) {
+		c.Fail(errors.New("rules of an opening that are all absent must be left out"))
+	}
+}
+
+func (o Opening) check() error {
+	switch {
+	case min(o.OpensAt, o.DrawUntil) < 0 || max(o.OpensAt, o.DrawUntil) > lastTime:
+		return fmt.Errorf("%w: a time must lie between the years 1970 and 9999", ErrBadRoster)
+	case min(o.ClaimsPerDay, o.ClaimsBurst) < 0 || max(o.ClaimsPerDay, o.ClaimsBurst) > math.MaxInt32 || o.Rationed() != (o.ClaimsBurst > 0):
+		return fmt.Errorf("%w: an allowance needs both its claims a day and its burst, each from 1 to %d", ErrBadRoster, math.MaxInt32)
+	case o.DrawCheckpoints < 0 || o.DrawCheckpoints > mostDrawCheckpoints || (o.DrawUntil > 0) != (o.DrawCheckpoints > 0):
+		return fmt.Errorf("%w: draws need both an end and a window, of 1 to %d checkpoints", ErrBadRoster, mostDrawCheckpoints)
+	case o.DrawUntil < o.OpensAt:
+		return fmt.Errorf("%w: an opening needs draws that last at least until it, or the quickest would take the best names", ErrBadRoster)
+	case o.DrawUntil > 0 && !o.Rationed():
+		return fmt.Errorf("%w: draws need an allowance, or whoever entered most often would win them", ErrBadRoster)
+	}
+	return nil
+}
