@@ -76,7 +76,8 @@ func TestAttackByOtherBlocksForOneWhoSignedTheTrueEnd(t *testing.T) {
 		w.mustWin(w.insist(w.sign("a.ark", nil)))
 		w.replaceAtOnce(outgoing)
 		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
-		w.assume(w.at(turned).checkpoint == 1 && w.at(0).checkpoint == 2)
+		w.until(func() bool { return w.at(0).checkpoint == 2 })
+		w.assume(w.at(turned).checkpoint == 1)
 	})
 	sideAfterOneCheckpoint(t, setOf(0, 2, 4, turned), func(w *world) {
 		// The attacker's five keys keep their signatures of the second end back, so that the blocks are still being served.
