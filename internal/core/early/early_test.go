@@ -2,10 +2,12 @@ package early
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
@@ -102,6 +104,26 @@ func TestMarksSurviveARestart(t *testing.T) {
 	r.marks(r.b, "nothing")
 	if len(r.Repairs) != 1 || r.AllSettled() {
 		t.Fatalf("the endorsed update should be repaired and unsettled; there are %d repairs", len(r.Repairs))
+	}
+}
+
+// The frame was written by a release of protocol 3, which had endorsed one update and wrote its early entries out.
+func TestAnEndorsementInAFrameOfProtocol3StillBinds(t *testing.T) {
+	r, frame := newRig(t), new(signer.Frame)
+	stored, err := os.ReadFile("testdata/frame-of-protocol-3")
+	if err := errors.Join(err, codec.Decode(stored, frame)); err != nil {
+		t.Fatal(err)
+	}
+	said := frame.Batch.Signed(0)
+	if endorsed := frame.Marks[0].Record; said.Entry != cert.EarlyEntry(endorsed) || said.Header.Root != said.Hash() {
+		t.Fatal("the frame's batch does not endorse its update")
+	}
+	r.Marks = New(r.Term, r.Signer, r.fold, []*signer.Frame{frame})
+	content := frame.Marks[0].Record.Content
+	content.Data = []byte("rival")
+	rival, err := content.With([]record.Share{{}})
+	if err != nil || r.mayMarkGood(rival) || len(r.Repairs) != 1 || r.AllSettled() {
+		t.Fatalf("the endorsement should keep a rival out, and be repaired; there are %d repairs: %v", len(r.Repairs), err)
 	}
 }
 
