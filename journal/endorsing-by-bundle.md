@@ -42,8 +42,8 @@ The four batching timers were stretched tenfold by a patch, so that bundles were
 | … with a rival for 4% of updates, so about one in a bundle | 5,213 | 742 | 5,485 | 2.9 | 23.9 | 148 |
 | … with four liars who forge, two of whom equivocate | 4,812 | 680 | 5,054 | 3.1 | 20.4 | 143 |
 
-The last change takes 1.2 µs of hashing out of the loop's profile, and the one before about as much. Both are less than the difference between runs, so neither gain is shown.
-Pulses and checkpoints were not stretched, and are about 380 of the bytes here, where at the full rate they would be a tenth of that. Packets were not counted.
+The last change moves hashing that took 1.2 µs of the loop, and the one before saves about as much. Both are less than the difference between runs, so neither gain is shown.
+Pulses and checkpoints were not stretched, and are about 380 of the bytes here, where at the full rate they would be a tenth of that. Packets were not counted, and real processes were not run at the full rate.
 
 What is left of the loop has no large part. It is some twenty lookups in maps and a few allocations, in processes that share their caches with twelve others.
 Off the loop, the owner's signature takes 38 µs, adding to the ledger 12, reading the record before 7, and the write-ahead log 4.
