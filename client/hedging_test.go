@@ -68,7 +68,7 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		wantSeats(t, offers, 0, 1, 4, 2, 3) // The third is the farthest.
 		wantPauses(t, offers, 1250*ms, 1250*ms, 1250*ms)
 		for i, o := range offers {
 			if o.sealed == nil || o.digest != offers[0].digest || bytes.Contains(o.sealed, []byte("secret")) {
@@ -104,7 +104,7 @@ func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 		d.direct(silent, 0, 1, 2, 3, 4)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers[:5], 0, 1, 2, 3, 4)
+		wantSeats(t, offers[:5], 0, 1, 4, 2, 3)
 		wantSpread(t, offers, 6)
 		if waited := offers[5].at.Sub(offers[4].at); waited < wire.WriteLife {
 			t.Errorf("a sixth seat was asked after %v", waited)

@@ -126,6 +126,25 @@ func (ss *seats) choose(asked roster.Set, now time.Time) (number int, alone time
 	return number, hedgeAfter, true
 }
 
+// farthest returns the farthest seat that a write could go to, of those whose standing is no worse than that of the best.
+//
+// Operators that are coerced together are often neighbours. So once the nearest two have sat on a claim, it goes far away. To work
+// outwards through four liars would take it five seconds.
+func (ss *seats) farthest(best int, asked roster.Set, now time.Time) int {
+	open := ss.connected &^ asked &^ ss.full(now)
+	for _, worse := range []roster.Set{ss.suspects, ss.refusers} {
+		if !worse.Has(best) {
+			open &^= worse
+		}
+	}
+	for other := range open.Seats() {
+		if ss.all[other].roundTrip > ss.all[best].roundTrip {
+			best = other
+		}
+	}
+	return best
+}
+
 // bundled takes a seat's word that it had to bundle a write, although the seats ahead had been given it earlier. It returns
 // those of them that were not suspected until now.
 func (ss *seats) bundled(number int, ahead roster.Set, now time.Time) (newSuspects roster.Set) {
