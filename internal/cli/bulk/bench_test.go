@@ -19,7 +19,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// BenchmarkCommandsAndLibrary makes the table in docs/bulk.md. It times the ark on the PATH, and the same job through package client with
+// BenchmarkCommandsAndLibrary is for the table in docs/bulk.md. It times the ark on the PATH, and the same job through package client with
 // nothing stored, against the registry in $ARK_GENESIS, such as that of "arklab up". Give it -benchtime 1x.
 func BenchmarkCommandsAndLibrary(b *testing.B) {
 	if os.Getenv("ARK_GENESIS") == "" {
