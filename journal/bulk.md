@@ -37,7 +37,7 @@ Homes that db7e27c and d98578b had written, each with a claim left pending, were
 All figures are for 10,000 names, with 13 operators and the client on six cores.
 
 - **A transfer read each name's history**, to see that it is no blind repetition, and took 6.8 s against the library's 4.0. Skipping that read at version 2 broke a test, and was taken back. The home's own certificates give the history, linked by their digests. A home without them still pays for the read.
-- **Everybody queued to open the database.** When a lease ended, thousands of writers each took the exclusive lock, and each waited out a commit. The store alone took 2.3 to 3.4 s, and a claim anything from 2.8 to 8.0 s against the library's 2.5 to 3.0. The first guess, a busy disk, was wrong. With one caller opening it for all, the store takes 1.0 s, and the three writes 1.3 to 1.4 times what the library takes.
+- **Everybody queued to open the database.** When a lease ended, thousands of writers each took the exclusive lock, and each waited out a commit. The store alone took 2.3 to 3.4 s, and a claim anything from 2.8 to 8.0 s against the library's 2.5 to 3.0. The first guess, a busy disk, was wrong. With one caller opening it for all, the store takes 1.0 s, and the three writes 1.3 to 1.4 times what the library took in the same run. Against its best runs they take up to twice as long.
 - **A lookup spent a fifth of the command's own time on the warning of look-alike names**, which searched every script's table for ASCII names too. It still misses the aim of 1.5 times the library: it takes 1.7 times on loopback and 1.5 with delays, since it reads two notes and prints a row for each name. From a new home it takes 2.8 and 2.4 times, since it first asks privately which names exist, and stores the notes.
 
 ## Reading the file
