@@ -13,15 +13,37 @@ import (
 // that operators run has no such listener.
 
 // state begins a connection with its host's address.
-func state(conn net.Conn, from Host) error {
+func state(conn net.Conn, from Host) (net.Conn, error) {
 	// One machine stands for thousands of clients here. If each of their connections kept its port for a minute after closing, the
 	// kernel would spend most of that machine's time looking for a free one.
 	if tcp, ok := conn.(*net.TCPConn); ok && from.Kind != Server {
 		tcp.SetLinger(0)
 	}
-	_, err := conn.Write(from.Addr(PacketNetwork).AsSlice())
-	return err
+	addr := from.Addr(PacketNetwork).AsSlice()
+	if from.Kind == Client {
+		return &statingConn{Conn: conn, addr: addr}, nil
+	}
+	_, err := conn.Write(addr) // A mob may hold a connection on which it says nothing.
+	return conn, err
 }
+
+// A statingConn sends its address with its first write. A packet of its own, and that packet's acknowledgement, would be a cost
+// that no real client has.
+type statingConn struct {
+	net.Conn
+	addr  []byte
+	first sync.Once
+}
+
+func (c *statingConn) Write(p []byte) (int, error) {
+	extra := 0
+	c.first.Do(func() { p, extra = append(c.addr, p...), len(c.addr) })
+	n, err := c.Conn.Write(p)
+	return max(n-extra, 0), err
+}
+
+// NetConn returns the socket, which a client tunes as it would outside the lab.
+func (c *statingConn) NetConn() net.Conn { return c.Conn }
 
 // Listen listens at a TCP address, for connections that are dialled over these Links.
 func (l Links) Listen(addr string) (net.Listener, error) {

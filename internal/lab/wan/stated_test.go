@@ -36,7 +36,7 @@ func TestAServerAcceptsAgainAfterItWasOutOfFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if err := state(conn, Host{Kind: Client, City: 12}); err != nil {
+	if _, err := state(conn, Host{Kind: Mob, City: 12}); err != nil {
 		t.Fatal(err)
 	}
 	accepted, err := listener.Accept()

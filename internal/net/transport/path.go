@@ -48,6 +48,7 @@ type socket interface {
 	restartBBR()
 	limitUnsent(bytes int)
 	giveUpAfter(time.Duration)
+	delayAcks()
 }
 
 // socketOf returns the socket beneath conn, or nil if there is none that can be tuned.

@@ -56,6 +56,12 @@ func (s linuxSocket) giveUpAfter(d time.Duration) {
 	})
 }
 
+// delayAcks lets acknowledgements ride on replies. Linux acknowledges the first packets of a connection one by one, and for a newcomer
+// who makes one request those are all of its packets.
+func (s linuxSocket) delayAcks() {
+	s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // Advice returns what in this system's settings would hold a server back in a rush. deploy/sysctl.conf mends all of it.
 func Advice() []string {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
