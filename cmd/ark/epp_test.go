@@ -135,5 +135,7 @@ func TestCustomerTakesANameWithItsCode(t *testing.T) {
 		if got := fmt.Sprint(served); !strings.Contains(got, "a.example.net") || !strings.Contains(got, "b.example.net") {
 			t.Errorf("%s serves %s", name, got)
 		}
+		customer.ark(exit.OK, "dismiss", name)
+		send(2201, addServer(name))
 	}
 }

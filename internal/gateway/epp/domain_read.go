@@ -1,7 +1,6 @@
 package epp
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -49,12 +48,12 @@ func (c *command) checkDomains() (*reply, error) {
 			names, places = append(names, name), append(places, i)
 		}
 	}
-	free, errs := c.cfg.Client.Available(c.ctx, names)
-	if err := cmp.Or(errs...); err != nil {
+	records, err := c.lookUpPrivately(c.ctx, names)
+	if err != nil {
 		return nil, fmt.Errorf("the registry cannot be read: %w", err)
 	}
 	for i, place := range places {
-		if !free[i] {
+		if records[i].Held() {
 			reasons[place] = "In use"
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -77,6 +78,21 @@ func TestNoCommandShowsAFreeNameToAServer(t *testing.T) {
 		if _, shown := asked.Load(record.HashName(name)); shown != isPublic {
 			t.Errorf("%s has been shown to a server: %v", name, shown)
 		}
+	}
+}
+
+func TestChecksThatShareABatchGetTheirOwnAnswers(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	var sessions []epptest.Session
+	for range 32 {
+		sessions = append(sessions, must(r.LogIn()))
+	}
+	for i, s := range sessions {
+		must(0, epp.WriteFrame(s, []byte(epptest.Object("check", "domain", strings.Repeat("<name>free.ark</name>", i)+"<name>shop.ark</name>"))))
+	}
+	for i, s := range sessions {
+		r.wantIn(must(s.Receive()), "name@avail="+strings.Repeat("1 ", i)+"0")
 	}
 }
 

@@ -59,6 +59,7 @@ type Server struct {
 	store    *store
 	writer   *owner.Writer
 	includes *zone.Reader
+	private  chan *privateLookup
 
 	// life ends when the server stops. A write lasts as long, and so outlives the command that began it.
 	life  context.Context
@@ -73,7 +74,7 @@ type Server struct {
 func Open(cfg Config) (_ *Server, err error) {
 	cfg.Sessions = cmp.Or(cfg.Sessions, DefaultSessions)
 	s := &Server{
-		cfg: cfg, includes: zone.NewReader(cfg.Client), strangers: rate.NewLimiter(1, 20),
+		cfg: cfg, includes: zone.NewReader(cfg.Client), private: make(chan *privateLookup), strangers: rate.NewLimiter(1, 20),
 		sessions: semaphore.NewWeighted(int64(cfg.Sessions)), writes: semaphore.NewWeighted(int64(cfg.Sessions + maxLateWrites)),
 	}
 	if s.account, err = readAccount(cfg.Dir); err != nil {
@@ -111,6 +112,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	s.tasks.Go(s.follow)
+	for range privateWorkers {
+		s.tasks.Go(s.workPrivately)
+	}
 
 	// The gate counts only connections that have not logged in. A registrar opens all its sessions at once, and often from one address.
 	limits := admit.Default()

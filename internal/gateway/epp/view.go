@@ -44,16 +44,6 @@ func (v *view) refuseStranger() error {
 	return nil
 }
 
-// Lookup makes a fresh lookup. Unless the gateway knows that the name has been claimed it is kept from the servers, who could claim it.
-func (s *Server) Lookup(ctx context.Context, name string) (*client.Result, error) {
-	if known, err := fetch[struct{}](s.store, domains.of(name)); err != nil {
-		return nil, err
-	} else if known != nil {
-		return s.cfg.Client.Lookup(ctx, name)
-	}
-	return s.cfg.Client.LookupPrivately(ctx, name)
-}
-
 // look is refresh for a caller that will not write.
 func (s *Server) look(ctx context.Context, name string) (*view, error) {
 	turn, err := s.take(ctx, name)
