@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Statements take 200 ms, in which the reader sends several more asks.
+// Statements take 200 ms, in which the reader sends several more asks. Once a second it races the mirror against two operators.
 func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var mu sync.Mutex
@@ -31,7 +31,7 @@ func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
 		}
 		delay := func(conn transport.Conn, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.Statement); !ok {
-				return m
+				return count(conn, m)
 			}
 			time.AfterFunc(200*time.Millisecond, func() { conn.Send(m) })
 			return nil

@@ -16,3 +16,6 @@ So a city is a star. Two mirrors that choose each other at the same moment both 
 A liar can grind the lowest key. It can then keep its city two checkpoints behind, or stall it once for three seconds. It is left for a minute after that, and for twice as long each time. The others choose a second centre meanwhile, as they also do when an honest centre's link is full.
 
 A new mirror, or one that is far behind, still fetches from all the operators. From one neighbour, a liar could send it a page every few seconds for ever.
+
+In one run of `arklab bench` with `--wan wan.json`, 39 mirrors, two liars and 100 claims a second, a temporary patch logged where each mirror fetched each checkpoint.
+The operators sent 23 copies of the first with records, and 15 or 16 of each after that. The tree that was made by hand had given 16 beside four liars. No run has filled a centre's link.

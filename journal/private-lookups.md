@@ -27,6 +27,9 @@ A restarted operator reads its endorsements from its log, which does not say the
 The reader takes all the leaves of a branch with 128 to 256 names: the same crowd as before, in 65 bytes a name. A list shares its branches, so it never takes more than the whole tree.
 A filter of all names would be 30 times smaller and tell nothing, but nobody certifies one, so a mirror could call a taken name free.
 
+On loopback, in an idle registry of 250,000 names, `ark available` took 0.02 s for one free name, 0.17 to 0.24 s for 10,000, and 0.37 to 0.44 s for 100,000, in three runs each.
+Among 40 million, 100,000 names would take about 0.8 GB by calculation.
+
 An attacker can fill one branch with 2¹² hashes for each name. A fixed limit would then have let it stop the default lookup of a victim, so a large branch comes in parts.
 One server must send all the parts, and another is asked if it is slow. Otherwise a liar could send one true leaf at a time, and always be the quickest.
 

@@ -134,8 +134,8 @@ func FuzzUnpack(f *testing.F) {
 	})
 }
 
-// BenchmarkLookup reports the bytes and the time of one lookup among a million names, without the checkpoint and the statements'
-// signatures. A reader with a top forgets it after 150 lookups or 20 asks, whichever is more, as it would at each checkpoint.
+// BenchmarkLookup reports the bytes and the time of one lookup among a million names, without the checkpoint, and with no
+// signature verified. A reader with a top forgets it after 150 lookups or 20 asks, whichever is more, as it would at each checkpoint.
 func BenchmarkLookup(b *testing.B) {
 	m := newMirror(b, 1_000_000, 130)
 	for _, count := range []int{1, 4, 32, 512} {

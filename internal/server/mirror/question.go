@@ -119,12 +119,6 @@ func (q *question) begin() error {
 	}
 	q.message.Checkpoint, q.began = checkpoint.Number, time.Now()
 	q.send()
-	for _, a := range q.asks {
-		if len(a.Known) > 0 && a.Has != 0 && a.Has <= checkpoint.Number {
-			a.told = checkpoint.Number + 1
-			a.conn.Send(&wire.Basis{ID: a.ID, Checkpoint: checkpoint})
-		}
-	}
 	q.tree = q.message.Tree()
 	if q.readAhead.Load() >= maxReadAhead {
 		return nil

@@ -110,6 +110,14 @@ type ask struct {
 	source *admit.Source
 }
 
+// tell sends the reader a Basis, if it takes packed answers and holds an older checkpoint than k, which may be nil.
+func (a *ask) tell(k *cert.CertifiedCheckpoint) {
+	if k != nil && len(a.Known) > 0 && a.Has != 0 && a.Has <= k.Number {
+		a.told = k.Number + 1
+		a.conn.Send(&wire.Basis{ID: a.ID, Checkpoint: k})
+	}
+}
+
 // NewService returns a Service, which answers lookups only while it runs.
 func NewService(cfg ServiceConfig) *Service {
 	if cfg.Log == nil {
@@ -273,6 +281,7 @@ func (s *Service) admit(a *ask) (wire.Reason, obstacle, bool) {
 	}
 	s.names += len(a.Names)
 	a.source.Asking.Add(int64(len(a.Names)))
+	a.tell(s.Ledger.Checkpoint())
 	s.gathered = append(s.gathered, a)
 	s.loop.Wake()
 	return 0, 0, true
