@@ -1,0 +1,54 @@
+# An EPP gateway on records that owners sign
+
+No registrar could use the registry without writing a Go program, since their software speaks EPP. [The manual](../docs/registrars.md) says what the gateway does. This page says why.
+
+## Who runs it
+
+A gateway at an operator would hold every registrar's key. So each registrar runs its own, and operators still check only signatures. Gateways never talk to each other, which rules out a pending transfer.
+
+## One command, two stores
+
+An update can change a contact, which is local, and a name server, which is in the ledger. EPP wants both or neither.
+
+| Option | Verdict |
+|---|---|
+| Write the ledger, and then the local store | A kill between them leaves a domain without its contacts. |
+| Sign in the gateway, and store the record with the command | One store, but it repeats what package `owner` knows of claims, releases and rescues. |
+| **Store the command, and give its id to `owner` as a request** | Chosen. It costs a second store, whose syncs are shared by all writes under way. |
+
+No reply leaves before the store has synced all that it could reflect. That one rule replaced a sync in each handler.
+
+A client that has lost a reply sends the frame again. Remembering every `clTRID` would be wrong for software that uses one for everything: add, remove, add would lose the third.
+So only an object's last command is remembered, and that is forgotten when anybody else changes the name.
+
+With 24 sessions and 7,200 commands, the process was killed 534 times, which cut off 9,353 replies. Every history in the ledger was exactly as commanded, and no `info` showed half a command
+(`go test ./cmd/ark -run KilledGateway -epp-rounds 60`). Power cuts were not tried.
+
+Three things were wrong at first. A stopping server kept the locks of its unfinished writes. A write restored from a backup could claim a name that had been deleted since. And an unlock after a restore could publish a code that had been withdrawn.
+That last one remains if the code was withdrawn while the name was locked and the name has had no version since, because nothing in the ledger then shows that the store is old.
+
+## Transfer codes
+
+A code is a second key in the record, so a transfer needs no change of protocol. Three things follow.
+
+- A lock at the gateway would stop nobody, so `clientTransferProhibited` takes the key out of the record.
+- Guesses can be tested offline. A slow hash would cost too much at 1,000 creates a second, so PBKDF2 has only 2,048 rounds, and codes that are plainly weak are refused.
+- Refusing a weak password at a create, as RFC 9154 allows, would stop older software from creating anything. The create succeeds with no code, and says so.
+
+## Managing a customer's own name
+
+The first idea was to manage any name that includes one of the registrar's. A second customer could then include the first one's plan, and have the registrar edit it. A plan named by a plain hash could be claimed beforehand.
+So a plan's label is a salt and a hash of the customer's name. The customer's command makes the plan, so no EPP command ever writes two names.
+
+## Speed
+
+The first version met the target of 1,000 writes a second: 3,224 creates and 2,741 updates for 100,000 names with world-wide delays, on 32 cores. On six busy cores that also ran the 13 operators it made 966 to 1,863.
+A profile had no hot spot, so the write path was left alone.
+
+The worst gap was `check`, and an empty registry hid it, at 5,100 to 8,300 a second. With 100,000 names in the registry, 2,000 sessions each fetched a branch of their own: 1,277 a second with delays, and without them some checks timed out.
+Four workers now make those lookups in batches. In one run on six busy cores, with no delays, that gave 1,205 a second with none failed and a p99 of 2.2 s. The machines differ, so this shows no gain in rate, and the bytes that hide a name still bound it.
+
+## Schemas
+
+The RFCs' schemas are not in the project. Their reply halves were transcribed for one check, in which `xmllint` accepted all 1,009 replies of the package's tests. Commands are read more leniently than the schemas,
+since Net::EPP sends a period of 0 and an empty registrant.
