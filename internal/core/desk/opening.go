@@ -7,14 +7,14 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// barred returns why the rules of an opening keep this seat from bundling an envelope, if they do. A bundle that the lane could not pay for
+// barred returns why the rules of an opening keep this seat from bundling a source's envelope, if they do. A bundle that the lane could not pay for
 // would never be due, so the desk counts what it has queued or sent as spent already.
-func (d *Desk) barred(e seal.Envelope) (_ wire.Reason, barred bool) {
+func (d *Desk) barred(source Source, e seal.Envelope) (_ wire.Reason, barred bool) {
 	switch p := d.parts; {
 	case p == nil || e == nil || !p.Term.Roster.Rules.Rationed():
 	case p.Fold.Phase() == fold.Closed:
 		return wire.Closed, true
-	case d.Allowance() < wire.PriceOf(e):
+	case min(d.Allowance(), d.quotas.of(source).Left()) < wire.PriceOf(e):
 		return wire.NoAllowance, true
 	}
 	return 0, false

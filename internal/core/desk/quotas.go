@@ -1,0 +1,206 @@
+package desk
+
+import (
+	"math"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A Sponsor is the Source of a client that has proved this key. The zero Sponsor stands for the public, which is every other source.
+type Sponsor record.PublicKey
+
+// A Quota is the part of the seat's allowance that is kept for one sponsor, or for the public.
+type Quota struct {
+	Sponsor Sponsor
+	PerDay  int
+}
+
+// An Account is how one quota stands. All its amounts are in claims of the least price.
+type Account struct {
+	Sponsor Sponsor
+	Listed  bool // An account outlives its quota, since the seat may yet pay for its last claims.
+	Quota   int  // for a day, as the operator has listed it
+	// The account is a token bucket, and the same fraction of the seat's in both of these. PerDay is below Quota if the seat is oversold.
+	PerDay, Burst int
+	Owed          uint64 // how far it is from full, in claims times the seconds of a day
+	Held          int    // for envelopes that are queued or sent, and that the seat has yet to pay for
+
+	Use            // since the operator started
+	Refused uint64 // envelopes that it could not cover, likewise
+}
+
+// Use is what a sponsor can be billed for.
+type Use struct {
+	Claims uint64 // envelopes that the seat has paid for, whether or not they won
+	Units  uint64 // their price
+}
+
+// Books are all of a seat's accounts, the public's first.
+type Books struct {
+	Filled   uint64 // the agreed time at which they last were, in seconds
+	Accounts []Account
+}
+
+const secondsInADay = 86_400
+
+func (a *Account) level() int { return max(a.Burst-int((a.Owed+secondsInADay-1)/secondsInADay), 0) }
+
+// Left returns how many more claims the account could take now.
+func (a *Account) Left() int { return max(a.level()-a.Held, 0) }
+
+type account struct {
+	Account
+	assured int // its level when the accounts last added up
+}
+
+// quotas divides the seat's allowance. The accounts fill when the allowance does, and their levels never add up to more than it. So
+// whatever one has left the seat can pay for, whatever the others do. See journal/sponsors.md.
+type quotas struct {
+	accounts  []*account // the public's first
+	bySponsor map[Sponsor]*account
+	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
+	filled    uint64
+	followed  bucket // the seat's, when the accounts were last fitted to it
+}
+
+// A bucket is how the seat's allowance stands in the log.
+type bucket struct {
+	perDay, burst, level int
+	filled               uint64
+}
+
+func newQuotas() quotas {
+	q := quotas{bySponsor: map[Sponsor]*account{}}
+	q.open(Sponsor{}).Listed = true
+	return q
+}
+
+func (q *quotas) public() *account { return q.accounts[0] }
+
+func (q *quotas) open(s Sponsor) *account {
+	if q.bySponsor[s] == nil {
+		q.bySponsor[s] = &account{Account: Account{Sponsor: s}}
+		q.accounts = append(q.accounts, q.bySponsor[s])
+	}
+	return q.bySponsor[s]
+}
+
+// of returns the account that pays for a source's claims.
+func (q *quotas) of(source Source) *account {
+	if s, ok := source.(Sponsor); ok {
+		if a := q.bySponsor[s]; a != nil && a.Listed {
+			return a
+		}
+	}
+	return q.public()
+}
+
+func (q *quotas) list(list []Quota) {
+	for _, a := range q.accounts[1:] {
+		a.Listed, a.Quota = false, 0
+	}
+	q.capped, q.followed = false, bucket{}
+	for _, quota := range list {
+		a := q.open(quota.Sponsor)
+		a.Listed, a.Quota, q.capped = true, quota.PerDay, q.capped || a == q.public()
+	}
+}
+
+func (q *quotas) restore(b Books) {
+	q.filled = b.Filled
+	for _, was := range b.Accounts {
+		a := q.open(was.Sponsor)
+		a.Owed, a.assured = was.Owed, math.MaxInt
+	}
+}
+
+// longestReplay is how far, in seconds, a restart may take the fold's time back. The accounts wait for it to return, since they have
+// been filled for that time already. A longer step back is a correction of the agreed time.
+const longestReplay = 600
+
+// follow fits the accounts to the seat's allowance. It calls charge after filling them, so that no fill cancels a later payment.
+func (q *quotas) follow(seat bucket, charge func()) {
+	if seat == q.followed || seat.perDay == 0 {
+		charge()
+		return
+	}
+	q.followed = seat
+	q.apportion(seat)
+	if seat.filled < q.filled && q.filled-seat.filled <= longestReplay {
+		charge()
+		return
+	}
+	q.fill(seat.filled)
+	charge()
+	// The levels are too high if quotas have been raised, or if the seat has paid for claims whose account it has forgotten in a crash.
+	q.trim(seat.level, q.accounts[:1], (*account).level)
+	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.level()-a.assured, 0) })
+	q.trim(seat.level, q.accounts, (*account).level)
+	for _, a := range q.accounts {
+		a.assured = a.level()
+	}
+}
+
+// apportion sizes the accounts. Quotas that add up to more than the allowance all shrink in proportion.
+func (q *quotas) apportion(seat bucket) {
+	var sold int64
+	for _, a := range q.accounts[1:] {
+		sold += int64(a.Quota)
+	}
+	if !q.capped {
+		q.public().Quota = int(max(int64(seat.perDay)-sold, 0))
+	}
+	whole := max(sold+int64(q.public().Quota), int64(seat.perDay))
+	for _, a := range q.accounts {
+		a.PerDay, a.Burst = int(int64(a.Quota)*int64(seat.perDay)/whole), int(int64(a.Quota)*int64(seat.burst)/whole)
+		a.Owed = min(a.Owed, uint64(a.Burst)*secondsInADay)
+	}
+}
+
+func (q *quotas) fill(now uint64) {
+	if now == 0 { // The agreed time is not known yet.
+		return
+	}
+	if q.filled != 0 && now > q.filled {
+		for _, a := range q.accounts {
+			a.Owed -= min(a.Owed, min(now-q.filled, math.MaxInt32)*uint64(a.PerDay))
+		}
+	}
+	q.filled = now
+}
+
+// trim takes what all levels have beyond most from some of the accounts, in proportion to what each can spare, and as far as that goes.
+func (q *quotas) trim(most int, from []*account, spare func(*account) int) {
+	excess, spared := -int64(most), int64(0)
+	for _, a := range q.accounts {
+		excess += int64(a.level())
+	}
+	for _, a := range from {
+		spared += int64(spare(a))
+	}
+	excess = min(excess, spared)
+	for i := 0; excess > 0; i++ {
+		own := int64(spare(from[i]))
+		cut := excess * own / spared
+		from[i].Owed += uint64(cut) * secondsInADay
+		excess, spared = excess-cut, spared-own
+	}
+}
+
+// SetQuotas replaces the list of quotas. If that has none for the public, the public gets what the others leave of the allowance.
+func (d *Desk) SetQuotas(list []Quota) {
+	d.quotas.list(list)
+	d.settle()
+}
+
+// RestoreBooks takes back what the accounts owed in an earlier run. It must come before the first term.
+func (d *Desk) RestoreBooks(b Books) { d.quotas.restore(b) }
+
+// Books returns how the accounts stand.
+func (d *Desk) Books() Books {
+	b := Books{Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts))}
+	for i, a := range d.quotas.accounts {
+		b.Accounts[i] = a.Account
+	}
+	return b
+}

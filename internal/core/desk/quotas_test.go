@@ -1,0 +1,214 @@
+package desk
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+var acme, zenith = Sponsor{1}, Sponsor{2}
+
+type sponsorClient struct {
+	client
+	key Sponsor
+}
+
+func (c *sponsorClient) Source() Source { return c.key }
+
+// newRationedRig returns a seat that has so many claims a day, and as large a burst.
+func newRationedRig(t *testing.T, allowance int, list ...Quota) *rig {
+	r := newRig(t)
+	r.Roster.Rules.ClaimsPerDay, r.Roster.Rules.ClaimsBurst = allowance, allowance
+	r.desk.SetQuotas(list)
+	return r
+}
+
+func (r *rig) envelope() seal.Envelope { return r.sealer.Seal(r.Claim("example")) }
+
+// takes returns how many claims the desk takes from a client before it refuses one, and why it does.
+func (r *rig) takes(c Client, refusals *[]wire.Reason) (taken int, why wire.Reason) {
+	for *refusals = nil; ; taken++ {
+		if r.submit(c, r.envelope()); len(*refusals) > 0 {
+			return taken, (*refusals)[0]
+		}
+	}
+}
+
+// decide has the log take nine receipts for a bundle.
+func (r *rig) decide(key wire.BundleKey, good wire.Selection) {
+	block := &wire.Block{Height: 1}
+	for seat := range r.Size.Quorum() {
+		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: key, Good: good}}}))
+	}
+	r.desk.parts.Fold.Apply(block, r.lanes)
+}
+
+func (r *rig) lastBundle() wire.BundleKey { return r.desk.tabs[len(r.desk.tabs)-1].bundle.Key() }
+
+func (r *rig) account(s Sponsor) *account { return r.desk.quotas.bySponsor[s] }
+
+func (r *rig) nextEpoch() {
+	r.desk.End()
+	old, term := r.lanes, *r.Term
+	term.Epoch++
+	state, _ := fold.Restore(&cert.Checkpoint{}, nil, r.Verifier)
+	state.Epoch.Number, r.Term = term.Epoch, &term
+	opener := seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0])
+	names := fold.New(r.Term, r.Signer, opener, state)
+	marks := early.New(r.Term, r.Signer, names, nil)
+	r.lanes = lanes.New(r.Term, r.Signer, opener, marks, 0, 0, nil)
+	r.lanes.Inherit(old)
+	r.desk.Begin(&Parts{r.Term, r.lanes, names, marks})
+}
+
+func TestHowTheAllowanceIsDivided(t *testing.T) {
+	for name, test := range map[string]struct {
+		list []Quota
+		want [3]int // the public, acme and zenith, who come in that order
+	}{
+		"no sponsors":             {nil, [3]int{100, 0, 0}},
+		"the public has the rest": {[]Quota{{acme, 60}, {zenith, 30}}, [3]int{10, 60, 30}},
+		"some is kept back":       {[]Quota{{Sponsor{}, 5}, {acme, 20}}, [3]int{5, 20, 0}},
+		"none for the public":     {[]Quota{{Sponsor{}, 0}, {zenith, 20}}, [3]int{0, 0, 20}},
+		"oversold":                {[]Quota{{Sponsor{}, 40}, {acme, 300}, {zenith, 60}}, [3]int{10, 75, 15}},
+	} {
+		r := newRationedRig(t, 100, test.list...)
+		for i, key := range []Sponsor{{}, acme, zenith} {
+			c := &sponsorClient{key: key}
+			if taken, why := r.takes(c, &c.refusals); taken != test.want[i] || why != wire.NoAllowance {
+				t.Errorf("%s: party %d had %d claims taken, and then %v; it should have had %d", name, i, taken, why.Err(), test.want[i])
+			}
+		}
+	}
+}
+
+func TestSpoiltEnvelopesHoldOnlyTheirOwnQuotaAndAreNeverBilled(t *testing.T) {
+	r, spoiler, honest := newRationedRig(t, 100, Quota{acme, 60}, Quota{zenith, 40}), &sponsorClient{key: zenith}, &sponsorClient{key: acme}
+	r.takes(spoiler, &spoiler.refusals)
+	r.bundled()
+	r.decide(r.lastBundle(), wire.Selection{})
+	if r.bundled(); r.account(zenith).Left() != 0 {
+		t.Fatal("the envelopes could still become due, so they must hold their quota")
+	}
+	if taken, _ := r.takes(honest, &honest.refusals); taken != 60 {
+		t.Fatalf("the other sponsor had %d of its 60", taken)
+	}
+	r.lanes.Complete(new(wire.Report))
+	r.lanes.Land(1, func(wire.BundleKey) bool { return false }, 10)
+	if r.bundled(); r.account(zenith).Left() != 40 || r.account(zenith).Use != (Use{}) {
+		t.Fatalf("after the bundle has lapsed, the account is %+v", r.account(zenith))
+	}
+}
+
+func TestAMobThatFillsTheDeskLeavesASponsorItsRoomAndPlaces(t *testing.T) {
+	r := newRationedRig(t, 1_000_000, Quota{acme, 20})
+	r.Room, r.Places = r.BundleEvery, r.BundleEvery
+	for refused := false; !refused; {
+		member := new(client)
+		r.submit(member, r.envelope())
+		refused = slices.Contains(member.refusals, wire.Overloaded)
+	}
+	c := &sponsorClient{key: acme}
+	if taken, why := r.takes(c, &c.refusals); taken != 20 {
+		t.Fatalf("the sponsor had %d of its 20, and then %v", taken, why.Err())
+	}
+}
+
+func TestASponsorIsBilledOnlyForWhatItsSeatPays(t *testing.T) {
+	r, c := newRationedRig(t, 100, Quota{acme, 10}), &sponsorClient{key: acme}
+	hedge, own := r.envelope(), r.envelope()
+	peers := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{hedge}}
+	r.lanes.Receive(5, peers)
+	r.bundled()
+	for _, e := range []seal.Envelope{hedge, own, own} {
+		r.submit(c, e)
+	}
+	r.submit(new(client), own)
+	r.decide(peers.Key(), wire.All(1))
+	if r.bundled(); r.account(acme).Use != (Use{}) || r.account(acme).Held != 1 {
+		t.Fatalf("before the seat has paid anything, the account is %+v", r.account(acme))
+	}
+	r.desk.SetQuotas(nil) // A sponsor that is dropped still owes for what it has handed in.
+	r.decide(r.lastBundle(), wire.All(1))
+	if r.bundled(); r.account(acme).Use != (Use{1, 1}) || r.account(Sponsor{}).Use != (Use{}) || r.account(Sponsor{}).Left() != 99 {
+		t.Fatalf("the books are %+v", r.desk.Books())
+	}
+}
+
+func TestNoEnvelopeIsBilledTwiceAcrossTheEndOfAnEpoch(t *testing.T) {
+	for dueBefore, wantPaid := range []int{3, 2, 1} {
+		r, c := newRationedRig(t, 100, Quota{acme, 10}), &sponsorClient{key: acme}
+		envelopes := []seal.Envelope{r.envelope(), r.envelope(), r.envelope()}
+		r.desk.Submit(c, envelopes, nil, true)
+		r.bundled()
+		r.decide(r.lastBundle(), wire.All(dueBefore))
+		for _, e := range envelopes[:dueBefore] {
+			r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: r.Claim("example").Slot()})
+		}
+		r.nextEpoch()
+		r.bundled()
+		r.bundled()
+		r.decide(r.lastBundle(), wire.All(r.lastBundle().Count))
+		r.bundled()
+		if a, paid := r.account(acme), 100-r.desk.Allowance(); a.Use != (Use{3, 3}) || a.Held != 0 || paid != wantPaid {
+			t.Errorf("with %d of 3 due in the old epoch, the seat paid for %d in the new, and the account is %+v", dueBefore, paid, a)
+		}
+	}
+}
+
+func TestRaisedQuotasAndForgottenPaymentsSpareTheOtherSponsors(t *testing.T) {
+	q, seat := newQuotas(), bucket{perDay: 100, burst: 100, level: 100, filled: 1000}
+	step := func(what string, want ...int) {
+		t.Helper()
+		q.follow(seat, func() {})
+		for i, a := range q.accounts {
+			if a.level() != want[i] {
+				t.Fatalf("%s: account %d has %d, and should have %d", what, i, a.level(), want[i])
+			}
+		}
+	}
+	q.list([]Quota{{acme, 30}})
+	step("at first", 70, 30)
+	seat.level = 40
+	step("after payments that no account remembers", 10, 30)
+	q.list([]Quota{{acme, 30}, {zenith, 70}})
+	step("with a new sponsor", 0, 30, 10)
+	seat.filled, seat.level = seat.filled+secondsInADay/2, 90
+	step("half a day later", 0, 30, 45)
+	seat.filled, seat.level = seat.filled-10, 50
+	step("while a restart folds an earlier window again", 0, 30, 45)
+}
+
+// The model is one token bucket for each party, which knows nothing of the others.
+func TestEachQuotaIsABucketOfItsOwnThatTheSeatCanAlwaysCover(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		amount := rapid.IntRange(1, 100_000)
+		q, seat, seatOwes := newQuotas(), bucket{perDay: amount.Draw(t, "perDay"), burst: amount.Draw(t, "burst"), filled: 1}, 0
+		q.list([]Quota{{Sponsor{}, amount.Draw(t, "public")}, {acme, amount.Draw(t, "acme")}, {zenith, amount.Draw(t, "zenith")}})
+		var owes [3]int
+		for range 30 {
+			party, seconds := rapid.IntRange(0, 2).Draw(t, "party"), rapid.IntRange(0, 5000).Draw(t, "seconds")
+			paid := rapid.IntRange(0, q.accounts[party].Left()).Draw(t, "claims") * secondsInADay
+			seatOwes = max(seatOwes-seconds*seat.perDay, 0) + paid
+			seat.filled, seat.level = seat.filled+uint64(seconds), (seat.burst*secondsInADay-seatOwes)/secondsInADay
+			q.follow(seat, func() { q.accounts[party].Owed += uint64(paid) })
+			left := seat.level
+			for i, a := range q.accounts {
+				if owes[i] = max(owes[i]-seconds*a.PerDay, 0); i == party {
+					owes[i] += paid
+				}
+				if left -= a.Left(); left < 0 || a.Left() != (a.Burst*secondsInADay-owes[i])/secondsInADay {
+					t.Fatalf("account %d is %+v, alone it would owe %d, and the seat is %+v", i, a, owes[i], seat)
+				}
+			}
+		}
+	})
+}
