@@ -68,11 +68,14 @@ func (g *Gate) index() {
 
 // Allowance returns how many claims a seat's lane can pay for.
 func (g *Gate) Allowance(seat int, current *roster.Roster) int {
-	burst := current.Rules.ClaimsBurst
-	if g.Phase != Open {
-		burst = min(burst, MostWaiting/int(current.Size()))
+	return max(g.burst(current)-int((g.owed[seat]+secondsInADay-1)/secondsInADay), 0)
+}
+
+func (g *Gate) burst(current *roster.Roster) int {
+	if g.Phase == Open {
+		return current.Rules.ClaimsBurst
 	}
-	return max(burst-int((g.owed[seat]+secondsInADay-1)/secondsInADay), 0)
+	return min(current.Rules.ClaimsBurst, MostWaiting/int(current.Size()))
 }
 
 // fill adds to each allowance what the time since it last did has earned. The time may go back, and is 0 until it is known.

@@ -19,3 +19,6 @@ func (l *Lanes) setUnpaid(b *Bundle, unpaid bool) {
 	}
 	b.unpaid = unpaid
 }
+
+// Dropped reports whether the log is done with the bundle.
+func (b *Bundle) Dropped() bool { return b.dropped }

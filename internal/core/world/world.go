@@ -74,7 +74,12 @@ type Counters struct {
 
 	// ComplaintsBy counts the complaints by their ground, and ViewsBy the views that ended by that of the operator's last complaint in each.
 	ComplaintsBy, ViewsBy [Grounds]uint64
-	OverloadsBy           [Shortages]uint64 // the clients' writes that were refused as overloaded
+	OverloadsBy           [Shortages]uint64    // the clients' writes that were refused as overloaded
+	RefusedBy             [wire.Reasons]uint64 // all that were refused, by the reason given
+
+	Latency [2]Histogram // from taking a client's write to sending its outcome, by lanes.Class
+	// These count the envelopes that the fold has opened, of every seat. A copy of a winner counts as lost.
+	ClaimsWon, ClaimsLost, ClaimsInvalid uint64
 
 	Storing time.Duration // for which a frame was being written, so that nothing else could be said
 

@@ -108,6 +108,9 @@ var reasons = [...]error{
 	NoAllowance:   errors.New("the seat has used up its allowance of claims"),
 }
 
+// Reasons is how many this release knows.
+const Reasons = len(reasons)
+
 func (r Reason) known() bool { return int(r) < len(reasons) }
 
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
