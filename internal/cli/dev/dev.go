@@ -48,6 +48,7 @@ type Options struct {
 	Mirrors   int
 	Port      int // the first of those that a new registry takes
 	HTTP, DNS string
+	Rules     *roster.Rules // nil for those of the registry in Dir, or else the default
 }
 
 // A Cluster is a registry's directory, locked, and the processes that serve it.
@@ -93,6 +94,9 @@ func (c *Cluster) open() error {
 	}
 	if have := len(c.Genesis.Mirrors); c.Mirrors != 0 && c.Mirrors != have {
 		return fmt.Errorf("the registry in %s was made with --mirrors %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
+	}
+	if c.Rules != nil && *c.Rules != c.Genesis.Roster.Rules {
+		return fmt.Errorf("the registry in %s was made with other rules for its opening; run it without those flags and use \"ark roster amend\", remove it to start over, or use another --home", c.Dir)
 	}
 	c.Shards, c.Mirrors = c.Genesis.Roster.Shards(), len(c.Genesis.Mirrors)
 	first, err := netip.ParseAddrPort(c.Genesis.Roster.Operators[0].Addrs[0])
@@ -183,7 +187,7 @@ func (c *Cluster) create() (err error) {
 			return err
 		}
 	}
-	c.Genesis.Roster, err = roster.New("development", operators)
+	c.Genesis.Roster, err = roster.NewWithRules("development", *cmp.Or(c.Rules, new(roster.DefaultRules())), operators)
 	return err
 }
 

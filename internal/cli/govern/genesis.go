@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,10 +40,11 @@ func (a *App) genesisCreateCommand() *cobra.Command {
 		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			rules, err := flags.apply(roster.DefaultRules())
+			rules, err := flags.apply(roster.DefaultRules(), time.Time{})
 			if err != nil {
 				return err
 			}
+			a.Warn(shell.OpeningWarnings(roster.Opening{}, rules.Opening, time.Now()))
 			first, err := firstRoster(label, rules, leaders, args)
 			if err != nil {
 				return err

@@ -61,3 +61,14 @@ func TestTheOperatorThatIsNamedIsTheOneThatLeaves(t *testing.T) {
 		t.Errorf("a name that two seats have gives seat %d", seat)
 	}
 }
+
+func TestASignerIsShownTheRulesOfAnOpening(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "roster", "amend", "--opens-at", "2130-01-01 13:00 +01:00", "--draw-until", "+7d", "--claims-per-day", "500", "--out", u.File("change.json"))
+	review := u.Want(exit.OK, "roster", "sign", u.File("change.json"), "--review")
+	for _, want := range []string{"before 2130-01-01 12:00:00 UTC", "until 2130-01-08 12:00:00 UTC", "12 checkpoints", "500 claims a day"} {
+		if !strings.Contains(review, want) {
+			t.Errorf("it does not say %q:\n%s", want, review)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package govern
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,21 +16,23 @@ import (
 
 // ruleFlags are the flags that set the roster's rules.
 type ruleFlags struct {
-	flags *pflag.FlagSet
-	given roster.Rules
+	flags   *pflag.FlagSet
+	given   roster.Rules
+	opening shell.OpeningFlags
 }
 
 // register adds the flags to a command. The defaults are only for its help to show.
 func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.flags = cmd.Flags()
+	f.opening.Register(f.flags)
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
 	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints for which a busy shard keeps a seat's third rejoin in a day waiting; further ones wait twice as long")
 	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
 }
 
-// apply returns the rules with the changes that were asked for.
-func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
+// apply returns the rules with the changes that were asked for. See shell.OpeningFlags.Apply for now.
+func (f *ruleFlags) apply(rules roster.Rules, now time.Time) (roster.Rules, error) {
 	set := func(flag string, rule *int, value int) {
 		if f.flags.Changed(flag) {
 			*rule = value
@@ -44,21 +47,20 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 			return rules, err
 		}
 	}
-	if err := rules.Check(); err != nil {
-		return rules, exit.Errorf(exit.Usage, "%w", err)
-	}
-	return rules, nil
+	return f.opening.Apply(rules, now)
 }
 
 func (a *App) rosterAmendCommand() *cobra.Command {
 	var rules ruleFlags
 	var out string
 	cmd := &cobra.Command{
-		Use:   "amend [--claim-bytes N] [--update-bytes N] [--rejoin-checkpoints N] [--unicode VERSION] --out DRAFT",
+		Use:   "amend RULE-FLAG... --out DRAFT",
 		Short: "Draft the next roster, with other rules",
 		Long: `Draft the next roster, which has the same operators and other rules. A rule that is not named stays as
-it is: see "ark roster show". The draft is signed and submitted as one from "propose" is.`,
-		Example: "  ark roster amend --claim-bytes 100000 --out change.json",
+it is: see "ark roster show". The draft is signed and submitted as one from "propose" is.
+
+The value none removes a rule of the opening. A burst of a day's claims follows --claims-per-day.`,
+		Example: "  ark roster amend --claim-bytes 100000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })
@@ -74,13 +76,14 @@ func (a *App) amend(ctx context.Context, c *client.Client, changes *ruleFlags, o
 	if err != nil {
 		return err
 	}
-	rules, err := changes.apply(newest.Rules)
+	rules, err := changes.apply(newest.Rules, time.Now())
 	if err != nil {
 		return err
 	}
 	if rules == newest.Rules {
 		return exit.Errorf(exit.Usage, "that would change no rule. See \"ark roster show\", and \"ark roster amend --help\".")
 	}
+	a.Warn(shell.OpeningWarnings(newest.Rules.Opening, rules.Opening, time.Now()))
 	next, err := newest.Amend(rules)
 	if err != nil {
 		return err

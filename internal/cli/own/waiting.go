@@ -2,11 +2,11 @@ package own
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
 )
 
@@ -34,14 +34,9 @@ func (a *App) showEvent(event owner.Event, name string, version uint64) {
 
 // parseMoment reads the value of --at.
 func parseMoment(text string, now time.Time) (time.Time, error) {
-	if rest, relative := strings.CutPrefix(text, "+"); relative {
-		if d, err := time.ParseDuration(rest); err == nil && d >= 0 {
-			return now.Add(d).Round(0), nil // Rounding has it compared by the wall clock, as any other time is.
-		}
-	}
-	at, err := time.Parse(time.RFC3339, text)
+	at, err := shell.ParseMoment(text, now)
 	if err != nil {
-		return at, exit.Errorf(exit.Usage, "--at %s: give a time with its zone, as in 2030-01-01T12:00:00Z, or one from now, as in +90s", text)
+		return at, exit.Errorf(exit.Usage, "--at %s: %w", text, err)
 	}
 	return at, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/dev"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/roster"
 )
@@ -21,6 +22,7 @@ const devStartLimit = 3 * time.Minute
 
 func (a *App) DevCommand() *cobra.Command {
 	var o dev.Options
+	var opening shell.OpeningFlags
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole registry on this machine",
@@ -29,7 +31,8 @@ mirrors with the web page, HTTP API and RDAP, and a DNS gateway. The other comma
 
 It lives in dev/ under --home, with each process's log, configuration and .pid file, and keeps
 its names from one run to the next. Remove that directory to start over.`,
-		Args: cobra.NoArgs,
+		Example: "  ark dev\n  ark dev --home rehearsal --opens-at +2m --draw-until +10m --claims-per-day 100",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if !disk.CanSyncDirs {
 				return exit.Errorf(exit.Usage, "servers do not run on this system; use Linux")
@@ -40,6 +43,13 @@ its names from one run to the next. Remove that directory to start over.`,
 			o.Dir, err = filepath.Abs(a.DevDir())
 			if err != nil {
 				return err
+			}
+			if opening.Given() {
+				rules, err := opening.Apply(roster.DefaultRules(), time.Now())
+				if err != nil {
+					return err
+				}
+				o.Rules = &rules
 			}
 			return a.dev(cmd.Context(), o)
 		},
@@ -53,6 +63,7 @@ its names from one run to the next. Remove that directory to start over.`,
 	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two or three ports for each process, from this one up")
 	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
 	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")
+	opening.Register(flags)
 	return cmd
 }
 

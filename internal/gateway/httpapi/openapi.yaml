@@ -543,8 +543,9 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [registry, roster_changes, operators]
+      required: [registry, rules, roster_changes, operators]
       properties:
+        rules: { $ref: "#/components/schemas/Rules" }
         registry: { $ref: "#/components/schemas/Hex32" }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         operators:
@@ -598,6 +599,20 @@ components:
               name: { type: string }
               country: { type: string }
               summary: { type: string }
+    Rules:
+      type: object
+      description: The settings that all operators share. A change of the roster can change them.
+      required: [claim_bytes_per_s, update_bytes_per_s, rejoin_checkpoints, unicode]
+      properties:
+        claim_bytes_per_s: { type: integer }
+        update_bytes_per_s: { type: integer }
+        rejoin_checkpoints: { type: integer }
+        unicode: { type: string, description: The version of the tables by which international names are judged. }
+        opens_at: { type: integer, description: "No claim is taken before this time, in seconds since 1970. Like the next four, it is left out if there is no such rule." }
+        draw_until: { type: integer, description: Until this time a lot decides among the claims of each window. }
+        draw_checkpoints: { type: integer, description: The length of a window. }
+        claims_per_day: { type: integer, description: The rate at which each seat's allowance in each shard fills. }
+        claims_burst: { type: integer, description: The most that an allowance holds. }
     Genesis:
       type: object
       additionalProperties: false
@@ -606,15 +621,7 @@ components:
         format: { type: string, enum: [ark/genesis/2] }
         id: { $ref: "#/components/schemas/Hex32" }
         label: { type: string }
-        rules:
-          type: object
-          description: The settings that all operators share. A change of the roster can change them.
-          required: [claim_bytes_per_s, update_bytes_per_s, rejoin_checkpoints, unicode]
-          properties:
-            claim_bytes_per_s: { type: integer }
-            update_bytes_per_s: { type: integer }
-            rejoin_checkpoints: { type: integer }
-            unicode: { type: string, description: The version of the tables by which international names are judged. }
+        rules: { $ref: "#/components/schemas/Rules" }
         operators:
           type: array
           items:

@@ -100,7 +100,7 @@ func (a *api) gatherStatus(ctx context.Context) (map[string]any, error) {
 	for _, s := range a.client.Status(ctx) {
 		operators = append(operators, viewOperator(s))
 	}
-	return map[string]any{"registry": a.client.Verifier().ID(), "operators": operators}, nil
+	return map[string]any{"registry": a.client.Verifier().ID(), "rules": a.client.Verifier().Roster().Rules, "operators": operators}, nil
 }
 
 type caseView struct {
