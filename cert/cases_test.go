@@ -615,9 +615,15 @@ func (d *draftRoster) content() record.Content {
 		}
 		c.String(&d.rules.Unicode, 255)
 		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
-		if slices.ContainsFunc(d.operators, func(o roster.Operator) bool { return o.Relays != nil }) {
+		hasOpening := d.rules.Opening != roster.Opening{}
+		if hasOpening || slices.ContainsFunc(d.operators, func(o roster.Operator) bool { return o.Relays != nil }) {
 			for _, o := range d.operators {
 				codec.List(c, &o.Relays, 255, func(addr *string, c *codec.Codec) { c.String(addr, 1000) })
+			}
+		}
+		if o := d.rules.Opening; hasOpening {
+			for _, n := range []int64{o.OpensAt, o.DrawUntil, int64(o.DrawCheckpoints), int64(o.ClaimsPerDay), int64(o.ClaimsBurst)} {
+				c.Constant(uint64(n))
 			}
 		}
 	}))
@@ -668,6 +674,15 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	add("2147483648 bytes of updates a second", invalid, ruled(10_000, most+1, 1, "1"))
 	add("2147483648 checkpoints between rejoins", invalid, ruled(10_000, 10_000, most+1, "1"))
 	add("a version of Unicode of 17 bytes", invalid, ruled(10_000, 10_000, 1, strings.Repeat("9", 17)))
+	for _, c := range openingCases() {
+		add(c.name, c.verdict, edited(func(d *draftRoster) { d.rules.Opening = c.rules }))
+	}
+	ending := func(tail ...byte) *Certified {
+		return relayed(0, func(c *record.Content) { c.Data = append(c.Data, tail...) })
+	}
+	add("an opening that is all zeros", invalid, ending(0, 0, 0, 0, 0))
+	add("an opening that is cut short", invalid, ending(0, 0, 0, 1))
+	add("a byte after the opening", invalid, ending(0, 0, 0, 1, 1, 0))
 
 	sealing := func(k roster.SealingKey) *Certified {
 		return edited(func(d *draftRoster) { d.operators[3].SealingKey = k })

@@ -148,6 +148,16 @@ func genesisVectors() (vectors []vector) {
 	add("cut short", invalid, plain[:len(plain)-1])
 	add("null", invalid, "null")
 
+	for _, c := range openingCases() {
+		add(c.name, c.verdict, draft(4, func(d *draftGenesis) { d.rules.Opening = c.rules }))
+	}
+	add("an allowance and relays", ok, draft(4, func(d *draftGenesis) {
+		d.rules.ClaimsPerDay, d.rules.ClaimsBurst, d.operators[1].Relays = 1, 1, []string{"r:1"}
+	}))
+	add("an allowance added", invalid, edited(rejoin, `"claims_per_day":1,"claims_burst":1,`+rejoin))
+	add("an opening time of 0", invalid, edited(rejoin, `"opens_at":0,`+rejoin))
+	add("a null opening time", invalid, edited(rejoin, `"opens_at":null,`+rejoin))
+
 	add("3 operators", invalid, draft(3, same))
 	add("17 operators", invalid, draft(17, same))
 	add("no checkpoints between rejoins", invalid, draft(4, func(d *draftGenesis) { d.rules.RejoinCheckpoints = 0 }))

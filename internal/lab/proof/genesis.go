@@ -44,6 +44,11 @@ type genesisFile struct {
 		Updates int `json:"update_bytes_per_s"`
 		Rejoin  int `json:"rejoin_checkpoints"`
 		Unicode string
+		Opens   int `json:"opens_at"`
+		Until   int `json:"draw_until"`
+		Window  int `json:"draw_checkpoints"`
+		PerDay  int `json:"claims_per_day"`
+		Burst   int `json:"claims_burst"`
 	}
 	Operators []struct {
 		Name, Country string
@@ -84,7 +89,9 @@ func (f *genesisFile) firstRoster() []byte {
 		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, o.SealingKey, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)
 	}
-	if anySeatHasOne := len(relays) > seats; anySeatHasOne { // an empty list is one byte
+	if r := f.Rules; r.Opens|r.Until|r.Window|r.PerDay|r.Burst != 0 {
+		data = slices.Concat(data, relays, integer(r.Opens), integer(r.Until), integer(r.Window), integer(r.PerDay), integer(r.Burst))
+	} else if anySeatHasOne := len(relays) > seats; anySeatHasOne { // an empty list is one byte
 		data = append(data, relays...)
 	}
 	return slices.Concat(one, text("@roster"), one, owner, text(string(data)), integer(0))

@@ -46,6 +46,12 @@ func parseRoster(rec *Record) (*roster, error) {
 			}
 		}
 	}
+	if hasOpening := len(r.rest) > 0; hasOpening {
+		opens, until, window, perDay, burst := r.number(), r.number(), r.int(60), r.int(math.MaxInt32), r.int(math.MaxInt32)
+		if opens > until || until > 253_402_300_799 || (until == 0) != (window == 0) || perDay == 0 || burst == 0 {
+			return nil, errors.New("the rules of its opening are out of bounds")
+		}
+	}
 	if !r.done() || rec.Name != "@roster" || list.shards == 0 || len(rec.keys) != seats || rec.threshold != seats-(seats-1)/3 {
 		return nil, errors.New("it is not a roster")
 	}
