@@ -3,6 +3,7 @@
 import { base64 } from '@scure/base';
 
 import { concat, encodeBytes, encodeInt, encodeList, hash, need, orInvalid, ProofError, tag, unhex, utf8 } from './codec.js';
+import { OPENING_MEMBERS } from './opening.js';
 import { parseRecord, ROSTER } from './record.js';
 import { parseRoster, quorumOf } from './roster.js';
 
@@ -20,7 +21,9 @@ const SEAT = { name: isText, country: isText, key: isHex, sealing_key: isHex, of
 const isTexts = (value) => isListOf(isText)(value) && value.length > 0;
 const isOperator = (value) => isObjectOf(SEAT)(value) || isObjectOf({ ...SEAT, relays: isTexts })(value);
 
-const isRules = isObjectOf({ claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText });
+const RULES = { claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText };
+const statedOpening = (rules) => OPENING_MEMBERS.filter((name) => rules?.[name]); // a rule that is 0 must be left out
+const isRules = (value) => isObjectOf({ ...RULES, ...Object.fromEntries(statedOpening(value).map((name) => [name, isCount])) })(value);
 
 const FILE = {
   format: isText,
@@ -53,8 +56,9 @@ const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
 function firstRecord({ label, rules, operators }) {
   const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), unhex(o.sealing_key), encodeList(o.addrs, encodeText));
   const numbers = [rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.rejoin_checkpoints];
-  const relays = operators.some((o) => o.relays) ? operators.map((o) => encodeList(o.relays ?? [], encodeText)) : [];
-  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator), ...relays);
+  const opening = statedOpening(rules).length > 0 ? OPENING_MEMBERS.map((name) => encodeInt(rules[name] ?? 0)) : [];
+  const relays = opening.length > 0 || operators.some((o) => o.relays) ? operators.map((o) => encodeList(o.relays ?? [], encodeText)) : [];
+  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator), ...relays, ...opening);
   const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }

@@ -3,6 +3,7 @@
 import { x25519 } from '@noble/curves/ed25519.js';
 
 import { decode, hex, need, orInvalid, ProofError, unhex } from './codec.js';
+import { opening } from './opening.js';
 import { ROSTER, soundKeys } from './record.js';
 
 export const liarsAmong = (seats) => Math.floor((seats - 1) / 3);
@@ -17,7 +18,7 @@ function data(r) {
   const roster = { label: r.text(255), rules: rules(r), operators: r.list(16, operator) };
   const listsRelays = r.at < r.input.length;
   for (const o of roster.operators) o.relays = listsRelays ? r.list(8, () => r.text(255)) : [];
-  return roster;
+  return { ...roster, rules: { ...roster.rules, ...opening(r) } };
 }
 
 /** A sealing key has several spellings, so keys are compared by what each shares with one fixed secret. */

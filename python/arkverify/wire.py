@@ -153,7 +153,12 @@ class Reader:
         lists_relays = self.at < len(self.data)
         for operator in roster.operators:
             operator.relays = self.list(8, lambda: self.bytes(255)) if lists_relays else []
+        roster.opening = self.opening() if self.at < len(self.data) else None
         return roster
+
+    def opening(self):
+        return Struct(opens_at=self.int(), draw_until=self.int(253_402_300_799), draw_checkpoints=self.int(60),
+                      claims_per_day=self.int(INT31), claims_burst=self.int(INT31))
 
     def operator(self):
         return Struct(name=self.bytes(64), country=self.bytes(8), key=self.key(), sealing_key=self.take(32),
