@@ -1,0 +1,19 @@
+package fold
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A large block is drawn in several turns, and between them anyone can watch a slot whose winner is in no list yet.
+func TestAWinnerThatIsNotListedYetHasNoCertificate(t *testing.T) {
+	r, err := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(record.GenerateKey().Public())}.With(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &Fold{names: names{newest: map[record.NameHash]*winner{r.Slot().Name: {Record: r}}}}
+	if f.Certificate(r.Slot()) != nil || len(f.Certificates()) > 0 {
+		t.Error("it has a certificate")
+	}
+}
