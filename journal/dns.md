@@ -3,6 +3,8 @@
 **The problem.** Answer ordinary resolvers 50,000 times a second, each time from a fresh proof, with data that owners
 write and nobody has checked.
 
+[dns-speed.md](dns-speed.md) has the later work on speed, and the command that replaced `bench.sh`.
+
 ## Result
 
 `DURATION=6 internal/gateway/dns/bench.sh`: dnsperf over UDP with 2,000 queries outstanding, no cache. Thirteen operators,

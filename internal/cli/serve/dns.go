@@ -57,8 +57,9 @@ With --upstream it needs none: make it the machine's only name server.`,
 	// --anchor writes the files with which a resolver validates the gateway's answers. It is off because only the user knows where a
 	// resolver will look for them. Give it when one does. journal/dns.md tries the resolvers' recipes.
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
-	// --data has the gateway hold the ledger itself, so that a lookup costs it no proof to fetch and check. journal/dns-speed.md has the
-	// gain. It is off because it takes a mirror's disk, memory and traffic. Give it to a gateway that answers thousands of queries a second.
+	// --data has the gateway hold the ledger itself, so that a lookup needs no mirror, and no proof to fetch and check. One core then gave 13
+	// to 23% more answers (journal/dns-speed.md). It is off because it takes a mirror's disk, memory and traffic. Give it to a gateway that
+	// is busy enough to need a mirror of its own.
 	flags.StringVar(&f.data, "data", "", "keep a copy of all names in this `directory`, to answer more queries a second")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
