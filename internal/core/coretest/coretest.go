@@ -33,7 +33,7 @@ type Rig struct {
 	Owner       record.PrivateKey
 	Sent        []Sent
 
-	t       *testing.T
+	t       testing.TB
 	clock   time.Duration
 	work    []func() func()
 	batches uint64
@@ -46,7 +46,7 @@ type Sent struct {
 }
 
 // New returns the world of the operator in a seat, in which all its peers take part.
-func New(t *testing.T, seat int) *Rig {
+func New(t testing.TB, seat int) *Rig {
 	r := &Rig{t: t, clock: time.Second, Owner: record.KeyFromSeed([32]byte{1})}
 	var operators []roster.Operator
 	for i := range byte(Seats) {
