@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/world"
@@ -46,5 +47,19 @@ func TestTheSharesOfEveryBlockThatIsDueHaveRoom(t *testing.T) {
 		} else if !isKept(height, seal.ShareSize) {
 			t.Errorf("the shares of block %d are dropped", height)
 		}
+	}
+}
+
+// One candidate loses here, so the first turn leaves some winners whose list is not full.
+func TestAWinnerCanBeAskedForWhileItsBlockIsBeingDrawn(t *testing.T) {
+	l := newLog(t)
+	f, j := New(l.Term, l.Signer, nil, l.State), &job{height: 1, items: drawnAtOnce + 1, opening: opening{stage: opened}}
+	for i := range j.items {
+		j.candidates = append(j.candidates, candidate{Record: l.Claim(fmt.Sprint("name", max(i, 1)))})
+	}
+	slot := j.candidates[drawnAtOnce-1].Slot()
+	f.jobs = []*job{j}
+	if f.Tick(); !f.Settled(slot) || f.Certificate(slot) != nil || len(f.Certificates()) > 0 {
+		t.Error("the slot should have a winner, and no certificate")
 	}
 }

@@ -1,0 +1,147 @@
+package desk
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// carry has a peer's bundle come, and get this operator's receipt.
+func (r *rig) carry(envelopes []seal.Envelope, updates ...*record.Record) *lanes.Bundle {
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: envelopes, Updates: updates})
+	b := r.lanes.Arrived[len(r.lanes.Arrived)-1]
+	r.bundled()
+	return b
+}
+
+func (r *rig) envelopes(count int, claim *record.Record) (envelopes []seal.Envelope) {
+	for range count {
+		envelopes = append(envelopes, r.sealer.Seal(claim))
+	}
+	return envelopes
+}
+
+func (r *rig) judge(b *lanes.Bundle, slot record.Slot, err error) {
+	for i, digest := range b.Digests() {
+		r.desk.Verdict(fold.Verdict{Item: digest, Via: lanes.Item{Bundle: b, Index: i}, Slot: slot, Err: err})
+	}
+}
+
+func TestAClientThatComesAfterTheVerdictOnAPeersBundleIsToldIt(t *testing.T) {
+	r, owner, cheat := newRig(t), new(mob), new(client)
+	claim := r.Claim("example")
+	good, void := r.carry(r.envelopes(3, claim)), r.carry(r.envelopes(3, claim))
+	if r.judge(good, claim.Slot(), nil); len(r.desk.items) > 0 {
+		t.Errorf("the desk has %d items, and no client", len(r.desk.items))
+	}
+	r.judge(void, record.Slot{}, wire.Void.Err())
+	r.certifyEarly(r.Update(claim, 1))
+	r.submit(&member{owner}, good.Envelopes[1])
+	r.submit(cheat, void.Envelopes[1])
+	if r.bundled() != 0 || owner.outcomes != 1 || fmt.Sprint(cheat.refusals) != fmt.Sprint([]wire.Reason{wire.Void}) {
+		t.Errorf("%d are bundled, the owner has %d outcomes, and the cheat is refused for %v", r.Counters.Bundled, owner.outcomes, cheat.refusals)
+	}
+}
+
+// Anyone can make two such writes with 2³² hashes.
+func TestWritesWithOnePrefixKeepTheirOwnVerdicts(t *testing.T) {
+	r := newRig(t)
+	claim := r.Claim("example")
+	b := &lanes.Bundle{Bundle: &wire.Bundle{Seat: 5, Envelopes: r.envelopes(2, claim)}}
+	digests, stranger := b.Digests(), record.Digest{}
+	copy(digests[1][:8], digests[0][:])
+	copy(stranger[:8], digests[0][:])
+	r.desk.Arrived(b)
+	r.desk.Verdict(fold.Verdict{Item: digests[0], Via: lanes.Item{Bundle: b}, Slot: claim.Slot()})
+	if r.desk.find(stranger) != nil || r.desk.find(digests[1]).settled || !r.desk.find(digests[0]).settled {
+		t.Error("one write is taken for another")
+	}
+}
+
+func TestDroppedBundlesAreForgottenOverSeveralTurns(t *testing.T) {
+	r := newRig(t)
+	claim := r.Claim("example")
+	var bundles []*lanes.Bundle
+	for range 2 * forgottenAtOnce / wire.MaxBundle {
+		envelopes := r.envelopes(wire.MaxBundle, claim)
+		envelopes[1] = envelopes[0]
+		bundles = append(bundles, r.carry(envelopes))
+	}
+	for _, b := range bundles {
+		r.desk.Dropped(b)
+	}
+	r.Wake()
+	if r.desk.Tick(); len(r.desk.cargoes) != len(bundles)/2 || r.Wake() != r.Now+1 {
+		t.Errorf("%d of %d bundles are left after one turn, or no other is asked for", len(r.desk.cargoes), len(bundles))
+	}
+	if r.desk.Tick(); len(r.desk.cargoes)+len(r.desk.glimpses)+len(r.desk.items) > 0 {
+		t.Error("some writes are kept for ever")
+	}
+}
+
+func TestHedgedClaimsAreNotReviewedInAStandstillButAreBundledInTheEnd(t *testing.T) {
+	const count = 100
+	r := newRig(t)
+	b := r.carry(r.envelopes(count, r.Claim("example")))
+	b.Assured = wire.All(count)
+	for _, e := range b.Envelopes {
+		r.submit(new(client), e)
+	}
+	for range 30 {
+		if r.bundled() != 0 || len(r.desk.watched) > 0 {
+			t.Fatalf("%d are bundled, and %d are left for the next review", r.Counters.Bundled, len(r.desk.watched))
+		}
+	}
+	for b.ReceiptDecided = r.Now; r.Now < b.ReceiptDecided+r.BackupAfter+r.Patience; {
+		if r.Counters.Bundled != 0 {
+			t.Fatal("the seat did not wait for the log")
+		}
+		r.bundled()
+	}
+	if r.Counters.Bundled != count {
+		t.Errorf("the seat has bundled %d", r.Counters.Bundled)
+	}
+}
+
+func TestARepairOutlivesTheBundleThatItRestsOn(t *testing.T) {
+	for name, fail := range map[string]func(*rig, *lanes.Bundle){
+		"dropped": func(r *rig, b *lanes.Bundle) { r.desk.Dropped(b) },
+		"due too soon": func(r *rig, b *lanes.Bundle) {
+			b.Due = wire.All(1)
+			r.bundled()
+			r.judge(b, b.Updates[0].Slot(), wire.FutureVersion.Err())
+		},
+	} {
+		r := newRig(t)
+		b := r.carry(nil, r.Update(r.Claim("example"), "a"))
+		r.desk.Repair(early.Repair{Record: b.Updates[0], Item: lanes.Item{Bundle: b}})
+		r.bundled()
+		if fail(r, b); r.bundled() != 1 {
+			t.Errorf("%s: the update is never repaired", name)
+		}
+	}
+}
+
+func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
+	const turns = 3
+	r, claimants := newRig(t), new(mob)
+	claim := r.Claim("example")
+	for range turns * shownAtOnce / wire.MaxBundle {
+		b := r.carry(r.envelopes(wire.MaxBundle, claim))
+		r.desk.Submit(&member{claimants}, b.Envelopes, nil, true)
+		r.judge(b, claim.Slot(), nil)
+	}
+	r.certifyEarly(r.Update(claim, 1))
+	for turn := 1; turn <= turns; turn++ {
+		if claimants.outcomes != turn*shownAtOnce {
+			t.Fatalf("%d have an outcome after turn %d", claimants.outcomes, turn)
+		}
+		r.desk.Tick()
+	}
+}

@@ -1,0 +1,69 @@
+package desk
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// A rest is the watched writes of one cargo that need not be looked at for now.
+//
+// In a backlog the desk watches tens of thousands of writes, and looking at each in every review would make the backlog worse. A write that
+// was found reliable stays so until it changes, which wakes it, or until its bundle reaches another stage. A glimpsed write that rests is a repair.
+type rest struct {
+	resting wire.Selection
+	stage   stage // at which those were found reliable
+	timed   bool  // the cargo is among the desk's resters
+}
+
+// A stage is all that Desk.reliable can come to hold against a bundle. At the zero stage, any repair is reliable.
+type stage struct{ receiptOld, decisionOld, decisionVeryOld, closing bool }
+
+func (d *Desk) stageOf(b *lanes.Bundle) stage {
+	w := d.world
+	past := func(since, wait time.Duration) bool { return since != 0 && w.Now >= since+wait }
+	return stage{
+		past(b.Receipted, w.BackupAfter), past(b.ReceiptDecided, w.BackupAfter), past(b.ReceiptDecided, w.BackupAfter+w.Patience),
+		b.Class() == lanes.Updates && d.closing(),
+	}
+}
+
+// watchLater takes an item that a review has found reliable.
+func (d *Desk) watchLater(it *item) {
+	if c := d.cargoes[it.via.Bundle]; c != nil && it.digest == it.via.Digest() {
+		it.rests = true
+		d.rest(c, it.via.Index, d.stageOf(c.Bundle))
+	} else {
+		d.watched = append(d.watched, it)
+	}
+}
+
+func (d *Desk) rest(c *cargo, index int, at stage) {
+	if c.resting.Add(index); !c.timed {
+		c.timed, c.stage, d.resters = true, at, append(d.resters, c)
+	}
+}
+
+// wake has the next review look at an item, if that rests. It must be called before the item's bundle, tickets or verdict change.
+func (d *Desk) wake(it *item) {
+	if it.rests {
+		d.cargoes[it.via.Bundle].resting.Remove(it.via.Index)
+		it.rests, d.watched = false, append(d.watched, it)
+	}
+}
+
+// wakeOverdue wakes the writes whose bundles have reached another stage. One that is due is reliable at any. While the epoch is closing, an
+// update may be endorsed at any moment, and is then no longer so.
+func (d *Desk) wakeOverdue() {
+	d.resters = slices.DeleteFunc(d.resters, func(c *cargo) bool {
+		unsure := c.resting.Without(c.Due)
+		if c.timed = unsure.Len() > 0 && d.stageOf(c.Bundle) == c.stage && !c.stage.closing; !c.timed {
+			for i := range unsure.Indexes() {
+				d.wake(d.find(c.Digests()[i]))
+			}
+		}
+		return !c.timed
+	})
+}
