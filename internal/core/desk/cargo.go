@@ -13,7 +13,7 @@ import (
 
 // A cargo is what the desk knows of the writes in one bundle.
 //
-// A client may bring any write that a peer has bundled, but few do, and an item for each would take a third of the core's time. So a write
+// A client may bring any write that a peer has bundled, but few do, and an item for each would take a quarter of the core's time. So a write
 // that only one bundle has, and that nobody has asked about, is merely glimpsed: the cargo has all that is needed to make its item later.
 type cargo struct {
 	*lanes.Bundle

@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// carry has a peer's bundle come, and get this operator's receipt.
-func (r *rig) carry(envelopes []seal.Envelope, updates ...*record.Record) *lanes.Bundle {
+// store has a peer's bundle come, and get this operator's receipt.
+func (r *rig) store(envelopes []seal.Envelope, updates ...*record.Record) *lanes.Bundle {
 	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: envelopes, Updates: updates})
 	b := r.lanes.Arrived[len(r.lanes.Arrived)-1]
 	r.bundled()
@@ -36,7 +36,7 @@ func (r *rig) judge(b *lanes.Bundle, slot record.Slot, err error) {
 func TestAClientThatComesAfterTheVerdictOnAPeersBundleIsToldIt(t *testing.T) {
 	r, owner, cheat := newRig(t), new(mob), new(client)
 	claim := r.Claim("example")
-	good, void := r.carry(r.envelopes(3, claim)), r.carry(r.envelopes(3, claim))
+	good, void := r.store(r.envelopes(3, claim)), r.store(r.envelopes(3, claim))
 	if r.judge(good, claim.Slot(), nil); len(r.desk.items) > 0 {
 		t.Errorf("the desk has %d items, and no client", len(r.desk.items))
 	}
@@ -71,7 +71,7 @@ func TestDroppedBundlesAreForgottenOverSeveralTurns(t *testing.T) {
 	for range 2 * forgottenAtOnce / wire.MaxBundle {
 		envelopes := r.envelopes(wire.MaxBundle, claim)
 		envelopes[1] = envelopes[0]
-		bundles = append(bundles, r.carry(envelopes))
+		bundles = append(bundles, r.store(envelopes))
 	}
 	for _, b := range bundles {
 		r.desk.Dropped(b)
@@ -88,7 +88,7 @@ func TestDroppedBundlesAreForgottenOverSeveralTurns(t *testing.T) {
 func TestHedgedClaimsAreNotReviewedInAStandstillButAreBundledInTheEnd(t *testing.T) {
 	const count = 100
 	r := newRig(t)
-	b := r.carry(r.envelopes(count, r.Claim("example")))
+	b := r.store(r.envelopes(count, r.Claim("example")))
 	b.Assured = wire.All(count)
 	for _, e := range b.Envelopes {
 		r.submit(new(client), e)
@@ -119,7 +119,7 @@ func TestARepairOutlivesTheBundleThatItRestsOn(t *testing.T) {
 		},
 	} {
 		r := newRig(t)
-		b := r.carry(nil, r.Update(r.Claim("example"), "a"))
+		b := r.store(nil, r.Update(r.Claim("example"), "a"))
 		r.desk.Repair(early.Repair{Record: b.Updates[0], Item: lanes.Item{Bundle: b}})
 		r.bundled()
 		if fail(r, b); r.bundled() != 1 {
@@ -133,7 +133,7 @@ func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
 	r, claimants := newRig(t), new(mob)
 	claim := r.Claim("example")
 	for range turns * shownAtOnce / wire.MaxBundle {
-		b := r.carry(r.envelopes(wire.MaxBundle, claim))
+		b := r.store(r.envelopes(wire.MaxBundle, claim))
 		r.desk.Submit(&member{claimants}, b.Envelopes, nil, true)
 		r.judge(b, claim.Slot(), nil)
 	}
