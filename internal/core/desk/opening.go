@@ -33,7 +33,9 @@ func (d *Desk) Entered(b *lanes.Bundle) {
 	if b.Bundle == nil || !b.Waits {
 		return
 	}
-	for i := range b.Due.Indexes() {
+	c := d.cargoes[b]
+	c.entered = b.Due
+	for i := range b.Due.Without(c.glimpsed).Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}
 		for _, it := range []*item{d.items[at.Digest()], d.twins[at]} {
 			if it != nil {
