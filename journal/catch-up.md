@@ -49,6 +49,21 @@ In real time (`BenchmarkReach`): 2M names into a real directory, indexed and syn
 links and **without TLS**. Three runs gave 339,000 to 343,000 names/s and 1.01 times the state. The peers ran in the same
 process, on 4 threads of a 32-vCPU Intel Xeon (model 207) that was shared with other work, at a load average near 80.
 
+With indexing as the pages come, the same benchmark fetched 40 million names, or 10.2 GB, in 89.5 s on six cores of an AMD EPYC. The link alone needs 81.6 s.
+It downloaded 1.001 times the state, and 4.5 s were left after the last page. That was one run.
+
+**Live traffic** was measured with 13 real operators on those six cores together, with the delays of `wan.json` and the three liars of `catch-up.json`, at 2,500 lookups,
+200 claims and 100 updates a second. One operator was wiped. With 2 million names it voted again after 15.0, 17.0 and 15.7 s. Nothing was refused, and no promise was broken.
+
+| p99 in ms, three runs | Claims | Updates | Lookups |
+|---|---|---|---|
+| The 10 s before the kill | 963, 1,008, 1,032 | 537, 561, 565 | 395, 401, 408 |
+| The first 10 s of its return | 1,155, 1,130, 1,229 | 618, 623, 672 | 453, 457, 475 |
+| The next 10 s | **2,089, 1,573**, 1,475 | **1,475, 991, 926** | 367, 416, 406 |
+
+The download stays within the goal of 1.5 times. **The rejoin does not**: writes that are sent in the two or three seconds before the operator votes again take up to a second longer.
+The epoch ends then, and the operator also hashes its tree on the cores that all share. These runs do not tell those two causes apart. Three earlier runs with 2.4 million names stayed within 1.3 times, but their load ended before the rejoin.
+
 ## What failed
 
 The first version rested a late peer for four times its delay, and let every window grow. On the narrow link all peers

@@ -53,6 +53,19 @@ Over half of a start's processor time is SHA-256, at 2.44 hashes a name. A path 
 
 A rush reads a bucket for each new name. So it needs the images in the system's cache, or a disk that serves as many reads. No run was made with less memory than the images take.
 
+**160 million names** ran on eight cores of a quiet machine, with the files cached. The records had 14 bytes of data, so pages and images came to 33 GiB. A first try with 130 bytes had not finished filling the directory after 340 s, and was stopped.
+
+| | |
+|---|---|
+| Start | 16.1, 15.7 and 15.5 s, **which misses the goal of 15** |
+| Memory | 2.82 GB at the peak, of which 2.24 live |
+| The leaf of a name that is taken; of a free one; a record and its path | 1.6 µs; 0.33 to 0.37; 11.8 to 13.5 |
+| 80,000 new names each second for 30 s, once | 298 ms at the median and 347 at worst; 3.01 GB; lookups' p99 0.02 ms, and 20 ms at worst |
+
+Storing the hashes, the first option above, is what would shorten that start.
+
+Thirty seeds of the simulator took 16.2, 15.6 and 14.4 s of processor time, against 15.1, 15.7 and 14.4 before.
+
 ## What went wrong on the way
 
 - Parts took turns by the age of their images alone. Among equals the same ones were chosen for ever, and a test hung.
