@@ -28,7 +28,9 @@ tests:
       - {series: 'ark_operator_state{instance="lonely", state="live"}', values: 1x20}
       - {series: 'ark_operator_present{instance="lonely"}', values: 9x20}
       - {series: 'ark_operator_bundled_total{instance="flooded"}', values: 0+60x20}
-      - {series: 'ark_operator_refused_total{instance="flooded"}', values: 0+6000x20}
+      - {series: 'ark_operator_refusals_total{instance="flooded", why="overloaded"}', values: 0+6000x20}
+      - {series: 'ark_operator_bundled_total{instance="rationed"}', values: 0+60x20}
+      - {series: 'ark_operator_refusals_total{instance="rationed", why="no-allowance"}', values: 0+6000x20}
 
       - {series: 'ark_operator_roster_version{instance="changing"}', values: 2x20}
       - {series: 'ark_operator_epoch_roster_version{instance="changing"}', values: 1x20}
@@ -72,3 +74,72 @@ tests:
           - {labels: '{alertname="ArkLinkDown", instance="firewalled"}', value: 1}
           - {labels: '{alertname="ArkOperatorAwaitsVouch", instance="booted"}', value: 1}
           - {labels: '{alertname="ArkOperatorAwaitsTrueEnd", instance="newcomer"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'ark_operator_write_seconds_bucket{instance="slow", kind="claim", le="3"}', values: 0x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="slow", kind="claim", le="5"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="slow", kind="claim", le="+Inf"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_count{instance="slow", kind="claim"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="quick", kind="claim", le="0.5"}', values: 0x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="quick", kind="claim", le="1"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="quick", kind="claim", le="+Inf"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_count{instance="quick", kind="claim"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="claim", le="8"}', values: 0x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="claim", le="12"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="claim", le="+Inf"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_count{instance="drawing", kind="claim"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="update", le="3"}', values: 0x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="update", le="5"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_bucket{instance="drawing", kind="update", le="+Inf"}', values: 0+600x40}
+      - {series: 'ark_operator_write_seconds_count{instance="drawing", kind="update"}', values: 0+600x40}
+      - {series: 'ark_operator_phase{instance="drawing", phase="drawing"}', values: 1x40}
+      - {series: 'ark_operator_phase{instance="slow", phase="drawing"}', values: 0x40}
+
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="slow", file="log", le="0.032"}', values: 0x40}
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="slow", file="log", le="0.064"}', values: 0+600x40}
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="slow", file="log", le="+Inf"}', values: 0+600x40}
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="quick", file="log", le="0.001"}', values: 0x40}
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="quick", file="log", le="0.002"}', values: 0+600x40}
+      - {series: 'ark_operator_fsync_seconds_bucket{instance="quick", file="log", le="+Inf"}', values: 0+600x40}
+
+      - {series: 'ark_operator_own_clock_offset_seconds{instance="fast"}', values: 60x40}
+      - {series: 'ark_operator_checkpoint{instance="fast"}', values: 0+12x40}
+      - {series: 'ark_operator_own_clock_offset_seconds{instance="late"}', values: -60x40}
+      - {series: 'ark_operator_checkpoint{instance="late"}', values: 0+12x40}
+      - {series: 'ark_operator_own_clock_offset_seconds{instance="quick"}', values: 5x40}
+      - {series: 'ark_operator_checkpoint{instance="quick"}', values: 0+12x40}
+      - {series: 'ark_operator_own_clock_offset_seconds{instance="stalled"}', values: 0+60x40}
+      - {series: 'ark_operator_checkpoint{instance="stalled"}', values: 7x40}
+      - {series: 'ark_operator_clock_offset_seconds{instance="peer", seat="1"}', values: -90x40}
+      - {series: 'ark_operator_link_up{instance="peer", seat="1"}', values: 1x40}
+      - {series: 'ark_operator_clock_offset_seconds{instance="peer", seat="2"}', values: 0-60x40}
+      - {series: 'ark_operator_link_up{instance="peer", seat="2"}', values: 0x40}
+      - {series: 'ark_operator_clock_offset_seconds{instance="peer", seat="3"}', values: 1x40}
+      - {series: 'ark_operator_link_up{instance="peer", seat="3"}', values: 1x40}
+
+      - {series: 'ark_operator_sponsors_list_rejected{instance="typo"}', values: 1x40}
+      - {series: 'ark_operator_sponsors_use_unstored{instance="full"}', values: 1x40}
+      - {series: 'ark_operator_allowance_per_day{instance="oversold"}', values: 100x40}
+      - {series: 'ark_operator_sponsor_quota_per_day{instance="oversold", sponsor="public"}', values: 40x40}
+      - {series: 'ark_operator_sponsor_quota_per_day{instance="oversold", sponsor="acme"}', values: 70x40}
+      - {series: 'ark_operator_allowance_per_day{instance="quick"}', values: 100x40}
+      - {series: 'ark_operator_sponsor_quota_per_day{instance="quick", sponsor="public"}', values: 40x40}
+      - {series: 'ark_operator_sponsor_quota_per_day{instance="quick", sponsor="acme"}', values: 60x40}
+      - {series: 'ark_operator_sponsor_refused_total{instance="rush", sponsor="public"}', values: 0+900x40}
+      - {series: 'ark_operator_sponsor_refused_total{instance="rush", sponsor="acme"}', values: 0+5x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance, kind, seat, sponsor) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="ArkWritesSlow", instance="slow", kind="claim"}', value: 1}
+          - {labels: '{alertname="ArkWritesSlow", instance="drawing", kind="update"}', value: 1}
+          - {labels: '{alertname="ArkFsyncSlow", instance="slow"}', value: 1}
+          - {labels: '{alertname="ArkClockOff", instance="fast"}', value: 1}
+          - {labels: '{alertname="ArkClockOff", instance="late"}', value: 1}
+          - {labels: '{alertname="ArkPeerClockOff", instance="peer", seat="1"}', value: 1}
+          - {labels: '{alertname="ArkLinkDown", instance="peer", seat="2"}', value: 1}
+          - {labels: '{alertname="ArkSponsorListRejected", instance="typo"}', value: 1}
+          - {labels: '{alertname="ArkSponsorUseUnstored", instance="full"}', value: 1}
+          - {labels: '{alertname="ArkQuotasOversold", instance="oversold"}', value: 1}
+          - {labels: '{alertname="ArkSponsorOutOfQuota", instance="rush", sponsor="acme"}', value: 1}

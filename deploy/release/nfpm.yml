@@ -17,7 +17,7 @@ contents:
   - {src: "${TREE}/bin/ark", dst: /usr/bin/ark, expand: true}
   - {src: "${UNITS}/*.service", dst: /usr/lib/systemd/system/, expand: true}
   - {src: "${TREE}/deploy/sysusers.conf", dst: /usr/lib/sysusers.d/ark-registry.conf, expand: true}
-  - {src: "${TREE}/deploy/{operator.toml,sysctl.conf,alerts.yml,dashboard.json}", dst: /usr/share/ark-registry/, expand: true}
+  - {src: "${TREE}/deploy/{operator.toml,sponsors.toml,sysctl.conf,alerts.yml,dashboard.json}", dst: /usr/share/ark-registry/, expand: true}
   - {src: "${TREE}/*.md", dst: /usr/share/doc/ark-registry/, expand: true}
   - {src: "${TREE}/docs", dst: /usr/share/doc/ark-registry/docs, type: tree, expand: true}
   - {src: "${TREE}/LICENSE", dst: /usr/share/doc/ark-registry/copyright, expand: true}

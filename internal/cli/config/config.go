@@ -29,6 +29,8 @@ type Operator struct {
 	Keep    string `toml:"keep,omitempty"`
 	Shard   int    `toml:"shard"`
 	Listen  string `toml:"listen"`
+	// Sponsors is the file that lists the seat's sponsors, if that is not DefaultSponsors.
+	Sponsors string `toml:"sponsors,omitempty"`
 	// RevokedRelays are the public keys of this seat's mirrors whose warrants the operator ignores.
 	RevokedRelays []string `toml:"revoked_relays,omitempty"`
 	// Admin lets a monitor read the metrics and probes. It is off because that port asks for no credentials. Give every operator in
@@ -62,6 +64,9 @@ func ReadOperator(path string) (Operator, error) {
 	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
 		p.require(*s.value != "", "%s is missing: give its path", s.name)
 		*s.value = p.resolve(s.name, *s.value)
+	}
+	if c.Sponsors != "" {
+		c.Sponsors = p.resolve("sponsors", c.Sponsors)
 	}
 	if c.Keep != "" {
 		c.Keep = p.resolve("keep", c.Keep)

@@ -60,6 +60,7 @@ lapses as soon as the operator sees that its peers have begun without it.`,
 		a.moveCommand(),
 		a.vouchCommand(),
 		a.certifyCommand(),
+		a.statementCommand(),
 		run)
 }
 
@@ -68,6 +69,7 @@ type OperatorSetup struct {
 	config.Operator
 	Registry   *roster.Genesis   // what the file Genesis holds
 	PrivateKey record.PrivateKey // what the file Key holds
+	path       string
 	trueEnd    record.Digest
 	revoked    []record.PublicKey
 	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
@@ -75,10 +77,14 @@ type OperatorSetup struct {
 
 // Configured gives cmd the flag --config, and has it call run with the setup that this names.
 func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
+	return configuredBy(ReadOperatorSetup, cmd, run)
+}
+
+func configuredBy(read func(path string) (*OperatorSetup, error), cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
 	path := cmd.Flags().StringP("config", "c", "", "the configuration `file`")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		setup, err := ReadOperatorSetup(*path)
+		setup, err := read(*path)
 		if err != nil {
 			return exit.Errorf(exit.Usage, "%w", err)
 		}
@@ -88,8 +94,21 @@ func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) er
 }
 
 // ReadOperatorSetup reads a configuration file, and the files that it names.
-func ReadOperatorSetup(path string) (s *OperatorSetup, err error) {
-	s = new(OperatorSetup)
+func ReadOperatorSetup(path string) (*OperatorSetup, error) {
+	s, err := readPublicSetup(path)
+	if err != nil {
+		return nil, err
+	}
+	s.PrivateKey, err = keyfile.Read(s.Key)
+	if err != nil {
+		return nil, fmt.Errorf("%s: key: %w", path, err)
+	}
+	return s, nil
+}
+
+// readPublicSetup is ReadOperatorSetup for a command that has no use for the key, and whose user need not be able to read that.
+func readPublicSetup(path string) (s *OperatorSetup, err error) {
+	s = &OperatorSetup{path: path}
 	s.Operator, err = config.ReadOperator(path)
 	if err != nil {
 		return nil, err
@@ -99,10 +118,6 @@ func ReadOperatorSetup(path string) (s *OperatorSetup, err error) {
 		return nil, fmt.Errorf("%s: genesis: %w", path, err)
 	}
 	s.Registry = s.rosters.Genesis()
-	s.PrivateKey, err = keyfile.Read(s.Key)
-	if err != nil {
-		return nil, fmt.Errorf("%s: key: %w", path, err)
-	}
 	for _, text := range s.RevokedRelays {
 		key, err := record.ParsePublicKey(text)
 		if err != nil {
@@ -238,10 +253,13 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 				return err
 			}
 		}
+		if err := timeSyncs(data.Dir, s.metrics); err != nil {
+			return err
+		}
 		var o *operator.Operator
 		o, err := operator.New(operator.Config{
 			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
-			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,
+			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors,
 			Intact: func() bool {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
 			},
@@ -263,7 +281,13 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		}
 		o.RevokeRelays(setup.revoked...)
 		headroom.Reserve(setup.ReserveMiB << 20)
-		s.tasks.Go(func() error { return o.RunAndStepDown(s.ctx) })
+		s.tasks.Go(func() error {
+			err := o.RunAndStepDown(s.ctx)
+			if errors.Is(err, operator.ErrNoSponsorList) {
+				return exit.Errorf(exit.Usage, "%w", err)
+			}
+			return err
+		})
 		s.tasks.Go(func() error {
 			return data.TakeVouches(s.ctx, func() { s.log.Info("an administrator has vouched that this machine has not been restored") })
 		})

@@ -1,0 +1,79 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ark-registry/ark/internal/server/sponsors"
+	"github.com/ark-registry/ark/record"
+)
+
+// DefaultSponsors is the file of sponsors that an operator looks for beside its configuration, if that names none.
+const DefaultSponsors = "sponsors.toml"
+
+// ReadSponsors reads and checks a list of sponsors. deploy/sponsors.toml explains it.
+func ReadSponsors(path string) (list sponsors.List, _ error) {
+	var file struct {
+		Public struct {
+			ClaimsPerDay *int `toml:"claims_per_day"`
+		} `toml:"public"`
+		Sponsors []struct {
+			Name         string `toml:"name"`
+			Key          string `toml:"key"`
+			ClaimsPerDay *int   `toml:"claims_per_day"`
+		} `toml:"sponsor"`
+	}
+	// A script that fails leaves such a file, and that must not hand every quota to the public.
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return list, fmt.Errorf("%s is empty: to have no sponsors, write the line [public] in it", path)
+	}
+	if err := decode(path, &file); err != nil {
+		return list, err
+	}
+	if len(file.Sponsors) > sponsors.Most {
+		return list, fmt.Errorf("%s has %d sponsors, and may have %d", path, len(file.Sponsors), sponsors.Most)
+	}
+	p := problems{path: path}
+	if list.Capped = file.Public.ClaimsPerDay != nil; list.Capped {
+		list.PublicPerDay = p.quota("the public", file.Public.ClaimsPerDay)
+	}
+	names, keys := map[string]bool{}, map[record.PublicKey]string{}
+	for i, entry := range file.Sponsors {
+		name := strings.TrimSpace(entry.Name)
+		who := fmt.Sprintf("sponsor %d (%.40q)", i+1, name)
+		p.require(isSponsorName(name), "%s needs a name that begins with a letter or a digit, on one line of at most %d bytes", who, sponsors.MaxName)
+		p.require(!strings.EqualFold(name, sponsors.Public), "%s needs another name: the public's quota goes under [public]", who)
+		p.require(name == "" || !names[name], "%s has the name of an earlier one", who)
+		key, err := record.ParsePublicKey(lastWord(entry.Key))
+		p.require(err == nil, "%s needs a key, as \"ark pubkey\" prints it: %v", who, err)
+		p.require(err != nil || keys[key] == "", "%s has the key of %s", who, keys[key])
+		names[name], keys[key] = true, who
+		list.Sponsors = append(list.Sponsors, sponsors.Sponsor{Name: name, Key: key, ClaimsPerDay: p.quota(who, entry.ClaimsPerDay)})
+	}
+	return list, errors.Join(p.found...)
+}
+
+// lastWord lets a key be given as the whole line of its .pub file.
+func lastWord(text string) string {
+	text = strings.TrimSpace(text)
+	return text[strings.LastIndexByte(text, ' ')+1:]
+}
+
+// isSponsorName reports whether a name can stand in a statement. A spreadsheet would take one that began with a sign for a formula.
+func isSponsorName(name string) bool {
+	first, _ := utf8.DecodeRuneInString(name)
+	return (unicode.IsLetter(first) || unicode.IsDigit(first)) && len(name) <= sponsors.MaxName && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+func (p *problems) quota(who string, given *int) int {
+	p.require(given != nil && *given >= 0 && *given <= math.MaxInt32, "%s needs a claims_per_day from 0 to %d", who, math.MaxInt32)
+	if given == nil {
+		return 0
+	}
+	return *given
+}

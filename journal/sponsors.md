@@ -1,0 +1,37 @@
+# Sponsors: dividing an allowance, and billing for it
+
+## The problem
+
+[Each seat's allowance](opening.md) went to whoever came first, so a mob could take all of it, and an operator had nothing to sell. Spoilt envelopes made that free: they are never paid for, but hold allowance until their bundle lapses.
+
+## The decisions
+
+None of the alternatives was built. They were rejected by argument.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What is a quota? | A token bucket that is one fraction of the seat's rate and burst, and fills by the agreed time when the seat's does. The levels then never add up to more than the seat has. A property test holds each to a bucket that knows nothing of the others | A count for each calendar day lets the first comer empty the seat's bucket, and so block the rest. A bucket on the machine's clock would fill inside a draw's window, when the seat's does not |
+| Quotas beyond the allowance? | All shrink in proportion | Refusing the file would fail when the roster lowers the allowance. Serving the first comer would break every sponsor's guarantee |
+| Does the public borrow what is unused? | No | Whatever it borrowed would be missing when the sponsor came |
+| When is an account charged? | When the log charges the seat. Until then the price is held | On admission, hedges and lapsed bundles would need refunds, and a crash between the two would overbill |
+| Where is use stored? | In the keep, four times a second, as one file for each day that is replaced whole | In the write-ahead log it would be exact across a kill, but die with the data directory, and add to every vote's fsync. Appending deltas can count one twice after a sync that fails and yet has written |
+| How is a sponsor known? | By its key in the TLS handshake, with the operator itself | A signed voucher for each envelope costs a verification, and can be replayed with spoilt shares. A relay's word would let a stolen relay spend every quota |
+| How does a client know its seats? | It is told them | Showing the key to all 13 tells four liars which registrar is behind each envelope. Asking by a hash of the key lets anybody list a seat's customers |
+| How is the list reloaded? | It is read twice a second, and must read the same twice running | A signal needs access to each shard's process. One reading could take a half-written file for a short list, and give the rest to a mob |
+| A bad list at a start? | The last good one, from the keep | Refusing to start would turn yesterday's typing error into a lost voter at the next crash |
+
+## A bundle was paid for twice
+
+The next epoch inherited any bundle with an envelope that was not yet due, and the gate charged its whole price again. One envelope that liars kept in doubt could so double the cost of a whole bundle at each end of an epoch.
+A bundle that has paid is now left behind, and the desk bundles only the rest again. The seat pays twice for just those, and the desk remembers the last 65,536 or more billed envelopes so that the sponsor does not.
+
+## What is left
+
+- Sponsors and the public share one lane and one window, so a mob can delay a sponsor's claim in the queue, by `Patience` at most, though it cannot have it refused for want of quota or room.
+- A stranger who is sent away from a seat with relays has its address fined for a second. A sponsor at the same address keeps its connections, but cannot make a new one meanwhile.
+- A client is not told that a seat does not list its key. The operator sees that in `sponsor_connections`.
+
+## Counting on the loop
+
+Latencies are counted in plain arrays of the core, and reach Prometheus in the snapshot that the loop already publishes 50 times a second. A write adds one binary search among 17 bounds, and no lock or allocation.
+The time of an fsync is taken in the goroutine that waits for it.
