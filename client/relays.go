@@ -47,9 +47,9 @@ func (r route) next(relays []string) route {
 	return randomRoute()
 }
 
-// relays returns the addresses that may stand in for the server.
+// relays returns the addresses that may stand in for the server. A sponsor proves its key to the operator itself, so that no relay can claim at its cost.
 func (s *server) relays() []string {
-	if s.seat == noSeat || s.direct {
+	if s.seat == noSeat || s.direct || s.isSponsoring() {
 		return nil
 	}
 	return s.shard.verifier.Roster().Operators[s.seat].Relays

@@ -15,7 +15,8 @@ import (
 // it away is the word of a seat that was asked later, and had to bundle the write itself. That witness may be the liar, so suspicion
 // only changes the order, and passes with time.
 type seats struct {
-	all []seat
+	all        []seat
+	sponsoring roster.Set // those that keep a quota for this kind of write
 
 	// As of the last call to rank.
 	order     []int // the best first
@@ -101,6 +102,9 @@ func membersLast(set roster.Set, a, b int) int { return int(set>>a&1) - int(set>
 // the best comes back into use at the risk of only one write.
 func (ss *seats) choose(asked roster.Set, now time.Time) (number int, alone time.Duration, found bool) {
 	full := ss.full(now)
+	if number, alone, found = ss.chooseSponsoring(ss.connected &^ asked &^ full); found {
+		return number, alone, true
+	}
 	at := slices.IndexFunc(ss.order, (ss.connected &^ asked &^ full).Has)
 	if at < 0 {
 		return 0, 0, false

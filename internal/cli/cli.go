@@ -68,11 +68,11 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		}
 	}
 	add("Try it:", serving.DevCommand())
-	add("Own a name:", owning.ClaimCommand(), owning.AddCommand(), owning.RemoveCommand(), owning.EditCommand(), owning.SetCommand(), owning.RevertCommand(),
+	add("Own a name:", h.RegisterSponsor(owning.ClaimCommand()), owning.AddCommand(), owning.RemoveCommand(), owning.EditCommand(), owning.SetCommand(), owning.RevertCommand(),
 		owning.AppointCommand(), owning.DismissCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Own many names:", bulk.Command(h))
-	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), owning.SubmitCommand())
+	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
 	add("Read and check:", reading.LookupCommand(), reading.AvailableCommand(), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())

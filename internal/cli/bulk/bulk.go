@@ -118,6 +118,9 @@ func (a *App) writeCommand(verb owner.Verb, l layout, short, long string) *cobra
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return a.write(cmd, batch, args[0], l) }
 	cmd.Flags().StringArrayVar(&l.ignored, "ignore", nil, "the `heading` of a column to pass over; repeat for several")
 	a.registerJob(cmd)
+	if verb == owner.Claim {
+		a.RegisterSponsor(cmd)
+	}
 	return cmd
 }
 

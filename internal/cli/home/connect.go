@@ -33,9 +33,13 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 	if err != nil {
 		return err
 	}
+	sponsor, err := h.sponsor(v.Size())
+	if err != nil {
+		return err
+	}
 	c, err := client.Dial(ctx, client.Config{
 		Genesis: v.Genesis(), Mirrors: h.Mirrors, HandedChanges: HandedChanges(v), RosterChanges: v.Changes(0),
-		Progress: h.OnProgress,
+		Progress: h.OnProgress, Sponsor: sponsor,
 	})
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ type Home struct {
 	stores sync.Map // of *namefiles.Store, by registry
 	whole  *Home    // whose stores this one uses, if it is from NotingTo
 
+	sponsorKey   string // These two are the flags of RegisterSponsor.
+	sponsorSeats []int
+
 	defaultPublic atomic.Pointer[record.PublicKey] // of DefaultKey, once it has been read
 	unlisted      error                            // why MyNames has left names out
 }

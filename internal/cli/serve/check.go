@@ -83,7 +83,13 @@ func (a *App) checkSetups(paths []string) (setups []*OperatorSetup, _ error) {
 			continue
 		}
 		runBy[role] = path
-		a.reportSetup(s, state)
+		quotas, warnings, err := s.checkSponsors()
+		if err != nil {
+			problems = append(problems, err)
+			continue
+		}
+		a.reportSetup(s, state, quotas)
+		a.Warn(warnings)
 		setups = append(setups, s)
 	}
 	if len(problems) > 0 {
@@ -96,13 +102,16 @@ func (a *App) checkSetups(paths []string) (setups []*OperatorSetup, _ error) {
 	return setups, nil
 }
 
-func (a *App) reportSetup(s *OperatorSetup, data string) {
+func (a *App) reportSetup(s *OperatorSetup, data, quotas string) {
 	seat, founder := s.Registry.Roster.Seat(s.PrivateKey.Public())
 	known := s.rosters.Roster().Version()
 	a.Report(map[string]any{"registry": s.Registry.ID(), "key": s.PrivateKey.Public(), "shard": s.Shard, "in_genesis": founder, "data": data, "keep": s.Keep, "roster": known}, func() {
 		a.Printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.Registry.ID())
 		a.Field("data", s.Data+" "+data)
 		a.Field("keep", s.Keep)
+		if quotas != "" {
+			a.Field("sponsors", quotas)
+		}
 		a.Field("roster", fmt.Sprint(known, " is the newest that it knows"))
 		if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err == nil && s.mayHaveLostRosters(found) {
 			a.Printf("The key has neither a log nor a keep here, so \"run\" needs %s, unless \"init\" comes first.", home.HandedOutWith(s.Genesis))

@@ -43,6 +43,7 @@ docs/registrars.md says what each command does here, and what to back up.`,
 	flags.StringVarP(&f.keyFile, "key", "k", "", "the key `file` that owns the registrar's names (default: owner.key in --home)")
 	flags.IntVar(&f.sessions, "sessions", epp.DefaultSessions, "the most sessions that may be logged in at once")
 	registerAdmin(cmd, &f.admin)
+	a.RegisterSponsor(cmd)
 	cmd.AddCommand(a.eppInitCommand(&f))
 	return cmd
 }

@@ -14,6 +14,7 @@ const (
 	ownMirrors party = roster.MaxSeats + iota
 	writers          // all clients together, so that no mob outweighs the peers
 	askers           // and likewise their watches and peeks
+	sponsored        // all sponsors together, whom no mob may keep waiting
 	itself           // what has finished in the background, which goes first
 	parties          // how many there are
 )
@@ -35,7 +36,7 @@ type agendaLine struct {
 	drained bool          // since the loop last asked
 }
 
-// writersWeight gives the writers as much of a full loop as so many seats.
+// writersWeight gives the writers, and the sponsors, as much of a full loop as so many seats.
 const writersWeight = 4
 
 // itemCost gives a sender some thirty writes or watches in each of its turns.
@@ -93,7 +94,7 @@ func (a *agenda) next() (party, func()) {
 func (a *agenda) charge(p party, took time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p == writers {
+	if p == writers || p == sponsored {
 		took /= writersWeight
 	}
 	a.lines[p].used += took
