@@ -2,7 +2,6 @@ package seal
 
 import (
 	"crypto/sha256"
-	"iter"
 
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/record"
@@ -85,42 +84,68 @@ func (e Envelope) Identity() record.Digest {
 	if e.form() == flat || e.CheckAnyForm(e.seats()) != nil {
 		return e.Digest()
 	}
-	root := e.root()
+	return e.identityUnder(e.root())
+}
+
+func (e Envelope) identityUnder(root record.Digest) record.Digest {
 	return hash("ark/envelope-identity\x00", e[1:commitmentsAt], root[:], e.body(e.seats()))
 }
 
-// Deal yields each of some seats with its slips of the envelopes, which must have passed CheckAnyForm. One that is not whole is left as it is.
-func Deal(envelopes []Envelope, seats roster.Set) iter.Seq2[int, []Envelope] {
-	return func(yield func(int, []Envelope) bool) {
-		trees, bytes := make([]merkle.Tree, len(envelopes)), 0
-		for i, e := range envelopes {
-			if e.form() == whole {
-				trees[i] = merkle.New(e.commitments(make([]record.Digest, 0, e.seats())))
-				bytes += rootEnd + ShareSize + deepest*sha256.Size + len(e.body(e.seats()))
-			}
-		}
-		for seat := range seats.Seats() {
-			slips, buf := make([]Envelope, len(envelopes)), make(Envelope, 0, bytes)
-			for i, e := range envelopes {
-				if slips[i] = e; trees[i] != nil {
-					at := len(buf)
-					buf = e.appendCut(buf, trees[i].Root(), e.wrapped(seat, e.seats())[:], trees[i].Path(seat))
-					slips[i] = buf[at:len(buf):len(buf)]
-				}
-			}
-			if !yield(seat, slips) {
-				return
-			}
+// A Hashed is an envelope with all the hashes that a seat needs to take it in and deal it. So those can be made once, and on any core.
+type Hashed struct {
+	Envelope
+	digest, identity record.Digest
+	tree             merkle.Tree // of the commitments, if the envelope is whole
+}
+
+// Hash takes envelopes that have passed CheckAnyForm.
+func Hash(envelopes ...Envelope) []*Hashed {
+	all := make([]*Hashed, len(envelopes))
+	for i, e := range envelopes {
+		h := &Hashed{Envelope: e, digest: e.Digest()}
+		if all[i] = h; e.form() == whole {
+			h.tree = merkle.New(e.commitments(make([]record.Digest, 0, e.seats())))
+			h.identity = e.identityUnder(h.tree.Root())
+		} else {
+			h.identity = e.Identity()
 		}
 	}
+	return all
+}
+
+// Digest returns the envelope's.
+func (h *Hashed) Digest() record.Digest { return h.digest }
+
+// Identity returns the envelope's.
+func (h *Hashed) Identity() record.Digest { return h.identity }
+
+// Slips returns a seat's slip of each envelope. One that is not whole is left as it is.
+func Slips(envelopes []*Hashed, seat int) []Envelope {
+	bytes := 0
+	for _, e := range envelopes {
+		if e.tree != nil {
+			bytes += rootEnd + ShareSize + deepest*sha256.Size + len(e.body(e.seats()))
+		}
+	}
+	slips, buf := make([]Envelope, len(envelopes)), make(Envelope, 0, bytes)
+	var path [deepest]record.Digest
+	for i, e := range envelopes {
+		if slips[i] = e.Envelope; e.tree != nil {
+			at := len(buf)
+			buf = e.appendCut(buf, e.tree.Root(), e.wrapped(seat, e.seats())[:], e.tree.AppendPath(path[:0], seat))
+			slips[i] = buf[at:len(buf):len(buf)]
+		}
+	}
+	return slips
 }
 
 // CopyFor returns what a seat can use of e: its slip if e is whole, and otherwise the bare envelope. It must have passed CheckAnyForm.
 func (e Envelope) CopyFor(seat int) Envelope {
-	if e.form() <= bare {
-		for _, slips := range Deal([]Envelope{e}, roster.Set(0).With(seat)) {
-			return slips[0]
-		}
+	switch e.form() {
+	case flat, bare:
+		return e
+	case whole:
+		return Slips(Hash(e), seat)[0]
 	}
 	return e.appendCut(make(Envelope, 0, rootEnd+len(e.body(e.seats()))), e.root(), nil, nil)
 }

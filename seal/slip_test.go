@@ -11,8 +11,8 @@ import (
 )
 
 func (w *world) slips(e Envelope) (slips []Envelope) {
-	for _, dealt := range Deal([]Envelope{e}, w.size.All()) {
-		slips = append(slips, dealt[0])
+	for seat := range int(w.size) {
+		slips = append(slips, Slips(Hash(e), seat)[0])
 	}
 	return slips
 }

@@ -58,7 +58,11 @@ func (t Tree) Root() record.Digest { return Root(t[len(t)-1]) }
 
 // Path returns the siblings of leaf index, lowest first.
 func (t Tree) Path(index int) []record.Digest {
-	path := make([]record.Digest, 0, len(t)-1)
+	return t.AppendPath(make([]record.Digest, 0, len(t)-1), index)
+}
+
+// AppendPath is Path for a caller that has room for it.
+func (t Tree) AppendPath(path []record.Digest, index int) []record.Digest {
 	for _, level := range t {
 		if index^1 < len(level) {
 			path = append(path, level[index^1])

@@ -134,7 +134,7 @@ func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
 	claim := r.Claim("example")
 	for range turns * shownAtOnce / wire.MaxBundle {
 		b := r.store(r.envelopes(wire.MaxBundle, claim))
-		r.desk.Submit(&member{claimants}, b.Envelopes, nil, true)
+		r.desk.Submit(&member{claimants}, seal.Hash(b.Envelopes...), nil, true)
 		r.judge(b, claim.Slot(), nil)
 	}
 	r.certifyEarly(r.Update(claim, 1))

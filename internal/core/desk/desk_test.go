@@ -50,7 +50,7 @@ func (r *rig) begin() {
 	r.desk.Begin(&Parts{r.Term, r.lanes, names, marks})
 }
 
-func (r *rig) submit(c Client, e seal.Envelope) { r.desk.Submit(c, []seal.Envelope{e}, nil, true) }
+func (r *rig) submit(c Client, e seal.Envelope) { r.desk.Submit(c, seal.Hash(e), nil, true) }
 
 // bundled gives the desk a turn, and returns how many items this seat has bundled in all.
 func (r *rig) bundled() uint64 {

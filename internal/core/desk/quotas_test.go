@@ -147,7 +147,7 @@ func TestNoEnvelopeIsBilledTwiceAcrossTheEndOfAnEpoch(t *testing.T) {
 	for dueBefore, wantPaid := range []int{3, 2, 1} {
 		r, c := newRationedRig(t, 100, Quota{acme, 10}), &sponsorClient{key: acme}
 		envelopes := []seal.Envelope{r.envelope(), r.envelope(), r.envelope()}
-		r.desk.Submit(c, envelopes, nil, true)
+		r.desk.Submit(c, seal.Hash(envelopes...), nil, true)
 		r.bundled()
 		r.decide(r.lastBundle(), wire.All(dueBefore))
 		for _, e := range envelopes[:dueBefore] {

@@ -81,7 +81,7 @@ func TestOneTurnAnswersOnlySoManyWritesThatNoBundleHasPaidFor(t *testing.T) {
 			r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: claim.Slot()})
 			r.certifyEarly(r.Update(claim, 1))
 			for range members {
-				r.desk.Submit(&member{m}, slices.Repeat([]seal.Envelope{e}, each), nil, true)
+				r.desk.Submit(&member{m}, seal.Hash(slices.Repeat([]seal.Envelope{e}, each)...), nil, true)
 			}
 		},
 	} {

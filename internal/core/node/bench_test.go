@@ -132,7 +132,9 @@ func (c *echoChamber) offer(rate int, envelopes []seal.Envelope, updates []*reco
 				c.deliver(m.Seat, m.CopyFor(0))
 				return
 			}
-			c.turn(func() { c.node.Submit(&claimant{clients}, m.Envelopes, m.Updates) })
+			var hashed []*seal.Hashed
+			c.aside(func() { hashed = seal.Hash(m.Envelopes...) })
+			c.turn(func() { c.node.SubmitHashed(&claimant{clients}, hashed, m.Updates) })
 		})
 	}
 	return clients
