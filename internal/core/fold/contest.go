@@ -13,6 +13,7 @@ import (
 type contest struct {
 	entries []int // indexes into the job's claims
 	winner  *record.Record
+	isNext  bool // they follow the ledger's leaf
 }
 
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
@@ -29,7 +30,7 @@ func (f *Fold) nominate(j *job) error {
 		if c.winner == nil {
 			continue
 		}
-		next := candidate{Record: c.winner}
+		next := candidate{Record: c.winner, isNext: c.isNext}
 		if c.winner.Version > 1 {
 			var err error
 			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
@@ -41,7 +42,7 @@ func (f *Fold) nominate(j *job) error {
 	return nil
 }
 
-// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of sranks that the
+// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of slots that the
 // ledger already has, which would lose in any case.
 func (f *Fold) contests(j *job) (contests []*contest) {
 	type subject struct {
@@ -54,12 +55,15 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 			continue
 		}
 		s := subject{r.Slot(), r.Prev}
-		if bySubject[s] == nil {
-			if bySubject[s] = new(contest); f.term.Ledger.Newest(s.slot.Name).Slot.Version < r.Version {
-				contests = append(contests, bySubject[s])
+		c := bySubject[s]
+		if c == nil {
+			leaf := f.term.Ledger.Newest(s.slot.Name)
+			c = &contest{isNext: isNext(r, leaf)}
+			if bySubject[s] = c; leaf.Slot.Version < r.Version {
+				contests = append(contests, c)
 			}
 		}
-		bySubject[s].entries = append(bySubject[s].entries, i)
+		c.entries = append(c.entries, i)
 	}
 	ranks := make([]record.Digest, len(j.claims))
 	for _, c := range contests {

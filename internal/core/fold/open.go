@@ -53,6 +53,7 @@ type opening struct {
 	claims     []*record.Record // nil for one that is void
 	forged     map[*record.Record]error
 	candidates []candidate
+	ledgerAt   uint64 // the last checkpoint that had landed before they were looked up
 	lot        cert.Lot
 	firstRound uint64 // of its lists of winners, which states the lot
 }
@@ -70,6 +71,7 @@ const (
 type candidate struct {
 	*record.Record
 	before *record.Record // the ledger's newest of that name, when the claim was opened
+	isNext bool           // it followed the ledger's leaf then
 }
 
 // Shares takes a peer's column.
@@ -145,7 +147,8 @@ func (f *Fold) release(j *job) {
 		hands[i] = d.Hand
 	}
 	t.Background(func() error {
-		j.openings = make([]seal.Opening, 0, j.items)
+		j.openings, j.envelopes = make([]seal.Opening, 0, j.items), make([]lanes.Item, 0, j.items)
+		own.envelopes = make([]seal.Envelope, 0, j.items)
 		for at, d := range j.due {
 			hand := hands[at]
 			if len(hand.Envelopes) == 0 {
@@ -175,7 +178,7 @@ func (f *Fold) believes(j *job, c column) bool {
 func (f *Fold) unseal(j *job, columns []column) {
 	disbelieved := func(c column) bool { return !f.believes(j, c) }
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
-	j.stage, j.tried = working, len(columns)
+	j.stage, j.tried, j.ledgerAt = working, len(columns), f.certified
 	replies := world.Take(&j.replies)
 	var found findings
 	f.term.Background(func() error {
@@ -226,7 +229,7 @@ func offer(openings []seal.Opening, columns []column, replies []reply) (found fi
 func inChunks(openings []seal.Opening, work func(first int, some []seal.Opening)) {
 	const together = 2048
 	chunks := slices.Collect(slices.Chunk(openings, together))
-	parallel.Modestly(len(chunks), false, func(i int) { work(i*together, chunks[i]) })
+	parallel.Modestly(len(chunks), len(chunks) > 1, func(i int) { work(i*together, chunks[i]) })
 }
 
 // read decrypts a block's envelopes, and draws its lot. The keys of void ones are left out, since operators may differ on those.
