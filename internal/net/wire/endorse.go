@@ -54,19 +54,24 @@ func (e *Endorsement) Code(c *codec.Codec) {
 // runs cuts a selection as an Endorsement does.
 func (s Selection) runs() iter.Seq[Selection] {
 	return func(yield func(Selection) bool) {
-		var run Selection
-		left, length := s.Len(), 0
-		for i := range s.Indexes() {
-			run.Add(i)
-			if length++; length < 1<<(bits.Len(uint(left))-1) {
-				continue
-			}
-			if !yield(run) {
+		for rest := s; rest != (Selection{}); {
+			run := rest.first(1 << (bits.Len(uint(rest.Len())) - 1))
+			if rest = rest.Without(run); !yield(run) {
 				return
 			}
-			run, left, length = Selection{}, left-length, 0
 		}
 	}
+}
+
+// first returns the lowest so many of the items picked.
+func (s Selection) first(count int) Selection {
+	for i, word := range s {
+		for extra := bits.OnesCount64(word) - count; extra > 0; extra-- {
+			word &^= 1 << (bits.Len64(word) - 1)
+		}
+		s[i], count = word, count-bits.OnesCount64(word)
+	}
+	return s
 }
 
 // A SignedRun is one run of one operator's Endorsement.
@@ -79,6 +84,7 @@ type SignedRun struct {
 type Subtrees struct {
 	Bundle *Bundle
 	known  map[Selection]merkle.Tree
+	last   Endorsement
 }
 
 func (s *Subtrees) of(run Selection) merkle.Tree {
@@ -109,12 +115,16 @@ func (b *Bundle) hashUsualRuns() {
 	}
 }
 
-// Endorsement returns what stands for the early entries of some of the bundle's updates.
+// Endorsement returns what stands for the early entries of some of the bundle's updates. It must not be modified.
 func (s *Subtrees) Endorsement(items Selection) Endorsement {
+	if items == s.last.Items && s.last.Roots != nil {
+		return s.last
+	}
 	e := Endorsement{Bundle: s.Bundle.Key().Tag(), Items: items}
 	for run := range items.runs() {
 		e.Roots = append(e.Roots, s.of(run).Root())
 	}
+	s.last = e
 	return e
 }
 
