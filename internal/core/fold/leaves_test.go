@@ -38,3 +38,22 @@ func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimLosesToOneThatHasLandedSinceItWasLookedUp(t *testing.T) {
+	l := newLog(t)
+	f, first := New(l.Term, l.Signer, nil, l.State), l.Claim("example")
+	name, late := first.Slot().Name, &job{height: 1, items: 1, opening: opening{stage: opened, claims: []*record.Record{first}}}
+	if err := f.nominate(late); err != nil || !f.isStillNext(late, late.candidates[0]) {
+		t.Fatalf("a claim of a free name must be looked up again; the error is %v", err)
+	}
+	f.fetched[name] = fetched{} // It stands in for the ledger.
+	f.filings = []*filing{{number: 1, winners: []*winner{f.award(first)}}}
+	if f.isStillNext(late, late.candidates[0]) {
+		t.Error("a recent winner is overlooked")
+	}
+	f.land(f.filings[0])
+	late.claims = nil
+	if f.draw(late); len(late.winners) > 0 {
+		t.Error("the slot has a second winner")
+	}
+}

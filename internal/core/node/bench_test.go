@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
@@ -61,6 +62,8 @@ func BenchmarkTheEndOfAWindow(b *testing.B) {
 }
 
 func (c *echoChamber) measure(writes int, run func()) {
+	headroom.Tune()
+	headroom.Reserve(1 << 30) // as deploy/operator.toml has it
 	c.loop, c.longest, c.beside = 0, 0, 0
 	run()
 	c.b.ReportMetric(0, "ns/op")
