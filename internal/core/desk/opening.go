@@ -9,12 +9,12 @@ import (
 
 // barred returns why the rules of an opening keep this seat from bundling a source's envelope, if they do. A bundle that the lane could not pay for
 // would never be due, so the desk counts what it has queued or sent as spent already.
-func (d *Desk) barred(source Source, e seal.Envelope) (_ wire.Reason, barred bool) {
+func (d *Desk) barred(source Source, e *seal.Hashed) (_ wire.Reason, barred bool) {
 	switch p := d.parts; {
 	case p == nil || e == nil || !p.Term.Roster.Rules.Rationed():
 	case p.Fold.Phase() == fold.Closed:
 		return wire.Closed, true
-	case min(d.Allowance(), d.quotas.of(source).Left()) < wire.PriceOf(e):
+	case min(d.Allowance(), d.quotas.of(source).Left()) < wire.PriceOf(e.Envelope):
 		return wire.NoAllowance, true
 	}
 	return 0, false

@@ -12,7 +12,7 @@ import (
 var dealing = []mutation{
 	{"believing a peer that has sent a false share", "fold/open.go", theAttack("WithFalseSharesCostsOneRoundOfProofs"), []string{"f.caught|found.liars", "f.caught"}},
 	{"asking for paths only once", "fold/doubts.go", theAttack("WithAMisdealtEnvelopeWhilePathsAreLost"), []string{"t.Now >= j.askAgain", "j.asked == nil"}},
-	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"!bytes.Equal(first.envelope, e)", "bytes.Equal(nil, e)"}},
+	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"first.envelope.Digest() != e.Digest()", "false"}},
 	{"no fine for a misdealt envelope", "node/term.go", theAttack("ByFillingALaneWithMisdealtEnvelopes"), []string{"t.lanes.Fine(it)", "_ = it"}},
 }
 

@@ -105,9 +105,7 @@ func newSample(size roster.Size) (s *sample, err error) {
 			s.peerShares[i] = append(s.peerShares[i], share)
 		}
 	}
-	for _, slips := range seal.Deal(s.regulars, roster.Set(0).With(0)) {
-		s.regulars = slips
-	}
+	s.regulars = seal.Slips(seal.Hash(s.regulars...), 0)
 	return s, nil
 }
 
