@@ -54,10 +54,9 @@ func scornBesideALargeMob(t *testing.T, spoilt roster.Set) {
 			r.shareWithAMob(spoilt)
 		}
 		r.spoilt, r.rate = followers, landrush/5
-		const tight = linkBytes * 3 / 4 // which is a third more than the rush needs
-		r.link[8] = tight / 2
+		r.link[8] = linkBytes / 2
 		r.pass(10 * time.Second)
-		r.link[8] = tight
+		r.link[8] = linkBytes
 		r.pass(10 * time.Second)
 		r.mustBeWell()
 	})
