@@ -91,3 +91,26 @@ The paused operators' links need about six seconds to drain, and each claim that
 - **Depose leaders beside a full link**, by hiding its queue from the gauge. Claims go on.
 - **Fill the road.** That is a true queue. Four lanes leave the honest 9/13 of the road, and the landrush needs 77%.
 - [Favour a mob](bugs/favoured-mob.md).
+
+## On separate machines the windows still collapsed
+
+Counters from real machines showed three causes, each with idle links.
+
+| Cause | Cure |
+|---|---|
+| A leader that keeps one operator content makes the log take about 0.95 s. That was the very time beyond which the gauge believed a liar who poses as a straggler, so 20,000 claims a second fell to 5,000 | The gauge goes by the time from an operator's own prepare to the decision, in which the leader has little say. A claim's wait to be proposed is taken off its age |
+| After four leaders had fallen, many windows' worth of claims finished late, and each narrowed the window | Such a backlog counts as one round, and later claims age from when it has cleared |
+| Receipts stop in a long standstill, which read as a queue | Those bundles are not timed |
+
+`TestRushBesideALeaderWithOneDarling` is the first of these in small. These changes were measured only together. With them and lanes twice as wide, 26 s of `bad-leader.json` on the simulated clock, at 0.02 of the rate, had nothing refused and a p99 of 4.7 s. Without them, lanes three times as wide had 28% and 4% refused in its two phases, and the old lanes 45% and 30%. Each ran once.
+
+Liars keep to no window, and the second window allows more lateness than the first, so they can have whatever honest seats give up. Two rules were tried against that.
+
+| Rule | Result |
+|---|---|
+| While a seat narrows its window, no lane gets more receipts than that window | **It kept itself going.** A seat whose receipts were put off saw a queue, narrowed its own window, and put off the others. 10 s after a slow link had mended, 63% of claims were still refused |
+| A window is at least 3/4 of what the busiest lane holds | A full link's queue rose from 100 to 197 ms, and a paused operator took longer to catch up |
+| The same with 1/2, and only while there is no queue | Kept. Its own gain was not measured |
+
+A wrong turn: two rushes that sit near their limits failed by a tenth after these changes, and we let the simulator's links count the smaller bundles. They passed, and three mutations were no longer caught, so that had only made the tests easier.
+The weights are back. The slow claims after a pause were those of seats whose own links were still behind, and such a seat now refuses. A full link's queue also settled at 165 ms where 150 were meant, because of the window's fixed growth, which the aim now allows for.

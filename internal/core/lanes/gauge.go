@@ -25,6 +25,7 @@ type gauge struct {
 type reading struct {
 	queue    time.Duration
 	distance time.Duration // how long nine receipts take with no queue
+	own      time.Duration // the queue that most receipts meet, and which is therefore likely to be at this seat
 }
 
 // delays holds how long one peer's receipts take.
@@ -78,7 +79,7 @@ func (g *gauge) hear(t *world.Term, peer int, took time.Duration) {
 	// to some operators sooner than to others.
 	hidden := min(queues[len(queues)-1], g.voting-2*t.FetchAfter)
 	ninth := t.Size.Quorum() - 1
-	g.reading, g.readAt = reading{max(queues[ninth], hidden), distances[ninth]}, t.Now
+	g.reading, g.readAt = reading{max(queues[ninth], hidden), distances[ninth], queues[t.Size.Liars()]}, t.Now
 }
 
 // read returns how the operators stand. A queue that was last seen long ago has probably drained, and must not hold up the next rush.
