@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,14 +10,17 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
-// A lane takes 50 bundles a second, and holds about 150. The channel's own budget would let all of these through at once.
-func TestALiarThatOverrunsItsLaneIsReadNoFasterThanTheLane(t *testing.T) {
+// A lane holds three seconds of its rate. The channel's own budget would let all of these through at once.
+func TestALiarThatOverrunsItsLaneIsReadAtTwiceItsRateAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const bundles, held, perSecond = 250, 170, 50
-		c := inproc.StartSimulated(t, inproc.Options{})
-		writeHistory(t, c, "any", 1, 8)
+		const bundles, each = 250, 40
+		rules := roster.DefaultRules()
+		rules.UpdateBytes = 1_500_000
+		c := inproc.StartSimulated(t, inproc.Options{Rules: &rules})
+		writeHistory(t, c, "any", 1, 1000)
 		update := must(c.Client().Lookup(t.Context(), "any.ark")).Record
 		c.Stop(3)
 		o := c.Genesis.Roster.Operators[0]
@@ -25,11 +29,12 @@ func TestALiarThatOverrunsItsLaneIsReadNoFasterThanTheLane(t *testing.T) {
 
 		began := time.Now()
 		for number := range uint64(bundles) {
-			conn.Send(&wire.Bundle{Seat: 3, Number: number, Updates: []*record.Record{update}})
+			conn.Send(&wire.Bundle{Seat: 3, Number: number, Updates: slices.Repeat([]*record.Record{update}, each)})
 		}
 		conn.Send(&wire.GetStatus{}) // It is answered once all that came before has been read.
 		must(conn.Recv())
-		if took := time.Since(began); took.Seconds()*perSecond < bundles-held {
+		laneSeconds := float64(bundles*each*len(update.Bytes())) / float64(c.Genesis.Roster.Rules.UpdateBytes)
+		if took := time.Since(began); laneSeconds < 6 || 2*took.Seconds() < laneSeconds-4 {
 			t.Errorf("the bundles were read in %v", took)
 		}
 	})
