@@ -8,7 +8,7 @@ Each was written before its machines were started. [At the full rate](protocol-4
 2. **With the cures below, does `bad-leader.json` hold at the full rate, with and without relays, and at which width of lanes? What do `crowd.json` and the siege do there?**
 
 The setting was that of the earlier runs: 13 operators and 13 machines for the load, of 8 cores each, in 8 sites, with 0.1% loss and packets of 1,500 bytes. We had planned one relay for each seat, and used the guide's three, of 4 cores each.
-A "short" run is `bad-leader.json` cut to 6 s of calm and twice 12 s of attack. **Every figure is from one run.** The first cluster's hosts withheld 1 to 4 cores from each operator that we read. The second's mostly withheld under 1, and some of its processors were older.
+A "short" run is `bad-leader.json` cut to 6 s of calm and twice 12 s of attack. **Every figure is from one run.** The first cluster's hosts withheld 1 to 4 cores from each operator that we read. The second's mostly withheld under 1, and some of its processors were older. The two cost 247 core-hours.
 
 ## What was found
 
@@ -77,6 +77,7 @@ Part of those times is therefore the load's: the honest operators' own mirrors r
 | Short, without relays, with lanes 1, 2 and 3 times as wide | **All three collapsed.** Next to no claim had its outcome within 3 s, and honest leaders kept falling |
 | Short, with relays: default lanes | 35% and then 21% of claims had no outcome. No honest leader fell |
 | The same with lanes twice as wide | 41% and 34%. Three honest leaders fell. Wider lanes let in more of the liars' junk than these machines can fold |
+| `readers.json`, with relays, on links that were not narrowed | All 300,000 lookups a second were answered, with a p99 of 0.52. But claims went from 1.5 to 8.7 s, 2.4% were refused, and eight views ended. The loop that we read was 85% busy, and its link's queue about 10 ms |
 | `crowd.json` | It collapsed, and left no report. The load's machines were out of processor within 5 s of the rush, so it does not measure the registry. But slow clients left the relays for the operators, 1,500 a second for each, and one operator's link gathered a queue of over 1 s |
 | 80,000 claims a second and then 20,000 updates, beside careless liars, with lanes three times as wide | About 25,000 writes a second became due, and honest leaders fell. Under the updates the loop was full, and the backlog grew until the operator that we read dropped out. It left no report |
 
