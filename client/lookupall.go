@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -87,6 +89,38 @@ func (c *Client) lookupOnce(ctx context.Context, names []string, open []int, pat
 			errs[i] = lastErr
 		}
 	}
+}
+
+func (c forwarder) LookupBatch(ctx context.Context, names []record.NameHash, nonce [16]byte) ([]forwarding.Proof, error) {
+	type outcome struct {
+		*Result
+		err error
+	}
+	outcomes, byShard := make(chan outcome, len(names)), map[*shard][]*lookup{}
+	done := func(result *Result, err error) { outcomes <- outcome{result, err} }
+	deadline, _ := ctx.Deadline()
+	for _, hash := range names {
+		sh := c.shardOf(hash)
+		byShard[sh] = append(byShard[sh], &lookup{hash: hash, nonce: &nonce, deadline: deadline, done: done})
+	}
+	for sh, lookups := range byShard {
+		sh.reads.begin(lookups...)
+	}
+	var proofs []forwarding.Proof
+	var err error
+	trimmed := map[*cert.Answer]*cert.Answer{}
+	for range names {
+		o := <-outcomes
+		if o.err != nil {
+			err = o.err
+		} else if answer := trimmed[o.answer]; answer != nil {
+			answer.Items = append(answer.Items, *o.item)
+		} else {
+			ask, answer := o.Proof()
+			trimmed[o.answer], proofs = answer, append(proofs, forwarding.Proof{Ask: ask, Answer: answer})
+		}
+	}
+	return proofs, err
 }
 
 // detached returns a copy of a record that does not keep alive the whole message that it came in.

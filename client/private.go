@@ -291,15 +291,15 @@ func (c forwarder) Horizon(ctx context.Context, shard int, nonce [16]byte) (*cer
 	return result.answer, nil
 }
 
-func (c forwarder) Subtree(ctx context.Context, shard int, branch *crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, crowd.Subtree, error) {
-	var asked []crowd.Branch
-	if branch != nil {
-		asked = append(asked, *branch)
-	}
+func (c forwarder) Subtrees(ctx context.Context, shard int, asked []crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, []crowd.Subtree, error) {
 	floor = min(max(floor, c.shards[shard].lately()), codec.MaxUint64) // No message can hold more, and trying to send one would close the connection.
 	ps, err := fetchWhole(ctx, c.shards[shard], stalledAfter, func(ctx context.Context, s *server) (parts, error) { return s.subtrees(ctx, asked, floor) })
 	if err != nil {
-		return nil, crowd.Subtree{}, err
+		return nil, nil, err
 	}
-	return ps[0].checkpoint, ps[0].Subtree, nil
+	subtrees := make([]crowd.Subtree, min(len(ps), len(asked)))
+	for i := range subtrees {
+		subtrees[i] = ps[i].Subtree
+	}
+	return ps[0].checkpoint, subtrees, nil
 }

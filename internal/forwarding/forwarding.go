@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/crowd"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -24,12 +25,24 @@ type Forwarder interface {
 	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
 	// Horizon looks up a shard's crowd.Horizon, with a nonce that somebody else drew.
 	Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert.Answer, error)
-	// Subtree returns the first part of a branch, as of a checkpoint from floor on. If branch is nil, it returns only a checkpoint.
-	Subtree(ctx context.Context, shard int, branch *crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, crowd.Subtree, error)
+	// Subtrees returns the first part of each of the first branches, as of a checkpoint from floor on. With no branch, it returns only a checkpoint.
+	Subtrees(ctx context.Context, shard int, branches []crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, []crowd.Subtree, error)
+	// LookupBatch looks up at most MaxBatch different names, with a nonce that somebody else drew. Each has an item in one of the proofs, or
+	// else there is an error. It waits for all the lookups even if ctx is cancelled, so a bound on the calls is a bound on the lookups.
+	LookupBatch(ctx context.Context, names []record.NameHash, nonce [16]byte) ([]Proof, error)
 	// NearestSeat returns the nearest of a shard's seats that the client is connected to, or any seat if there is none.
 	NearestSeat(shard int) int
 	// CertifiedMirrors asks each operator which of its mirrors are running, and returns those whose warrants verify, by seat.
 	CertifiedMirrors(ctx context.Context) ([]Mirror, error)
+}
+
+// MaxBatch is how many names LookupBatch takes. They fit in one ask.
+const MaxBatch = 1000
+
+// A Proof is a verified answer, and the ask that it is for.
+type Proof struct {
+	Ask    *cert.Ask
+	Answer *cert.Answer
 }
 
 // A Reply is one seat's reply to a claim that somebody else sealed.

@@ -36,6 +36,8 @@ type api struct {
 	seat                      *relay.Seat // nil unless the mirror is certified
 	reader                    *zone.Reader
 	histories, forwards       *queue
+	batches                   *queue
+	batched                   admit.Budget                  // of names
 	handshakes                [roster.MaxSeats]admit.Budget // for forwarded claims
 	status, evidence, mirrors sharedAnswer
 }
@@ -45,6 +47,7 @@ type api struct {
 // seat is nil unless the mirror is certified. A certified mirror gives writes to its own seat over the connection that it keeps to it.
 func New(c *client.Client, seat *relay.Seat) http.Handler {
 	a := &api{client: c, seat: seat, histories: newQueue(maxHistories), forwards: newQueue(maxForwards)}
+	a.batches, a.batched = newQueue(maxBatches), admit.NewBudget(batchedPerSecond)
 	for seat := range a.handshakes {
 		a.handshakes[seat] = admit.NewBudget(forwardsPerSecond)
 	}
@@ -54,6 +57,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/names/{name}/records", only(http.MethodGet, endpoint(a.records)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
+	endpoints.Handle("/v1/lookups", only(http.MethodPost, endpoint(a.lookupBatch)))
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))

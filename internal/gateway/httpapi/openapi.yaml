@@ -295,6 +295,30 @@ paths:
           description: The checkpoint.
           content: { application/json: { schema: { $ref: "#/components/schemas/LatestCheckpoint" } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/lookups:
+    post:
+      operationId: lookupBatch
+      summary: The newest records of up to 1,000 names
+      description: |
+        This shows the names to the mirror. Either every name is answered, or none is. A caller who is over its budget is made to wait.
+      parameters:
+        - $ref: "#/components/parameters/Roster"
+        - { name: nonce, in: query, description: "16 random bytes, drawn just now.", schema: { $ref: "#/components/schemas/Nonce" } }
+        - { name: packed, in: query, description: "Send only the proofs, and no `results`.", schema: { type: boolean, default: false } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [names]
+              properties:
+                names: { type: array, maxItems: 1000, items: { type: string } }
+      responses:
+        "200":
+          description: A fresh answer for each name.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/horizons/{shard}:
     get:
       operationId: horizon
@@ -318,11 +342,11 @@ paths:
       parameters:
         - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
         - $ref: "#/components/parameters/Roster"
-        - { name: branch, in: query, description: "An encoded `Branch`, in hexadecimal. Without it you get only the checkpoint, which says how many names there are.", schema: { type: string } }
+        - { name: branch, in: query, description: "An encoded `Branch`, in hexadecimal. It may be repeated. Without it you get only the checkpoint, which says how many names there are.", schema: { type: array, maxItems: 64, items: { type: string } } }
         - { name: from, in: query, description: The least number that the checkpoint may have., schema: { type: integer, format: int64, minimum: 0 } }
       responses:
         "200":
-          description: The branch, or its first part if it has more than 4,096 names.
+          description: The first branches, and at least one. Of a branch with more than 4,096 names it has the first part.
           content: { application/json: { schema: { $ref: "#/components/schemas/Leaves" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/status:
@@ -476,6 +500,36 @@ components:
         packed: { type: string, format: byte, description: "An encoded `Packed`." }
         checkpoint: { type: string, format: byte, description: "An encoded `CertifiedCheckpoint`, unless you have named it." }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [answers, nonce, roster_changes]
+      properties:
+        results:
+          type: array
+          description: The mirror's word for each name, in the order of the request.
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: { type: string }
+              state: { type: string, enum: [absent, owned, released] }
+              record: { $ref: "#/components/schemas/Record" }
+        answers:
+          type: array
+          description: The proofs. Check that each of your names has an item in one of them.
+          items:
+            type: object
+            required: [asked, checkpoint, packed]
+            properties:
+              asked:
+                type: array
+                description: Places in your list, from 0. The ask is your own nonce, and the hashes of those names in this order. A repeated name has its first place.
+                items: { type: integer }
+              checkpoint: { type: string, format: byte, description: An encoded `CertifiedCheckpoint`. }
+              packed: { type: string, format: byte, description: An encoded `Packed`. }
+        nonce: { $ref: "#/components/schemas/Nonce" }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
     Horizon:
       type: object
       additionalProperties: false
@@ -489,7 +543,7 @@ components:
       required: [checkpoint, roster_changes]
       properties:
         checkpoint: { type: string, format: byte, description: "An encoded `CertifiedCheckpoint`." }
-        subtree: { type: string, format: byte, description: "An encoded `Subtree`." }
+        subtrees: { type: array, items: { type: string, format: byte }, description: "An encoded `Subtree` for each of the first branches." }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
     LatestCheckpoint:
       type: object

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/forwarding"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // This file has the two requests with which a caller proves that a name is free, and tells nobody the name.
@@ -36,7 +37,7 @@ func (a *api) horizonOf(shard int) endpoint {
 
 type leavesView struct {
 	Checkpoint    []byte   `json:"checkpoint"`
-	Subtree       []byte   `json:"subtree,omitempty"`
+	Subtrees      [][]byte `json:"subtrees,omitempty"`
 	RosterChanges [][]byte `json:"roster_changes"`
 }
 
@@ -51,10 +52,12 @@ func (a *api) leavesOf(shard int) endpoint {
 		if err != nil {
 			return nil, err
 		}
-		var branch *crowd.Branch
-		if query.Has("branch") {
-			branch = new(crowd.Branch)
-			if raw, err := hex.DecodeString(query.Get("branch")); err != nil || codec.Decode(raw, branch) != nil {
+		branches := make([]crowd.Branch, len(query["branch"]))
+		if len(branches) > wire.MaxBranches {
+			return nil, badRequest("ask for at most %d branches at once", wire.MaxBranches)
+		}
+		for i, text := range query["branch"] {
+			if raw, err := hex.DecodeString(text); err != nil || codec.Decode(raw, &branches[i]) != nil {
 				return nil, badRequest("branch must be an encoded Branch, in hexadecimal")
 			}
 		}
@@ -62,12 +65,13 @@ func (a *api) leavesOf(shard int) endpoint {
 			return nil, errTooMany
 		}
 		return inTurn(ctx, a.histories, func() (view leavesView, _ error) {
-			checkpoint, subtree, err := forwarding.Through(a.client).Subtree(ctx, shard, branch, floor)
+			checkpoint, subtrees, err := forwarding.Through(a.client).Subtrees(ctx, shard, branches, floor)
 			if err != nil {
 				return view, err
 			}
-			if view.Checkpoint, view.RosterChanges = codec.Append(nil, checkpoint), a.rosterChanges(known); branch != nil {
-				view.Subtree = codec.Append(nil, &subtree)
+			view.Checkpoint, view.RosterChanges = codec.Append(nil, checkpoint), a.rosterChanges(known)
+			for i := range subtrees {
+				view.Subtrees = append(view.Subtrees, codec.Append(nil, &subtrees[i]))
 			}
 			return view, nil
 		})

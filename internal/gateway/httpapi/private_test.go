@@ -33,7 +33,7 @@ func TestAClaimThatWasJustSavedIsAmongTheLeavesAndInAPackedAnswer(t *testing.T) 
 		var subtree crowd.Subtree
 		call(t, g, fmt.Sprintf("GET /v1/leaves/%d?branch=%x&from=%d", shard, codec.Append(nil, &branch), answer.Checkpoint.Number), "", 200, &leaves)
 		must(0, codec.Decode(leaves.Checkpoint, &checkpoint))
-		must(0, codec.Decode(leaves.Subtree, &subtree))
+		must(0, codec.Decode(leaves.Subtrees[0], &subtree))
 		if err := subtree.Check(checkpoint.Root, branch); err != nil || !subtree.Has(hash) {
 			t.Errorf("the leaves lack the name: %v", err)
 		}

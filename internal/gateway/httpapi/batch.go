@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/forwarding"
+	"github.com/ark-registry/ark/internal/net/packed"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// maxBatches is how many batches are looked up at once. Their names must leave the mirror's client room for single lookups.
+	maxBatches = 16
+	// batchedPerSecond is how many names all callers' batches may have together. It is a quarter of what an operator allows an unknown
+	// mirror by default, since a dozen addresses could otherwise spend all of that, and leave none for single lookups.
+	batchedPerSecond = 25_000
+	// namesPerRequest is how many names of a batch cost one of a source's Requests. They share their signatures, so each takes only a
+	// read and some hashes.
+	namesPerRequest = 2
+)
+
+type batchView struct {
+	Results       []resultView `json:"results,omitzero"`
+	Answers       []proofView  `json:"answers"`
+	Nonce         string       `json:"nonce"`
+	RosterChanges [][]byte     `json:"roster_changes"`
+}
+
+type resultView struct {
+	Name   string      `json:"name"`
+	State  string      `json:"state"`
+	Record *recordView `json:"record,omitempty"`
+}
+
+// A proofView names its ask by places in the caller's list, so that the caller builds the ask from nothing but its own nonce and names.
+type proofView struct {
+	Asked      []int  `json:"asked"`
+	Checkpoint []byte `json:"checkpoint"`
+	Packed     []byte `json:"packed"`
+}
+
+// A batch is a caller's list of names.
+type batch struct {
+	names    []string // canonical
+	distinct []record.NameHash
+	places   map[record.NameHash]int // where each is first among names
+}
+
+func readBatch(r *http.Request) (*batch, error) {
+	var body struct {
+		Names []string `json:"names"`
+	}
+	switch err := readJSON(r, &body); {
+	case err != nil:
+		return nil, err
+	case body.Names == nil:
+		return nil, badRequest(`the body needs a list of "names"`)
+	case len(body.Names) > forwarding.MaxBatch:
+		return nil, problem{http.StatusRequestEntityTooLarge, fmt.Sprintf("a batch has at most %d names", forwarding.MaxBatch)}
+	}
+	if err := sourceOf(r.Context()).Requests.WaitFor(r.Context(), len(body.Names)/namesPerRequest); err != nil {
+		return nil, errTooMany
+	}
+	b := &batch{names: body.Names, places: map[record.NameHash]int{}}
+	for i, typed := range body.Names {
+		name, err := record.Readable(typed)
+		if err != nil {
+			return nil, badRequest("names[%d]: %v", i, err)
+		}
+		b.names[i] = name
+		hash := record.HashName(name)
+		if _, seen := b.places[hash]; !seen {
+			b.places[hash], b.distinct = i, append(b.distinct, hash)
+		}
+	}
+	return b, nil
+}
+
+func (a *api) lookupBatch(r *http.Request) (any, error) {
+	known, rosterErr := rosterKnown(r)
+	nonce, nonceErr := nonceIn(r.URL.Query())
+	onlyProofs, packedErr := packedIn(r.URL.Query())
+	if err := cmp.Or(rosterErr, nonceErr, packedErr); err != nil {
+		return nil, err
+	}
+	b, err := readBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	proofs, err := inTurn(ctx, a.batches, func() ([]forwarding.Proof, error) {
+		if err := a.batched.WaitFor(ctx, len(b.distinct)); err != nil {
+			return nil, errBusy
+		}
+		return forwarding.Through(a.client).LookupBatch(ctx, b.distinct, nonce)
+	})
+	if err != nil {
+		return nil, err
+	}
+	view := batchView{Nonce: hex.EncodeToString(nonce[:]), RosterChanges: a.rosterChanges(known)}
+	if !onlyProofs {
+		view.Results = b.viewResults(proofs)
+	}
+	view.Answers, err = b.viewProofs(proofs)
+	return view, err
+}
+
+func (b *batch) viewProofs(proofs []forwarding.Proof) ([]proofView, error) {
+	views := make([]proofView, len(proofs))
+	for i, proof := range proofs {
+		small := packed.Pack(proof.Answer, proof.Ask.Names, nil)
+		if small == nil {
+			return nil, errors.New("a server's answer cannot be packed")
+		}
+		views[i] = proofView{Checkpoint: codec.Append(nil, proof.Answer.Checkpoint), Packed: codec.Append(nil, small)}
+		for _, hash := range proof.Ask.Names {
+			views[i].Asked = append(views[i].Asked, b.places[hash])
+		}
+	}
+	return views, nil
+}
+
+func (b *batch) viewResults(proofs []forwarding.Proof) []resultView {
+	found := map[string]*record.Record{}
+	for _, proof := range proofs {
+		for _, item := range proof.Answer.Items {
+			if item.Record != nil {
+				found[item.Record.Name] = item.Record
+			}
+		}
+	}
+	views := make([]resultView, len(b.names))
+	for i, name := range b.names {
+		state, shown := viewState(found[name])
+		views[i] = resultView{name, state, shown}
+	}
+	return views
+}
