@@ -2,6 +2,7 @@
 
 import base64
 import binascii
+import codecs
 import re
 import string
 from dataclasses import replace
@@ -11,6 +12,16 @@ from .wire import NAME, Reader, ask_for, decode, expect
 
 CHANGE, CERTIFICATE, LOOKUP, EVIDENCE = "ARK ROSTER V2", "ARK CERTIFICATE V2", "ARK LOOKUP V2", "ARK EVIDENCE V2"
 STRUCTURES = {CHANGE: Reader.certified, CERTIFICATE: Reader.certified, LOOKUP: Reader.lookup, EVIDENCE: Reader.evidence}
+
+
+def read(path, limit=384 << 20):
+    """Returns a file's bytes, less any byte order mark of UTF-8. A disk image that is named by a slip would otherwise take all memory."""
+    too_large = f"{path} is too large: at most {limit} bytes are allowed"
+    require(path.stat().st_size <= limit, too_large)
+    with path.open("rb") as file:
+        data = file.read(limit + 1)
+    require(len(data) <= limit, too_large)
+    return data.removeprefix(codecs.BOM_UTF8)
 
 
 def read_blocks(text):

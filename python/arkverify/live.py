@@ -5,7 +5,7 @@ import secrets
 import socket
 import ssl
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 from .hashes import name_hash
 from .packed import unpack
@@ -38,15 +38,24 @@ class Connection:
             self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
         except UnicodeError as error:  # A roster may give any bytes for an address.
             raise ConnectionError("that is not a host and a port") from error
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # A request would otherwise wait 40 ms for an acknowledgement.
         if self.socket.selected_alpn_protocol() != protocols[0]:
             self.socket.close()
             raise ConnectionError(f"the server does not speak version {VERSION}")
 
     def request(self, kind, fields, reply_kind):
         """Returns a Reader at the field after the reply's id. Messages may grow, so nothing checks for bytes left over."""
+        return self.reply({self.send(kind, fields)}, reply_kind)[1]
+
+    def send(self, kind, fields):
+        """Sends a request, and returns its id."""
         self.last_id += 1
         message = bytes([kind]) + put_int(self.last_id) + fields
         self.socket.sendall(len(message).to_bytes(4, "big") + message)
+        return self.last_id
+
+    def reply(self, ids, reply_kind):
+        """Waits for a reply to any of some requests. Returns its id, and a Reader at the next field."""
         while True:
             size = int.from_bytes(self.receive(4), "big")
             expect(size <= 32 << 20, "a message is too large")
@@ -55,11 +64,11 @@ class Connection:
             expect(kind != 0, "a message has type 0")
             if kind == FULL:
                 raise ConnectionError("the server refused")
-            if kind == REFUSAL and reader.int() == self.last_id:
+            if kind == REFUSAL and reader.int() in ids:
                 _record, reason = reader.take(32), reader.int()
                 raise (NotReady if reason == NOT_READY else ConnectionError)("the server refused")
-            if kind == reply_kind and reader.int() == self.last_id:
-                return reader
+            if kind == reply_kind and (number := reader.int()) in ids:
+                return number, reader
 
     def receive(self, size):
         data = bytearray()
@@ -85,30 +94,47 @@ def follow_changes(registry, connection, after):
     return changes[-1].record.version if changes else after
 
 
-def request_answer(registry, address, name, patience, kind, fields):
-    """Follows the changes of roster that one server knows, and returns its answer, unverified."""
+@contextmanager
+def connect(registry, address, shard, patience):
+    """Follows the changes of roster that one server knows, and yields a connection to it."""
     after = registry.handed  # What an earlier server has said is asked for again, since that may have been a forged branch.
     while True:
         # Each full message of changes has a connection of its own, since the server may hang up while that is verified.
-        connection = Connection(registry, address, registry.shard_of(name_hash(name)), patience)
+        connection = Connection(registry, address, shard, patience)
         with connection.socket:
             reached = follow_changes(registry, connection, after)
             if reached - after < MAX_CHANGES - 1:  # A full message begins with the change that the others follow.
-                reply = connection.request(kind, fields, ANSWER)
-                is_packed, is_brief = divmod(reply.int(3), 2)
-                require(not is_brief, "an answer lacks its checkpoint")
-                if not is_packed:
-                    return reply.answer()
-                require(kind == ASK, "an answer is packed that was not asked to be")
-                return decode(unpack(reply, Reader(fields).ask()), Reader.answer)
+                yield connection
+                return
         after = reached
+
+
+def read_answer(reply, ask):
+    """Returns the answer in a reply, unverified. The ask is None for a Peek."""
+    is_packed, is_brief = divmod(reply.int(3), 2)
+    require(not is_brief, "an answer lacks its checkpoint")
+    if not is_packed:
+        return reply.answer()
+    require(ask, "an answer is packed that was not asked to be")
+    return decode(unpack(reply, Reader(ask).ask()), Reader.answer)
+
+
+def request_answer(registry, address, name, patience, kind, fields):
+    """Follows the changes of roster that one server knows, and returns its answer, unverified."""
+    with connect(registry, address, registry.shard_of(name_hash(name)), patience) as connection:
+        return read_answer(connection.request(kind, fields, ANSWER), fields if kind == ASK else None)
+
+
+def put_ask(ask):
+    """Returns the fields of an Ask for a packed answer, from a reader that holds no checkpoint."""
+    has, known, tree = put_int(0), put_list([put_int(0)] * len(ask.names)), bytes(8)
+    return ask.bytes + has + known + tree
 
 
 def ask_server(registry, address, name, patience):
     """Returns one server's fresh record of the name, or None if the name is absent."""
     ask = ask_for(name, secrets.token_bytes(16))
-    has, known, tree = put_int(0), put_list([put_int(0)]), bytes(8)
-    return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, ask.bytes + has + known + tree))
+    return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, put_ask(ask)))
 
 
 def addresses(registry, name):

@@ -68,7 +68,7 @@ def walk(items: list[Struct], depth: int, siblings: deque[bytes]) -> bytes:
     for side in sides:
         require(side or siblings, MISFIT)
         children.append(walk(side, depth + 1, siblings) if side else siblings.popleft())
-    for side, other in zip(sides, reversed(children)):
+    for side, other in zip(sides, reversed(children), strict=True):
         for item in side:
             item.siblings[depth] = other
     return parent(*children)

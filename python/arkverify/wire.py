@@ -220,6 +220,9 @@ class Reader:
         return Struct(siblings=[siblings[at:at + 32] for at in range(0, len(siblings), 32)], end=self.option(self.leaf))
 
     def certified(self):
+        return self.keeping_bytes(self.certified_fields)
+
+    def certified_fields(self):
         record, later, form = self.record(), self.list(2**20, self.record), self.int(2)
         return Struct(record=record, later=later,
                       checkpoint=self.certified_checkpoint() if form == 0 else None, path=self.path() if form == 0 else None,

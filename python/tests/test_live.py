@@ -9,9 +9,12 @@ import tempfile
 import time
 import unittest
 from pathlib import Path
+from unittest.mock import patch
 
+from arkverify import Client
 from arkverify.genesis import read_genesis
-from arkverify.live import ask_server
+from arkverify.hashes import name_hash
+from arkverify.live import Connection, ask_server
 from arkverify.verdicts import Rejected
 
 ROOT = Path(__file__).parents[2]
@@ -65,6 +68,25 @@ class Live(unittest.TestCase):
         [present] = until(lambda: self.arkverify("lookup", self.name))
         self.assertEqual((present["fresh"]["version"], present["fresh"]["data"]), (2, "@ A 192.0.2.2\n"))
         self.assertEqual(until(lambda: self.arkverify("lookup", "nobody.ark")), [{"fresh": {"name": "nobody.ark", "version": 0}}])
+
+    def test_a_typed_name_is_looked_up_and_its_owner_is_spelled_as_by_ark(self):
+        [present] = until(lambda: self.arkverify("--memory", self.dir / "state", "lookup", self.name.removesuffix(".ark").upper()))
+        self.assertEqual((present["fresh"]["name"], len(bytes.fromhex(*present["fresh"]["keys"]))), (self.name, 32))
+        self.assertIn(*present["fresh"]["owner"], (self.dir / "home/owner.pub").read_text().split())
+
+    def test_a_list_that_begins_at_a_liar_misses_no_claim_and_shows_no_free_name(self):
+        name, free, client = self.claim_a_name(), [f"free-{number}.ark" for number in range(600)], Client(self.genesis, patience=1)
+
+        def from_a_liar(call):
+            client._favourites[0] = [client._registry.newest.operators[min(LIARS)].addrs[0].decode()]
+            with contextlib.suppress(ConnectionError):
+                return call([name, *free])
+
+        with patch.object(Connection, "send", autospec=True, side_effect=Connection.send) as send:
+            self.assertEqual(until(lambda: from_a_liar(client.available)), [False] + [True] * len(free))
+        sent = b"".join(call.args[2] for call in send.call_args_list)
+        self.assertEqual([each for each in [name, *free] if name_hash(each.encode())[:8] in sent], [name])
+        self.assertEqual([record and record.name for record in until(lambda: from_a_liar(client.lookup_all))], [name] + [None] * len(free))
 
     def test_a_stale_lookup_is_marked_as_not_fresh(self):
         until(lambda: [result["not_fresh"]["version"] for result in self.arkverify("lookup", "--stale", self.name)] == [2])

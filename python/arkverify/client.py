@@ -1,0 +1,153 @@
+"""What a program calls: lookups by the names that people type, from whichever server proves its answers."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import chain
+from os import PathLike
+from pathlib import Path
+from threading import RLock
+from types import SimpleNamespace as Struct
+from typing import TypeVar
+
+from .batch import fetch_records
+from .files import check_file, hand_over, read
+from .genesis import read_genesis
+from .hashes import name_hash
+from .live import Connection, addresses, connect, look_up_stale
+from .memory import Memory
+from .private import fetch_claimed
+from .registry import Registry
+from .spelling import canonical, checksummed, claimable
+from .verdicts import Rejected
+
+T = TypeVar("T")
+Fetch = Callable[[Registry, Connection, list[bytes]], Iterator[dict[bytes, T]]]
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """One version of a name. A released name has no keys."""
+
+    name: str
+    version: int
+    threshold: int
+    keys: tuple[bytes, ...]
+    data: bytes
+
+    @property
+    def owner(self) -> list[str]:
+        """The keys as the ark command prints them."""
+        return [checksummed(key) for key in self.keys]
+
+
+def record_of(found: Struct | None) -> Record | None:
+    return Record(found.name.decode(), found.version, found.threshold, tuple(found.keys), found.data) if found else None
+
+
+def spelled(names: Iterable[str], spell: Callable[[str], str] = canonical) -> list[str]:
+    if isinstance(names, str):  # Each of its letters would pass for a name.
+        raise TypeError(f"expected a list of names, such as [{names!r}]")
+    return [spell(name) for name in names]
+
+
+class Client:
+    """Reads a registry, and trusts only its genesis file and any genesis.rosters beside that. Threads that share a Client take turns.
+
+    A call raises ValueError for a bad name, ConnectionError if no server proves an answer, and Rejected if the rosters have forked.
+    """
+
+    def __init__(self, genesis: str | PathLike[str], *, memory: str | PathLike[str] | None = None, patience: float = 5) -> None:
+        """patience is how many seconds a server has for each step, before the next is asked.
+
+        With a directory as memory, a later Client does not trust keys that this one knew to have retired. There is none by default, since only
+        the caller knows where it may write. Give one wherever there is a disk. See journal/libraries.md.
+        """
+        path = Path(genesis)
+        self._registry: Registry = read_genesis(read(path, 64 << 20))
+        handed = path.with_name(path.name.removesuffix(".json") + ".rosters")
+        if handed.exists():
+            hand_over(self._registry, read(handed).decode("latin-1"))
+        self._memory = None if memory is None else Memory(Path(memory), self._registry)
+        self._patience, self._turn = patience, RLock()
+        self._favourites: dict[int, list[str]] = {}  # By shard, the server that last answered.
+
+    def lookup(self, name: str) -> Record | None:
+        """Returns a name's newest record, proven fresh, or None if it was never claimed. This shows servers the name's hash."""
+        return self.lookup_all([name])[0]
+
+    def lookup_all(self, names: Iterable[str]) -> list[Record | None]:
+        """Is lookup for each of any number of names, in their order. This shows servers the hash of each."""
+        with self._hearing():
+            return [record_of(found) for found in self._gather(spelled(names), fetch_records)]
+
+    def lookup_all_privately(self, names: Iterable[str]) -> list[Record | None]:
+        """Is lookup_all for names that you may want. It shows a name's hash only if that has been claimed, now or in the past."""
+        names = spelled(names)
+        with self._hearing():
+            while True:
+                claimed = [name for name, was in zip(names, self._gather(names, fetch_claimed), strict=True) if was]
+                roster = self._registry.newest
+                records = dict(zip(claimed, self.lookup_all(claimed), strict=True))
+                if self._registry.newest is roster:  # Otherwise retired keys could have forged the absence of the others.
+                    return [records.get(name) for name in names]
+
+    def available(self, names: Iterable[str]) -> list[bool]:
+        """Reports for each name whether it has no owner. It is as fresh and as private as lookup_all_privately."""
+        return [not (record and record.keys) for record in self.lookup_all_privately(spelled(names, claimable))]
+
+    def lookup_stale(self, name: str) -> Record | None:
+        """Is lookup for an outage. The record is certified, but may be a former owner's. This shows every server the name's hash."""
+        with self._hearing():
+            return record_of(look_up_stale(self._registry, canonical(name).encode(), self._patience))
+
+    def check_file(self, text: str) -> list[tuple[str, Struct]]:
+        """Verifies saved certificates, lookups or evidence, with no network. Returns the type and the structure of each block."""
+        with self._hearing():
+            return check_file(self._registry, text)
+
+    @contextmanager
+    def _hearing(self) -> Iterator[None]:
+        """Surrounds whatever may bring a change of roster, which must be kept even if the call then fails."""
+        with self._turn:
+            try:
+                yield
+            finally:
+                if self._memory:
+                    self._memory.keep()
+
+    def _gather(self, names: list[str], fetch: Fetch[T]) -> list[T]:
+        """Returns what fetch finds for each name, all of it proven under the newest roster."""
+        hashes = [name_hash(name.encode()) for name in names]
+        shards: dict[int, dict[bytes, str]] = {}
+        for digest, name in sorted(zip(hashes, names, strict=True)):  # Neighbours in the tree share most of their paths.
+            shards.setdefault(self._registry.shard_of(digest), {})[digest] = name
+        found: dict[bytes, T] = {}
+        while unfinished := [shard for shard, sought in shards.items() if not sought.keys() <= found.keys()]:
+            self._ask_around(unfinished[0], shards[unfinished[0]], fetch, found)
+        return [found[digest] for digest in hashes]
+
+    def _ask_around(self, shard: int, sought: dict[bytes, str], fetch: Fetch[T], found: dict[bytes, T]) -> None:
+        """Asks each server of a shard once for what is not yet found. It fails if none of them adds anything."""
+        registry, failures, progress = self._registry, dict[str, Exception](), False
+        for address in chain(self._favourites.pop(shard, []), addresses(registry, next(iter(sought.values())).encode())):
+            if address in failures:
+                continue
+            roster = registry.newest
+            try:
+                with connect(registry, address, shard, self._patience) as connection:
+                    if registry.newest is roster:
+                        for some in fetch(registry, connection, [digest for digest in sought if digest not in found]):
+                            found.update(some)
+                            connection.deadline, progress = time.monotonic() + self._patience, True
+                self._favourites[shard] = [address]
+                return
+            except (Rejected, OSError) as error:
+                registry.check_not_forked()
+                failures[address] = error
+            finally:
+                if registry.newest is not roster:  # What was found so far may be the work of keys that have turned out to be retired.
+                    found.clear()
+        if not progress:
+            raise ConnectionError("no server proved an answer:\n" + "\n".join(f"{address}: {error}" for address, error in failures.items()))
