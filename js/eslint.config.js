@@ -9,5 +9,5 @@ export default [
   js.configs.recommended,
   { files: ['page/**'], languageOptions: { globals: globals.browser } },
   { files: ['owner/**', 'src/**'], languageOptions: { globals: globals['shared-node-browser'] } },
-  { files: ['*.js', 'test/**'], languageOptions: { globals: globals.nodeBuiltin } },
+  { files: ['*.js', 'examples/**', 'test/**'], languageOptions: { globals: globals.nodeBuiltin } },
 ];

@@ -9,7 +9,7 @@ import { buildMutants, live } from './mutate.js';
 
 // The mutants that no vector can notice, and why. An entry covers every mutant whose name starts with it.
 const EXCUSES = {
-  'it is no part of checking what was received': ['record.js canonical:', 'verifier.js newAsk:', 'verifier.js answer: skip passed(', 'verifier.js evidence: never x'],
+  'it is no part of checking what was received': ['record.js canonical:', 'verifier.js newAsk:', 'verifier.js answer: skip passed(', 'verifier.js item: skip passed(', 'verifier.js evidence: never x'],
   'it is about what a verifier keeps, and not about a verdict: see remember.test.js': [
     'verifier.js recall:',
     'verifier.js follow: drop !this.forked',

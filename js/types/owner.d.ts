@@ -1,0 +1,78 @@
+// The types of owner/index.js. The comments in owner/client.js have each call's rules.
+
+import type { NameRecord, Owner, Verifier } from './index.js';
+
+export interface Key {
+  publicKey: string;
+  sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  signUniquely?(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+export interface Saved {
+  record: NameRecord;
+  /** The text of a file for `ark verify`. */
+  certificate: string;
+}
+
+export interface Claimed {
+  record: NameRecord;
+  certificate: string | null;
+  /** Is there if the name has moved on since. */
+  newest?: NameRecord;
+}
+
+export interface WriteOptions {
+  progress?(event: { stage: string }): void;
+}
+
+export interface ClaimOptions extends WriteOptions {
+  beforeSend?(record: Uint8Array): unknown;
+  earlier?: Uint8Array[];
+}
+
+/** A list of names. A string is none, though it can be iterated. */
+export type Names = Iterable<string> & object;
+
+export class Client {
+  constructor(options: { verifier: Verifier; gateway: string; onChanges?(heard: Uint8Array[]): void });
+  readonly verifier: Verifier;
+  readonly gateway: string;
+  /** Returns the newest record, proven fresh, or null if the name was never claimed. This shows the name. */
+  lookup(name: string): Promise<NameRecord | null>;
+  /** Is lookup for each of any number of names, in their order. This shows the names. */
+  lookupAll(names: Names): Promise<(NameRecord | null)[]>;
+  /** Shows the name only if it has been claimed, now or in the past. */
+  lookupPrivately(name: string): Promise<NameRecord | null>;
+  lookupAllPrivately(names: Names): Promise<(NameRecord | null)[]>;
+  /** Reports for each name whether it has no owner, as privately as lookupPrivately. */
+  available(names: Names): Promise<boolean[]>;
+  claim(name: string, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
+  reclaim(name: string, released: number, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
+  set(from: NameRecord, data: Uint8Array, keys: Key[], options?: WriteOptions): Promise<Saved>;
+  transfer(from: NameRecord, owner: Owner, keys: Key[], options?: WriteOptions): Promise<Saved>;
+  follow(changes?: string[]): void;
+  learnMirrors(listed: unknown): { warrant: string }[];
+  read<T>(path: string, accept: (reply: unknown, url: string, get: (path: string) => Promise<unknown>) => T, options: { body?: object; limitMS: number }): Promise<Awaited<T>>;
+}
+
+/** Another record has the place. */
+export class LostError extends Error {
+  constructor(record: NameRecord);
+  record: NameRecord;
+}
+export class ReleasedError extends LostError {}
+/** Nothing was written. */
+export class RefusedError extends Error {}
+/** The record may yet be saved. Make the same call again. */
+export class UnknownError extends Error {}
+export class ClaimedBeforeError extends UnknownError {}
+
+/** Returns a public key in the form ark1…, which parsePublicKey reads. */
+export function checksummed(key: string): string;
+export function parsePublicKey(typed: string): string;
+export function isEncrypted(text: string): boolean;
+export function newKeyFile(passphrase?: string): Promise<{ publicKey: string; text: string }>;
+export function readKeyFile(text: string, passphrase?: string): Promise<Required<Key>>;
+/** Says why a name cannot be registered, or returns '' if it can. */
+export function nameProblem(typed: string): string;
+export function soleOwner(key: string): Owner;
