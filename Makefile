@@ -10,7 +10,7 @@ CLOCKLESS := ./cert/... ./seal/... ./internal/core/... ./internal/lab/sim/... ./
 CLOCKED := $$(go list ./... | grep -vxF "$$(go list $(CLOCKLESS))")
 FEW     := $(shell echo -p $$(( $(CORES) < 16 ? 1 : $(CORES) / 8 )) -parallel $$(( $(CORES) < 4 ? $(CORES) : 4 )))
 
-PARTS := deps lint model test-clockless test-clocked test-mutations test-race test-js test-python
+PARTS := deps lint model test-clockless test-clocked test-mutations test-race test-js test-python test-libraries
 
 .PHONY: build release quick test test-go $(PARTS)
 .NOTPARALLEL:
@@ -80,4 +80,8 @@ test-js:
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 
 test-python: build
+	cd python && ruff check --no-cache && $(PYTHON) -m mypy --cache-dir=/dev/null
 	cd python && $(PYTHON) -B -m unittest discover -s tests
+
+test-libraries: build
+	PYTHON=$(PYTHON) .ci/libraries

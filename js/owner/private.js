@@ -7,15 +7,18 @@ import * as layout from '../src/layout.js';
 import { hashName, shardOf } from '../src/record.js';
 
 /** @typedef {import('../src/index.js').Verifier & {quorum: number, shards: number}} Verifier */
-/** @typedef {(path: string) => Promise<any>} Get fetches a path of the HTTP API, always from the same server */
+/** @typedef {(path: string, body?: object) => Promise<any>} Get fetches a path of the HTTP API, or posts to it, always from the same server */
 /** @typedef {{bits: string, raw: Uint8Array}} Leaf */
 
+const MAX_BRANCHES = 64; // in one request
 const CROWD_BITS = 8; // A branch has 128 to 256 names on average.
 
 // Hashes and branches are strings of 0 and 1 here, so that a branch holds the hashes that start with it.
 
+const BYTE_BITS = Array.from({ length: 256 }, (_, byte) => byte.toString(2).padStart(8, '0'));
+
 /** @type {(digest: string) => string} */
-export const bitsOf = (digest) => Array.from(unhex(digest), (byte) => byte.toString(2).padStart(8, '0')).join('');
+export const bitsOf = (digest) => unhex(digest).reduce((bits, byte) => bits + BYTE_BITS[byte], '');
 
 /** @type {(branch: string) => Uint8Array} */
 const encodeBranch = (branch) => concat(encodeInt(branch.length), Uint8Array.from(branch.match(/.{1,8}/g) ?? [], (bits) => parseInt(bits.padEnd(8, '0'), 2)));
@@ -75,6 +78,47 @@ export function checkHorizon(verifier, askBytes, bytes, passed = () => {}) {
 }
 
 /**
+ * Returns the depth of the branches to ask for, in the shard of a checkpoint.
+ * @type {(checkpoint: {names: number}) => number}
+ */
+export const crowdDepth = ({ names }) => Math.max(0, names.toString(2).length - CROWD_BITS);
+
+/**
+ * Reads the whole of some branches, as of checkpoints from `floor` on. It is not told which names are sought. A server could otherwise
+ * tell, by holding parts back, in which of them a name is.
+ * @type {(verifier: Verifier, shard: number, branches: string[], floor: number, get: Get) => Promise<{names: Set<string>, oldest: number, roster: unknown}>}
+ */
+export async function readBranches(verifier, shard, branches, floor, get) {
+  const read = { names: new Set(), oldest: Infinity, roster: verifier.roster };
+  for (const open = [...branches]; open.length > 0; ) {
+    const asked = open.slice(0, MAX_BRANCHES).map((branch) => `branch=${hex(encodeBranch(branch))}`);
+    const reply = await get(`leaves/${shard}?${asked.join('&')}&from=${floor}`);
+    const checkpoint = verifier.checkpoint(base64.decode(reply.checkpoint));
+    need(checkpoint.shard === shard, 'the name is in another shard');
+    need(checkpoint.number >= floor, 'the checkpoint may lack a saved claim', 'not-fresh');
+    need(Array.isArray(reply.subtrees) && reply.subtrees.length > 0, 'a reply has no subtree');
+    for (const [i, branch] of open.splice(0, reply.subtrees.length).entries()) {
+      const { node, names } = checkSubtree(checkpoint.root, branch, base64.decode(reply.subtrees[i]));
+      for (let depth = node.length; depth > branch.length; depth--) open.push(`${node.slice(0, depth - 1)}1`);
+      for (const name of names) read.names.add(name);
+    }
+    read.oldest = Math.min(read.oldest, checkpoint.number);
+  }
+  return read;
+}
+
+/**
+ * Looks up a shard's horizon. Its checkpoint has every name which was claimed before the call.
+ * @type {(verifier: Verifier, shard: number, get: Get) => Promise<{ask: {nonce: string, bytes: Uint8Array}, reply: {answer: string}, horizon: {number: number, names: number}}>}
+ */
+export async function readHorizon(verifier, shard, get) {
+  const nonce = crypto.getRandomValues(new Uint8Array(16));
+  const ask = { nonce: hex(nonce), bytes: concat(nonce, encodeInt(1), new Uint8Array(31), Uint8Array.of(shard)) };
+  const reply = await get(`horizons/${shard}?nonce=${ask.nonce}`);
+  return { ask, reply, horizon: checkHorizon(verifier, ask.bytes, base64.decode(reply.answer)) };
+}
+
+/**
  * Returns the path to ask for first. Its reply says how large the name's shard is.
  * @type {(verifier: Verifier, name: string) => string}
  */
@@ -92,33 +136,15 @@ export const leavesPath = (verifier, name) => `leaves/${shardOf(hashName(name), 
 export async function proveAbsent(verifier, name, first, get) {
   const [sought, shard] = [bitsOf(hashName(name)), shardOf(hashName(name), verifier.shards)];
 
-  /** The whole branch is read before it is searched. A server could otherwise tell, by holding parts back, in which of them the name is. */
-  async function readBranch(/** @type {{names: number}} */ size, /** @type {number} */ floor) {
-    const open = [sought.slice(0, Math.max(0, size.names.toString(2).length - CROWD_BITS))];
-    const read = { names: /** @type {string[]} */ ([]), oldest: Infinity, roster: verifier.roster };
-    for (const branch of open) {
-      const reply = await get(`leaves/${shard}?branch=${hex(encodeBranch(branch))}&from=${floor}`);
-      const checkpoint = verifier.checkpoint(base64.decode(reply.checkpoint));
-      need(checkpoint.shard === shard, 'the name is in another shard');
-      need(checkpoint.number >= floor, 'the checkpoint may lack a saved claim', 'not-fresh');
-      const { node, names } = checkSubtree(checkpoint.root, branch, base64.decode(reply.subtree));
-      for (let depth = node.length; depth > branch.length; depth--) open.push(`${node.slice(0, depth - 1)}1`);
-      read.names.push(...names);
-      read.oldest = Math.min(read.oldest, checkpoint.number);
-    }
-    return read;
-  }
+  const readBranch = (/** @type {{names: number}} */ size, /** @type {number} */ floor) => readBranches(verifier, shard, [sought.slice(0, crowdDepth(size))], floor, get);
 
   // Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
   let read = await readBranch(verifier.checkpoint(base64.decode(first.checkpoint)), 0);
-  if (read.names.includes(sought)) return null;
-  const nonce = crypto.getRandomValues(new Uint8Array(16));
-  const ask = { nonce: hex(nonce), bytes: concat(nonce, encodeInt(1), new Uint8Array(31), Uint8Array.of(shard)) };
-  const reply = await get(`horizons/${shard}?nonce=${ask.nonce}`);
-  const horizon = checkHorizon(verifier, ask.bytes, base64.decode(reply.answer));
+  if (read.names.has(sought)) return null;
+  const { ask, reply, horizon } = await readHorizon(verifier, shard, get);
   // Keys that have turned out to be retired could have forged what was read before that was known.
   const { roster } = verifier;
   if (read.oldest < horizon.number || read.roster !== roster) read = await readBranch(horizon, horizon.number);
   need(verifier.roster === roster, 'the roster has changed meanwhile', 'not-fresh');
-  return read.names.includes(sought) ? null : { ask, reply, crowd: read.names.length };
+  return read.names.has(sought) ? null : { ask, reply, crowd: read.names.size };
 }

@@ -96,7 +96,7 @@ func TestPage(t *testing.T) {
 	// Checkpoint 0 is authentic, and has no names. Only the operators' horizons show that it is too old.
 	m.lie("(leaves|horizons)/0", func(reply body) {
 		empty := new(cert.CertifiedCheckpoint)
-		if reply["checkpoint"], reply["subtree"] = quote(codec.Append(nil, empty)), quote([]byte{0, 0}); reply["answer"] != nil {
+		if reply["checkpoint"], reply["subtrees"] = quote(codec.Append(nil, empty)), []byte(`["AAA="]`); reply["answer"] != nil {
 			inAnswer(func(a *cert.Answer) { a.Checkpoint, a.Items[0] = empty, cert.Item{} })(reply)
 		}
 	})
