@@ -79,7 +79,8 @@ func (s *server) dialAlone(ctx context.Context) (transport.Conn, error) {
 // Checkpoint looks nobody's name up only if the shard's proof is getting old, so a crowd of callers costs one lookup in some seconds.
 func (c forwarder) Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
 	sh := c.shards[shard]
-	if p := sh.proof.Load(); p.lifeLeft(c.verifier.Roster(), time.Now()) >= proofLife/2 {
+	atTheBell := !sh.isOpen() && sh.untilBell() < proofLife // Callers wait for the first checkpoint that shows the opening.
+	if p := sh.proof.Load(); p.lifeLeft(c.verifier.Roster(), time.Now()) >= proofLife/2 && !atTheBell {
 		return p.checkpoint, nil
 	}
 	overdue := func(cause error) error { return unavailable(cause) }

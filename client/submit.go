@@ -117,6 +117,11 @@ func isClaim(prev, r *record.Record) (claim, known bool) {
 }
 
 func (c *Client) submit(ctx context.Context, prev, r *record.Record, patient bool) (*Outcome, error) {
+	if claim, known := isClaim(prev, r); claim || !known {
+		var cancel context.CancelFunc
+		ctx, cancel = c.shardOf(r.Slot().Name).throughDraw(ctx)
+		defer cancel()
+	}
 	shown, err := c.decide(ctx, prev, r, patient)
 	if err != nil {
 		return nil, err
@@ -209,7 +214,7 @@ func (c *Client) judge(ctx context.Context, r *record.Record, shown *cert.Certif
 // verdict compares r with the certified record of its slot.
 func verdict(r *record.Record, certified *cert.Certified) (*Outcome, error) {
 	if !certified.Record.SameContent(&r.Content) {
-		return nil, &LostError{Certified: certified}
+		return nil, &LostError{Certified: certified, Loser: r}
 	}
 	return &Outcome{Certified: certified}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
 )
@@ -33,6 +34,20 @@ const (
 
 // Rationed reports whether claims are paid for from an allowance.
 func (o Opening) Rationed() bool { return o.ClaimsPerDay > 0 }
+
+// LongestWindow is how long a client should allow for the window of a draw. A window is counted in checkpoints, which come every 0.5 to 1 s,
+// so only one in which the log stalls takes longer.
+func (o Opening) LongestWindow() time.Duration {
+	return time.Duration(o.DrawCheckpoints) * 1500 * time.Millisecond
+}
+
+// DrawWait returns LongestWindow, or 0 for a claim that is made when the last window must have ended.
+func (o Opening) DrawWait(at time.Time) time.Duration {
+	if at.After(time.Unix(o.DrawUntil, 0).Add(o.LongestWindow())) {
+		return 0
+	}
+	return o.LongestWindow()
+}
 
 func (o *Opening) layout(c *codec.Codec) {
 	for _, moment := range []*int64{&o.OpensAt, &o.DrawUntil} {

@@ -49,6 +49,7 @@ type Writer struct {
 	// begins with a lookup, from which a server can guess the name and claim it first.
 	Claimed func(ctx context.Context, name string) (bool, error)
 	// Limit bounds each wait for the registry. It is applied afresh after Change.Revise and Change.Approve, which may wait for a person.
+	// A claim that waits for a draw has the length of its window on top.
 	Limit func(context.Context) (context.Context, context.CancelFunc)
 	// Notify is told why a write is taking longer than usual. The version is 0 for Waiting.
 	Notify func(event Event, name string, version uint64)
@@ -285,7 +286,8 @@ func (w *Writer) limit(ctx context.Context) (context.Context, context.CancelFunc
 	if w.Limit == nil {
 		return context.WithCancel(ctx)
 	}
-	return w.Limit(ctx)
+	limited, cancel := w.Limit(ctx)
+	return client.OutlastDraws(limited, ctx), cancel
 }
 
 func (w *Writer) notify(event Event, name string, version uint64) {

@@ -30,6 +30,7 @@ const (
 type Result struct {
 	Status    Status
 	Certified *cert.Certified // the record that holds the change, or else the winner's
+	Loser     *record.Record  // as in client.LostError
 	// Overtaken is set if the name is known to have versions after that record.
 	Overtaken bool
 	// Old is set if the record was signed before this request began, so that it may be far from the newest.
@@ -41,7 +42,7 @@ type Result struct {
 // resultOf makes a result of the client's outcome, or of its error if that has a certificate.
 func resultOf(outcome *client.Outcome, err error) (*Result, error) {
 	if lost, ok := errors.AsType[*client.LostError](err); ok {
-		return &Result{Status: Lost, Certified: lost.Certified}, nil
+		return &Result{Status: Lost, Certified: lost.Certified, Loser: lost.Loser}, nil
 	}
 	if err != nil {
 		return nil, err

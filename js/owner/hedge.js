@@ -5,7 +5,7 @@ const FAILURES = 2; // end a try, so that a crowd that is refused does not go on
 const TRY_MS = 8000;
 const TRIES = 8; // enough to go round 16 servers, two at a time
 const LONGEST_REST_MS = 4000;
-const LIMIT_MS = 60_000;
+export const LIMIT_MS = 60_000;
 
 /** No server gave a result. `failures` has {route, error} for each that replied. */
 export class NoResult extends Error {
@@ -21,9 +21,10 @@ export class NoResult extends Error {
  * honest from ever being heard.
  *
  * routes() returns the routes in order, each with an `id`, and is called again after refresh() has run between two tries. The first
- * route has patienceMS to itself. hopeless(failures) ends it all early, and limitMS at the latest.
+ * route has patienceMS to itself. hopeless(failures) ends it all early, and limitMS at the latest. A failure for which passesOn(error) holds
+ * counts for nothing until every route has had a turn. If `wide` is set, it begins by having one more than `width` hold the request.
  */
-export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS }, ask) {
+export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false }, ask) {
   const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
   const failures = [];
   const stop = new AbortController();
@@ -39,15 +40,19 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
     clearTimeout(timer);
   }
 
+  /** Returns whether the request has failed in a way that counts for nothing. */
   async function request(route) {
+    let passed = false;
     try {
       const result = await ask(route, stop.signal);
       outcome ??= { result };
     } catch (error) {
       if (!stop.signal.aborted) failures.push({ route, error });
+      passed = passesOn(error);
     }
     open.delete(route.id);
     if (outcome || hopeless(failures)) stop.abort();
+    return passed;
   }
 
   /** Returns the next route that has no request open, if there is one. */
@@ -60,10 +65,14 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
 
   async function tryOnce(among, firstPauseMS) {
     const [working, began, most] = [new Set(), Date.now(), Math.min(width, among.length)];
-    for (let asked = 0; !stop.signal.aborted && asked - working.size < FAILURES; ) {
+    let asked = 0;
+    while (!stop.signal.aborted && asked - working.size < FAILURES) {
       const route = asked < most && take(among);
       if (route) {
-        const reply = request(route).then(() => working.delete(reply));
+        const reply = request(route).then((passed) => {
+          working.delete(reply);
+          if (passed && next < among.length) asked--;
+        });
         open.set(route.id, reply);
         working.add(reply);
         asked++;
@@ -78,6 +87,18 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
     }
   }
 
+  /** The first route may lead to the same seat as another, which is why it takes one more. */
+  async function spread(among) {
+    while (!stop.signal.aborted && next < among.length) {
+      const route = take(among);
+      const reply = request(route);
+      open.set(route.id, reply);
+      await wait(FIRST_PAUSE_MS, reply.then((passed) => passed || ended));
+      if (open.size > width) await wait(limitMS, ...open.values());
+    }
+  }
+
+  if (wide) await spread(routes());
   for (let tries = 0; tries < TRIES && !stop.signal.aborted; tries++) {
     // The random part keeps a crowd that was refused together from coming back together.
     if (tries > 0) await wait(Math.min(FIRST_PAUSE_MS << (tries - 1), LONGEST_REST_MS) * (1 + Math.random() / 2));

@@ -24,6 +24,9 @@ func isUnanswered(err error) bool {
 	return err != nil && (exit.Of(err) == exit.Unavailable || exit.Of(err) == exit.Unknown)
 }
 
+// stopsAll reports whether a row's error would be that of every other claim too.
+func stopsAll(err error) bool { return exit.Of(err) == exit.Closed || exit.Of(err) == exit.Rationed }
+
 // each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again while others get theirs, so
 // a file that is more than the servers take at once is only slower. Once none has had an answer for --timeout, the rest are not tried.
 func (a *App) each(ctx context.Context, doing string, rows []*row, do func(*row) error) {
@@ -37,7 +40,10 @@ func (a *App) each(ctx context.Context, doing string, rows []*row, do func(*row)
 			for i := next.Add(1) - 1; i < int64(len(rows)); i = next.Add(1) - 1 {
 				r := rows[i]
 				for r.err = cmp.Or(r.err, errNotTried); ctx.Err() == nil && !givenUp.Load(); {
-					if r.err = do(r); !isUnanswered(r.err) {
+					if r.err = do(r); stopsAll(r.err) {
+						givenUp.Store(true)
+						break
+					} else if !isUnanswered(r.err) {
 						lastAnswer.Store(int64(time.Since(began)))
 						done.Add(1)
 						break

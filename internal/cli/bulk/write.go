@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -115,6 +116,9 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	if err := batch.ConfirmAll(changes); err != nil {
 		return err
 	}
+	if err := changes[0].AwaitOpening(ctx); err != nil {
+		return err
+	}
 	if err := a.beginJob(c.Verifier()); err != nil {
 		return err
 	}
@@ -143,13 +147,16 @@ func (a *App) verdict(rows []*row) error {
 		if r.result == string(owner.Saved) || r.inDoubt { // Unavailable would say that nothing has changed.
 			code = exit.Unknown
 		}
-		if isUnanswered(r.err) {
+		if isUnanswered(r.err) || stopsAll(r.err) {
 			unfinished++
 		} else if r.err != nil {
 			failed++
 		}
 	}
+	stopped := slices.IndexFunc(rows, func(r *row) bool { return stopsAll(r.err) })
 	switch {
+	case stopped >= 0:
+		return fmt.Errorf("%w\nThe job is not finished for %d of %s. To go on with it, add --resume %s", rows[stopped].err, unfinished, shell.Counted(len(rows), "name"), a.job)
 	case unfinished > 0:
 		return exit.Errorf(code, "the job is not finished for %d of %s.\nSee \"ark status\", and run the command again with --resume %s", unfinished, shell.Counted(len(rows), "name"), a.job)
 	case a.Unprinted != nil:

@@ -2,6 +2,7 @@
 package certfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -75,6 +76,8 @@ func Parse(path string) (file cert.File, err error) {
 func ParseText(path string, text []byte) (file cert.File, err error) {
 	err = file.UnmarshalText(text)
 	switch {
+	case bytes.HasPrefix(text, []byte("-----BEGIN "+claimBlock)):
+		return file, exit.Errorf(exit.Invalid, "%s keeps a draw that was lost. Check it with \"ark verify --draw\".", path)
 	case errors.Is(err, record.ErrProtocol1):
 		return file, exit.Errorf(exit.Error, "%s: %w.\nThe file has been left as it is. Only the release of ark that wrote it can read it.", path, err)
 	case errors.Is(err, record.ErrUnsupported):

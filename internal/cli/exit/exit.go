@@ -33,6 +33,8 @@ const (
 	Short
 	Duplicate
 	Superseded
+	Closed
+	Rationed
 )
 
 var exits = [...]struct{ kind, meaning string }{
@@ -49,6 +51,8 @@ var exits = [...]struct{ kind, meaning string }{
 	Short:       {"short", "the machine or its links cannot carry the roster's rates; see \"ark operator check\""},
 	Duplicate:   {"duplicate", "the change is saved as the version after --from, but by another run than this one"},
 	Superseded:  {"superseded", "a certificate or saved lookup is in order, but the name has changed owner since"},
+	Closed:      {"closed", "the registry has not opened for claims; nothing was sent"},
+	Rationed:    {"rationed", "the operators have no allowance left for a claim; run the command again later"},
 }
 
 // Kind returns the word that stands for the code in JSON.

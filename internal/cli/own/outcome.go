@@ -18,6 +18,9 @@ func (w *writer) explain(err error) error {
 	if err == nil || exit.IsExplicit(err) {
 		return err
 	}
+	if stopped := explainOpening(err); stopped != nil {
+		return stopped
+	}
 	if e, ok := errors.AsType[*owner.UnknownError](err); ok {
 		again := "Run the same command again. That is safe."
 		if e.Version > 1 && !e.Earlier && w.takesFrom && w.flags.base.version == 0 {
@@ -98,16 +101,21 @@ func (w *writer) finish(result *owner.Result) error {
 	if out := w.flags.out; err == nil && out != "" && result.Status != owner.Lost {
 		path, err = out, certfile.WriteCertificate(v, out, result.Certified)
 	}
-	if err != nil {
+	draw, drawErr := w.keepDraw(result)
+	if err := cmp.Or(err, drawErr); err != nil {
 		return fmt.Errorf("the write was %s, but the certificate cannot be stored: %w\n%s", result.Status, err, w.afterMending(result))
 	}
 	view := shell.ViewCertificate(v, result.Certified, path)
 	w.Report(struct {
 		Outcome owner.Status `json:"outcome"`
 		shell.CertificateView
-	}{result.Status, view}, func() {
+		Draw *shell.DrawView `json:"draw,omitempty"`
+	}{result.Status, view, draw}, func() {
 		w.Printf(headlines[result.Status], w.target, view.Record.Version)
 		w.PrintCertificate(view)
+		if draw != nil {
+			w.Field("draw", describeDraw(draw))
+		}
 	})
 	if w.Unprinted != nil {
 		return fmt.Errorf("the write was %s, but %w\n%s", result.Status, w.Unprinted, w.afterMending(result))

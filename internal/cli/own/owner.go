@@ -122,6 +122,7 @@ func (a *App) ClaimCommand() *cobra.Command {
 		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + sealHelp + rerunHelp,
 		Example: `  ark claim example '@ A 192.0.2.1' 'www CNAME @'
   ark claim example --import example.com.zone
+  ark claim example --wait
   ark claim example --at 2030-01-01T12:00:00Z
   ark claim example --key a.key --key b.key --owner a.pub,b.pub,c.pub --threshold 2`,
 		Args: cobra.MinimumNArgs(1),
@@ -158,7 +159,8 @@ func (a *App) ClaimCommand() *cobra.Command {
 	// lookup shows the name to servers before the claim is sealed. Give it when the command asks for it. No gain was measured;
 	// journal/bugs/repeated-or-new.md has the reasoning.
 	cmd.Flags().Var((*versionFlag)(&f.base.version), "from", "claim a name whose newest `version` is a release")
-	cmd.MarkFlagsMutuallyExclusive("at", "propose")
+	f.registerWait(cmd)
+	cmd.MarkFlagsMutuallyExclusive("at", "wait", "propose")
 	f.register(cmd)
 	return cmd
 }

@@ -48,6 +48,7 @@ func NewBatch(h *home.Home, verb owner.Verb, cmd *cobra.Command) *Batch {
 	switch verb {
 	case claim:
 		b.named.register(cmd, "owner", "the owner, if not just the signing key")
+		b.flags.registerWait(cmd)
 	case set:
 		cmd.Flags().BoolVar(&b.empty, "empty", false, "allow a cell with no records to remove a name's data")
 		cmd.Flags().BoolVar(&b.flags.base.force, "force", false, "replace data even if it has not been seen here")
@@ -169,6 +170,11 @@ func (b *Batch) Connect(c *client.Client) {
 	}
 }
 
+// AwaitOpening does what --wait asks for. The shards open within a moment of each other, so any one row will do.
+func (r *Row) AwaitOpening(ctx context.Context) error {
+	return r.batch.app.awaitOpening(ctx, r.batch.client, &r.flags, r.Name())
+}
+
 // otherNames remembers whether each name that rows refer to has been claimed. A thousand delegations usually share their servers, and
 // that private question costs far more than a lookup.
 type otherNames struct {
@@ -253,7 +259,14 @@ func (r *Row) Write(ctx context.Context, request string, stage func(*owner.Resul
 		return errors.Join(w.explain(err), r.batch.writes.Store.Commit(w.target))
 	}
 	failure := failureOf(r.change, result)
-	if _, err = w.keep(result); err == nil {
+	draw, err := w.keepDraw(result)
+	if draw != nil {
+		failure = fmt.Errorf("%w\n%s", failure, describeDraw(draw))
+	}
+	if err == nil {
+		_, err = w.keep(result)
+	}
+	if err == nil {
 		err = stage(result, failure)
 	}
 	if err == nil {

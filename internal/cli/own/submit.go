@@ -11,19 +11,20 @@ import (
 )
 
 func (a *App) SubmitCommand() *cobra.Command {
-	var out string
+	var f writeFlags
 	cmd := &cobra.Command{
 		Use:   "submit DRAFT...",
 		Short: "Send a draft that has enough signatures",
 		Long:  "Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.\nA claim is sealed now, as it is sent. The draft itself shows the name to whoever reads it.",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return a.submitDrafts(cmd.Context(), args, out) },
+		RunE:  func(cmd *cobra.Command, args []string) error { return a.submitDrafts(cmd.Context(), args, &f) },
 	}
-	cmd.Flags().StringVarP(&out, "out", "o", "", "also write the certificate to this `file`")
+	f.registerWait(cmd)
+	cmd.Flags().StringVarP(&f.out, "out", "o", "", "also write the certificate to this `file`")
 	return cmd
 }
 
-func (a *App) submitDrafts(ctx context.Context, paths []string, out string) error {
+func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) error {
 	genesis, err := a.Genesis()
 	if err != nil {
 		return err
@@ -41,7 +42,8 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, out string) erro
 			return err
 		}
 	}
-	return a.writing(ctx, signed.Name, &writeFlags{out: out}, func(w *writer) error {
+	f.wait = f.wait && d.previous.Free() // Only a claim has anything to wait for.
+	return a.writing(ctx, signed.Name, f, func(w *writer) error {
 		result, err := w.turn.Send(w.ctx, d.previous, signed)
 		switch {
 		case err != nil:

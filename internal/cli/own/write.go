@@ -24,6 +24,7 @@ type writeFlags struct {
 	base         baseFlags
 	yes          bool
 	released     bool // a claim that is drafted is of a name that has been released
+	wait         bool // a claim waits for the registry to open
 	unshown      bool // the change is one of many, so its steps are not shown
 }
 
@@ -90,6 +91,9 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	a.OnProgress = a.showProgress
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
+		if err := a.awaitOpening(ctx, c, f, name); err != nil {
+			return err
+		}
 		writes := a.newWriter(c)
 		if a.Handover {
 			writes.Registry = handingOver{c}

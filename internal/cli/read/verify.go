@@ -21,7 +21,7 @@ import (
 
 func (a *App) VerifyCommand() *cobra.Command {
 	var challenge string
-	var offline bool
+	var offline, draw bool
 	cmd := &cobra.Command{
 		Use:   "verify FILE...",
 		Short: "Check saved certificates, lookups or evidence",
@@ -41,6 +41,9 @@ give the other party a text that they could not have foreseen, for their --chall
 		Example: "  ark verify example.cert --genesis genesis.json\n  ark verify --offline mine.cert theirs.cert",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if draw {
+				return a.verifyDraw(args)
+			}
 			if offline || challenge != "" {
 				return a.verify(args, challenge)
 			}
@@ -53,6 +56,10 @@ give the other party a text that they could not have foreseen, for their --chall
 	// --offline needs no network. It is off because a seller's old certificate then passes. Give it to check what a name once was, and never
 	// who owns it. See journal/safe-defaults.md.
 	cmd.Flags().BoolVar(&offline, "offline", false, "do not look the names up, so that a former owner's certificate passes too")
+	// --draw checks a lot and two ranks. It is off because that says nothing of who owns the name. Give it after losing a draw. See
+	// journal/waiting-for-the-bell.md.
+	cmd.Flags().BoolVar(&draw, "draw", false, "check the .lost file that a claim leaves when it loses a draw")
+	cmd.MarkFlagsMutuallyExclusive("draw", "challenge")
 	return cmd
 }
 

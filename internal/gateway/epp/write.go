@@ -259,7 +259,9 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 		result, err = turn.Make(s.life, ch)
 	}
 	_, isStale := errors.AsType[*owner.StaleError](err)
-	switch {
+	switch notOpen, isEarly := errors.AsType[*client.NotOpenError](err); {
+	case isEarly:
+		return nil, refuse(againstPolicy, "%v", notOpen)
 	case err != nil && !isStale:
 		return nil, err
 	case ch.Verb == owner.Claim && (isStale || result.Status != owner.Saved):

@@ -29,7 +29,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 
 	server := &http.Server{
 		Handler:           metered(newBuffers(limits.BufferBytes).bound(handler)),
-		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 30 * time.Second,
+		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: writeTimeout, IdleTimeout: 30 * time.Second,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			if encrypted, ok := c.(*tls.Conn); ok {
@@ -50,6 +50,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	server.Shutdown(grace) // the gate cuts off whoever is left
 	return nil
 }
+
+const writeTimeout = 30 * time.Second
 
 type connKey struct{}
 

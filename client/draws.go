@@ -1,0 +1,104 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// ErrNoAllowance matches the *UnknownError for a claim that a quorum of seats have refused because their allowances are used up, and that
+// no other has had certified. A seat that has lied about that can still enter the claim, so the outcome is unknown. Try again later.
+var ErrNoAllowance = errors.New("the operators have used up their allowances of claims for now")
+
+// drawWait returns how long a claim that is sent now may have to wait for its draw, or 0 if the draws are known to be over.
+func (sh *shard) drawWait() time.Duration {
+	return sh.verifier.Roster().Rules.DrawWait(sh.agreedTime())
+}
+
+// isEntering reports whether the write is a claim for a draw that no honest seat need hold yet. Nothing proves that a claim has been
+// entered, and a seat that drops it is found out only when the draw is over. So no seat is trusted with it alone.
+func (d *delivery) isEntering() bool { return d.drawWait > 0 && d.holders.Len() < d.size.OneHonest() }
+
+// goesStraightOn reports whether a refusal, or a broken connection if that is nil, is to count towards no back-off. Otherwise liars could
+// use up a claim's window, and it would take many seconds to find the last seat that has any allowance.
+func (d *delivery) goesStraightOn(m *wire.Refusal) bool {
+	return !d.cameRound && (d.drawWait > 0 && d.asked.Len() < d.size.OneHonest() || d.isRationed && m != nil && m.Reason == wire.NoAllowance)
+}
+
+// lacksAllowance reports whether a quorum of seats have last said that they cannot pay for the claim.
+func (d *delivery) lacksAllowance() bool { return d.refusedFor(wire.NoAllowance) >= d.size.Quorum() }
+
+// heedOpening tells a claim's delivery of the roster's rules, and seeks the connections that those call for.
+func (ws *writes) heedOpening(w *write) {
+	if !w.isClaim {
+		return
+	}
+	w.drawWait, w.isRationed = ws.drawWait(), w.sealedFor.Rules.Rationed()
+	if w.isEntering() {
+		ws.short = max(ws.short, w.size.OneHonest()-ws.forClaims.connected.Len())
+	}
+}
+
+type outlastKey struct{}
+
+// OutlastDraws marks a context's time limit as one for the registry's usual work. A claim that has to wait for a draw is then given the
+// length of a window on top of it, unless whole ends. The context limited must be derived from whole.
+//
+// Without it, a claim needs a deadline that allows for the roster's Rules.LongestWindow, which a change of roster may bring at any time.
+func OutlastDraws(limited, whole context.Context) context.Context {
+	return context.WithValue(limited, outlastKey{}, whole)
+}
+
+// A drawContext ends as the context within it does, but later by the wait for a draw. That is not known until a seat has been reached.
+type drawContext struct {
+	context.Context
+	shard *shard
+	wait  atomic.Int64 // never shrinks, so that the end of the draws does not bring the deadline forward
+	done  chan struct{}
+}
+
+// throughDraw does what OutlastDraws has asked for.
+func (sh *shard) throughDraw(ctx context.Context) (context.Context, context.CancelFunc) {
+	whole, asked := ctx.Value(outlastKey{}).(context.Context)
+	if !asked {
+		return ctx, func() {}
+	}
+	whole, cancel := context.WithCancel(whole)
+	longer := &drawContext{Context: context.WithValue(ctx, outlastKey{}, nil), shard: sh, done: make(chan struct{})}
+	stop := context.AfterFunc(ctx, func() {
+		sh.sleep(whole, longer.extension())
+		close(longer.done)
+	})
+	return longer, func() {
+		if cancel(); stop() {
+			close(longer.done)
+		}
+	}
+}
+
+func (c *drawContext) extension() time.Duration {
+	c.wait.CompareAndSwap(0, int64(c.shard.drawWait()))
+	return time.Duration(c.wait.Load())
+}
+
+func (c *drawContext) Deadline() (time.Time, bool) {
+	if deadline, ok := c.Context.Deadline(); ok {
+		return deadline.Add(c.extension()), true
+	}
+	return time.Time{}, false
+}
+
+func (c *drawContext) Done() <-chan struct{} { return c.done }
+
+func (c *drawContext) Err() error {
+	select {
+	case <-c.done:
+		return cmp.Or(c.Context.Err(), context.Canceled)
+	default:
+		return nil
+	}
+}

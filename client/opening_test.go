@@ -1,0 +1,153 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func withDraws(opensAt int64) *roster.Rules {
+	rules := roster.DefaultRules()
+	rules.Opening = roster.Opening{OpensAt: opensAt, DrawUntil: time.Now().Add(time.Hour).Unix(), DrawCheckpoints: 12, ClaimsPerDay: 100, ClaimsBurst: 100}
+	return &rules
+}
+
+func drawingDesks(t *testing.T, latency time.Duration) *desks {
+	d := newDesks(t, latency)
+	d.roster = must(roster.NewWithRules("test", *withDraws(0), d.roster.Operators))
+	d.genesis.Roster = d.roster
+	return d
+}
+
+// One seat shows the same checkpoint for ever, as if the opening never came.
+func TestAClaimStaysAtHomeUntilTheBellAndThenEntersTheFirstDraw(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		bell, s := time.Now().Add(25*time.Second), new(stage)
+		s.Cluster = inproc.StartSimulated(t, inproc.Options{Rules: withDraws(bell.Unix()), Wrap: s.wrap, Mirrors: 3, Certified: true, Relays: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		time.Sleep(5 * time.Second)
+		old := s.Client().Status(ctx)[3].Checkpoint
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			ask, ok := m.(*wire.GetStatus)
+			if ok && seat == 3 {
+				conn.Send(&wire.Status{ID: ask.ID, State: wire.Live, Roster: 1, Checkpoint: old})
+			}
+			return ok && seat == 3
+		})
+		_, err := s.Client().Claim(ctx, "prize", sole(alice), nil, alice)
+		early, _ := errors.AsType[*client.NotOpenError](err)
+		if wantRefused(t, err, early); !early.OpensAt.Equal(bell) {
+			t.Fatal(err)
+		}
+
+		var claims sync.WaitGroup
+		errs := make([]error, 6)
+		for i := range errs {
+			c, key := s.Client(), record.GenerateKey()
+			claims.Go(func() {
+				if errs[i] = c.AwaitOpening(ctx, "prize"); errs[i] == nil {
+					_, errs[i] = c.Claim(ctx, "prize", sole(key), nil, key)
+				}
+			})
+		}
+		claims.Wait()
+		losers := 0
+		for _, err := range errs {
+			if lost, ok := errors.AsType[*client.LostError](err); ok && outranks(lost.Certified, lost.Loser) {
+				losers++
+			} else {
+				check(t, err)
+			}
+		}
+		if took := time.Since(bell); losers != len(errs)-1 || took > 10*time.Second {
+			t.Errorf("%d were outranked, %v after the bell", losers, took)
+		}
+		if first := seen[*wire.Submit](s)[0].at; first.Before(bell) {
+			t.Errorf("a claim left %v before the bell", bell.Sub(first))
+		}
+	})
+}
+
+func outranks(winner *cert.Certified, loser *record.Record) bool {
+	lot, stated := winner.Certificate.Lot()
+	won, lost := lot.Rank(winner.Record), lot.Rank(loser)
+	return stated && bytes.Compare(won[:], lost[:]) < 0
+}
+
+func TestInADrawNoSeatIsTrustedWithAClaim(t *testing.T) {
+	for name, lie := range map[string]func(*offer){
+		"silent":         silent,
+		"slow to refuse": func(o *offer) { time.Sleep(240 * ms); o.refuse(wire.Overloaded) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				d := drawingDesks(t, 25*time.Second)
+				for _, c := range []*client.Client{d.client(), d.connected()} {
+					for _, claim := range []string{"first.ark", "after-a-seat-has-bundled.ark"} {
+						began := time.Now()
+						must(c.Save(t.Context(), d.claim(claim)))
+						offers := d.seen()
+						if len(offers) < 5 || offers[4].at.Sub(began) > 1500*ms || offers[len(offers)-1].at.Sub(began) > 5*time.Second {
+							t.Fatalf("%s went to the seats %v, the last after %v", claim, seatsOffered(offers), offers[len(offers)-1].at.Sub(began))
+						}
+						d.direct(lie, 0, 1, 2, 3)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestATimeLimitCanAllowForADraw(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		save := func(d *desks, wholeLasts time.Duration) (time.Duration, error) {
+			began := time.Now()
+			whole, cancel := context.WithTimeout(t.Context(), wholeLasts)
+			defer cancel()
+			limited, cancel := context.WithTimeout(whole, 5*time.Second)
+			defer cancel()
+			_, err := d.client().Save(client.OutlastDraws(limited, whole), d.claim("a.ark"))
+			return time.Since(began), err
+		}
+		must(save(drawingDesks(t, 20*time.Second), time.Hour))
+		for want, c := range map[time.Duration]struct {
+			desks      *desks
+			wholeLasts time.Duration
+		}{
+			23 * time.Second: {drawingDesks(t, 30*time.Second), time.Hour},
+			9 * time.Second:  {drawingDesks(t, 30*time.Second), 9 * time.Second},
+			5 * time.Second:  {newDesks(t, 30*time.Second), time.Hour},
+		} {
+			if took, err := save(c.desks, c.wholeLasts); took != want || !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("it ends after %v, and should after %v: %v", took, want, err)
+			}
+		}
+	})
+}
+
+func TestAClaimFindsTheLastSeatThatHasAnAllowance(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := drawingDesks(t, 600*ms)
+		d.direct(refusing(wire.NoAllowance), everySeat[:12]...)
+		must(d.client().Save(within(t, 4*time.Second), d.claim("a.ark")))
+
+		d.direct(refusing(wire.NoAllowance), 12)
+		d.seen()
+		_, err := d.client().Save(within(t, 4*time.Second), d.claim("b.ark"))
+		if offers := d.seen(); !errors.Is(err, client.ErrNoAllowance) || !errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || len(offers) != 13 {
+			t.Errorf("after the seats %v it ends with %v", seatsOffered(offers), err)
+		}
+	})
+}

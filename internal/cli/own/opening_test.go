@@ -1,0 +1,65 @@
+package own
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/roster"
+)
+
+const year2100 = 4_102_444_800
+
+func TestAClaimBeforeTheOpeningIsRefusedWithTheTime(t *testing.T) {
+	u := clitest.NewUserAtOpening(t, roster.Opening{OpensAt: year2100, DrawUntil: year2100, DrawCheckpoints: 1, ClaimsPerDay: 1, ClaimsBurst: 1})
+	u.Dropping.Store(new(func() bool { t.Error("a claim has left"); return true }))
+	clitest.Must(0, os.WriteFile(u.File("names"), []byte("shop\nother\n"), 0o600))
+	for _, command := range [][]string{{"claim", "shop"}, {"bulk", "claim", u.File("names")}, {"claim", "shop"}} {
+		if output := u.Want(exit.Closed, command...); !strings.Contains(output, "before 2100-01-01 00:00:00 UTC") || !strings.Contains(output, "--wait") {
+			t.Error(output)
+		}
+	}
+}
+
+func TestClaimsGoOnUntilEverySeatHasRunOut(t *testing.T) {
+	u := clitest.NewUserAtOpening(t, roster.Opening{ClaimsPerDay: 1, ClaimsBurst: 1})
+	u.Want(exit.OK, "claim", "shop", "--wait")
+	code, output := exit.OK, ""
+	for i := 0; i < 4 && code == exit.OK; i++ { // A hedge may have two seats pay for one claim.
+		code, output = u.Ark("claim", fmt.Sprint("name", i))
+	}
+	if code != exit.Rationed {
+		t.Errorf("the last ends with %d: %s", code, output)
+	}
+	u.Want(exit.OK, "set", "shop", "; updates are free")
+}
+
+func TestALoserCanCheckTheDrawLater(t *testing.T) {
+	u := clitest.NewUserAtOpening(t, roster.Opening{DrawUntil: year2100, DrawCheckpoints: 3, ClaimsPerDay: 100, ClaimsBurst: 100})
+	u.Want(exit.OK, "keygen", u.File("rival.key"))
+	told := regexp.MustCompile(`(Under the lot .*)\n.*could not have won.*\n.*ark verify --draw (.*)`)
+	var found []string
+	for race := 0; found == nil; race++ { // The end of a window may come between the two claims.
+		if race == 10 {
+			t.Fatal("no loser is shown a lot")
+		}
+		var claims sync.WaitGroup
+		var outputs [2]string
+		for i, key := range []string{"owner.key", "rival.key"} {
+			other := u.Elsewhere()
+			claims.Go(func() { _, outputs[i] = other.Ark("claim", fmt.Sprint("prize", race), "--key", u.File(key)) })
+		}
+		claims.Wait()
+		found = told.FindStringSubmatch(outputs[0] + outputs[1])
+	}
+	if output := u.Want(exit.OK, "verify", "--draw", found[2]); !strings.Contains(output, found[1]) {
+		t.Error(output)
+	}
+	u.Want(exit.Invalid, "verify", found[2])
+	u.Want(exit.Invalid, "verify", "--draw", u.File("genesis.json"))
+}
