@@ -6,7 +6,7 @@ import { test } from 'node:test';
 import { x25519 } from '@noble/curves/ed25519.js';
 import { base64 } from '@scure/base';
 
-import { ClaimedBeforeError, Client, LostError, newKeyFile, readKeyFile, RefusedError, ReleasedError, soleOwner, UnknownError } from '../owner/index.js';
+import { ClaimedBeforeError, Client, LostError, newKeyFile, NoAllowanceError, NotOpenError, readKeyFile, RefusedError, ReleasedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
 import { signRecord } from '../owner/sign.js';
 import { concat, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
@@ -485,4 +485,35 @@ test('no lookup follows the certificate of the very record that the call has sig
   const outcome = await finish(client.claim('coveted', me, utf8(''), [owner], { beforeSend: (signed) => (bytes = signed) }));
   assert.equal(outcome.record.digest, parseRecord(bytes).digest);
   assert.deepEqual(calls.map(({ path }) => path), ['claims']);
+});
+
+const DRAWS = { opensAt: 0, drawUntil: 2 ** 32, drawCheckpoints: 12, claimsPerDay: 1, claimsBurst: 1 };
+
+test('in a draw a claim reaches five seats within 2 s, and then waits out the window', async (t) => {
+  const { client, claim, calls } = simulate(t, ({ path }, calls) => (path === 'names' ? proof(mine) : calls.length === 6 ? after(30_000, proof(mine)) : silence()));
+  client.verifier.roster.rules = DRAWS;
+  assert.equal((await claim()).record.digest, mine.digest);
+  near(pauses(to('claims', calls)), [250, 250, 250, 250, 250]);
+});
+
+for (const [when, rules] of Object.entries({ 'in a draw': DRAWS, 'after the draws': { ...DRAWS, drawUntil: 0, drawCheckpoints: 0 } })) {
+  test(`${when} a claim tries every seat at once for an allowance`, async (t) => {
+    const { client, claim, calls } = simulate(t, () => refusal(402));
+    client.verifier.roster.rules = rules;
+    assert.ok((await claim()) instanceof NoAllowanceError);
+    assert.equal(new Set(calls.slice(1).map(({ body }) => body.seat)).size, 13);
+    assert.ok(calls.length === 14 && Date.now() < 1000);
+  });
+}
+
+test('a claim stays at home until the operators’ time is the opening’s, whatever this machine’s is', async (t) => {
+  const AHEAD_MS = 86_400_000;
+  const greet = () => Response.json({ checkpoint: base64.encode(utf8(JSON.stringify({ shard: 0, time: Date.now() + AHEAD_MS }))) });
+  const { client, claim, calls, finish } = simulate(t, () => proof(mine), { greet });
+  client.verifier.roster.rules = { ...DRAWS, opensAt: AHEAD_MS / 1000 + 30 };
+  const early = await claim();
+  assert.ok(early instanceof NotOpenError && early.opensAt.getTime() === AHEAD_MS + 30_000);
+  await finish(client.awaitOpening('coveted').then(() => true));
+  assert.ok(calls.length === 0 && Date.now() >= 30_000 && Date.now() < 32_000);
+  assert.equal((await claim()).record.digest, mine.digest);
 });

@@ -47,6 +47,8 @@ export class Client {
   /** Reports for each name whether it has no owner, as privately as lookupPrivately. */
   available(names: Names): Promise<boolean[]>;
   claim(name: string, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
+  /** Returns a moment after the registry has opened for claims. It shows the name to nobody. */
+  awaitOpening(name: string, options?: { signal?: AbortSignal }): Promise<void>;
   reclaim(name: string, released: number, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
   set(from: NameRecord, data: Uint8Array, keys: Key[], options?: WriteOptions): Promise<Saved>;
   transfer(from: NameRecord, owner: Owner, keys: Key[], options?: WriteOptions): Promise<Saved>;
@@ -59,12 +61,19 @@ export class Client {
 export class LostError extends Error {
   constructor(record: NameRecord);
   record: NameRecord;
+  /** Is set if a lot has decided. The lowest rank wins, so a claim that is not `outranked` was not in that draw. */
+  draw: { lot: string; winnerRank: string; loserRank: string; outranked: boolean } | null;
 }
 export class ReleasedError extends LostError {}
 /** Nothing was written. */
 export class RefusedError extends Error {}
 /** The record may yet be saved. Make the same call again. */
 export class UnknownError extends Error {}
+export class NotOpenError extends RefusedError {
+  constructor(time: number);
+  opensAt: Date;
+}
+export class NoAllowanceError extends UnknownError {}
 export class ClaimedBeforeError extends UnknownError {}
 
 /** Returns a public key in the form ark1…, which parsePublicKey reads. */

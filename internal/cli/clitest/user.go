@@ -25,6 +25,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // Elsewhere returns the same owner on another machine, whose home has nothing but the key.
@@ -64,9 +65,19 @@ func NewUser(t *testing.T) *User {
 }
 
 // NewLoneUser is for a test that sets the environment, and so cannot run beside others.
-func NewLoneUser(t *testing.T) *User {
+func NewLoneUser(t *testing.T) *User { return newUser(t, nil) }
+
+// NewUserAtOpening is NewUser for a registry that has the rules of an opening.
+func NewUserAtOpening(t *testing.T, opening roster.Opening) *User {
+	t.Parallel()
+	rules := roster.DefaultRules()
+	rules.Opening = opening
+	return newUser(t, &rules)
+}
+
+func newUser(t *testing.T, rules *roster.Rules) *User {
 	u := &User{T: t, Dir: t.TempDir()}
-	u.Cluster = inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+	u.Cluster = inproc.Start(t, inproc.Options{Rules: rules, Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
 		return func(conn transport.Conn) transport.Conn { return usersConn{conn, u, u.Dropping.Load()} }
 	}})
 	Must(0, files.WriteJSON(files.Create, u.File("genesis.json"), u.Cluster.Genesis))

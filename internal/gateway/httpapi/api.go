@@ -80,7 +80,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	}))
 	endpoints.Handle("/rdap/", rdap.New(a.reader))
 
-	mux, public := http.NewServeMux(), publicAPI(endpoints)
+	mux, public := http.NewServeMux(), a.publicAPI(endpoints)
 	mux.Handle("/v1/", public)
 	mux.Handle("/rdap/", public)
 	mux.Handle("/", web.Handler())
@@ -94,7 +94,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 }
 
 // publicAPI lets any origin call next, which is safe where there are no cookies, and bounds how long a request may wait.
-func publicAPI(next http.Handler) http.Handler {
+func (a *api) publicAPI(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w)
 		w.Header().Set("Cache-Control", "no-store")
@@ -105,7 +105,7 @@ func publicAPI(next http.Handler) http.Handler {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), patienceFor(r))
+		ctx, cancel := context.WithTimeout(r.Context(), patienceFor(r)+a.allowForDraw(w, r))
 		defer cancel()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})

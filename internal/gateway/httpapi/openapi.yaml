@@ -183,6 +183,8 @@ paths:
         for another `seat`: a second after 250 ms, others at pauses that double, and five at most before you pause and go on.
         A refusal is one seat's word, and any seat that has had the envelope can still have it certified.
 
+        During draws, reach five seats at pauses of 250 ms, and allow 1.5 s more for each of the rules' `draw_checkpoints`.
+
         A later version does not mean that you have lost. Follow its history back, and compare digests, before you say so or
         claim a released name. "What a client does" in docs/protocol.md says how to know your record from an older one.
 
@@ -422,7 +424,8 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/UpdateOutcome" } } }
     Problem:
       description: |
-        400 malformed, 404 no such path, 405 wrong method, 412 sealed for an older roster (follow `roster_changes`, and seal
+        400 malformed, 402 that seat has no allowance left for a claim (try another), 403 the registry has not opened for claims,
+        404 no such path, 405 wrong method, 412 sealed for an older roster (follow `roster_changes`, and seal
         again), 413 too large, 422 refused by the operators, 429 too many requests, 503 could not be proven now or too busy,
         504 a write whose outcome is unknown (submit it again). With 429 and 503, `Retry-After` says when to return.
       content:
