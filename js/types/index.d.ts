@@ -32,9 +32,12 @@ export interface Operator {
 }
 
 export interface Roster {
+  label: string;
   version: number;
   shards: number;
   operators: Operator[];
+  /** A rule of an opening is 0 if it is absent. Times are in seconds since 1970. */
+  rules: Record<'claimBytes' | 'updateBytes' | 'rejoinCheckpoints' | 'opensAt' | 'drawUntil' | 'drawCheckpoints' | 'claimsPerDay' | 'claimsBurst', number> & { unicode: string };
   record: NameRecord;
 }
 

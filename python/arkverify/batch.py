@@ -10,7 +10,7 @@ from .verdicts import require
 from .wire import put_list
 
 ASK_NAMES = 512
-ASKS_AT_ONCE = 6  # The next answers cross the network while one is verified.
+REQUESTS_AT_ONCE = 8  # The next replies cross the network while one is verified.
 
 
 def new_ask(hashes: list[bytes]) -> Struct:
@@ -23,7 +23,7 @@ def fetch_records(registry: Registry, connection: Connection, hashes: list[bytes
     unsent = [hashes[at:at + ASK_NAMES] for at in range(0, len(hashes), ASK_NAMES)]
     pending: dict[int, tuple[Struct, dict[bytes, Struct | None]]] = {}
     while unsent or pending:
-        while unsent and len(pending) < ASKS_AT_ONCE:
+        while unsent and len(pending) < REQUESTS_AT_ONCE:
             ask = new_ask(unsent.pop())
             pending[connection.send(ASK, put_ask(ask))] = ask, {}
         number, reply = connection.reply(pending, ANSWER)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import groupby
 from types import SimpleNamespace as Struct
 
-from .batch import new_ask
+from .batch import REQUESTS_AT_ONCE, new_ask
 from .hashes import ZERO, parent, sha256
 from .live import ANSWER, ASK, Connection, put_ask, read_answer
 from .registry import Registry
@@ -61,31 +61,46 @@ def fetch_horizon(registry: Registry, connection: Connection, shard: int) -> Str
     return answer.checkpoint
 
 
-def fetch_branches(registry: Registry, connection: Connection, horizon: Struct, unread: list[str]) -> set[str]:
-    """Returns all the hashes in some branches. It is not told which are sought, so a server learns nothing by holding parts back."""
-    names: set[str] = set()
-    while unread:
-        asked = unread[:MAX_BRANCHES]
-        reply = connection.request(GET_LEAVES, put_int(horizon.number) + put_list([put_branch(branch) for branch in asked]), LEAVES)
+class Crowd:
+    """All the hashes in some branches. It is not told which are sought, so a server learns nothing by holding parts back."""
+
+    def __init__(self, horizon: Struct, branches: list[str]) -> None:
+        self.horizon, self.branches, self.unread = horizon, branches, branches
+        self.names: set[str] = set()
+
+    def request(self) -> bytes:
+        """Returns the fields of the next GetLeaves."""
+        return put_int(self.horizon.number) + put_list([put_branch(branch) for branch in self.unread[:MAX_BRANCHES]])
+
+    def take(self, registry: Registry, reply: Reader) -> None:
         checkpoint = reply.certified_checkpoint()
-        registry.check_checkpoint(checkpoint, horizon.shard)
-        require(checkpoint.number >= horizon.number, "the checkpoint may lack a saved claim", "not-fresh")
-        count = reply.int(len(asked))
+        registry.check_checkpoint(checkpoint, self.horizon.shard)
+        require(checkpoint.number >= self.horizon.number, "the checkpoint may lack a saved claim", "not-fresh")
+        count = reply.int(min(len(self.unread), MAX_BRANCHES))
         require(count, "a reply has no subtree")
-        unread = unread[count:]
-        for branch in asked[:count]:
+        answered, self.unread = self.unread[:count], self.unread[count:]
+        for branch in answered:
             node, below = check_subtree(reply, checkpoint.root, branch)
-            names.update(below)
-            unread += [node[:depth] + "1" for depth in range(len(branch), len(node))]
-    return names
+            self.names.update(below)
+            self.unread += [node[:depth] + "1" for depth in range(len(branch), len(node))]
 
 
 def fetch_claimed(registry: Registry, connection: Connection, hashes: list[bytes]) -> Iterator[dict[bytes, bool]]:
     """Yields whether each of some ascending hashes of one shard has ever been claimed, for a few branches at a time."""
     horizon = fetch_horizon(registry, connection, registry.shard_of(hashes[0]))
     depth = max(0, horizon.names.bit_length() - CROWD_BITS)
-    branches = [(branch, list(sought)) for branch, sought in groupby(hashes, lambda name: bits_of(name)[:depth])]
-    for at in range(0, len(branches), BRANCHES_AT_ONCE):
-        some = dict(branches[at:at + BRANCHES_AT_ONCE])
-        names = fetch_branches(registry, connection, horizon, list(some))
-        yield {name: bits_of(name) in names for sought in some.values() for name in sought}
+    sought = {branch: list(names) for branch, names in groupby(hashes, lambda name: bits_of(name)[:depth])}
+    branches = list(sought)
+    unsent = [Crowd(horizon, branches[at:at + BRANCHES_AT_ONCE]) for at in range(0, len(branches), BRANCHES_AT_ONCE)]
+    pending: dict[int, Crowd] = {}
+    while unsent or pending:
+        while unsent and len(pending) < REQUESTS_AT_ONCE:
+            crowd = unsent.pop()
+            pending[connection.send(GET_LEAVES, crowd.request())] = crowd
+        number, reply = connection.reply(pending, LEAVES)
+        crowd = pending.pop(number)
+        crowd.take(registry, reply)
+        if crowd.unread:
+            unsent.append(crowd)
+        else:
+            yield {name: bits_of(name) in crowd.names for branch in crowd.branches for name in sought[branch]}

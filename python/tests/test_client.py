@@ -6,7 +6,7 @@ import unittest
 from contextlib import nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 from arkverify import Client, Rejected, batch, canonical, client, private
 from arkverify.files import CERTIFICATE, CHANGE, write_block
@@ -81,14 +81,7 @@ class Offline(unittest.TestCase):
 
 def replying(data: bytes) -> SimpleNamespace:
     """Returns a connection with one reply."""
-    replies = [Reader(data)]
-
-    def request(*_: object) -> Reader:
-        if not replies:
-            raise ConnectionError("the server hung up")
-        return replies.pop()
-
-    return SimpleNamespace(send=lambda *_: 1, request=request, reply=lambda *_: (1, request()))
+    return SimpleNamespace(send=lambda *_: 1, reply=Mock(side_effect=[(1, Reader(data)), ConnectionError("the server hung up")]))
 
 
 class Checks(unittest.TestCase):
@@ -121,6 +114,13 @@ class Checks(unittest.TestCase):
 
     def test_leaves_from_before_the_horizon_are_refused(self) -> None:
         registry, empty_tree = SimpleNamespace(check_checkpoint=lambda *_: None), bytes(165) + b"\1\0\0"
-        self.assertEqual(private.fetch_branches(registry, replying(empty_tree), SimpleNamespace(shard=0, number=0), [""]), set())
-        with self.assertRaisesRegex(Rejected, "not-fresh"):
-            private.fetch_branches(registry, replying(empty_tree), SimpleNamespace(shard=0, number=1), [""])
+        at, after = (private.Crowd(SimpleNamespace(shard=0, number=number), [""]) for number in (0, 1))
+        at.take(registry, Reader(empty_tree))
+        self.assertEqual((at.names, at.unread), (set(), []))
+        self.assertRaisesRegex(Rejected, "not-fresh", after.take, registry, Reader(empty_tree))
+
+    def test_a_part_of_a_branch_leaves_all_the_rest_to_be_read(self) -> None:
+        crowd = private.Crowd(SimpleNamespace(shard=0, number=0), ["01", "11"])
+        with patch.object(private, "check_subtree", return_value=("0100", [])):
+            crowd.take(SimpleNamespace(check_checkpoint=lambda *_: None), Reader(bytes(165) + b"\1"))
+        self.assertEqual(sorted(crowd.unread), ["0101", "011", "11"])
