@@ -109,19 +109,23 @@ the results of "ark bulk lookup" can be edited, and given to this command.`),
 		a.writeCommand(owner.Transfer, layout{read: []column{toColumn, requestColumn, fromColumn}}, "Hand the names in a file to new owners",
 			`Hand names to the owner that --to names, or each to the key in its column "to", or to whoever has signed
 the file in its column "request". The column "from" has the version that a name must be at. This asks once.`),
-		a.lookupCommand())
+		a.lookupCommand(), a.enrolCommand())
 }
 
 func (a *App) writeCommand(verb owner.Verb, l layout, short, long string) *cobra.Command {
 	cmd := &cobra.Command{Use: string(verb) + " FILE", Short: short, Long: long + fileHelp + writeHelp, Args: cobra.ExactArgs(1)}
 	batch := own.NewBatch(a.Home, verb, cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return a.write(cmd, batch, args[0], l) }
-	cmd.Flags().StringArrayVar(&l.ignored, "ignore", nil, "the `heading` of a column to pass over; repeat for several")
+	l.register(cmd)
 	a.registerJob(cmd)
 	if verb == owner.Claim {
 		a.RegisterSponsor(cmd)
 	}
 	return cmd
+}
+
+func (l *layout) register(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&l.ignored, "ignore", nil, "the `heading` of a column to pass over; repeat for several")
 }
 
 func (a *App) lookupCommand() *cobra.Command {

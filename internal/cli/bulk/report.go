@@ -145,17 +145,17 @@ func lowestCode(rows []*row) (lowest exit.Code) {
 // maxWarnings bounds the warnings that are shown before the writes begin. The results have them all.
 const maxWarnings = 20
 
-func (a *App) warnOf(rows []*row) {
+func (a *App) warnOf(rows []*row, most int) {
 	warned := 0
 	for _, r := range rows {
 		if text := r.warnings(); text != "" {
-			if warned++; warned <= maxWarnings {
+			if warned++; warned <= most {
 				a.say("row %d (%s): %s", r.number, r.name, shell.OneLine(text))
 			}
 		}
 	}
-	if warned > maxWarnings {
-		a.say("%d more rows have warnings, which are in the results.", warned-maxWarnings)
+	if warned > most {
+		a.say("%d more rows have warnings, which are in the results.", warned-most)
 	}
 }
 

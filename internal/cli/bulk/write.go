@@ -26,14 +26,7 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 	if err := batch.Open(s.has(toColumn) || s.has(requestColumn)); err != nil {
 		return err
 	}
-	a.prepare(s, func(r *row, h *home.Home) (err error) {
-		r.change, err = batch.Prepare(h, own.Cells{
-			Name: s.cell(r, nameColumn), Data: s.cell(r, dataColumn), To: s.cell(r, toColumn), Request: s.cell(r, requestColumn),
-			From: s.cell(r, fromColumn), HasFrom: s.has(fromColumn),
-		})
-		r.name = r.change.Name()
-		return err
-	})
+	a.prepareChanges(s, batch)
 	if err := a.refuseFaults(s, nothingWritten); err != nil {
 		return err
 	}
@@ -50,13 +43,24 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 			return err
 		}
 		if len(open) > 0 {
-			a.warnOf(open)
+			a.warnOf(open, maxWarnings)
 			if err := a.carryOut(ctx, c, batch, open); err != nil {
 				return err
 			}
 		}
 		a.report(s, false)
 		return a.verdict(s.distinct())
+	})
+}
+
+func (a *App) prepareChanges(s *sheet, batch *own.Batch) {
+	a.prepare(s, func(r *row, h *home.Home) (err error) {
+		r.change, err = batch.Prepare(h, own.Cells{
+			Name: s.cell(r, nameColumn), Data: s.cell(r, dataColumn), To: s.cell(r, toColumn), Request: s.cell(r, requestColumn),
+			From: s.cell(r, fromColumn), HasFrom: s.has(fromColumn),
+		})
+		r.name = r.change.Name()
+		return err
 	})
 }
 

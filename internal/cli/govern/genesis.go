@@ -22,7 +22,7 @@ func (a *App) GenesisCommand() *cobra.Command {
 
   1. Each makes its keys with "ark keygen", and publishes the file from "ark operator seat".
   2. Each runs "create" on those files. All get the same genesis file.
-  3. If there are names to bring along, their owners run "enrol", and each party runs "import".
+  3. A trustee runs "reserve", the owners of names to bring along run "enrol", and each party runs "import".
   4. The parties compare the id from "show", by a channel that they trust. It covers the whole file.
 
 docs/operating.md has the whole procedure.`,

@@ -10,19 +10,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -35,9 +32,9 @@ func (a *App) genesisImportCommand() *cobra.Command {
 		Use:   "import FILE...",
 		Short: "Start the registry with names that their owners have signed for",
 		Long: `Verify owners' claims, store them as each shard's checkpoint 0, and write the final genesis file,
-which commits to them and so has a new id. Each FILE holds lines from "ark genesis enrol", or one
-signed draft. A line that begins with # is a comment. The same files in the same
-order give the same id.
+which commits to them and so has a new id. Each FILE holds lines from "ark genesis enrol", "ark genesis
+reserve" or "ark bulk enrol", or one signed draft. A line that begins with # is a comment. The same files in
+the same order give the same id. Contested names and faulty lines are all listed, and nothing is then imported.
 
 Give the --ledger directory to "ark operator init --import".`,
 		Example: "  ark genesis import claims.txt --genesis genesis.json --ledger imported --out final.json",
@@ -59,12 +56,12 @@ Give the --ledger directory to "ark operator init --import".`,
 			if len(genesis.Imported) > 0 {
 				return exit.Errorf(exit.Usage, "this genesis file has an import already, whose names would be left out. Import all the files at once, with the genesis file from before that.")
 			}
-			im := importer{genesis: genesis}
+			im := importer{genesis: genesis, faults: faults{paths: args}, claimed: map[record.NameHash]origin{}}
 			genesis.Imported, err = im.run(cmd.Context(), dir, args)
 			if err != nil {
 				return err
 			}
-			a.Notef("imported %d names into %s", im.names, dir)
+			a.Notef("imported %d names into %s", len(im.claimed), dir)
 			return a.writeGenesis(out, genesis)
 		},
 	}
@@ -96,7 +93,9 @@ type importer struct {
 	genesis *roster.Genesis
 	shards  []*ledger.Import
 	waiting []*record.Record
-	names   int
+	origins []origin // of those that are waiting
+	claimed map[record.NameHash]origin
+	faults
 	servers sync.Map // for each name server in another .ark name, a name that is delegated to it
 }
 
@@ -117,15 +116,16 @@ func (im *importer) run(ctx context.Context, dir string, paths []string) (digest
 		defer func() { err = errors.Join(err, building.Abandon()) }()
 		im.shards = append(im.shards, building)
 	}
-	for _, path := range paths {
-		if err := im.read(ctx, path); err != nil {
+	for file, path := range paths {
+		if err := im.read(ctx, origin{file: int32(file)}, path); err != nil {
 			return nil, err
 		}
 		if err := im.flush(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if err := im.checkServers(); err != nil {
+	im.checkServers()
+	if err := im.err(); err != nil {
 		return nil, err
 	}
 	for _, shard := range im.shards {
@@ -138,24 +138,18 @@ func (im *importer) run(ctx context.Context, dir string, paths []string) (digest
 	return digests, nil
 }
 
-// checkServers fails if a claim delegates to a server in a .ark name that is not imported, and so would be anybody's to claim. An owner who
+// checkServers notes a fault if a claim delegates to a server in a .ark name that is not imported, and so would be anybody's to claim. An owner who
 // enrols offline cannot know who else does, so this is the first moment at which that can be told.
-func (im *importer) checkServers() error {
-	var faults []string
+func (im *importer) checkServers() {
 	for host, name := range im.servers.Range {
-		hash := record.HashName(zone.Registered(host.(string)))
-		if !im.shards[hash.Shard(len(im.shards))].Has(hash) {
-			faults = append(faults, fmt.Sprintf("%s: %v", name, &zone.UnownedError{Host: host.(string)}))
+		if _, claimed := im.claimed[record.HashName(zone.Registered(host.(string)))]; !claimed {
+			im.note(im.claimed[record.HashName(name.(string))], "%s: %v. Import the server's name too, or have the claims that name that server enrolled again without it.",
+				name, &zone.UnownedError{Host: host.(string)})
 		}
 	}
-	if len(faults) == 0 {
-		return nil
-	}
-	slices.Sort(faults)
-	return exit.Errorf(exit.Invalid, "%s\nImport the server's name too, or have the claims that name that server enrolled again without it.", strings.Join(faults, "\n"))
 }
 
-func (im *importer) read(ctx context.Context, path string) error {
+func (im *importer) read(ctx context.Context, at origin, path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -171,9 +165,9 @@ func (im *importer) read(ctx context.Context, path string) error {
 			continue
 		}
 		if entries++; entries == 1 && bytes.HasPrefix(line, []byte("{")) {
-			return im.readDraft(path)
+			return im.readDraft(at, path)
 		}
-		if err := im.addLine(line); err != nil {
+		if err := im.addLine(origin{at.file, int32(number)}, line); err != nil {
 			return fmt.Errorf("%s, by line %d: %w", path, number, err)
 		}
 	}
@@ -195,7 +189,7 @@ func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, atEOF)
 }
 
-func (im *importer) readDraft(path string) error {
+func (im *importer) readDraft(at origin, path string) error {
 	d, err := own.ReadDrafts(im.genesis.EnrolmentID(), path)
 	if err != nil {
 		return err
@@ -204,63 +198,69 @@ func (im *importer) readDraft(path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return im.add(signed)
+	return im.add(at, signed)
 }
 
-func (im *importer) addLine(line []byte) error {
+func (im *importer) addLine(at origin, line []byte) error {
 	if bytes.IndexByte(line, 0) >= 0 {
 		return exit.Errorf(exit.Invalid, "this has zero bytes, so it is not text, or is UTF-16 with no byte-order mark: save it as UTF-8")
 	}
 	raw, decodeErr := base64.StdEncoding.AppendDecode(nil, line)
 	signed, err := record.Parse(raw)
 	if err := cmp.Or(decodeErr, err); err != nil {
-		return exit.Errorf(exit.Invalid, "not a line from \"ark genesis enrol\": %w", err)
+		im.note(at, "not a line from \"ark genesis enrol\": %v", err)
+		return nil
 	}
-	return im.add(signed)
+	return im.add(at, signed)
 }
 
-func (im *importer) add(r *record.Record) error {
+func (im *importer) add(at origin, r *record.Record) error {
 	if r.Name == record.RosterName || r.Version != 1 {
-		return exit.Errorf(exit.Invalid, "%s version %d is not a claim", r.Name, r.Version)
+		im.note(at, "%s version %d is not a claim", r.Name, r.Version)
+		return nil
 	}
-	im.waiting = append(im.waiting, r)
+	im.waiting, im.origins = append(im.waiting, r), append(im.origins, at)
 	if len(im.waiting) < importHeld {
 		return nil
 	}
 	return im.flush()
 }
 
-func (im *importer) flush() error {
-	var verifiers errgroup.Group
-	verifiers.SetLimit(runtime.GOMAXPROCS(0))
-	for chunk := range slices.Chunk(im.waiting, importChunk) {
-		verifiers.Go(func() error {
-			for i, err := range record.VerifyAll(im.genesis.EnrolmentID(), chunk, make([]*record.Record, len(chunk))) {
-				if err != nil {
-					return exit.Errorf(exit.Invalid, "%s: %w", chunk[i].Name, err)
-				}
-				for _, host := range zone.ServersInOtherNames(chunk[i].Name, chunk[i].Data) {
-					im.servers.LoadOrStore(host, chunk[i].Name)
-				}
+// verify returns an error or nil for each claim that is waiting.
+func (im *importer) verify() []error {
+	errs, id := make([]error, len(im.waiting)), im.genesis.EnrolmentID()
+	parallel.For((len(errs)+importChunk-1)/importChunk, true, func(i int) {
+		chunk := im.waiting[i*importChunk : min((i+1)*importChunk, len(errs))]
+		copy(errs[i*importChunk:], record.VerifyAll(id, chunk, make([]*record.Record, len(chunk))))
+		for _, r := range chunk {
+			for _, host := range zone.ServersInOtherNames(r.Name, r.Data) {
+				im.servers.LoadOrStore(host, r.Name)
 			}
-			return nil
-		})
-	}
-	if err := verifiers.Wait(); err != nil {
-		return err
-	}
+		}
+	})
+	return errs
+}
+
+func (im *importer) flush() error {
 	byShard := make([][]*record.Record, len(im.shards))
-	for _, r := range im.waiting {
-		shard := r.Slot().Name.Shard(len(im.shards))
-		byShard[shard] = append(byShard[shard], r)
+	for i, err := range im.verify() {
+		r, at := im.waiting[i], im.origins[i]
+		name := r.Slot().Name
+		switch first, contested := im.claimed[name]; {
+		case err != nil:
+			im.note(at, "%s: %v", r.Name, err)
+		case contested:
+			im.note(at, "%s is claimed twice: here, and in %s", r.Name, im.describe(first))
+		default:
+			shard := name.Shard(len(im.shards))
+			im.claimed[name], byShard[shard] = at, append(byShard[shard], r)
+		}
 	}
+	im.waiting, im.origins = nil, nil
 	for shard, records := range byShard {
-		if err := im.shards[shard].Add(records...); errors.Is(err, record.ErrWrongParent) {
-			return exit.Errorf(exit.Invalid, "a name is claimed twice; decide whose it is, and remove the other claim: %w", err)
-		} else if err != nil {
+		if err := im.shards[shard].Add(records...); err != nil {
 			return err
 		}
 	}
-	im.names, im.waiting = im.names+len(im.waiting), nil
 	return nil
 }

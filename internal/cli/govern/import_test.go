@@ -85,3 +85,29 @@ func TestAnEnrolmentListIsReadAsEditorsSaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportReportsEveryConflictAtOnce(t *testing.T) {
+	u := clitest.NewUser(t)
+	write := func(file, text string) string {
+		clitest.Must(0, os.WriteFile(u.File(file), []byte(text), 0o600))
+		return u.File(file)
+	}
+	reserved, sunrise := u.File("reserved"), u.File("sunrise")
+	u.Want(exit.OK, "keygen", u.File("trustee.key"))
+	u.Want(exit.OK, "genesis", "reserve", write("ours", "Domain;Data\r\nPolice;\r\nNIC.ark;@ TXT ours\r\n"), "--key", u.File("trustee.key"), "--out", reserved)
+	if output := u.Want(exit.Usage, "bulk", "enrol", write("bad", "-a\nshop\nb c\n"), "--out", sunrise); !strings.Contains(output, "2 of 3 rows") {
+		t.Error(output)
+	}
+	u.Want(exit.OK, "bulk", "enrol", write("theirs", "police\nshop\nwpad\nshop\n"), "--out", sunrise)
+	command := []string{"genesis", "import", "--ledger", u.File("imported"), "--out", u.File("final.json"), reserved, sunrise}
+	output := u.Want(exit.Invalid, append(command, write("junk", "hello\n"))...)
+	for _, want := range []string{"3 faults", sunrise + ", line 1: police.ark is claimed twice: here, and in " + reserved + ", line 1\n", "line 3: wpad.ark", "junk, line 1: not a line"} {
+		if !strings.Contains(output, want) {
+			t.Errorf("it does not say %q:\n%s", want, output)
+		}
+	}
+	write("sunrise", strings.Fields(string(clitest.Must(os.ReadFile(sunrise))))[1])
+	if output := u.Want(exit.OK, command...); !strings.Contains(output, "imported 40 names") {
+		t.Error(output)
+	}
+}
