@@ -16,9 +16,13 @@ eventually grep ^Ready dev.out
 
 var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 
+// rehearsalLine is how a document that is about an opening has its registry started.
+var rehearsalLine = regexp.MustCompile("(?m)^    (ark dev --opens-at .*)$")
+
 func TestReadme(t *testing.T)         { runDocument(t, "../../README.md") }
 func TestOwnersGuide(t *testing.T)    { runDocument(t, "../../docs/owning.md") }
 func TestBulkGuide(t *testing.T)      { runDocument(t, "../../docs/bulk.md") }
+func TestLaunchGuide(t *testing.T)    { runDocument(t, "../../docs/launch.md") }
 func TestScriptersGuide(t *testing.T) { runDocument(t, "../../docs/libraries.md") }
 
 // runDocument runs a document's commands, and looks for each line shown in what they print. An ellipsis stands for anything.
@@ -32,13 +36,17 @@ func runDocument(t *testing.T, path string) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	script := "env PATH=$PATH:" + quote(dir) + "\n" + startDev
+	landmark := "ark transfer"
+	if rehearsal := rehearsalLine.FindSubmatch(readme); rehearsal != nil {
+		script, landmark = strings.Replace(script, "ark dev", string(rehearsal[1]), 1), "--wait"
+	}
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(readme), -1) {
 		for _, step := range strings.Split("\n"+strings.TrimSpace(block[1]), "\n$ ")[1:] {
 			lines := strings.Split(step, "\n")
 			script += scriptStep(lines[0], lines[1:])
 		}
 	}
-	if !strings.Contains(script, "ark transfer") {
+	if !strings.Contains(script, landmark) {
 		t.Fatal("the walk-through is missing")
 	}
 	if err := os.WriteFile(filepath.Join(dir, "readme.txtar"), []byte(script), 0o600); err != nil {
@@ -64,6 +72,8 @@ func scriptStep(command string, shown []string) string {
 	switch {
 	case command == "ark evidence": // it takes a moment to go round, which a person typing allows
 		script = fmt.Sprintf("eventually ark evidence | grep %s\n", quote(patterns[0]))
+	case strings.Contains(strings.Join(shown, ""), "by one server's word"): // so does a date
+		script = fmt.Sprintf("eventually %s | grep %s\n", command, quote("'UTC, by one server'"))
 	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") && !strings.HasPrefix(shown[0], "ark: warning: ") || strings.HasPrefix(shown[0], "Lost: ")):
 		script = "! " + script
 	}

@@ -7,6 +7,7 @@ import { unbase64 } from './registry.js';
 import { count, short } from './text.js';
 
 const AT_FIRST = 10; // versions
+const DATES_MS = 5000;
 const LIMIT_MS = 60_000; // a page may take long on a slow link
 
 /** @typedef {{name: string, version: number, prev: string, digest: string, data: Uint8Array, owner: {threshold: number, keys: string[]}}} Version */
@@ -40,6 +41,19 @@ export function versionsBefore(registry, later, most) {
 }
 
 /**
+ * Puts the dates of a version and of those before it into their elements. No proof covers them, and a history is of use without them.
+ * @type {(registry: Registry, from: Version, stamps: Map<number, HTMLElement>) => Promise<void>}
+ */
+async function showDates(registry, from, stamps) {
+  /** @type {Record<string, string> | undefined} */
+  const dates = await registry.read(`names/${from.name}/dates/${from.version}`, (/** @type {any} */ reply) => reply.certified_at, { body: undefined, limitMS: DATES_MS }).catch(() => undefined);
+  for (const [version, stamp] of stamps) {
+    const at = new Date(String(dates?.[version]));
+    if (at.getTime()) stamp.textContent = `Certified on ${at.toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'long' })}, by the mirror’s word.`;
+  }
+}
+
+/**
  * Fills an element with the newest few versions of a name, and a button that fetches more.
  * @param {HTMLElement} into
  * @param {Registry} registry
@@ -47,6 +61,8 @@ export function versionsBefore(registry, later, most) {
  */
 export async function showHistory(into, registry, newest) {
   const chain = [newest];
+  /** @type {Map<number, HTMLElement>} */
+  const stamps = new Map();
   const oldest = () => chain[chain.length - 1];
 
   /** @param {number} most */
@@ -59,9 +75,12 @@ export async function showHistory(into, registry, newest) {
       const forgery = [error, ...(error.failures ?? []).map((/** @type {any} */ failure) => failure.error)].find(({ verdict }) => verdict);
       note = forgery ? h('p.bad', `The mirror’s history is forged: ${forgery.message}.`) : h('p.note.warn', `No mirror supplied the earlier versions: ${error.message}.`);
     }
+    const added = chain.slice(stamps.size);
+    for (const { version } of added) stamps.set(version, h('p.dated'));
+    if (added.length > 0) showDates(registry, added[0], stamps);
     const versions = chain.map((record, i) => {
       const summary = h('summary', h('b', `v${record.version}`), change(record, chain[i + 1]), h('code', short(record.digest)));
-      return h('li', h('details', summary, showOwner(record), showData(record)));
+      return h('li', h('details', summary, stamps.get(record.version), showOwner(record), showData(record)));
     });
     const more = button('button', `Show more of the ${count(oldest().version - 1, 'earlier version')}`, async () => {
       const first = chain.length;

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -196,7 +197,7 @@ func (a *App) HistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show every version of a name",
-		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked.",
+		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked. The dates are one server's word.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.NameToRead(args[0])
@@ -211,7 +212,7 @@ func (a *App) HistoryCommand() *cobra.Command {
 				if err != nil {
 					return exit.Errorf(exit.Unavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
 				}
-				return a.reportHistory(name, records)
+				return a.reportHistory(name, records, datesOf(ctx, c, records))
 			})
 		},
 	}
@@ -228,19 +229,40 @@ func (a *App) history(ctx context.Context, c *client.Client, name string, privat
 	return c.History(ctx, name)
 }
 
-func (a *App) reportHistory(name string, records []*record.Record) error {
+// datesOf returns, by version, those dates of a history that are to be had.
+func datesOf(ctx context.Context, c *client.Client, history []*record.Record) map[uint64]time.Time {
+	all := map[uint64]time.Time{}
+	for i := len(history) - 1; i >= 0; i -= client.DatedAtOnce {
+		dates, err := c.Dates(ctx, history[i].Slot())
+		if err != nil {
+			break
+		}
+		maps.Copy(all, dates.Of)
+	}
+	return all
+}
+
+type versionView struct {
+	*shell.RecordView
+	CertifiedAt time.Time `json:"certified_at,omitzero"`
+}
+
+func (a *App) reportHistory(name string, records []*record.Record, dates map[uint64]time.Time) error {
 	if len(records) == 0 {
 		return exit.Errorf(exit.NoOwner, "%s has never been claimed", name)
 	}
-	var versions []*shell.RecordView
+	var versions []versionView
 	for _, r := range records {
-		versions = append(versions, shell.ViewRecord(r))
+		versions = append(versions, versionView{shell.ViewRecord(r), dates[r.Version]})
 	}
 	a.Report(map[string]any{"name": name, "versions": versions}, func() {
 		var previous record.Owner
 		for i, r := range records {
 			a.Printf("%s version %d: %s", name, r.Version, describeChange(previous, r))
-			a.PrintRecord(versions[i])
+			a.PrintRecord(versions[i].RecordView)
+			if at, dated := dates[r.Version]; dated {
+				a.Field("certified", shell.DescribeMoment(at)+", by one server's word")
+			}
 			previous = r.Owner
 		}
 	})

@@ -188,7 +188,7 @@ func (c *command) showContact() (*reply, error) {
 			data.add(found.Postal[kind].node().with("type", kind))
 		}
 		data.add(found.Voice.node("voice"), found.Fax.node("fax"), leaf("email", found.Email))
-		data.add(found.historyNodes(c.account.ID)...).add(found.Disclose)
+		data.add(found.historyNodes(c.account.ID, undated)...).add(found.Disclose)
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
@@ -70,7 +71,7 @@ func (c *command) showDomain() (*reply, error) {
 	if w, err := fetch[write](c.store, writes.of(name)); err != nil {
 		return nil, err
 	} else if w != nil && w.Change.Verb == owner.Claim {
-		return c.domainInfo(w.After, c.account.ID, hosts, statusNode("pendingCreate", "")), nil
+		return c.domainInfo(w.After, undated, c.account.ID, hosts, statusNode("pendingCreate", "")), nil
 	}
 	v, err := c.look(c.ctx, name)
 	if err != nil {
@@ -83,13 +84,17 @@ func (c *command) showDomain() (*reply, error) {
 			return nil, err
 		}
 	}
+	certified := undated
+	if d := v.domain; d == nil || d.Created.IsZero() || d.Version > 1 {
+		certified, _ = c.cfg.Client.Dates(c.ctx, v.record().Slot()) // The reply is of use without them.
+	}
 	if v.domain == nil {
 		records, err := c.includes.Records(c.ctx, v.record())
 		public := (&domain{Name: name}).clone()
 		public.learn(records)
-		return c.domainInfo(public, idOf(v.record().Owner), hosts), err
+		return c.domainInfo(public, certified, idOf(v.record().Owner), hosts), err
 	}
-	return c.domainInfo(v.domain, c.account.ID, hosts, v.serverStatuses()...), nil
+	return c.domainInfo(v.domain, certified, c.account.ID, hosts, v.serverStatuses()...), nil
 }
 
 // serverStatuses says what the registrar cannot do to a name of its customer's own.
@@ -106,7 +111,7 @@ func (v *view) serverStatuses() (statuses []*node) {
 }
 
 // domainInfo has no <exDate>, since names do not expire.
-func (c *command) domainInfo(d *domain, registrar, hosts string, statuses ...*node) *reply {
+func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts string, statuses ...*node) *reply {
 	if len(d.Servers) == 0 {
 		statuses = append(statuses, statusNode("inactive", ""))
 	}
@@ -124,7 +129,7 @@ func (c *command) domainInfo(d *domain, registrar, hosts string, statuses ...*no
 	if (hosts == "all" || hosts == "sub") && c.uses(hostSpace) {
 		data.add(each(slices.Sorted(maps.Keys(d.Hosts)), func(name string) *node { return leaf("host", name) })...)
 	}
-	data.add(d.historyNodes(registrar)...).add(date("trDate", d.Transferred))
+	data.add(d.historyNodes(registrar, certified)...).add(date("trDate", d.Transferred))
 	if d.Code != nil { // An empty password says that a code is set (RFC 9154, section 5.3).
 		data.add(element("authInfo", element("pw")))
 	}

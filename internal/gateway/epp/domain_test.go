@@ -138,7 +138,7 @@ func TestStrangersNameCanOnlyBeRead(t *testing.T) {
 	r.want(1000, epptest.NewContact("ada"))
 	r.want(2302, domain("create", "shop.ark", "<registrant>ada</registrant>"))
 	r.want(1000, contact("delete", "ada", ""))
-	r.want(1000, domain("info", "shop.ark", ""), "clID="+stranger.Public().Checksummed()[:16], "hostObj=a.example.net", "crDate=")
+	r.want(1000, domain("info", "shop.ark", ""), "clID="+stranger.Public().Checksummed()[:16], "hostObj=a.example.net", "crID=")
 	for _, verb := range []string{"update", "delete", "renew"} {
 		r.want(2201, domain(verb, "shop.ark", ""))
 	}

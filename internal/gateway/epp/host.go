@@ -126,7 +126,7 @@ func (c *command) showHost() (*reply, error) {
 		if h == nil {
 			return noSuchHost(name)
 		}
-		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "")...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID)...)
+		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "")...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ark-registry/ark/client"
 )
 
 const (
@@ -60,13 +62,20 @@ func (o *object) statusNodes(isLinked bool, servers ...*node) []*node {
 
 func statusNode(status, reason string) *node { return leaf("status", reason).with("s", status) }
 
-// historyNodes says who has the object, and who has created and updated it when.
-func (o *object) historyNodes(registrar string) []*node {
+// undated is for an object that is not in the ledger.
+var undated client.Dates
+
+// historyNodes says who has the object, and who has created and updated it when. The ledger's dates stand in for what was done elsewhere.
+func (o *object) historyNodes(registrar string, certified client.Dates) []*node {
 	nodes := []*node{leaf("clID", registrar)}
 	if !o.Created.IsZero() {
 		nodes = append(nodes, leaf("crID", registrar), date("crDate", o.Created))
+	} else {
+		nodes = append(nodes, date("crDate", certified.Claimed))
 	}
-	if !o.Updated.IsZero() {
+	if certified.Changed.After(o.Updated.Add(time.Minute)) { // A command is certified a little after its own date.
+		nodes = append(nodes, date("upDate", certified.Changed))
+	} else if !o.Updated.IsZero() {
 		nodes = append(nodes, leaf("upID", registrar), date("upDate", o.Updated))
 	}
 	return nodes

@@ -123,7 +123,7 @@ func TestGatewayWithAnEmptyDiskKeepsItsNames(t *testing.T) {
 	r.want(2302, domain("create", "shop.ark", ""))
 	r.want(1000, host("info", "ns.shop.ark", ""), "addr=192.0.2.1")
 	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))))
-	r.want(1000, domain("info", "shop.ark", withCode), "clID=acme", "hostObj=ns.shop.ark b.example.net", "keyTag=7", "crDate=")
+	r.want(1000, domain("info", "shop.ark", withCode), "clID=acme", "hostObj=ns.shop.ark b.example.net", "keyTag=7", "crID=")
 }
 
 func TestGatewayFromABackupUndoesNothing(t *testing.T) {

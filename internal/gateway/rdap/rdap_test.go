@@ -2,12 +2,14 @@ package rdap
 
 import (
 	"bytes"
+	"context"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	openrdap "github.com/openrdap/rdap"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
@@ -31,7 +33,7 @@ func TestOpenRDAP(t *testing.T) {
 	if _, err := c.Release(t.Context(), released.Record, key); err != nil {
 		t.Fatal(err)
 	}
-	server := httptest.NewServer(New(zone.NewReader(c)))
+	server := httptest.NewServer(New(zone.NewReader(c), noDates))
 	defer server.Close()
 
 	for args, wanted := range map[string][]string{
@@ -61,8 +63,12 @@ func TestOnlyAMalformedNameIsABadRequest(t *testing.T) {
 		"": 400, "a..ark": 400, "-a.ark": 400, "@roster": 400, "a%20b.com": 400, strings.Repeat("x", 64) + ".com": 400,
 	} {
 		reply := httptest.NewRecorder()
-		if New(nil).ServeHTTP(reply, httptest.NewRequest("GET", "/rdap/domain/"+name, nil)); reply.Code != want {
+		if New(nil, nil).ServeHTTP(reply, httptest.NewRequest("GET", "/rdap/domain/"+name, nil)); reply.Code != want {
 			t.Errorf("%q gets %d, want %d", name, reply.Code, want)
 		}
 	}
+}
+
+func noDates(context.Context, record.Slot) (client.Dates, error) {
+	return client.Dates{}, client.ErrUnavailable
 }

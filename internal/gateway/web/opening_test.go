@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
@@ -54,4 +55,11 @@ func TestThePageWaitsForTheOpeningAndShowsALoserTheLot(t *testing.T) {
 	b.fill("wanted", name)
 	b.click("#claim")
 	b.outcome(fmt.Sprintf("Not yours.*lot %09x the winner has the rank %.16s", uint64(lot), lot.Rank(won.Certified.Record)))
+
+	b.navigate(server.URL)
+	await(t, "the history has the winner's date", func() bool {
+		b.lookUp(name, "#history", "Every hash link")
+		time.Sleep(300 * time.Millisecond)
+		return b.eval(`/Certified on .*, by the mirror/.test(document.querySelector('#history').textContent)`) == "true"
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -56,4 +57,25 @@ func (s *Service) history(m *wire.GetHistory) (_ wire.Message, lookups int) {
 		bytes += len(r.Bytes())
 	}
 	return &wire.History{ID: m.ID, Records: records}, reads + bytes/lookupBytes
+}
+
+// dates returns the dates of some versions, and how many lookups they are worth.
+func (s *Service) dates(m *wire.GetDates) (_ wire.Message, lookups int) {
+	reply, from := &wire.Dates{ID: m.ID}, m.Slot
+	_, newest, err := s.Ledger.Records([]record.NameHash{from.Name})
+	if err != nil {
+		return refusal(m.ID, wire.NotReady), 1
+	} else if newest[0] == nil {
+		return reply, 1
+	}
+	from.Version = min(from.Version, newest[0].Version)
+	reads := s.Ledger.HistoryReads(from, wire.MaxHistory)
+	records, times, err := s.Ledger.DatedHistory(from, wire.MaxHistory)
+	if err != nil {
+		return refusal(m.ID, wire.NotReady), reads
+	}
+	for i, r := range records {
+		reply.Dates = append(reply.Dates, wire.Date{Version: r.Version, Time: times[i], Released: r.Released()})
+	}
+	return reply, reads + len(records)
 }

@@ -179,6 +179,8 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		s.inTurn(func() { conn.Send(s.peek(m, source)) })
 	case *wire.GetHistory:
 		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.history(m) })
+	case *wire.GetDates:
+		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.dates(m) })
 	case *wire.GetLeaves:
 		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.leaves(m) })
 	case *wire.GetRosters:

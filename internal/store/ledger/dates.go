@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/ark-registry/ark/record"
+import (
+	"encoding/binary"
+
+	"github.com/ark-registry/ark/record"
+)
 
 // Time returns the agreed time of the checkpoint that listed a version, in milliseconds since 1970. It returns 0 if that checkpoint had no
 // time, or if the ledger does not have the version. It costs what History does for that one version, and the reading of a page.
@@ -12,13 +16,35 @@ func (l *Ledger) Time(slot record.Slot) (uint64, error) {
 	return l.PageTime(page)
 }
 
+// DatedHistory is History, and also returns what Time would for each version. It reads only the stamp of each page, so no hash vouches for the times.
+func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, _ error) {
+	history, places, err := l.history(from, limit)
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	for _, at := range places {
+		offset, _ := span(at)
+		page := l.log.pageAt(offset)
+		if k := l.Checkpoint(); k == nil || page >= k.Pages {
+			return nil, nil, ErrIncomplete
+		}
+		start, _, _ := l.log.entry(page)
+		stamp := make([]byte, binary.MaxVarintLen64+1) // Every page is longer.
+		if err := l.log.readAt(stamp, position(start, page)); err != nil {
+			return nil, nil, err
+		}
+		time, _ := cutStamp(stamp)
+		times = append(times, time)
+	}
+	return history, times, err
+}
+
 // PageOf returns the number of the page that holds a version. That page, with its proof from Pages, shows the version's time to anyone.
 func (l *Ledger) PageOf(slot record.Slot) (page uint64, found bool, _ error) {
-	history, at, err := l.history(slot, 1)
+	history, places, err := l.history(slot, 1)
 	if len(history) == 0 {
 		return 0, false, err
 	}
-	offset, _ := span(at)
+	offset, _ := span(places[0])
 	return l.log.pageAt(offset), true, nil
 }
 

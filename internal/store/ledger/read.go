@@ -156,14 +156,14 @@ func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) 
 	return history, err
 }
 
-// history is History, and also returns the place of the oldest of those versions.
-func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record, oldest place, _ error) {
+// history is History, and also returns the places of those versions.
+func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record, places []place, _ error) {
 	if l.Checkpoint() == nil {
-		return nil, 0, ErrNotReady
+		return nil, nil, ErrNotReady
 	}
 	err := l.healing(func() error {
 		start, err := l.nearest(from)
-		history = nil
+		history, places = nil, nil
 		if err != nil || from.Version == 0 || start.Slot.Version < from.Version {
 			return err
 		}
@@ -174,16 +174,16 @@ func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record,
 				return l.explain(&start, err)
 			}
 			if r.Version <= from.Version {
-				history, oldest = append(history, r), at
+				history, places = append(history, r), append(places, at)
 			}
 			later, at, digest = at, back, r.Prev
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	return history, oldest, nil
+	return history, places, nil
 }
 
 // HistoryReads returns how many records History would read. That may be many more than it returns, since it walks back to the first.
