@@ -24,6 +24,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
 | [opening](opening.md) | a bell, draws and allowances |
+| [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |

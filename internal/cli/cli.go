@@ -77,7 +77,9 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())
 	add("Registrars and their customers:", serving.EPPCommand(), owning.RedeemCommand(), owning.EntrustCommand())
-	add("Govern:", governing.GenesisCommand(), governing.RosterCommand(), governing.RescueCommand())
+	genesis := governing.GenesisCommand()
+	genesis.AddCommand(bulk.ReserveCommand(h))
+	add("Govern:", genesis, governing.RosterCommand(), governing.RescueCommand())
 	h.MarkBeginnings(root)
 	return root
 }

@@ -58,6 +58,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
 	endpoints.Handle("/v1/lookups", only(http.MethodPost, endpoint(a.lookupBatch)))
+	endpoints.Handle("/v1/names/{name}/dates/{version}", only(http.MethodGet, endpoint(a.dates)))
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
@@ -78,7 +79,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/", endpoint(func(*http.Request) (any, error) {
 		return nil, problem{http.StatusNotFound, "see /v1/openapi.yaml"}
 	}))
-	endpoints.Handle("/rdap/", rdap.New(a.reader))
+	endpoints.Handle("/rdap/", rdap.New(a.reader, a.datesOf))
 
 	mux, public := http.NewServeMux(), a.publicAPI(endpoints)
 	mux.Handle("/v1/", public)

@@ -170,6 +170,27 @@ paths:
                         signed: { type: boolean, description: Whether the mirror has found the key's signature in the name's versions. }
                   next: { type: string, description: The path of the next page. The last page has none. }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/names/{name}/dates/{version}:
+    get:
+      operationId: dates
+      summary: Say when a version and the 255 before it were certified
+      description: |
+        The dates are one server's word, and have no proof. A version has none if it was imported, carried over by a rescue
+        or certified before the registry kept time, and none for about its first second.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - { name: version, in: path, required: true, schema: { type: integer, format: int64, minimum: 1 } }
+      responses:
+        "200":
+          description: The operators' agreed time, by version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certified_at]
+                properties:
+                  certified_at: { type: object, additionalProperties: { type: string, format: date-time } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/claims:
     post:
       operationId: claim

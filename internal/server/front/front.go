@@ -58,7 +58,7 @@ func lifeOf(m wire.Message) time.Duration {
 	switch m.(type) {
 	case *wire.Submit:
 		return WriteLife
-	case *wire.Ask, *wire.Peek, *wire.Question, *wire.GetHistory, *wire.GetLeaves, *wire.GetPages:
+	case *wire.Ask, *wire.Peek, *wire.Question, *wire.GetHistory, *wire.GetDates, *wire.GetLeaves, *wire.GetPages:
 		return readLife
 	}
 	return 0
@@ -84,6 +84,8 @@ func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason)
 	case *wire.Question:
 		id = m.ID
 	case *wire.GetHistory:
+		id = m.ID
+	case *wire.GetDates:
 		id = m.ID
 	case *wire.GetLeaves:
 		id = m.ID
