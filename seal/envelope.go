@@ -77,7 +77,7 @@ func (e Envelope) CheckAnyForm(size roster.Size) error {
 	if least, most := e.bodyAt(size)+lengthSize, e.bodyAt(size)+MaxEnvelope-bodyAt(size); len(e) < least || len(e) > most {
 		return fmt.Errorf("%w: an envelope for %d seats has %d to %d bytes, not %d", codec.ErrMalformed, size, least, most, len(e))
 	}
-	if e.Roster() == 0 || e.form() == flat && e[1] != 0 {
+	if e.Roster() == 0 || e.Roster() > codec.MaxUint64 {
 		return fmt.Errorf("%w: the envelope names no version of the roster", codec.ErrMalformed)
 	}
 	return nil
@@ -90,6 +90,9 @@ func (e Envelope) Digest() record.Digest { return hash("ark/envelope\x00", e) }
 func (e Envelope) Roster() uint64 {
 	if len(e) < pointAt {
 		return 0
+	}
+	if e.form() == flat {
+		return binary.BigEndian.Uint64(e)
 	}
 	return binary.BigEndian.Uint64(e) << 16 >> 16
 }

@@ -101,6 +101,13 @@ func (g *Opening) Prove(seat int, share Share, path Path) {
 	}
 }
 
+// StartOver forgets the shares of an opening that does not have enough, so that it can be offered them again without a liar's.
+func (g *Opening) StartOver() {
+	if !g.Enough() {
+		g.state, g.held = gathering, 0
+	}
+}
+
 // HasProven reports whether an opening that is in doubt has a seat's share.
 func (g *Opening) HasProven(seat int) bool { return g.held.Has(seat) }
 

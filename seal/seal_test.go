@@ -315,7 +315,7 @@ func TestCheck(t *testing.T) {
 		ok      bool
 	}{
 		{0, 0, false}, {665, 1, false}, {666, 1, true}, {MaxEnvelope, 1, true}, {MaxEnvelope + 1, 1, false},
-		{984, 0, false}, {984, 1<<48 - 1, true}, {984, 1 << 48, false},
+		{984, 0, false}, {984, 1<<53 - 1, true}, {984, 1 << 53, false},
 		{665, sealed | 1, false}, {666, sealed | 1, true}, {MaxEnvelope, sealed | 1, true}, {MaxEnvelope + 1, sealed | 1, false},
 		{984, sealed, false}, {984, sealed + 1<<48 + 1, false}, {984, sealed + 1<<56 + 1, false},
 	} {

@@ -373,3 +373,6 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [epochs-end-in-a-rush](epochs-end-in-a-rush.md) | Liars who end epochs have much of a landrush refused |
 | [killed-twice-while-rejoining](killed-twice-while-rejoining.md) | Beside four liars, an operator that is killed twice while it rejoins may need a person |
 | [rigged-race](rigged-race.md) | A lying leader stayed in office while it added over a second to every claim |
+| [old-envelope-refused](old-envelope-refused.md) | A liar's envelope could stop the fold after the upgrade |
+| [false-column-in-a-draw](false-column-in-a-draw.md) | One false column of shares could hold up a whole draw |
+| [own-spoilt-bundle](own-spoilt-bundle.md) | After a restart, a seat relied on its own bundle of a spoilt copy |

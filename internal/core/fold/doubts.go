@@ -24,7 +24,12 @@ type doubts struct {
 	askAgain time.Duration
 	awaited  [roster.MaxSeats]int // how many paths each peer has been asked for, and has not sent
 	replies  []reply              // that have yet to be tried
+	without  roster.Set           // the liars whose columns were left out when the openings began
 }
+
+// mayDispel reports whether a liar has been caught whose shares may be the cause of a job's doubts. The openings then begin again without
+// those. One false column would otherwise need a path from every peer for every envelope, and the end of a draw has hundreds of thousands.
+func (f *Fold) mayDispel(j *job) bool { return len(j.doubtful) > 0 && j.without != f.caught }
 
 type reply struct {
 	seat   int
@@ -34,8 +39,8 @@ type reply struct {
 // provenShareBytes is about what one takes in a message.
 const provenShareBytes = 150
 
-// askForPaths asks for the path of each share that has come of an envelope in doubt. It asks again after each Patience, since a request
-// or its reply may have been lost.
+// askForPaths asks for the path of each share that has come of the first envelopes in doubt. The rest wait, since those may show
+// who has lied. It asks again after each Patience, since a request or its reply may have been lost.
 func (f *Fold) askForPaths(j *job) {
 	t := f.term
 	if j.asked == nil {
@@ -46,9 +51,9 @@ func (f *Fold) askForPaths(j *job) {
 	}
 	for _, c := range f.columns[j.height] {
 		m := &wire.WantPaths{Epoch: t.Epoch, Height: j.height}
-		for _, i := range j.doubtful {
+		for _, i := range j.doubtful[:min(len(j.doubtful), wire.MaxPaths)] {
 			needed := f.believes(j, c) && c.share(i) != seal.Share{} && !j.openings[i].HasProven(c.seat)
-			if needed && !j.asked[i].Has(c.seat) && len(m.Envelopes) < wire.MaxPaths {
+			if needed && !j.asked[i].Has(c.seat) {
 				m.Envelopes, j.asked[i] = append(m.Envelopes, i), j.asked[i].With(c.seat)
 			}
 		}

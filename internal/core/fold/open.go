@@ -119,10 +119,10 @@ func (f *Fold) open(j *job) {
 			f.release(j)
 		}
 	case awaitingShares:
-		if len(j.doubtful) > 0 && f.term.Reached(j.askAgain) {
+		if len(j.doubtful) > 0 && !f.mayDispel(j) && f.term.Reached(j.askAgain) {
 			f.askForPaths(j)
 		}
-		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried || len(j.replies) > 0 {
+		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried || len(j.replies) > 0 || f.mayDispel(j) {
 			f.unseal(j, columns)
 		}
 	}
@@ -179,20 +179,26 @@ func (f *Fold) unseal(j *job, columns []column) {
 	disbelieved := func(c column) bool { return !f.believes(j, c) }
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
 	j.stage, j.tried, j.ledgerAt = working, len(columns), f.certified
-	replies := world.Take(&j.replies)
+	replies, afresh := world.Take(&j.replies), j.without != f.caught
+	if afresh {
+		news, j.without, j.askAgain = all, f.caught, 0
+	}
 	var found findings
 	f.term.Background(func() error {
-		if found = offer(j.openings, news, replies); !found.complete {
+		for i := 0; afresh && i < len(j.openings); i++ {
+			j.openings[i].StartOver()
+		}
+		found = offer(j.openings, news, replies)
+		if found.judge(j, all); !found.complete {
 			return nil
 		}
-		found.judge(j, all)
 		f.read(j)
 		return f.nominate(j)
 	}, func() {
 		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
 		if j.stage, j.doubtful = awaitingShares, found.doubtful; found.complete {
 			j.stage = opened
-		} else if len(j.doubtful) > 0 {
+		} else if len(j.doubtful) > 0 && !f.mayDispel(j) {
 			f.askForPaths(j)
 		}
 	})
@@ -248,10 +254,10 @@ func (f *Fold) read(j *job) {
 	}
 }
 
-// judge finds out who has cheated, once every envelope has enough shares.
+// judge finds out who has cheated. A claimant counts only once every envelope has enough shares, so that no lane is fined twice.
 func (found *findings) judge(j *job, columns []column) {
 	for i := range j.openings {
-		if j.openings[i].Misdealt() {
+		if found.complete && j.openings[i].Misdealt() {
 			found.misdealt = append(found.misdealt, j.envelopes[i])
 		}
 		for _, c := range columns {
