@@ -21,6 +21,37 @@ One function, `fitness.NeedsOf`, turns the rules into needs. It assumes that eve
 The processor runs the operator's own code for batches of signatures, for opening claims, and for key exchanges, on all cores. That is only part of the work. On an AMD EPYC it came to 67 µs a write, where a landrush had taken about 130 µs,
 so we count as much again for the rest, and keep a fifth free. **That factor is one comparison between two different machines**, and is the weakest figure here.
 
+## When every write is hostile
+
+The first model took a third of the claims to come from strangers, and every signature to be good. It counted each write once for the write-ahead log. But the sender chooses all of that, so a machine that passed could still be made to fall behind.
+The check now runs each hostile kind, and the dearest fills each road. These are five runs on six quiet cores of an AMD EPYC, in µs of one core for each 1,000 of cost:
+
+| | Median | Range |
+|---|--:|--:|
+| A good signature, in a batch of 128 | 30.5 | 29.5 to 33.5 |
+| Opening a claim from a known point | 16.5 | 16.1 to 16.9 |
+| A new point, opening, and a batch with one forgery | 165 | 154 to 181 |
+| The same with eight keys and 4,096 bytes | 134 | 125 to 139 |
+| A new point, and a round of proofs | 91 | 86 to 93 |
+| Rival updates, in a batch with one forgery | 97 | 91 to 101 |
+
+Misdealt and largest envelopes had been expected to be the worst, and are not: the first have no signature to check, and the second share one key exchange among eight. **One forgery in 128 adds about as much as a new point for every claim does**, since the whole batch is then checked again one by one.
+Rules of 4 and 1.5 MB/s need 12 such cores where ordinary writes need 6.
+
+A round of proofs is provoked by one false share, which takes the same steps as a misdealt envelope and then decrypts it too. So `ark` need not hold code that misdeals.
+
+The factor of 2.5 is gone. It would have multiplied the key exchanges, which bring no other work with them. The rest is now a multiple of one signature's time, from profiles of operators:
+
+| | Signature | The rest | Of which the loop | Multiples |
+|---|--:|--:|--:|---|
+| A claim, with 9 µs for a ledger of 40 million | 34 | 48 | 7 | 1.4 and 0.2 |
+| [An update](endorsing-by-bundle.md) | 38 | 108 | 23 | 2.8 |
+| A rival | 38 | 142 | 30 | 3.7 and 0.8 |
+
+Those profiles are of 13 processes that shared their caches, at a tenth of the rate, so they probably overstate. That is why a full loop is only a warning. No registry has been run with both roads full of hostile writes to test the sum.
+
+The disk's need rose from 84 to 144 MB/s under those rules: a large claim is written three times, and an update five. The link's now counts the paths of misdealt envelopes and the endorsements of updates.
+
 ## Trying a link without hurting anyone
 
 | Option | Why not |

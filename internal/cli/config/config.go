@@ -101,7 +101,11 @@ func decode(path string, into any) error {
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	return decodeText(path, text, into)
+}
+
+func decodeText(path string, text []byte, into any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return fmt.Errorf("%s: unknown setting\n%s", path, unknown.String())
 	}

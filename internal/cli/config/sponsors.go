@@ -1,23 +1,48 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/ark-registry/ark/internal/server/sponsors"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
 // DefaultSponsors is the file of sponsors that an operator looks for beside its configuration, if that names none.
 const DefaultSponsors = "sponsors.toml"
 
-// ReadSponsors reads and checks a list of sponsors. deploy/sponsors.toml explains it.
-func ReadSponsors(path string) (list sponsors.List, _ error) {
+// A SponsorsFile holds a list of sponsors, and may change at any time. deploy/sponsors.toml explains it. It is for one goroutine.
+type SponsorsFile struct {
+	Path string
+
+	// Checking a key takes a multiplication on the curve, so the last text is not parsed again.
+	text []byte
+	list sponsors.List
+	err  error
+}
+
+// Read returns the list that the file now holds.
+func (f *SponsorsFile) Read() (sponsors.List, error) {
+	text, err := files.ReadText(f.Path, files.MaxSmall)
+	switch {
+	case err != nil:
+		return sponsors.List{}, err
+	case len(bytes.TrimSpace(text)) == 0: // A script that fails leaves such a file, and that must not hand every quota to the public.
+		return sponsors.List{}, fmt.Errorf("%s is empty: to have no sponsors, write the line [public] in it", f.Path)
+	case !bytes.Equal(text, f.text):
+		f.text = text
+		f.list, f.err = parseSponsors(f.Path, text)
+	}
+	return f.list, f.err
+}
+
+func parseSponsors(path string, text []byte) (list sponsors.List, _ error) {
 	var file struct {
 		Public struct {
 			ClaimsPerDay *int `toml:"claims_per_day"`
@@ -28,11 +53,7 @@ func ReadSponsors(path string) (list sponsors.List, _ error) {
 			ClaimsPerDay *int   `toml:"claims_per_day"`
 		} `toml:"sponsor"`
 	}
-	// A script that fails leaves such a file, and that must not hand every quota to the public.
-	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
-		return list, fmt.Errorf("%s is empty: to have no sponsors, write the line [public] in it", path)
-	}
-	if err := decode(path, &file); err != nil {
+	if err := decodeText(path, text, &file); err != nil {
 		return list, err
 	}
 	if len(file.Sponsors) > sponsors.Most {

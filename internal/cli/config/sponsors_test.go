@@ -14,12 +14,12 @@ func TestReadSponsors(t *testing.T) {
 	key := record.GenerateKey().Public()
 	entry := "[[sponsor]]\nname = 'Ærø, Inc.'\nkey = '" + key.Checksummed() + "'\nclaims_per_day = 5_000\n"
 	with := func(old, new string) string { return strings.Replace(entry, old, new, 1) }
+	file := SponsorsFile{Path: filepath.Join(t.TempDir(), DefaultSponsors)}
 	read := func(text string) (sponsors.List, error) {
-		path := filepath.Join(t.TempDir(), DefaultSponsors)
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		if err := os.WriteFile(file.Path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return ReadSponsors(path)
+		return file.Read()
 	}
 	one := []sponsors.Sponsor{{Name: "Ærø, Inc.", Key: key, ClaimsPerDay: 5000}}
 	for text, want := range map[string]sponsors.List{
@@ -51,7 +51,8 @@ func TestReadSponsors(t *testing.T) {
 			t.Errorf("%.200q gave %v, which should say %q", text, err, want)
 		}
 	}
-	if list, err := ReadSponsors("../../../deploy/sponsors.toml"); err != nil || list.Total() != 6000 {
+	file.Path = "../../../deploy/sponsors.toml"
+	if list, err := file.Read(); err != nil || list.Total() != 6000 {
 		t.Errorf("the example was read as %+v (%v)", list, err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -85,9 +86,10 @@ func (s *OperatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 func (a *App) printMeasurements(m *fitness.Measurements, r *roster.Roster) {
 	needs, can := fitness.NeedsOf(r, fitness.Ledger{}), m.Processor.Work
 	a.Printf("\nThe rules of roster %d allow each shard %.0f writes a second, which takes %s each way with every peer.",
-		r.Version(), needs.Writes, fitness.Speed(needs.PeerBytes))
-	a.Printf("In a second, %s can check %.0f signatures, or open %.0f sealed claims, or make %.0f key exchanges.",
-		shell.Counted(m.Processor.Cores, "core"), can.Signatures, can.Openings, can.Exchanges)
+		r.Version(), needs.Writes(), fitness.Speed(needs.PeerBytes))
+	a.Printf("In a second, %s can check %.0f signatures, or open %.0f sealed claims.", shell.Counted(m.Processor.Cores, "core"), can.Signatures, can.Openings)
+	a.Printf("Of hostile writes that is %.0f claims from strangers, or %.0f misdealt ones, or %.0f of the largest, or %.0f rival updates.",
+		can.Strangers, can.Misdealt, can.Largest/record.MaxKeys, can.Rivals)
 	a.Printf("Links are tried at only a little more than they need: all at once, and alone if that was too slow.\n")
 	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PEER\tSHARD\tROUND TRIP\tUPLOAD\tDOWNLOAD\tNOTE")

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ type OperatorSetup struct {
 	config.Operator
 	Registry   *roster.Genesis   // what the file Genesis holds
 	PrivateKey record.PrivateKey // what the file Key holds
-	path       string
+	sponsors   config.SponsorsFile
 	trueEnd    record.Digest
 	revoked    []record.PublicKey
 	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
@@ -108,11 +109,12 @@ func ReadOperatorSetup(path string) (*OperatorSetup, error) {
 
 // readPublicSetup is ReadOperatorSetup for a command that has no use for the key, and whose user need not be able to read that.
 func readPublicSetup(path string) (s *OperatorSetup, err error) {
-	s = &OperatorSetup{path: path}
+	s = new(OperatorSetup)
 	s.Operator, err = config.ReadOperator(path)
 	if err != nil {
 		return nil, err
 	}
+	s.sponsors.Path = cmp.Or(s.Sponsors, filepath.Join(filepath.Dir(path), config.DefaultSponsors))
 	s.rosters, err = home.ReadRegistry(s.Genesis)
 	if err != nil {
 		return nil, fmt.Errorf("%s: genesis: %w", path, err)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/server/sponsors"
@@ -24,12 +23,9 @@ import (
 
 // readSponsors reads the operator's list. Only the file that is looked for by default may be missing.
 func (s *OperatorSetup) readSponsors() (sponsors.List, error) {
-	if s.Sponsors == "" {
-		return config.ReadSponsors(filepath.Join(filepath.Dir(s.path), config.DefaultSponsors))
-	}
-	list, err := config.ReadSponsors(s.Sponsors)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%s: sponsors is %s, and there is no such file", s.path, s.Sponsors)
+	list, err := s.sponsors.Read()
+	if s.Sponsors != "" && errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("the setting \"sponsors\" names %s, and there is no such file", s.Sponsors)
 	}
 	return list, err
 }

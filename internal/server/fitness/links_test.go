@@ -92,7 +92,7 @@ func TestASlowLinkIsBlamedOnTheRightParty(t *testing.T) {
 		"a narrow uplink":   {up: 2.7, seats: []int{1, 2, 3}, upload: fitness.Short, download: fitness.Enough, advice: "own link is too narrow"},
 		"a narrow downlink": {down: 2.7, seats: []int{1, 2, 3}, upload: fitness.Enough, download: fitness.Short, advice: "own link is too narrow"},
 		"a trickle":         {up: 0.5, seats: []int{1, 2, 3}, upload: fitness.Short, download: fitness.Enough, advice: "3 peers get less"},
-		"one slow peer":     {up: 0.2, seats: []int{2}, upload: fitness.Elsewhere, download: fitness.Enough, advice: "with operator-2."},
+		"one slow peer":     {up: 0.2, seats: []int{2}, upload: fitness.Warning, download: fitness.Enough, advice: "with operator-2."},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *inproc.Cluster, need float64) {

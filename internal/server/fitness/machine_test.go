@@ -6,18 +6,35 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A sample that failed early would make any processor look fast.
-func TestTheSampleTakesAllTheWorkOfGoodClaims(t *testing.T) {
+func TestTheSampleTakesAllTheWorkOfEachKindOfWrite(t *testing.T) {
 	s, err := newSample(13)
 	if err != nil {
 		t.Fatal(err)
 	}
-	errs, opened, good := s.verify(), s.open(), s.exchange()
-	for i := range sampleClaims {
-		if errs[i] != nil || opened[i] == nil || opened[i].Digest() != s.claims[i].Digest() || !good[i] {
-			t.Fatalf("claim %d: the error is %v, it opens to %v, and good is %v", i, errs[i], opened[i], good[i])
+	const all, few = sampleWrites, sampleWrites / record.MaxKeys
+	for name, test := range map[string]struct {
+		job  func() result
+		want [4]int // opened, doubted, verified and forged
+	}{
+		"good":      {s.verifyGood, [4]int{0, 0, all, 0}},
+		"regulars":  {s.openRegulars, [4]int{all, 0, 0, 0}},
+		"strangers": {s.takeStrangers, [4]int{all, 0, all - 1, 1}},
+		"misdealt":  {s.openMisdealt, [4]int{all, all, 0, 0}},
+		"largest":   {s.takeLargest, [4]int{few, 0, few - 1, 1}},
+		"rivals":    {s.verifyRivals, [4]int{0, 0, all - 1, 1}},
+	} {
+		r := test.job()
+		if got := [4]int{len(r.claims), r.doubted, r.verified, r.forged}; got != test.want {
+			t.Errorf("%s: the work was %v, and should have been %v", name, got, test.want)
+		}
+		if name != "regulars" && r.cost != all*seal.SignatureCost {
+			t.Errorf("%s: the writes cost %d, and could have done that work for %d", name, r.cost, all*seal.SignatureCost)
 		}
 	}
 }
@@ -38,9 +55,10 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 	stored := Ledger{Names: 40e6, Bytes: 10e9}
 	needs := NeedsOf(s.roster, stored)
 	fit := func() *Measurements { // with a tenth to spare, in everything
-		each := 3 * (1 + needs.OtherWork) * 1.1
+		third := (8*usableShare/1.1 - baseCores) / 3 / 8 // of the processor, for claims, for updates, and for the rest of both
+		claims, rest := needs.Claims/third, (restOfClaim*needs.Claims+restOfRival*needs.Updates)/third
 		m := &Measurements{
-			Processor: Processor{8, Work{each * needs.Work.Signatures, each * needs.Work.Openings, each * needs.Work.Exchanges}},
+			Processor: Processor{8, Work{Signatures: rest, Openings: rest, Strangers: claims, Misdealt: claims, Largest: claims, Rivals: needs.Updates / third}},
 			Memory:    needs.Memory / 10 * 11,
 			Shards:    []Shard{{stored, Disk{Fsync: needs.Fsync / 11 * 10, Bytes: 1.1 * needs.DiskBytes, Free: needs.FreeDisk / 10 * 11}}},
 		}
@@ -60,17 +78,19 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 		harm  func(*Measurements)
 		short []string
 	}{
-		"none":            {func(*Measurements) {}, nil},
-		"slow signatures": {func(m *Measurements) { m.Processor.Work.Signatures /= 2 }, []string{"processor"}},
-		"slow opening":    {func(m *Measurements) { m.Processor.Work.Openings /= 2 }, []string{"processor"}},
-		"slow exchanges":  {func(m *Measurements) { m.Processor.Work.Exchanges /= 2 }, []string{"processor"}},
-		"more names":      {func(m *Measurements) { m.Shards[0].Stored.Names *= 2 }, []string{"memory"}},
-		"a larger ledger": {func(m *Measurements) { m.Shards[0].Stored.Bytes *= 2 }, []string{"free disk"}},
-		"a slow fsync":    {func(m *Measurements) { m.Shards[0].Disk.Fsync *= 2 }, []string{"fsync"}},
-		"slow writes":     {func(m *Measurements) { m.Shards[0].Disk.Bytes /= 2 }, []string{"disk writes"}},
-		"four far peers":  {far(4), nil},
-		"five far peers":  {far(5), []string{"round trip to a quorum"}},
-		"a second shard":  {func(m *Measurements) { m.Shards = append(m.Shards, m.Shards[0]) }, []string{"processor", "memory", "disk writes", "free disk"}},
+		"none":              {func(*Measurements) {}, nil},
+		"slow signatures":   {func(m *Measurements) { m.Processor.Work.Signatures /= 2 }, []string{"processor"}},
+		"slow proofs":       {func(m *Measurements) { m.Processor.Work.Misdealt /= 2 }, []string{"processor"}},
+		"slow large claims": {func(m *Measurements) { m.Processor.Work.Largest /= 2 }, []string{"processor"}},
+		"slow rivals":       {func(m *Measurements) { m.Processor.Work.Rivals /= 2 }, []string{"processor"}},
+		"slow exchanges":    {func(m *Measurements) { m.Processor.Work.Strangers /= 2 }, []string{"processor"}},
+		"more names":        {func(m *Measurements) { m.Shards[0].Stored.Names *= 2 }, []string{"memory"}},
+		"a larger ledger":   {func(m *Measurements) { m.Shards[0].Stored.Bytes *= 2 }, []string{"free disk"}},
+		"a slow fsync":      {func(m *Measurements) { m.Shards[0].Disk.Fsync *= 2 }, []string{"fsync"}},
+		"slow writes":       {func(m *Measurements) { m.Shards[0].Disk.Bytes /= 2 }, []string{"disk writes"}},
+		"four far peers":    {far(4), nil},
+		"five far peers":    {far(5), []string{"round trip to a quorum"}},
+		"a second shard":    {func(m *Measurements) { m.Shards = append(m.Shards, m.Shards[0]) }, []string{"processor", "memory", "disk writes", "free disk"}},
 		"a second shard, on a disk of its own": {func(m *Measurements) {
 			m.Shards = append(m.Shards, m.Shards[0])
 			m.Shards[1].Disk.device++
@@ -86,6 +106,16 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 		}
 		if !slices.Equal(short, test.short) {
 			t.Errorf("%s: %v fall short", name, short)
+		}
+	}
+}
+
+func TestManySlowCoresAreWarnedOf(t *testing.T) {
+	needs := Needs{Claims: 28_000, Updates: 10_000}
+	for cores, want := range map[int]Verdict{8: Enough, 64: Warning} {
+		m := Measurements{Processor: Processor{cores, Work{Signatures: 250_000}}}
+		if f := m.judgeLoop(needs); f.Verdict != want {
+			t.Errorf("%d cores that together check 250,000 signatures a second were judged %+v", cores, f)
 		}
 	}
 }

@@ -11,12 +11,10 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Needs is what one shard asks of one operator while every lane is full. The rates are for one second.
+// Needs is what one shard asks of one operator while both roads are full, of whichever writes are worst for each part. The rates are for one second.
 type Needs struct {
-	Writes float64
-	// Work is the cryptography that those writes take. It may have only one in OtherWork+1 of the processor's time.
-	Work      Work
-	OtherWork float64
+	// Claims and Updates are how many of the smallest the roads carry. A larger write takes the place of several.
+	Claims, Updates float64
 
 	Fsync     time.Duration
 	DiskBytes float64
@@ -29,12 +27,8 @@ type Needs struct {
 	RoundTrip time.Duration
 }
 
-// Work counts the three costly things that an operator does for writes, in one second.
-type Work struct {
-	Signatures float64 `json:"signatures"` // checked, in batches
-	Openings   float64 `json:"openings"`   // of a sealed claim: its share unwrapped, and the claim decrypted
-	Exchanges  float64 `json:"exchanges"`  // of keys, with a claimant that has not been seen before
-}
+// Writes returns the claims and the updates together.
+func (n Needs) Writes() float64 { return n.Claims + n.Updates }
 
 // A Ledger is the size of what a shard has stored so far.
 type Ledger struct {
@@ -42,41 +36,41 @@ type Ledger struct {
 	Bytes uint64 `json:"bytes"`
 }
 
-// NeedsOf is the one place that turns a roster's rules into what a machine must have. The figures in docs/sizing.md should
-// agree with it.
+// NeedsOf is the one place that turns a roster's rules into what a machine must have. A test holds the table of docs/sizing.md to it.
 func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 	const (
-		// oneShotShare is the part of all claims that come from a client which makes only one. Each takes a key exchange.
-		oneShotShare = 1.0 / 3
-		// otherWork is the time for packets, hashing, the log and the ledger, for each second of cryptography. That is about one
-		// second in a landrush, and the rest keeps a fifth of the processor free.
-		otherWork = 1.5
 		// logBytes is what the leader sends each peer in a second for each seat, in blocks of receipts and in votes.
 		logBytes = 100_000
-		// versionBytes is what a saved write adds to the ledger, and rushLength for how long the disk must have room for them.
-		versionBytes, rushLength = 450, 10 * time.Minute
-		// imageBytes is what a saved write makes the ledger write again, in the images of its tree.
-		imageBytes = 720
-		// A process holds 20 bytes for each name, and workingMemory besides. In a rush the system must also cache the images, with 80.
-		nameMemory, workingMemory = 100, 2 << 30
+		// openingBytes is what each peer is sent to open a claim. The most is a share and its path for a misdealt one, which takes the place of three.
+		openingBytes = (seal.ShareSize + 150) / 3.0
+		// endorsementBytes is the same for an update, when liars and rivals have frayed the endorsements of its bundle.
+		endorsementBytes = 9
+		// A record can be nearly as long as its cost. The write-ahead log has a claim in its bundle and as a winner, and an update in two marks
+		// besides. The ledger has each once more.
+		claimCopies, updateCopies = 3, 5
+		// indexBytes is what a saved write adds to that, in its row and by the rewriting of the tree's images. An envelope's shares take up more of its cost.
+		indexBytes = 720
+		// rushLength is for how long the disk must have room for full roads.
+		rushLength = 10 * time.Minute
+		// A process holds 20 bytes for each name. In a rush the system must also cache the images, with 80.
+		nameMemory = 100
+		// It also holds rushMemory for each write a second, and leastMemory in any case.
+		rushMemory, leastMemory = 45 << 20 / 1000, 2 << 30
 	)
 	seats, core := float64(r.Size()), limits.Default()
 	ownLanes := float64(r.Rules.ClaimBytes) + float64(r.Rules.UpdateBytes)
 	claimBytes, updateBytes := float64(lanes.Claims.Total(r)), float64(lanes.Updates.Total(r))
-	claims := claimBytes / seal.SignatureCost
-	writes := claims + updateBytes/seal.SignatureCost
+	claims, updates := claimBytes/seal.SignatureCost, updateBytes/seal.SignatureCost
 	return Needs{
-		Writes:    writes,
-		Work:      Work{Signatures: writes, Openings: claims, Exchanges: oneShotShare * claims},
-		OtherWork: otherWork,
+		Claims: claims, Updates: updates,
 
 		Fsync:     core.BatchEvery,
-		DiskBytes: claimBytes + updateBytes + writes*(versionBytes+imageBytes),
+		DiskBytes: claimCopies*claimBytes + updateCopies*updateBytes + indexBytes*updates,
 		// A damaged ledger is copied aside before it is fetched again.
-		FreeDisk: stored.Bytes + uint64(writes*versionBytes*rushLength.Seconds()),
-		Memory:   workingMemory + nameMemory*stored.Names,
+		FreeDisk: stored.Bytes + uint64((claimBytes+updateBytes)*rushLength.Seconds()),
+		Memory:   max(uint64(rushMemory*(claims+updates)), leastMemory) + nameMemory*stored.Names,
 
-		PeerBytes: ownLanes + claims*seal.ShareSize + seats*logBytes,
+		PeerBytes: ownLanes + openingBytes*claims + endorsementBytes*updates + seats*logBytes,
 		RoundTrip: core.FetchAfter,
 	}
 }

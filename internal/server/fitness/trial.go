@@ -165,5 +165,5 @@ func (h *Host) staysCalm(ctx context.Context, needs Needs) bool {
 	case <-time.After(watchEvery):
 	}
 	after := h.Activity()
-	return after.Complaints == before.Complaints && float64(after.Writes-before.Writes) <= busyShare*needs.Writes*time.Since(began).Seconds()
+	return after.Complaints == before.Complaints && float64(after.Writes-before.Writes) <= busyShare*needs.Writes()*time.Since(began).Seconds()
 }

@@ -32,8 +32,8 @@ const (
 	Enough     Verdict = "ok"
 	Short      Verdict = "short"
 	Unmeasured Verdict = "not measured"
-	// Elsewhere is for a few slow links. Their peers may be at fault, or lying, and a registry can do without so few.
-	Elsewhere Verdict = "warning"
+	// Warning is for an estimate, and for a few slow links. Their peers may be at fault, or lying, and a registry can do without so few.
+	Warning Verdict = "warning"
 )
 
 // A Finding is the verdict on one part, in words.
@@ -60,7 +60,7 @@ func judge(part string, measured, enough bool, has, needs, advice string) Findin
 func (m *Measurements) Judge(r *roster.Roster) []Finding {
 	needs := NeedsOf(r, Ledger{})
 	return slices.Concat(
-		[]Finding{m.judgeProcessor(needs), m.judgeMemory(r)},
+		[]Finding{m.judgeProcessor(needs), m.judgeLoop(needs), m.judgeMemory(r)},
 		m.judgeDisks(r),
 		[]Finding{m.judgeDistance(r, needs), m.judgeLinks(r, needs, up), m.judgeLinks(r, needs, down)},
 	)
@@ -69,7 +69,19 @@ func (m *Measurements) Judge(r *roster.Roster) []Finding {
 func (m *Measurements) judgeProcessor(needs Needs) Finding {
 	have, want := m.Processor.Cores, float64(len(m.Shards))*m.Processor.coresFor(needs)
 	return judge("processor", true, float64(have) >= want, fmt.Sprintf("%d cores", have), fmt.Sprintf("%.1f like these", want),
-		fmt.Sprintf("In a rush this operator would fall behind its peers, and count among the faults. Give it %.0f cores that nothing else uses.", math.Ceil(want)))
+		fmt.Sprintf("In a rush of hostile writes this operator would fall behind its peers, and count among the faults. Give it %.0f cores that nothing else uses. "+
+			"Ordinary writes at the same rates would need %.0f.", math.Ceil(want), math.Ceil(float64(len(m.Shards))*m.Processor.ordinaryCoresFor(needs))))
+}
+
+// judgeLoop only warns, since its figure is scaled from another machine's profiles.
+func (m *Measurements) judgeLoop(needs Needs) Finding {
+	share := m.Processor.loopShareFor(needs)
+	f := judge("speed of one core", true, share <= 1, fmt.Sprintf("about %.0f%% busy", 100*share), "at most 100%",
+		"One goroutine decides all of a shard's writes, and with both roads full it may not keep up. More cores do not help: use faster ones, or ask for lower rates.")
+	if f.Verdict == Short {
+		f.Verdict = Warning
+	}
+	return f
 }
 
 func (m *Measurements) judgeMemory(r *roster.Roster) Finding {
@@ -158,7 +170,7 @@ func (m *Measurements) judgeLinks(r *roster.Roster, needs Needs, d direction) Fi
 		f.Advice = fmt.Sprintf("%d peers get less than %s each, so this operator would fall behind in a rush. "+
 			"Apply deploy/sysctl.conf, and see that your link has %.0f Mbit/s and loses few packets.", slow.Len(), Speed(needs.PeerBytes), math.Ceil(all*8/1e6))
 	case slow != 0:
-		f.Verdict = Elsewhere
+		f.Verdict = Warning
 		f.Advice = fmt.Sprintf("Less than %s was carried with %s. The other peers were fast enough, so look for the fault on the way there, or at that end.",
 			Speed(needs.PeerBytes), strings.Join(names, ", "))
 	case tried == 0:

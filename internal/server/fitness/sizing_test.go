@@ -1,0 +1,33 @@
+package fitness
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"testing"
+)
+
+// guidesCore is one core of the machine that docs/sizing.md describes.
+var guidesCore = Processor{1, Work{Signatures: 1e6 / 30.5, Openings: 1e6 / 16.5, Strangers: 1e6 / 165, Misdealt: 1e6 / 91, Largest: 1e6 / 134, Rivals: 1e6 / 97}}
+
+func TestTheSizingGuideAgreesWithTheCheck(t *testing.T) {
+	guide, err := os.ReadFile("../../../docs/sizing.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := newSample(13)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, lanes := range [][2]float64{{2, 1.5}, {4, 1.5}, {8, 4}, {10, 4}, {12, 4}} {
+		s.roster.Rules.ClaimBytes, s.roster.Rules.UpdateBytes = int(1e6*lanes[0]), int(1e6*lanes[1])
+		n := NeedsOf(s.roster, Ledger{})
+		row := fmt.Sprintf("| %v and %v | %v | %v | %.0f | %.0f | %.0f%% | %.1f | %.1f | %.0f | %.0f |\n",
+			lanes[0], lanes[1], n.Claims/1e3, n.Updates/1e3, math.Ceil(guidesCore.ordinaryCoresFor(n)), math.Ceil(guidesCore.coresFor(n)),
+			100*guidesCore.loopShareFor(n), 12*n.PeerBytes*8/1e9, float64(n.Memory)/(1<<30), n.DiskBytes/1e6, float64(n.FreeDisk)/1e9)
+		if !strings.Contains(string(guide), row) {
+			t.Errorf("the guide lacks the row\n%s", row)
+		}
+	}
+}
