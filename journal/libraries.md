@@ -26,7 +26,9 @@ so a proxy held the clients' bytes for 150 ms each way, and each new connection 
 
 In the first run Python's `available` took 12.1 s for 10,000 names at that distance, against 0.9 s on loopback, since it waited for each 16 branches in turn. With eight requests under way it takes 3.2 s.
 
-Two gaps remain. JavaScript does 3,000 lookups a second and Python 5,500; JavaScript hashes in script and keeps digests as hexadecimal text, which is the likely cause, though it was not profiled.
+JavaScript was then the slowest, at 33 s for 100,000 lookups, with Python's run beside it. It hashed each name's whole path, though a sorted batch shares most of them. Hashing each node once for an answer, and running alone, it takes 23 s.
+Before that change, 10,000 took it 10.6 s while a bulk claim of 30,000 names shared the six cores.
+
 A Python call takes five round trips, because it connects and asks for the changes of roster each time.
 
 ## Python's memory
