@@ -145,3 +145,36 @@ func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
 		r.desk.Tick()
 	}
 }
+
+// owe gives the desk so many repairs, of which every other one is a version too far ahead.
+func (r *rig) owe(t *testing.T, count int) {
+	claim := r.Claim("example")
+	filing, err := r.Ledger.Prepare([]*record.Record{claim})
+	if err == nil {
+		err = r.Ledger.Commit(filing, r.Quorum(filing.Checkpoint.Entry()))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range count {
+		next := claim.Next()
+		next.Version, next.Data = next.Version+uint64(i%2), fmt.Append(nil, i)
+		update, _ := next.With(nil)
+		r.desk.Repair(early.Repair{Record: update})
+	}
+}
+
+func TestABacklogOfRepairsFillsABundleWithNextVersions(t *testing.T) {
+	r := newRig(t)
+	r.owe(t, 20 * wire.MaxBundle)
+	r.desk.orderRepairs()
+	looked := 0
+	for i, it := range r.desk.repairs {
+		if looked += min(int(it.ahead), 1); i < wire.MaxBundle && it.update.Version != 2 {
+			t.Fatalf("repair %d is of version %d", i, it.update.Version)
+		}
+	}
+	if looked > 4*wire.MaxBundle {
+		t.Errorf("%d names were looked up for one bundle", looked)
+	}
+}
