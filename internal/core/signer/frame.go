@@ -81,10 +81,38 @@ type Mark struct {
 	First, Early bool
 }
 
-func (m *Mark) code(c *codec.Codec) {
-	codec.Pointer(&m.Record, c)
-	c.Bool(&m.First)
-	c.Bool(&m.Early)
+// codeMarks follows the bundles. An update is marked in the frame that has its bundle, so a mark whose record is there has an empty record,
+// and then an index among those bundles' updates. It never refers to another frame, since a rescue reads whichever are sound.
+func (f *Frame) codeMarks(c *codec.Codec) {
+	var updates []*record.Record
+	for _, b := range f.Bundles {
+		updates = append(updates, b.Updates...)
+	}
+	indexes := make(map[*record.Record]int, len(updates))
+	for i, r := range updates {
+		indexes[r] = i
+	}
+	codec.List(c, &f.Marks, math.MaxInt32, func(m *Mark, c *codec.Codec) {
+		var raw []byte
+		index, bundled := indexes[m.Record]
+		if !bundled && !c.Reading() {
+			raw = m.Record.Bytes()
+		}
+		if c.Bytes(&raw, record.MaxSize); len(raw) == 0 {
+			codec.Uint(c, &index, math.MaxInt32)
+		}
+		switch {
+		case !c.Reading():
+		case len(raw) == 0 && index < len(updates):
+			m.Record = updates[index]
+		default:
+			var err error
+			m.Record, err = record.Parse(raw)
+			c.Fail(err)
+		}
+		c.Bool(&m.First)
+		c.Bool(&m.Early)
+	})
 }
 
 // Code is the layout on disk.
@@ -104,7 +132,7 @@ func (f *Frame) Code(c *codec.Codec) {
 	}
 	codec.Optional(&f.Report, c)
 	codec.Pointers(c, &f.Bundles, unbounded)
-	codec.List(c, &f.Marks, unbounded, (*Mark).code)
+	f.codeMarks(c)
 	codec.Pointers(c, &f.Blocks, unbounded)
 	codec.Optional(&f.Opening, c)
 	codec.Optional(&f.View, c)
