@@ -166,7 +166,7 @@ func (r *rig) owe(t *testing.T, count int) {
 
 func TestABacklogOfRepairsFillsABundleWithNextVersions(t *testing.T) {
 	r := newRig(t)
-	r.owe(t, 20 * wire.MaxBundle)
+	r.owe(t, 20*wire.MaxBundle)
 	r.desk.orderRepairs()
 	looked := 0
 	for i, it := range r.desk.repairs {
