@@ -18,10 +18,11 @@ const (
 	hasLot   = 1 << (lotBits + listBits)
 )
 
-// NewLot returns the lot of the envelopes with these keys.
-func NewLot(keys []record.Digest) Lot {
+// NewLot returns the lot of a block that opens the envelopes with these keys.
+func NewLot(block record.Digest, keys []record.Digest) Lot {
 	h := sha256.New()
 	h.Write([]byte("ark/lot\x00"))
+	h.Write(block[:])
 	for i := range keys {
 		h.Write(keys[i][:])
 	}

@@ -16,6 +16,8 @@ A registry took claims as soon as nine operators ran. One key took 20,000 names 
 | Does a seat stop bundling between two windows? | No. Those receipts are ignored, and the next epoch [inherits](cheap-epochs.md) the bundles | It would have been one more rule |
 | How does a claimant know that it has been entered? | It does not, and so it hands its claim to five seats. They bundle it once | A proof of entry would be a new kind of certificate, of about the size of one more seat's outcome |
 
+The lot first hashed only the keys. The lab's five liars, who must be able to make two certificates, then could not: their twin blocks differ only in their digests. The digest is now hashed too, which gives a leader nothing while one key is unknown.
+
 A lot of 36 bits can be guessed once in 69 billion tries, and each try costs a claim.
 
 The end of a window can open 400,000 envelopes in one block. They are opened on several cores, and drawn 512 to a turn. One forged favourite used to have all its rivals checked, which is 300 signatures for each name in a race, so each pass now checks eight times as many as the last.

@@ -249,7 +249,7 @@ func (f *Fold) read(j *job) {
 		}
 	}
 	if j.openings = nil; j.timed {
-		j.lot = cert.NewLot(keys)
+		j.lot = cert.NewLot(j.block, keys)
 		j.firstRound = j.lot.Round()
 	}
 }
