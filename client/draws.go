@@ -2,12 +2,15 @@ package client
 
 import (
 	"cmp"
+	"container/heap"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // ErrNoAllowance matches the *UnknownError for a claim that a quorum of seats have refused because their allowances are used up, and that
@@ -41,6 +44,37 @@ func (ws *writes) heedOpening(w *write) {
 	if w.isEntering() {
 		ws.short = max(ws.short, w.size.OneHonest()-ws.forClaims.connected.Len())
 	}
+}
+
+// A lotlessLoss is a rival's record that has been proven by a checkpoint, which states no lot. An honest seat does that if the checkpoint
+// overtakes the certificate, and a liar can do it on purpose. So the claim's other seats are given a moment to show the lot.
+type lotlessLoss struct {
+	shown *cert.Certified
+	from  roster.Set
+	until time.Time
+}
+
+// lacksLot reports whether a verified outcome is such a loss, while another seat has yet to answer.
+func (ws *writes) lacksLot(w *write, seat int, shown *cert.Certified) bool {
+	if w.ended || w.drawWait == 0 || shown.Certificate != nil || shown.Record.SameContent(&w.record.Content) {
+		return false
+	}
+	if w.loss == nil {
+		w.loss, w.nextAt = &lotlessLoss{shown: shown, until: time.Now().Add(witnessWait)}, time.Now()
+		ws.reschedule(w)
+	}
+	w.loss.from = w.loss.from.With(seat)
+	return w.holders&^w.loss.from != 0
+}
+
+// awaitLot is all that there is to do for a claim that has lost.
+func (ws *writes) awaitLot(w *write, now time.Time, then *callbacks) {
+	if !now.Before(w.loss.until) {
+		ws.settle(w, w.loss.shown, then)
+		return
+	}
+	w.wake = earliest(w.loss.until, w.deadline)
+	heap.Fix(&ws.schedule, w.index)
 }
 
 type outlastKey struct{}

@@ -151,3 +151,37 @@ func TestAClaimFindsTheLastSeatThatHasAnAllowance(t *testing.T) {
 		}
 	})
 }
+
+// The name's owner is proven by a checkpoint at once, and by the certificate that states the lot a little later, or never.
+func TestALoserWaitsAMomentForTheLot(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := new(stage)
+		s.ctx, s.Cluster, _ = start(t, inproc.Options{Rules: withDraws(0), Wrap: s.wrap})
+		c := s.Client()
+		withLot := must(c.Claim(s.ctx, "prize", sole(alice), nil, alice)).Certified
+		time.Sleep(3 * time.Second)
+		withoutLot := must(c.Lookup(s.ctx, "prize")).Certified()
+		for _, comes := range []bool{true, false} {
+			var first transport.Conn
+			s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+				switch {
+				case len(digestsIn(m)) == 0:
+					return false
+				case first == nil:
+					first = conn
+					return true
+				case comes:
+					time.AfterFunc(300*ms, func() { first.Send(&wire.Outcome{Slot: withLot.Record.Slot(), Certified: withLot}) })
+				}
+				conn.Send(&wire.Outcome{Slot: withLot.Record.Slot(), Certified: withoutLot})
+				return true
+			})
+			began := time.Now()
+			_, err := s.Client().Save(s.ctx, claim(s.Cluster, "prize.ark", bob))
+			lost, ok := errors.AsType[*client.LostError](err)
+			if !ok || (lost.Certified.Certificate != nil) != comes || time.Since(began) > 2*time.Second {
+				t.Errorf("the lot comes: %t; after %v the claim ends with %v", comes, time.Since(began), err)
+			}
+		}
+	})
+}

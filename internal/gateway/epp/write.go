@@ -3,6 +3,7 @@ package epp
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -196,13 +197,23 @@ func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
 			if s.life.Err() == nil && s.strangers.Allow() {
 				s.cfg.Log.Warn("a write has no outcome yet, and will be sent again", "name", w.Name, "err", err)
 			}
-			if !s.rest() {
+			if !s.restAfter(err) {
 				outcome <- w.pendingReply()
 				return
 			}
 		}
 	})
 	return outcome
+}
+
+// restAfter is rest, but longer for a claim that has just been to every seat in vain. Allowances fill slowly.
+func (s *Server) restAfter(err error) bool {
+	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok && errors.Is(unknown.Cause, client.ErrNoAllowance) {
+		for range 10 + rand.N(20) {
+			s.rest()
+		}
+	}
+	return s.rest()
 }
 
 // attempt returns an error if the write has to be attempted again. Otherwise it has stored the outcome, and sent it.
