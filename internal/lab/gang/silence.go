@@ -20,7 +20,8 @@ func silence(p *player) {
 			}
 			return mute
 		},
-		Retell: func([]wire.Receipt) []wire.Receipt { return p.lane.takeReceipts() },
+		Retell:  func([]wire.Receipt) []wire.Receipt { return p.lane.takeReceipts() },
+		Restore: p.lane.restore,
 		In: func(c *liar.Conn, m wire.Message) wire.Message {
 			switch m := m.(type) {
 			case *wire.Bundle:

@@ -25,6 +25,8 @@ type Trick struct {
 	// In returns what the honest code inside hears of a message, and Out what is sent in place of one of its own. Either may
 	// return nil for nothing. Out must not change its argument, which other connections share.
 	In, Out func(c *Conn, m wire.Message) wire.Message
+	// Restore is In for the copies of bundles. It alone goes on after Stop, since the seat must then keep the promises of its receipts.
+	Restore func(*wire.Copy) *wire.Copy
 	// Mute reports whether to keep one of the seat's entries from the honest.
 	Mute func(cert.Entry) bool
 	// Retell changes the receipts of the seat's next report. All peers are told the same. It is not called while the seat leads,
@@ -245,6 +247,11 @@ func (c *Conn) Recv() (wire.Message, error) {
 				c.liar.links[seat][wire.Claims].CompareAndSwap(c, nil)
 			}
 			return nil, err
+		}
+		for _, t := range c.liar.tricks {
+			if fetched, ok := m.(*wire.Copy); ok && t.Restore != nil {
+				m = t.Restore(fetched)
+			}
 		}
 		for _, t := range c.liar.activeTricks() {
 			if m != nil && t.In != nil {
