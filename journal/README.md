@@ -22,6 +22,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
+| [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | An attack on own shares, endorsing by bundle, the horizon and the upgrade |
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
 | [opening](opening.md) | a bell, draws and allowances |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |

@@ -1242,3 +1242,41 @@ A model that had not written them read these, and ran nothing. The wide check's 
 - A tap in a browser test waits for its target to be visible, where it demanded that at once. A tab changes only after the tap on it has returned, so the demand failed by chance. A target that stays hidden still fails the test.
 
 The judge of `arklab`'s histories demanded that a lost write is shown its own slot's record. The benchmark now calls `Client.Claim`, which shows a late loser the name's newest record, as its documentation says, and one run was failed for that. The judge accepts a later version for a lost claim only if the history has another record as version 1.
+
+## The core, the simulator and seal, from 0645641f to 73174b49
+
+A model that had not written these changes read all of them. No test was removed. It ran the mutations of the first table, and those of grants.
+
+### Weaker, and made strict again
+
+| Change | Verdict |
+|---|---|
+| `TestCheck` wanted a roster of 2⁴⁸ refused, where it had wanted 2⁵³ − 1 accepted | It hid [a fault](bugs/old-envelope-refused.md). Restored |
+| The mutation "taking a leader's lateness for a queue" cut `FinishWithin` to 600 ms, in place of 900 | It hid nothing: the old judge and the new both catch 900. Restored |
+| The storm's liars replayed an overheard envelope, which had become a slip that is good for one seat and cannot be spoilt | No replay could become due. They replay the whole envelope again |
+
+`TestAttackByRushingASpoiltCopyToEverySeat` allowed a second. With [the backup of a spoilt bundle](bugs/own-spoilt-bundle.md) its mutation passed in that time, so it allows half of `BackupAfter`.
+
+### Changed with a rule
+
+| Change | Verdict |
+|---|---|
+| The gauge's test gives the time of the votes, 700 and 800 ms, in place of the log's, 900 and 1,100 | As strict. It brackets the threshold more closely |
+| Endorsements go by bundle in the tests of `early` and `desk`, in the referee, and in `road_test` and `lapsedmark_test` | Stricter. The roots are checked too |
+| A rush weighs an endorsement as one entry, and a bundle as much as before | As strict for claims |
+| The vectors seal by the new layout, and the desk's tests name an envelope by its identity | As strict |
+| The mutations of grants edit `GrantedTo` | As strict. All three are caught |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `TestRushBesideLiarsWhoEndEpochs` and `TestAttackOnAnOperatorThatIsKilledTwiceAsItRejoins` must pass | Stricter |
+| The referee asks for the horizon and checks the pages' time. `openEveryWay` opens slips too | Stricter |
+| The storm has misdealt envelopes, false paths and misnamed endorsements, and one seed in seven has an opening | Stricter |
+| `shun` keeps `HelpBytes` from growing with the lanes | As strict. Without that the attack would have become easier to bear |
+| `TestAttackByOtherBlocksForOneWhoSignedTheTrueEnd` waits for a checkpoint that it assumed | As strict. It is a step of the script, and the same state is demanded |
+| `TestTheClocksOfReplacedLiarsDoNotAddUpWithTheirSuccessors` notes the roster's version and sets it back | As strict. Both assertions remain |
+| The bait's checkpoint is prepared with its time | As strict. It would otherwise be no bait |
+| The adversary overhears one hand of each deal | As strict. It heard each bundle once before |
+| `wire.Batch` for `cert.Batch`, new arguments, and mutations fitted to moved text | The same tests |

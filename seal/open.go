@@ -101,6 +101,13 @@ func (g *Opening) Prove(seat int, share Share, path Path) {
 	}
 }
 
+// Doubt puts an opening in doubt, unless it has enough shares.
+func (g *Opening) Doubt() {
+	if g.state == gathering {
+		g.state, g.held = inDoubt, 0
+	}
+}
+
 // StartOver forgets the shares of an opening that does not have enough, so that it can be offered them again without a liar's.
 func (g *Opening) StartOver() {
 	if !g.Enough() {

@@ -25,6 +25,16 @@ type doubts struct {
 	awaited  [roster.MaxSeats]int // how many paths each peer has been asked for, and has not sent
 	replies  []reply              // that have yet to be tried
 	without  roster.Set           // the liars whose columns were left out when the openings began
+
+	short      bool // some envelopes have too few shares to be tried
+	releasedAt time.Duration
+}
+
+// needsLiars reports whether some envelopes have long had too few shares, although nine operators have sent theirs. They are then put in
+// doubt, so that the shares of a peer that has been caught count again, by their paths. It may have been mended since, while another has stopped.
+func (f *Fold) needsLiars(j *job) bool {
+	t := f.term
+	return j.short && f.caught != 0 && len(f.columns[j.height]) >= t.Size.Quorum() && t.Reached(j.releasedAt+t.Patience)
 }
 
 // mayDispel reports whether a liar has been caught whose shares may be the cause of a job's doubts. The openings then begin again without
@@ -52,7 +62,7 @@ func (f *Fold) askForPaths(j *job) {
 	for _, c := range f.columns[j.height] {
 		m := &wire.WantPaths{Epoch: t.Epoch, Height: j.height}
 		for _, i := range j.doubtful[:min(len(j.doubtful), wire.MaxPaths)] {
-			needed := f.believes(j, c) && c.share(i) != seal.Share{} && !j.openings[i].HasProven(c.seat)
+			needed := j.fits(c) && c.share(i) != seal.Share{} && !j.openings[i].HasProven(c.seat)
 			if needed && !j.asked[i].Has(c.seat) {
 				m.Envelopes, j.asked[i] = append(m.Envelopes, i), j.asked[i].With(c.seat)
 			}

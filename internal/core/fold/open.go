@@ -122,7 +122,7 @@ func (f *Fold) open(j *job) {
 		if len(j.doubtful) > 0 && !f.mayDispel(j) && f.term.Reached(j.askAgain) {
 			f.askForPaths(j)
 		}
-		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried || len(j.replies) > 0 || f.mayDispel(j) {
+		if columns := f.columns[j.height]; len(columns) >= f.term.Size.OneHonest() && len(columns) > j.tried || len(j.replies) > 0 || f.mayDispel(j) || f.needsLiars(j) {
 			f.unseal(j, columns)
 		}
 	}
@@ -162,16 +162,16 @@ func (f *Fold) release(j *job) {
 		}
 		return nil
 	}, func() {
-		j.stage, f.sent = awaitingShares, append(f.sent, own)
+		j.stage, j.releasedAt, f.sent = awaitingShares, t.Now, append(f.sent, own)
 		t.Send(t.Live, own.Shares)
 		f.Shares(t.Self, own.Shares)
 	})
 }
 
 // believes reports whether a column for a block whose shares this operator has released could be an honest peer's.
-func (f *Fold) believes(j *job, c column) bool {
-	return !f.caught.Has(c.seat) && len(c.shares) == len(j.envelopes)*seal.ShareSize
-}
+func (f *Fold) believes(j *job, c column) bool { return !f.caught.Has(c.seat) && j.fits(c) }
+
+func (j *job) fits(c column) bool { return len(c.shares) == len(j.envelopes)*seal.ShareSize }
 
 // unseal gives a block's envelopes the columns and the paths that have come since it last did, and opens them if each then has enough.
 // Five honest operators have good shares of anything that is due, so liars can only make it wait for those.
@@ -179,7 +179,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 	disbelieved := func(c column) bool { return !f.believes(j, c) }
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
 	j.stage, j.tried, j.ledgerAt = working, len(columns), f.certified
-	replies, afresh := world.Take(&j.replies), j.without != f.caught
+	replies, afresh, doubtAll := world.Take(&j.replies), j.without != f.caught, f.needsLiars(j)
 	if afresh {
 		news, j.without, j.askAgain = all, f.caught, 0
 	}
@@ -188,7 +188,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 		for i := 0; afresh && i < len(j.openings); i++ {
 			j.openings[i].StartOver()
 		}
-		found = offer(j.openings, news, replies)
+		found = offer(j.openings, news, replies, doubtAll)
 		if found.judge(j, all); !found.complete {
 			return nil
 		}
@@ -196,7 +196,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 		return f.nominate(j)
 	}, func() {
 		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
-		if j.stage, j.doubtful = awaitingShares, found.doubtful; found.complete {
+		if j.stage, j.doubtful, j.short = awaitingShares, found.doubtful, found.short; found.complete {
 			j.stage = opened
 		} else if len(j.doubtful) > 0 && !f.mayDispel(j) {
 			f.askForPaths(j)
@@ -207,12 +207,13 @@ func (f *Fold) unseal(j *job, columns []column) {
 // findings are what some shares have shown of a block's envelopes.
 type findings struct {
 	complete bool  // each has enough
+	short    bool  // some have too few to be tried
 	doubtful []int // the places of those that are in doubt
 	liars    roster.Set
 	misdealt []lanes.Item
 }
 
-func offer(openings []seal.Opening, columns []column, replies []reply) (found findings) {
+func offer(openings []seal.Opening, columns []column, replies []reply, doubtAll bool) (found findings) {
 	prove(openings, replies)
 	inChunks(openings, func(first int, some []seal.Opening) {
 		for i := range some {
@@ -224,6 +225,10 @@ func offer(openings []seal.Opening, columns []column, replies []reply) (found fi
 	found.complete = true
 	for i := range openings {
 		g := &openings[i]
+		if doubtAll {
+			g.Doubt()
+		}
+		found.short = found.short || !g.Enough() && !g.InDoubt()
 		if found.complete = found.complete && g.Enough(); g.InDoubt() {
 			found.doubtful = append(found.doubtful, i)
 		}

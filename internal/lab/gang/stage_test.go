@@ -194,6 +194,9 @@ func (s *stage) noteSeat(m wire.Message) {
 	case *wire.Bundle:
 		s.see("made-up claims", m.Number >= madeUp && len(m.Envelopes) > 0)
 		s.see("stolen updates", m.Number >= madeUp && len(m.Updates) > 0)
+		s.see("own shares only", m.Number >= madeUp && len(m.Envelopes) > 0 && m.Envelopes[0].Check(s.Genesis.Roster.Size()) != nil)
+	case *wire.Shares:
+		s.see("false shares", len(m.Column) > 0 && slices.Min(m.Column) == falseShareByte)
 	case *wire.Copy:
 		s.see("refused copy", m.Bundle == nil)
 	case *wire.Statement:

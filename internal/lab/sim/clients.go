@@ -19,8 +19,9 @@ type owners struct {
 	patient []*client
 	coined  int // names that nobody could guess
 	sealers map[uint64]*sealer
-	changes []*record.Record // of the roster, as they were submitted
-	aged    int              // how many of those came before the storm
+	wholes  map[record.Digest]seal.Envelope // as they were sealed, by identity
+	changes []*record.Record                // of the roster, as they were submitted
+	aged    int                             // how many of those came before the storm
 }
 
 // A sealer seals for one roster, and can open what it has sealed.
@@ -90,6 +91,7 @@ func (w *world) seal(r *record.Record) seal.Envelope {
 		w.sealers = map[uint64]*sealer{current.Version(): s}
 	}
 	e := s.Seal(r)
+	w.wholes[e.Identity()] = e
 	if w.referee.records[r.Digest()].valid && w.isClaim(r) {
 		for _, opener := range s.openers[r.Slot().Name.Shard(w.shards)] {
 			share, _ := opener.Share(e)

@@ -7,7 +7,6 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
-	"github.com/ark-registry/ark/seal"
 )
 
 // contraband returns a bundle that no honest seat would send.
@@ -27,7 +26,11 @@ func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
 	// An envelope that has been seen is sent again, in any shard or epoch, and with fewer good shares.
 	if len(a.heard) > 0 && sealed {
 		if seen, ok := oneOf(a.world, a.heard...).Message.(*wire.Bundle); ok && len(seen.Envelopes) > 0 {
-			b.Envelopes = append(b.Envelopes, a.spoil(oneOf[seal.Envelope](a.world, seen.Envelopes...), a.someSeats()))
+			e := oneOf(a.world, seen.Envelopes...)
+			if whole := a.wholes[e.Identity()]; whole != nil { // Its claimant may have handed it to a liar too.
+				e = whole
+			}
+			b.Envelopes = append(b.Envelopes, a.spoil(e, a.someSeats()))
 		}
 	}
 	b.Priced = sealed && a.rules.Rationed() && a.chance(0.9)
@@ -65,9 +68,17 @@ func (a *adversary) smuggle() {
 	a.smuggled = append(a.smuggled, b)
 	for _, m := range a.machines {
 		if to.Has(m.seat) && m.shard == first.shard {
-			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, b) })
+			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, handOf(b, m.seat)) })
 		}
 	}
+}
+
+// handOf returns a liar's bundle as a seat is shown it. Most get only their own shares, so one envelope is opened in several forms.
+func handOf(b *wire.Bundle, seat int) *wire.Bundle {
+	if (b.Number+uint64(seat))%3 == 0 {
+		return b
+	}
+	return b.CopyFor(seat)
 }
 
 // nag claims a name, and shows the release of one that it has claimed before to a single operator. Nobody repairs a release, so that

@@ -10,6 +10,9 @@ import (
 )
 
 var dealing = []mutation{
+	{"taking no proof from a peer that has lied", "fold/doubts.go", "^TestAMendedOperatorsSharesCountAgain$", []string{"return j.short &&", "return j.short && false &&"}},
+	{"taking a second hand in place of the first", lanesGo, theAttack("ByDealingASecondHand"), []string{"b.own != nil) {\n", "b.own != nil) {\nb.Hand = &Hand{Bundle: m, dealt: true}\n"}},
+	{"taking a share with any path", "../../seal/open.go", theAttack("WithEveryFormOfOneEnvelope"), []string{" && g.envelope.proves(seat, &share, path)", ""}},
 	{"believing a peer that has sent a false share", "fold/open.go", theAttack("WithFalseSharesCostsOneRoundOfProofs"), []string{"f.caught|found.liars", "f.caught"}},
 	{"asking for paths only once", "fold/doubts.go", theAttack("WithAMisdealtEnvelopeWhilePathsAreLost"), []string{"t.Now >= j.askAgain", "j.asked == nil"}},
 	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"first.envelope.Digest() != e.Digest()", "false"}},
@@ -69,7 +72,7 @@ func TestAttackByRushingASpoiltCopyToEverySeat(t *testing.T) {
 			}
 			w.pass(100 * ms)
 		}
-		if w.pass(time.Second); !w.referee.hasWon(claim.Digest()) {
+		if w.pass(w.limits.BackupAfter / 2); !w.referee.hasWon(claim.Digest()) {
 			w.violate("the claim has no certificate")
 		}
 	})

@@ -164,6 +164,10 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 		r.judgeLeave(from, m)
 	case *wire.Shares:
 		r.expose(from, m)
+	case *wire.Paths:
+		for _, proven := range m.Shares {
+			r.expose(from, &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: proven.Share[:]})
+		}
 	}
 }
 
