@@ -22,7 +22,7 @@ const lastOutcomes = 30 * time.Second
 func GangConfig(w *workload.Workload, genesis *roster.Genesis, behaviours []string) gang.Config {
 	cfg := gang.Config{
 		Config:  liar.Config{Genesis: genesis, Seat: -1, Gang: map[int]record.PrivateKey{}, Behaviours: behaviours, Seed: w.Seed},
-		Victims: w.Victims(), Floods: w.Floods,
+		Victims: w.Victims(), Floods: w.Floods, Stake: w.Stake(),
 	}
 	for _, l := range w.Liars {
 		cfg.Gang[l.Operator] = OperatorKey(w, l.Operator)

@@ -39,6 +39,8 @@ type Config struct {
 	// Floods, unless it is 0, multiplies all that does not follow the rates of the lanes: the connections that the mob holds, its
 	// forgeries, watches and lookups, and the litter in the seat's reports.
 	Floods float64
+	// Stake is how many claims of its own the member enters in each race that it rigs.
+	Stake int
 	// RoundTrip gives the distance between two seats. It may be nil.
 	RoundTrip func(from, to int) time.Duration
 	// Victims are the names to freeze, besides the roster.

@@ -109,7 +109,7 @@ func eavesdrop(m *Member, dictionary []string) {
 		words[record.HashName(name)] = name
 	}
 	p := &player{Member: m}
-	entries := newEntries(p, 1)
+	entries := newEntries(p)
 	m.players["eavesdrop"] = p
 	m.Learn(liar.Trick{In: func(c *liar.Conn, message wire.Message) wire.Message {
 		raw, _ := wire.Append(nil, message)

@@ -1,6 +1,7 @@
 package gang
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ type watched struct {
 
 // peek claims for the gang every name that it can read.
 func peek(p *player) {
-	t := &thief{player: p, entries: newEntries(p, 1)}
+	t := &thief{player: p, entries: newEntries(p)}
 	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Submit:
@@ -126,18 +127,17 @@ func (t *thief) rob(opening seal.Opening) {
 type entries struct {
 	mu     sync.Mutex
 	claims []*record.Record
-	player *player
 }
 
-// newEntries has the move bundle its claims, each in up to so many envelopes. Each envelope is a ticket in its block's draw.
-func newEntries(p *player, tickets int) *entries {
-	e := &entries{player: p}
+// newEntries has the move bundle its claims. It drops those that the lane has no time for.
+func newEntries(p *player) *entries {
+	e := new(entries)
 	p.repeat(core.BundleEvery/4, func() {
-		if p.lane.backlog(lanes.Claims) > 0 && !Plays(p.cfg.Behaviours, "starve") {
+		if p.lane.backlog(lanes.Claims) > core.LaneQueue/2 && !Plays(p.cfg.Behaviours, "starve") {
 			return
 		}
 		e.mu.Lock()
-		claims := e.claims[:min(len(e.claims), wire.MaxBundle)]
+		claims := e.claims
 		e.claims = nil
 		e.mu.Unlock()
 		var envelopes []seal.Envelope
@@ -145,9 +145,7 @@ func newEntries(p *player, tickets int) *entries {
 			if p.cfg.OnClaim != nil {
 				p.cfg.OnClaim(r)
 			}
-			for range min(max(p.perBundle()/len(claims), 1), tickets) {
-				envelopes = append(envelopes, p.sealer().Seal(r))
-			}
+			envelopes = append(envelopes, p.sealer().Seal(r))
 		}
 		for part := range slices.Chunk(envelopes, 4*p.perBundle()) { // The honest drop a bundle that is much larger.
 			p.publish(p.Honest(), part, nil)
@@ -156,11 +154,13 @@ func newEntries(p *player, tickets int) *entries {
 	return e
 }
 
-func (e *entries) add(r *record.Record) {
+func (e *entries) add(claims ...*record.Record) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !slices.ContainsFunc(e.claims, func(other *record.Record) bool { return other.Digest() == r.Digest() }) {
-		e.claims = append(e.claims, r)
+	for _, r := range claims {
+		if len(e.claims) < wire.MaxBundle && !slices.ContainsFunc(e.claims, func(other *record.Record) bool { return other.Digest() == r.Digest() }) {
+			e.claims = append(e.claims, r)
+		}
 	}
 }
 
@@ -188,16 +188,44 @@ func tamper(p *player) {
 	})
 }
 
-// befriend enters the claim of the gang's friend many times over, in bundles that need the receipts of only the nearest honest
-// operators. The friend hands the liars its claim unsealed, at the moment when the race begins.
+// befriend enters the claim of the gang's friend, in bundles that need the receipts of only the nearest honest operators. The friend
+// hands the liars its claim unsealed, at the moment when the race begins. Copies of one claim gain nothing by the lot, so where there
+// are draws the member spends its whole allowance on rivals that all differ.
 func befriend(p *player) {
-	entries := newEntries(p, 16)
+	entries := newEntries(p)
 	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
 		if submit, ok := m.(*wire.Submit); ok && len(submit.Updates) == 1 {
 			if r, err := record.Parse(submit.Updates[0]); err == nil && r.Version == 1 {
-				entries.add(r)
+				entries.add(p.tickets(r)...)
 				return nil
 			}
+		}
+		return m
+	}})
+}
+
+// tickets returns the claims that the member enters in its friend's race.
+func (p *player) tickets(friends *record.Record) []*record.Record {
+	if p.cfg.Stake == 0 {
+		return []*record.Record{friends}
+	}
+	key, claims := liar.OwnerKey(p.cfg.Genesis), make([]*record.Record, p.cfg.Stake)
+	for i := range claims {
+		content := record.Content{Name: friends.Name, Version: 1, Owner: record.Sole(key.Public()), Data: fmt.Appendf(nil, "; %d %d", p.cfg.Seat, i)}
+		var err error
+		if claims[i], err = content.With([]record.Share{{Signature: key.Sign(content.Message(p.Verifier().ID()))}}); err != nil {
+			panic(err) // The name comes from a record that parsed.
+		}
+	}
+	return claims
+}
+
+// discard drops the claims that clients hand the seat, under a roster that rations them. They are the gang's rivals, and it needs its lane and its allowance.
+func discard(p *player) {
+	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && len(submit.Envelopes) > 0 && p.roster().Rules.Rationed() {
+			p.lies.Add(1)
+			return nil
 		}
 		return m
 	}})

@@ -136,7 +136,7 @@ func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 	first(name, gang, 0)
 
 	r := finish(t, l, time.Now(), gang.Public())
-	if r.Stolen != 2 || r.WonByLiars != 2 || r.Phases[0].Races.Total != 0 || r.Phases[1].Races != (report.Races{Total: 3, WonByGang: 2}) {
+	if r.Stolen != 2 || r.WonByLiars != 2 || r.Phases[0].Races.Total != 0 || r.Phases[1].Races.Score != (report.Score{Total: 3, WonByGang: 2}) {
 		t.Errorf("stolen %d, won by liars %d, races %+v", r.Stolen, r.WonByLiars, r.Phases[1].Races)
 	}
 	if r.FinalLookups != (report.FinalLookups{Answered: 8}) {

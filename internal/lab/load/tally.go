@@ -10,8 +10,13 @@ import (
 // Tally adds to a report for whom each slot was decided. The report must already have its phases. Tally goes by
 // all that the checker has seen, so after Sweep it also counts the thefts that their victims never heard of.
 func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
+	drawn := l.drawsWithinWindows()
 	for name, slot := range l.Checker.Slots() {
 		phase, race, contested := l.raceOf(name)
+		byGang := contested && (slot.Owner == gang || l.wonByFriend(name, slot))
+		if d := drawn[name]; d != nil && d.won && slot.Version == 1 && !byGang {
+			out.Phases[phase].Races.Drawn.AddWinner(d.city)
+		}
 		// Every part sees a race's outcome, and the part of its first claimant counts it.
 		if slot.Imported || contested && !l.Part.owns(race*claimants(&l.Workload.Phases[phase])) {
 			continue
@@ -22,9 +27,10 @@ func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
 		switch {
 		case slot.Version != 1:
 		case contested:
-			out.Phases[phase].Races.Total++
-			if slot.Owner == gang || l.wonByFriend(name, slot) {
-				out.Phases[phase].Races.WonByGang++
+			races := &out.Phases[phase].Races
+			if races.Add(byGang); drawn[name] != nil {
+				races.Drawn.Add(byGang)
+				races.Drawn.GangsShare = l.gangsShare(phase)
 			}
 		case l.stolen(name, slot):
 			out.Stolen++

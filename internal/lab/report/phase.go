@@ -110,16 +110,9 @@ type Phase struct {
 	Cities []Period `json:"cities,omitempty"`
 }
 
-// Races counts the contested names that were seen decided.
-type Races struct {
-	Total     uint64 `json:"total"`
-	WonByGang uint64 `json:"won_by_gang"`
-}
-
 func (p *Phase) merge(q *Phase) {
 	p.Span.merge(&q.Span)
-	p.Races.Total += q.Races.Total
-	p.Races.WonByGang += q.Races.WonByGang
+	p.Races.merge(&q.Races)
 	p.OneShot.merge(&q.OneShot)
 	p.Cities = mergeEach(p.Cities, q.Cities, (*Period).merge)
 }

@@ -132,7 +132,5 @@ func (p *Phase) summary(number int, line func(format string, args ...any)) {
 	if claims > 0 {
 		line("%5d claims' p99 by city: %s", number, strings.Join(byCity, " "))
 	}
-	if p.Races.Total > 0 {
-		line("%5d races: %d, of which the gang won %d", number, p.Races.Total, p.Races.WonByGang)
-	}
+	p.Races.summary(number, line)
 }
