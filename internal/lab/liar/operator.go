@@ -94,6 +94,11 @@ func (l *Liar) twin(m wire.Message, audience int) wire.Message {
 			parent = twin.Digest()
 		}
 		return &wire.Proposal{Opening: m.Opening, Block: t.blocks.get(m.Block.Digest(), func() *wire.Block { return l.twinBlock(m.Block, parent) })}
+	}
+	if l.gang.Len() > l.verifier.Size().Liars() { // The second audience must open its own blocks before it hears of the first's.
+		return nil
+	}
+	switch m := m.(type) {
 	case *wire.Bundle:
 		return twinBundle(m)
 	case *wire.Shares:
