@@ -78,3 +78,14 @@ func (d *delivery) returnToSponsoring(sponsoring roster.Set) {
 		}
 	}
 }
+
+// mayHaveQuota reports whether a sponsoring seat has yet to say that the quota is used up. That seat may only be restarting, so the
+// others' refusals are no reason to give the claim up.
+func (d *delivery) mayHaveQuota() bool {
+	for seat := range d.sponsoring.Seats() {
+		if m := d.refusals[seat]; m == nil || m.Reason != wire.NoAllowance {
+			return true
+		}
+	}
+	return false
+}

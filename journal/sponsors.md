@@ -25,6 +25,11 @@ None of the alternatives was built. They were rejected by argument.
 The next epoch inherited any bundle with an envelope that was not yet due, and the gate charged its whole price again. One envelope that liars kept in doubt could so double the cost of a whole bundle at each end of an epoch.
 A bundle that has paid is now left behind, and the desk bundles only the rest again. The seat pays twice for just those, and the desk remembers the last 65,536 or more billed envelopes so that the sponsor does not.
 
+A restart did the same. That showed only on real processes: after a kill in a draw, 30 claims were saved and the seat had paid for 552. The write-ahead log keeps a bundle until its draw, but the fold forgets the tally after three checkpoints.
+So the restarted seat sent its old bundles to peers that had dropped them, and those gave new receipts. It now sends no priced bundle that it has read back with its receipt. The simulator reproduced the fault before the cure.
+
+In the same run the client gave up 1,970 claims as rationed, because twelve seats had nothing for the public while its own was restarting. It now needs that word from each sponsoring seat.
+
 ## What is left
 
 - Sponsors and the public share one lane and one window, so a mob can delay a sponsor's claim in the queue, by `Patience` at most, though it cannot have it refused for want of quota or room.

@@ -131,3 +131,29 @@ func TestASponsorIsNeitherSentAwayNorHeldToItsAddressesLimits(t *testing.T) {
 		m.expectStatement(map[string]uint64{"acme": 400})
 	})
 }
+
+func TestASponsorWaitsForItsSeatWhenOnlyTheOthersHaveRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acme := record.GenerateKey()
+		m := newMarket(t, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 1}}})
+		c := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: acme, Seats: []int{0}}})
+		claim := func(name string, patience time.Duration) error {
+			_, err := c.Claim(lasting(t, patience), name, record.Sole(acme.Public()), nil, acme)
+			return err
+		}
+		m.Stop(0)
+		if err := claim("hasty.ark", 6*time.Second); err == nil || errors.Is(err, client.ErrNoAllowance) {
+			t.Errorf("while its seat was down, a sponsor with quota left was told: %v", err)
+		}
+		outcome := make(chan error, 1)
+		go func() { outcome <- claim("patient.ark", time.Minute) }()
+		time.Sleep(5 * time.Second)
+		m.Restart(0)
+		if err := <-outcome; err != nil {
+			t.Error(err)
+		}
+		if err := claim("greedy.ark", time.Minute); !errors.Is(err, client.ErrNoAllowance) {
+			t.Errorf("a sponsor with no quota left was told: %v", err)
+		}
+	})
+}
