@@ -30,6 +30,19 @@ So the restarted seat sent its old bundles to peers that had dropped them, and t
 
 In the same run the client gave up 1,970 claims as rationed, because twelve seats had nothing for the public while its own was restarting. It now needs that word from each sponsoring seat.
 
+## One run on real processes
+
+`ark dev` had 13 operators on six cores, in draws. Only seat 0 gave anything out: 6,000 to one sponsor, 2,000 to another and 2,000 to the public.
+
+| At once | Saved | Billed |
+|---|--:|--:|
+| 5,000 claims of the public | 2,000 | 2,000 |
+| 3,000 of the small sponsor | 2,000 | 2,000 |
+| 3,000 of the large one, a second later | 3,000 | 3,000 |
+| Then 2,000 more of the large one, with seat 0 killed at its first payment | 2,000 | **1,762** |
+
+The seat paid for exactly 9,000. The other 238 were under way at the kill, or not yet stored, and the seat bears them. Storing each bundle's payers before it is sent would close that gap, at the cost of an fsync in every claim's path.
+
 ## What is left
 
 - Sponsors and the public share one lane and one window, so a mob can delay a sponsor's claim in the queue, by `Patience` at most, though it cannot have it refused for want of quota or room.
