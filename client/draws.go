@@ -32,15 +32,17 @@ func (d *delivery) goesStraightOn(m *wire.Refusal) bool {
 	return !d.cameRound && (d.drawWait > 0 && d.asked.Len() < d.size.OneHonest() || d.isRationed && m != nil && m.Reason == wire.NoAllowance)
 }
 
-// lacksAllowance reports whether a quorum of seats have last said that they cannot pay for the claim.
-func (d *delivery) lacksAllowance() bool { return d.refusedFor(wire.NoAllowance) >= d.size.Quorum() }
+// lacksAllowance reports whether a quorum of seats have last said that they cannot pay for the claim, and all that sponsor it.
+func (d *delivery) lacksAllowance() bool {
+	return d.refusedFor(wire.NoAllowance) >= d.size.Quorum() && !d.mayHaveQuota()
+}
 
 // heedOpening tells a claim's delivery of the roster's rules, and seeks the connections that those call for.
 func (ws *writes) heedOpening(w *write) {
 	if !w.isClaim {
 		return
 	}
-	w.drawWait, w.isRationed = ws.drawWait(), w.sealedFor.Rules.Rationed()
+	w.drawWait, w.isRationed, w.sponsoring = ws.drawWait(), w.sealedFor.Rules.Rationed(), ws.sponsor.seats
 	if w.isEntering() {
 		ws.short = max(ws.short, w.size.OneHonest()-ws.forClaims.connected.Len())
 	}

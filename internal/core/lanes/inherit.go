@@ -42,7 +42,7 @@ func (l *Lanes) Inherit(old *Lanes) {
 // the log is left out, or a mob's spoilt envelopes would go from epoch to epoch for ever. So is one that has been paid for,
 // or a single late envelope would make its seat pay for all the others again.
 func (l *Lanes) underWay(b *Bundle) bool {
-	if b.key.Price > 0 && b.Due != (wire.Selection{}) {
+	if b.key.Price > 0 && b.Due != (wire.Selection{}) || b.mayHavePaidUnseen() {
 		return false
 	}
 	if b.own == nil || b.Inherited {

@@ -22,3 +22,7 @@ func (l *Lanes) setUnpaid(b *Bundle, unpaid bool) {
 
 // Dropped reports whether the log is done with the bundle.
 func (b *Bundle) Dropped() bool { return b.dropped }
+
+// mayHavePaidUnseen reports whether the bundle's lane may have paid for it in a block that this term has not seen. Peers that have forgotten
+// the bundle would give new receipts if they were sent it again, and its seat would pay twice.
+func (b *Bundle) mayHavePaidUnseen() bool { return b.recalled && b.key.Price > 0 }
