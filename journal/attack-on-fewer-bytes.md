@@ -1,7 +1,7 @@
 # An attack on the rules that save bytes
 
 Own shares, endorsing by bundle, bundles that outlast an epoch and the horizon each replace something that an operator could check with something that it must infer.
-A model that had not written them read them, from 0645641f to 73174b49, and played four liars and cheating claimants. It found no way to two certificates, a stale answer, differing folds, an early claim or a crash. It found four ways to stop or delay claims.
+A model that had not written them read them, from 0645641f to 730d80d3, and played four liars and cheating claimants. It found no way to two certificates, a stale answer, differing folds, an early claim or a crash. It found four ways to stop or delay claims.
 
 ## What gave
 

@@ -1243,9 +1243,9 @@ A model that had not written them read these, and ran nothing. The wide check's 
 
 The judge of `arklab`'s histories demanded that a lost write is shown its own slot's record. The benchmark now calls `Client.Claim`, which shows a late loser the name's newest record, as its documentation says, and one run was failed for that. The judge accepts a later version for a lost claim only if the history has another record as version 1.
 
-## The core, the simulator and seal, from 0645641f to 73174b49
+## The core, the simulator and seal, from 0645641f to 730d80d3
 
-A model that had not written these changes read all of them. No test was removed. It ran the mutations of the first table, and those of grants.
+A model that had not written these changes read all of them. No test was removed. It ran every mutation whose text had changed, and each is caught.
 
 ### Weaker, and made strict again
 
