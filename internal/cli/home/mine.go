@@ -107,3 +107,6 @@ func (h *Home) MyNames(v *cert.Verifier) []string {
 		return len(certificates) == 0
 	})
 }
+
+// Unlisted returns why MyNames has left names out, if the home could not be read whole.
+func (h *Home) Unlisted() error { return h.unlisted }

@@ -24,28 +24,36 @@ func (s Sighting) Is(version uint64, digest record.Digest) bool {
 
 // LastSeen returns the version of a name that was last shown or written here, since the last rescue.
 func (h *Home) LastSeen(v *cert.Verifier, name string) Sighting {
-	return h.seenSince(v, name, v.LastRescue())
+	seen, _ := h.seenSince(v, name, v.LastRescue())
+	return seen
 }
 
 // LastSeenEver is LastSeen, be it before a rescue. It also returns the rescue that came last before that sighting.
 func (h *Home) LastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescue uint64) {
+	seen, rescue, _ = h.ReadLastSeenEver(v, name)
+	return seen, rescue
+}
+
+// ReadLastSeenEver is LastSeenEver for a caller that must not take a note which cannot be read for none.
+func (h *Home) ReadLastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescue uint64, err error) {
 	for _, change := range slices.Backward(v.Rescues()) {
-		if seen := h.seenSince(v, name, change.Record.Version); seen.Version > 0 {
-			return seen, change.Record.Version
+		if seen, err := h.seenSince(v, name, change.Record.Version); seen.Version > 0 || err != nil {
+			return seen, change.Record.Version, err
 		}
 	}
-	return h.seenSince(v, name, 0), 0
+	seen, err = h.seenSince(v, name, 0)
+	return seen, 0, err
 }
 
 // seenSince is LastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.
-func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sighting) {
-	text, _ := h.readNoteOn(v, name, seenFile(rescue), seenFormat)
+func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sighting, _ error) {
+	text, err := h.readNoteOn(v, name, seenFile(rescue), seenFormat)
 	version, digest, hasDigest := strings.Cut(strings.TrimSpace(text), " ")
 	seen.Version, _ = strconv.ParseUint(version, 10, 64)
 	if hasDigest && seen.Digest.UnmarshalText([]byte(digest)) != nil {
-		return Sighting{}
+		return Sighting{}, nil
 	}
-	return seen
+	return seen, err
 }
 
 // NoteSeen remembers that the owner knows r's data. That replaces a higher version too, which may have been a forgery, so the caller

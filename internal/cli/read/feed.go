@@ -22,15 +22,19 @@ type watcher struct {
 	under  *roster.Roster // the newest when all the names were last looked up
 }
 
-func (a *App) newWatcher(c *client.Client, names []string) *watcher {
+func (a *App) newWatcher(c *client.Client, names []string) (*watcher, error) {
 	w := &watcher{App: a, client: c, byName: map[string]*watched{}}
 	for _, name := range names {
-		if w.byName[name] == nil {
-			w.byName[name] = new(a.beginWatch(c.Verifier(), name))
-			w.list = append(w.list, w.byName[name])
+		if w.byName[name] != nil {
+			continue
 		}
+		begun, err := a.beginWatch(c.Verifier(), name)
+		if err != nil {
+			return nil, err
+		}
+		w.byName[name], w.list = begun, append(w.list, begun)
 	}
-	return w
+	return w, nil
 }
 
 // look reports what has changed since the last look.

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -69,10 +70,14 @@ func (w *watched) isLast(r *record.Record) bool {
 	return r != nil && last.Is(r.Version, r.Digest())
 }
 
-// beginWatch starts from the version of a name that was last seen here, be it before a rescue.
-func (a *App) beginWatch(v *cert.Verifier, name string) watched {
-	seen, rescue := a.LastSeenEver(v, name)
-	return watched{name: name, started: seen.Version > 0, version: seen.Version, digest: seen.Digest, rescue: rescue}
+// beginWatch starts from the version of a name that was last seen here, be it before a rescue. It fails if the home cannot say which that
+// was, since to start from the newest would pass over any change in between.
+func (a *App) beginWatch(v *cert.Verifier, name string) (*watched, error) {
+	seen, rescue, err := a.ReadLastSeenEver(v, name)
+	if err != nil {
+		return nil, fmt.Errorf("the version of %s that was last seen here cannot be read: %w", name, err)
+	}
+	return &watched{name: name, started: seen.Version > 0, version: seen.Version, digest: seen.Digest, rescue: rescue}, nil
 }
 
 // A watchEvent is one thing that "ark watch" reports.
@@ -87,12 +92,17 @@ type watchEvent struct {
 
 func (a *App) watch(ctx context.Context, c *client.Client, names []string, every time.Duration) error {
 	if len(names) == 0 {
-		names = a.MyNames(c.Verifier())
+		if names = a.MyNames(c.Verifier()); a.Unlisted() != nil {
+			return a.Unlisted()
+		}
 	}
 	if len(names) == 0 {
 		return exit.Errorf(exit.Usage, "no name is known to be yours here; say which to watch")
 	}
-	w := a.newWatcher(c, names)
+	w, err := a.newWatcher(c, names)
+	if err != nil {
+		return err
+	}
 	for first := true; ; first = false {
 		if w.look(ctx); ctx.Err() != nil {
 			return nil
