@@ -23,7 +23,8 @@ func (a *App) RedeemCommand() *cobra.Command {
 		Use:   "redeem NAME [CODE-FILE]",
 		Short: "Take a name from a registrar to your own key, with its transfer code",
 		Long: `Take a name from a registrar to your own key. Ask the registrar to unlock the name and give you its
-transfer code, and type that when asked, or name a file that holds it. The name keeps its records.
+transfer code, and type that when asked, or name a file that holds it. The name keeps its records,
+and those of a manager become its own.
 The registrar cannot take it back, or help if you lose the key. It is safe to run this again.`,
 		Example: "  ark redeem example\n  ark redeem example code.txt --keep-registrar",
 		Args:    cobra.RangeArgs(1, 2),
@@ -73,7 +74,8 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 		return err
 	}
 	mine := record.Sole(key.Public())
-	switch {
+	taking := change{Verb: transfer, Name: w.target, Owner: mine}
+	switch _, hasManager := zone.IncludeOf(w.target, current.Data); {
 	case current.Owner.Equal(mine):
 	case !current.Owner.CanSign([]record.PublicKey{codeKey.Public()}):
 		return exit.Errorf(exit.Refused, "nothing was written: that is not the transfer code of %s, or its registrar has locked the name", w.target)
@@ -89,9 +91,26 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 			return stale(current.Version, result.Certified.Record)
 		}
 		current = result.Certified.Record
+	case hasManager: // The registrar has chosen that manager, and could otherwise go on deciding what the name resolves to.
+		taking.revise = w.absorb
 	}
 	w.flags.base.version = current.Version
-	return w.carryOut(change{Verb: transfer, Name: w.target, Owner: mine}, []record.Signer{key, codeKey})
+	return w.carryOut(taking, []record.Signer{key, codeKey})
+}
+
+// absorb returns a version's data with the records that it includes in place of its $INCLUDE line.
+func (w *writer) absorb(from *record.Record) ([]byte, error) {
+	ctx, cancel := w.limit(w.ctx)
+	defer cancel()
+	served, err := zone.NewReader(w.client).Records(ctx, from)
+	if err != nil {
+		return nil, &owner.ReadError{Name: from.Name, Cause: err}
+	}
+	data, err := zone.Absorbed(from.Name, from.Data, served)
+	if err != nil {
+		return nil, exit.Errorf(exit.Refused, "nothing was written: %v\nAdd --keep-registrar, and then give the name other records with \"ark set\".", err)
+	}
+	return data, nil
 }
 
 func (a *App) EntrustCommand() *cobra.Command {

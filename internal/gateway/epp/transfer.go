@@ -102,15 +102,13 @@ func (c *command) gain(v *view, code string) (*write, error) {
 		return nil, err
 	}
 	// The losing registrar must keep no say in the name, so the records that it includes become the name's own.
-	data := v.record().Data
 	records, err := c.includes.Records(c.ctx, v.record())
 	if err != nil {
 		return nil, err
 	}
-	if _, includes := zone.IncludeOf(v.name, data); includes {
-		if data, err = zone.Rewrite(v.name, zone.WithoutInclude(data), records); err != nil {
-			return nil, refuse(againstPolicy, "the records that %s includes cannot be made its own: %v", v.name, err)
-		}
+	data, err := zone.Absorbed(v.name, v.record().Data, records)
+	if err != nil {
+		return nil, refuse(againstPolicy, "%v", err)
 	}
 	d := cmp.Or(v.domain, &domain{Name: v.name}).clone()
 	d.Owned, d.Transferred = true, c.now

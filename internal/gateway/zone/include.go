@@ -80,6 +80,18 @@ func WithoutInclude(data []byte) []byte {
 	return bytes.Join(lines, nil)
 }
 
+// Absorbed returns data that needs no manager, given a name's data and the records that it serves with those that it includes.
+func Absorbed(name string, data []byte, served Records) ([]byte, error) {
+	if _, includes := IncludeOf(name, data); !includes {
+		return data, nil
+	}
+	data, err := Rewrite(name, WithoutInclude(data), served)
+	if err != nil {
+		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
+	}
+	return data, nil
+}
+
 // WithInclude returns a name's data with this $INCLUDE line in place of any other. The line comes first, where no open parenthesis can
 // swallow it.
 func WithInclude(data []byte, include Include) []byte {

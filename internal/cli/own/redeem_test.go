@@ -1,0 +1,30 @@
+package own
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+func TestARegistrarKeepsNoSayInANameThatIsRedeemed(t *testing.T) {
+	const code = "Vq7!mZ2@xK9#pL4$wR8^"
+	u, registrar, plan := clitest.NewUser(t), record.GenerateKey(), handover.NewPlan("shop.ark")
+	c, holders := u.Cluster.Client(), record.Sole(registrar.Public())
+	holders.Keys = append(holders.Keys, clitest.Must(handover.CodeKey(u.Cluster.Genesis.ID(), "shop.ark", code)).Public())
+	clitest.Must(c.Claim(t.Context(), plan, record.Sole(registrar.Public()), []byte("www A 192.0.2.1\n"), registrar))
+	clitest.Must(c.Claim(t.Context(), "shop", holders, zone.WithInclude([]byte("@ TXT own\n"), zone.Include{Name: plan, Since: 1}), registrar))
+	clitest.Must(0, os.WriteFile(u.File("code"), []byte(code), 0o600))
+	for range 2 {
+		u.Want(exit.OK, "redeem", "shop", u.File("code"))
+	}
+	u.WantVersion(c, 2)
+	if data := dataOf(u, "shop.ark"); strings.Contains(data, plan) || !strings.Contains(data, "192.0.2.1") || !strings.Contains(data, "TXT own") {
+		t.Errorf("the name has the data %q", data)
+	}
+}
