@@ -52,6 +52,8 @@ type Change struct {
 	Resembles func(history []*record.Record) bool
 	// Exact says that the data must be saved byte for byte, and so cannot be given the comment that tells one writer's record from another's.
 	Exact bool
+	// Always says that a Transfer with a Revise makes a version even if the name is already as it asks.
+	Always bool
 	// Confirmed says that a person will see the version that the change is made to, and agree, so that it is no blind repetition.
 	Confirmed bool
 	// ReplacesData is handed back in the Result, even after a crash. It says that the caller has seen or given all of the new data.
@@ -97,7 +99,7 @@ func (ch *Change) send(ctx context.Context, r Registry, from *record.Record) (*c
 		return r.Claim(ctx, ch.Name, ch.Owner, ch.Data, ch.Keys...)
 	case ch.Verb == Set:
 		return r.Set(ctx, from, ch.Data, keys...)
-	case ch.Verb == Transfer && ch.Revise != nil && from.Held() && !bytes.Equal(ch.Data, from.Data):
+	case ch.Verb == Transfer && ch.Revise != nil && from.Held() && (ch.Always || !bytes.Equal(ch.Data, from.Data)):
 		next, err := ch.contentAfter(from)
 		if err != nil {
 			return nil, err
@@ -115,7 +117,7 @@ func (ch *Change) send(ctx context.Context, r Registry, from *record.Record) (*c
 
 // isNeedlessAt reports whether a version, which may be nil, is already as an edit, a transfer or a release asks.
 func (ch *Change) isNeedlessAt(from *record.Record) bool {
-	if from == nil || ch.Verb == Claim {
+	if from == nil || ch.Verb == Claim || ch.Always {
 		return false
 	}
 	next, err := ch.contentAfter(from)

@@ -64,7 +64,7 @@ func (c *command) checkDomains() (*reply, error) {
 func (c *command) showDomain() (*reply, error) {
 	named := c.object.one("name")
 	name, hosts := named.domainName(), named.choice("hosts", "all", "all", "del", "sub", "none")
-	code, _ := readAuthInfo(c.object)
+	code, hasCode := readAuthInfo(c.object)
 	if err := c.check(); err != nil {
 		return nil, err
 	}
@@ -75,11 +75,15 @@ func (c *command) showDomain() (*reply, error) {
 	}
 	v, err := c.look(c.ctx, name)
 	if err != nil {
+		if w, d := c.pendingOn(name); d != nil {
+			return c.domainInfo(d, undated, c.account.ID, hosts, statusNode(w.status(), "")), nil
+		}
 		return nil, err
 	} else if v.record().Free() {
 		return nil, v.refuseStranger()
 	}
-	if code != "" {
+	// A gaining registrar tests a code in this way, and an empty one must match nothing (RFC 9154, section 4.4).
+	if code != "" || hasCode && v.domain == nil {
 		if _, err := c.codeKey(v, code); err != nil {
 			return nil, err
 		}

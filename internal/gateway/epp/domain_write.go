@@ -53,7 +53,8 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 		return err
 	}
 	for _, s := range removed.servers {
-		if !s.isObject { // Software that knows no host objects has no other way to delete one.
+		// Software that knows no host objects has no other way to delete one. Nor can it set a status, which must not be lost like this.
+		if !s.isObject && len(d.Hosts[s.name].Statuses) == 0 {
 			delete(d.Hosts, s.name)
 		}
 	}

@@ -49,7 +49,7 @@ func parse(frame []byte) (*document, error) {
 	doc := new(document)
 	top := &field{doc: doc}
 	open := []*field{top}
-	for {
+	for isDeclared := false; ; {
 		token, err := decoder.Token()
 		if err == io.EOF {
 			break
@@ -61,12 +61,22 @@ func parse(frame []byte) (*document, error) {
 			if len(open) > maxDepth {
 				return nil, refuse(syntaxError, "elements are nested more than %d deep", maxDepth)
 			}
+			if hasRepeat(token.Attr) {
+				return nil, refuse(syntaxError, "<%s> has an attribute twice", token.Name.Local)
+			}
 			f := &field{doc: doc, name: token.Name, attrs: token.Attr, present: true}
 			parent.children, open = append(parent.children, f), append(open, f)
 		case xml.EndElement:
 			open = open[:len(open)-1]
 		case xml.CharData:
 			parent.content = append(parent.content, token...)
+		case xml.ProcInst:
+			// The decoder converts the rest of the frame anew at every declaration. Each conversion can double a byte, so forty of them
+			// would fill any memory.
+			if token.Target == "xml" && (isDeclared || len(top.children) > 0) {
+				return nil, refuse(syntaxError, "an XML declaration can stand only at the start of a frame")
+			}
+			isDeclared = isDeclared || token.Target == "xml"
 		case xml.Directive:
 			return nil, refuse(syntaxError, "a command cannot declare a document type or entities")
 		}
@@ -76,6 +86,15 @@ func parse(frame []byte) (*document, error) {
 	}
 	doc.root = top.children[0]
 	return doc, nil
+}
+
+// hasRepeat reports whether two attributes have one name. The decoder allows that, and the second would be ignored.
+func hasRepeat(attrs []xml.Attr) bool {
+	names := map[xml.Name]bool{}
+	for _, a := range attrs {
+		names[a.Name] = true
+	}
+	return len(names) < len(attrs)
 }
 
 // decodeAs reads the rest of a frame in the encoding that it declares. UTF-16 has been decoded already, by its byte order mark.

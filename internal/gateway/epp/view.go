@@ -167,7 +167,10 @@ func (c *command) changeFor(v *view, after *domain) (*change, error) {
 		return nil, err
 	}
 	newOwner := c.ownerFor(after)
-	changesData, changesOwner := !bytes.Equal(data, target.Record.Data), after.Owned && !newOwner.Equal(v.record().Owner)
+	// During a lock the code is only in the store, and a backup could bring it back after it had been withdrawn or replaced. So that makes
+	// a version too, although the owner stays the same. learnOwner drops a code that is from before the newest version.
+	endsCode := v.domain.Code != nil && (after.Code == nil || *after.Code != *v.domain.Code)
+	changesData, changesOwner := !bytes.Equal(data, target.Record.Data), after.Owned && (endsCode || !newOwner.Equal(v.record().Owner))
 	if changesData && v.plan != nil {
 		if changesOwner {
 			return nil, refuse(againstPolicy, "the records of %s are in %s, so change them and the transfer code in separate commands", v.name, target.Name)

@@ -105,6 +105,37 @@ func (w *write) pendingReply() *reply {
 	return r
 }
 
+// status is the one that a domain has while the write is pending (RFC 5731, section 2.3).
+func (w *write) status() string {
+	switch {
+	case w.After == nil:
+		return "pendingDelete"
+	case w.Transfer != nil:
+		return "pendingTransfer"
+	}
+	return "pendingUpdate"
+}
+
+// pendingOn is for a query that could not have a name's turn. It returns the write that has it, and the domain as it was before, if a
+// fresh lookup shows that this is still true. Otherwise the domain is nil.
+func (s *Server) pendingOn(name string) (w *write, d *domain) {
+	err := s.store.do(func(t *tx) error {
+		w, d = get[write](t, writes.of(name)), get[domain](t, domains.of(name))
+		return nil
+	})
+	if err != nil || w == nil || d == nil {
+		return nil, nil
+	}
+	ctx, cancel := s.limit(s.life)
+	defer cancel()
+	for name, digest := range map[string]record.Digest{name: d.Digest, w.Change.Name: w.Change.FromDigest} {
+		if found, err := s.Lookup(ctx, name); err != nil || found.Record == nil || found.Record.Digest() != digest {
+			return nil, nil
+		}
+	}
+	return w, d
+}
+
 // begin decides on a write and stores it. One that has no Change is complete. Any other holds a place in s.writes.
 func (c *command) begin(name string, decide func(*view) (*write, error)) (*write, error) {
 	v, err := c.viewToWrite(name)
@@ -257,6 +288,7 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 		ch.Keys = []record.Signer{record.KeyFromSeed(*stored.CodeSeed)}
 	}
 	if ch.Verb == owner.Transfer {
+		ch.Always = true
 		ch.Revise = func(*record.Record) ([]byte, error) { return stored.Data, nil }
 	}
 	result, err := turn.Make(s.life, ch)

@@ -164,3 +164,28 @@ func TestDirectoryIsForOneGatewayOfOneRegistry(t *testing.T) {
 		t.Error("the directory opens for another registry")
 	}
 }
+
+func TestABackupDoesNotBringBackACodeThatWasChangedDuringALock(t *testing.T) {
+	r, backup := newRegistrar(t), t.TempDir()
+	changes := map[string]string{"shop.ark": "<null/>", "blog.ark": "<pw>other-" + strongCode + "</pw>"}
+	for name := range changes {
+		r.want(1000, domain("create", name, withCode))
+		r.want(1000, domain("update", name, add(status("clientTransferProhibited"))))
+	}
+	r.stop()
+	must(0, os.CopyFS(backup, os.DirFS(filepath.Join(r.Dir, "objects"))))
+	r.start()
+	for name, code := range changes {
+		r.want(1000, domain("update", name, chg("<authInfo>"+code+"</authInfo>")))
+	}
+
+	r.stop()
+	r.loseDisk()
+	must(0, os.CopyFS(filepath.Join(r.Dir, "objects"), os.DirFS(backup)))
+	r.start()
+	thief := join(t, r.cluster, "thief")
+	for name := range changes {
+		r.want(1000, domain("update", name, rem(status("clientTransferProhibited"))))
+		thief.want(2202, domain(request, name, withCode))
+	}
+}
