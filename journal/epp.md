@@ -25,7 +25,7 @@ With 24 sessions and 7,200 commands, the process was killed 534 times, which cut
 (`go test ./cmd/ark -run KilledGateway -epp-rounds 60`). Power cuts were not tried.
 
 Three things were wrong at first. A stopping server kept the locks of its unfinished writes. A write restored from a backup could claim a name that had been deleted since. And an unlock after a restore could publish a code that had been withdrawn.
-That last one remains if the code was withdrawn while the name was locked and the name has had no version since, because nothing in the ledger then shows that the store is old.
+The last one took [a second fix](bugs/withdrawn-code-from-a-backup.md), for a code that is withdrawn while the name is locked.
 
 ## Transfer codes
 

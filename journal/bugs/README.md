@@ -16,6 +16,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
+| [suspended-bulk-command](suspended-bulk-command.md) | A suspended bulk command holds up the other commands of its home |
 
 ## Lost writes and wrong answers
 
@@ -366,6 +367,11 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 
 | | |
 |---|---|
+| [withdrawn-code-from-a-backup](withdrawn-code-from-a-backup.md) | A restored EPP gateway published a withdrawn transfer code |
+| [redeemed-name-keeps-its-manager](redeemed-name-keeps-its-manager.md) | A registrar still decided what a redeemed name resolved to |
+| [watch-from-an-unread-home](watch-from-an-unread-home.md) | `ark watch` passed over changes if its home could not be read |
+| [repeated-xml-declaration](repeated-xml-declaration.md) | A small EPP frame could fill the gateway's memory |
+| [epp-against-its-rfcs](epp-against-its-rfcs.md) | Three replies of the EPP gateway were not those of the RFCs |
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |

@@ -1,0 +1,14 @@
+# A restored EPP gateway published a withdrawn transfer code
+
+**It is fixed.** It came with [the EPP gateway](../epp.md), and was never released.
+
+**How it showed.** A registrar set a code, locked the name, took a backup, and withdrew or replaced the code. After a restore, an unlock put the old code's key into the ledger, and another gateway took the name with it.
+
+**The cause.** During a lock the code is only in the gateway's store. The gateway drops a stored code if the name has had a version since, but this change made none.
+
+**The fix.** To withdraw or replace a code always makes a version, even if that is the same as the one before. It costs one write, and the command fails while the registry cannot be reached.
+To have a lock withdraw the code would have been simpler, but a code that is set before the unlock must work after it.
+
+**What is left.** Name servers that are changed during a `clientHold` are only in the store too, so a restore brings the earlier ones back. `info` shows them before the hold is lifted.
+
+**The test.** `TestABackupDoesNotBringBackACodeThatWasChangedDuringALock`.
