@@ -59,6 +59,9 @@ func (g *Gate) code(c *codec.Codec) {
 	}
 }
 
+// used reports whether the gate holds anything that a restart must find. It can before any report has had a clock.
+func (g *Gate) used() bool { return g.Phase != Open || g.owed != [roster.MaxSeats]uint64{} }
+
 func (g *Gate) index() {
 	g.holders = make(map[wire.BundleKey]roster.Set, len(g.Waiting))
 	for _, d := range g.Waiting {
