@@ -190,11 +190,15 @@ func tamper(p *player) {
 
 // befriend enters the claim of the gang's friend, in bundles that need the receipts of only the nearest honest operators. The friend
 // hands the liars its claim unsealed, at the moment when the race begins. Copies of one claim gain nothing by the lot, so where there
-// are draws the member spends its whole allowance on rivals that all differ.
+// are draws the member spends its whole allowance on rivals that all differ, and drops its clients' claims.
 func befriend(p *player) {
 	entries := newEntries(p)
 	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
-		if submit, ok := m.(*wire.Submit); ok && len(submit.Updates) == 1 {
+		submit, ok := m.(*wire.Submit)
+		if ok && len(submit.Envelopes) > 0 && p.cfg.Stake > 0 {
+			return nil
+		}
+		if ok && len(submit.Updates) == 1 {
 			if r, err := record.Parse(submit.Updates[0]); err == nil && r.Version == 1 {
 				entries.add(p.tickets(r)...)
 				return nil
@@ -218,15 +222,4 @@ func (p *player) tickets(friends *record.Record) []*record.Record {
 		}
 	}
 	return claims
-}
-
-// discard drops the claims that clients hand the seat, under a roster that rations them. They are the gang's rivals, and it needs its lane and its allowance.
-func discard(p *player) {
-	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
-		if submit, ok := m.(*wire.Submit); ok && len(submit.Envelopes) > 0 && p.roster().Rules.Rationed() {
-			p.lies.Add(1)
-			return nil
-		}
-		return m
-	}})
 }
