@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/spec/epochs"
 	"github.com/ark-registry/ark/spec/frames"
+	"github.com/ark-registry/ark/spec/gate"
 	"github.com/ark-registry/ark/spec/handover"
 	"github.com/ark-registry/ark/spec/horizon"
 	"github.com/ark-registry/ark/spec/names"
@@ -21,7 +22,7 @@ import (
 // case whose rule is misspelt and which therefore removes nothing.
 func TestEachRuleHasACaseAndEachCaseARule(t *testing.T) {
 	keeps := regexp.MustCompile(`keeps\("([^"]+)"\)`)
-	for dir, cases := range map[string][]search.Case{"order": order.Cases(), "names": names.Cases(), "epochs": epochs.Cases(), "frames": frames.Cases(), "handover": handover.Cases(), "horizon": horizon.Cases(), "shares": shares.Cases()} {
+	for dir, cases := range map[string][]search.Case{"order": order.Cases(), "names": names.Cases(), "epochs": epochs.Cases(), "frames": frames.Cases(), "handover": handover.Cases(), "horizon": horizon.Cases(), "gate": gate.Cases(), "shares": shares.Cases()} {
 		files, err := filepath.Glob(filepath.Join(dir, "*.go"))
 		if err != nil {
 			t.Fatal(err)
