@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// The referee must notice these in the random runs, with no script's help.
+var windows = []mutation{
+	{"a bell that rings two seconds early", gateGo, theSeeds, []string{"case now < rules.OpensAt:", "case now != 0 && now < rules.OpensAt-2:"}},
+	{"a window that is a checkpoint short", gateGo, theSeeds, []string{"s.Ended < g.Began+", "s.Ended+1 < g.Began+"}},
+}
+
+// raceAtTheBell has an honest claimant and the liars' friend enter as the first window begins. The liars' machines run, and give honest bundles no
+// receipts, so the honest claim needs every honest operator's. It must be in the draw, whatever the trouble.
+func raceAtTheBell(t *testing.T, s setting, checkpoints int, trouble func(w *world)) {
+	s.rules.Opening = draws
+	s.rules.OpensAt, s.rules.DrawCheckpoints = after(4*time.Second), checkpoints
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		liar, honest, friend := w.machines[0], w.serving()[0], w.sign("a.ark", nil)
+		w.until(func() bool { return honest.node.Stats().Phase == fold.Drawing })
+		w.pass(100 * ms)
+		w.drop(func(from, to *machine, m wire.Message) bool { return to.lies && !from.lies && is[*wire.Bundle](m) })
+		trouble(w)
+		liar.turn(0, func() { liar.node.Submit(new(entrant), []seal.Envelope{w.seal(friend)}, nil) })
+		w.enter(honest.seat, "a.ark")
+		w.until(func() bool { return honest.node.Stats().Due > 0 })
+		if honest.node.Stats().Due < 2 {
+			w.violate("a claim that was made at the bell has missed the first draw")
+		}
+	})
+}
+
+// censorAtTheBell has four liars lead in turn, and leave one honest seat's reports out. The other seats' ticks go on ending checkpoints.
+func censorAtTheBell(t *testing.T, checkpoints int) {
+	raceAtTheBell(t, usual(13, setOf(0, 1, 2, 3)), checkpoints, func(w *world) { w.adversary.vices, w.adversary.victims = censoring, setOf(12) })
+}
+
+func TestAttackByCensoringThroughoutAWindow(t *testing.T) {
+	censorAtTheBell(t, roster.DefaultDrawCheckpoints)
+}
+
+func TestAWindowWaitsForAnOperatorThatHonestClaimsNeed(t *testing.T) {
+	knownbug.Expect(t, "liars-window", "has missed the first draw")
+	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).pausedUntil = w.now + 10*time.Second })
+}
+
+// misdealWindow has the liar fill a window with misdealt envelopes, and plays a script from the window's end. Help is slowed so that their proofs take as long
+// as those of a whole window of 400,000 would.
+func misdealWindow(t *testing.T, script func(w *world, owned *record.Record, e *entrant)) {
+	const bundles = 2*wire.MaxPaths/wire.MaxBundle + 1
+	s := usual(4, setOf(3))
+	s.rules.Opening, s.limits.HelpBytes = draws, s.limits.HelpBytes*bundles*wire.MaxBundle/fold.MostWaiting
+	s.rules.ClaimsBurst, s.rules.DrawCheckpoints = bundles*wire.MaxBundle, 18
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		owned, misdealt := w.claimed("a.ark"), slices.Repeat([]seal.Envelope{w.misdeal(w.sign("void.ark", nil))}, wire.MaxBundle)
+		e := w.enter(0, "b.ark")
+		for number := range uint64(bundles) {
+			for seat, hand := range (&wire.Bundle{Seat: 3, Number: number, Priced: true, Envelopes: misdealt}).Deal(w.honest()) {
+				w.tell(setOf(seat), 3, hand)
+			}
+			w.pass(65 * ms)
+		}
+		w.until(func() bool { return w.at(0).node.Stats().Due > bundles*wire.MaxBundle })
+		script(w, owned, e)
+	})
+}
+
+func TestAttackOnUpdatesWithAWindowOfMisdealtEnvelopes(t *testing.T) {
+	misdealWindow(t, func(w *world, owned *record.Record, e *entrant) {
+		for deadline := w.now + patience; w.referee.winners[e.claim.Slot()] == nil; w.pass(time.Second) {
+			if owned = w.sign("a.ark", owned); w.now > deadline {
+				w.violate("the window is never drawn")
+			}
+			w.inTime(time.Second, "an update", func() { w.mustWin(w.insist(owned)) })
+		}
+	})
+}
+
+func TestMisdealtEnvelopesDoNotHoldUpADraw(t *testing.T) {
+	knownbug.Expect(t, "misdealt-window", "has no outcome")
+	misdealWindow(t, func(w *world, _ *record.Record, e *entrant) {
+		if w.pass(2 * time.Second); e.outcome == nil {
+			w.violate("two seconds after its window, a claim has no outcome")
+		}
+	})
+}
+
+// The liar is the claimant's first seat. It shows the claim to the next four alone, so its bundle is never due and costs it nothing.
+func TestALuredClaimIsPaidForOnce(t *testing.T) {
+	knownbug.Expect(t, "lured-and-paid-again", "seats have paid for one claim")
+	s := usual(13, followers)
+	s.rules.Opening = draws
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		next, e := setOf(0, 1, 2, 4), []seal.Envelope{w.seal(w.sign("a.ark", nil))}
+		w.tell(next, 3, &wire.Bundle{Seat: 3, Priced: true, Envelopes: e})
+		for seat := range next.Seats() {
+			w.pass(250 * ms)
+			m := w.at(seat)
+			m.turn(0, func() { m.node.Submit(new(entrant), e, nil) })
+		}
+		w.pass(4 * time.Second)
+		if paid := slices.DeleteFunc(w.at(0).node.Stats().Allowances, func(left int) bool { return left == draws.ClaimsBurst }); len(paid) != 1 {
+			w.violate("%d seats have paid for one claim", len(paid))
+		}
+	})
+}
