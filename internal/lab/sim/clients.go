@@ -96,6 +96,9 @@ func (w *world) seal(r *record.Record) seal.Envelope {
 		for _, opener := range s.openers[r.Slot().Name.Shard(w.shards)] {
 			share, _ := opener.Share(e)
 			w.referee.shares[share] = r
+			if w.rules.Rationed() {
+				w.referee.gate.envelopes[share] = e.Identity()
+			}
 		}
 	}
 	return e

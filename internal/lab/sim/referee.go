@@ -16,7 +16,7 @@ import (
 
 // The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
 // honest operators have sent it. This file judges what they say together, rules.go what each says alone, bonds.go what each
-// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, and reads.go what they tell readers.
+// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, gate.go when each opens claims, and reads.go what they tell readers.
 type referee struct {
 	*world
 	rosters    []*roster.Roster // that are certified
@@ -47,6 +47,7 @@ type referee struct {
 	shares map[seal.Share]*record.Record // of the claims that have been sealed
 	shown  map[record.Slot]showing
 	reads  []*read
+	gate   gateLog
 
 	forgeries    []*wire.Snapshot
 	forgedStates map[record.Digest]*fold.State // by checkpoint
@@ -103,7 +104,7 @@ func newReferee(w *world) referee {
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
-		horizons:  map[record.Slot]uint64{},
+		horizons: map[record.Slot]uint64{}, gate: newGateLog(),
 		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
 }
@@ -164,6 +165,7 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 		r.judgeLeave(from, m)
 	case *wire.Shares:
 		r.expose(from, m)
+		r.judgeGate(from, m)
 	case *wire.Paths:
 		for _, proven := range m.Shares {
 			r.expose(from, &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: proven.Share[:]})
@@ -200,7 +202,12 @@ func (r *referee) entriesOf(from *machine, b *wire.Batch) (entries []cert.Entry)
 	return append(entries, b.Entries...)
 }
 
-func (r *referee) meetBundle(b *wire.Bundle) { r.bundles[b.Key()], r.tagged[b.Key().Tag()] = b, b }
+func (r *referee) meetBundle(b *wire.Bundle) {
+	r.bundles[b.Key()], r.tagged[b.Key().Tag()] = b, b
+	if r.rules.Rationed() {
+		r.gate.carry(b)
+	}
+}
 
 // count takes an entry of an honest operator's.
 func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
