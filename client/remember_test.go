@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -37,5 +38,31 @@ func TestAProgramThatIsKilledRemembersTheRostersInItsDirectory(t *testing.T) {
 		if check(t, restarted.Close()); cluster.ClientWith(cfg).Verifier().Roster().Version() != 2 {
 			t.Error("Close does not store the roster again")
 		}
+	})
+}
+
+func TestAProgramRemembersTheRostersByDefault(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("ARK_HOME", filepath.Join(home, "ark"))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster, other := start(t, inproc.Options{})
+		run := func() *client.Client {
+			c := must(client.Dial(ctx, client.Config{Genesis: cluster.Genesis, Dial: cluster.Dial}))
+			t.Cleanup(func() { c.Close() })
+			return c
+		}
+		c := run()
+		old := must(c.Save(ctx, claim(cluster, "a.ark", alice))).Certified
+		if check(t, run().Close()); len(must(os.ReadDir(home))) > 0 {
+			t.Error("the client writes although the roster has not changed")
+		}
+		cluster.Rekey(ctx, other, 1)
+		must(c.Lookup(ctx, "a.ark"))
+		if err := run().Verifier().Certified(old); !errors.Is(err, cert.ErrRetired) {
+			t.Errorf("after a restart, a certificate of the retired key gives %v", err)
+		}
+
+		check(t, os.Setenv("ARK_HOME", filepath.Join(os.DevNull, "none")))
+		must(run().Lookup(ctx, "a.ark"))
 	})
 }

@@ -36,7 +36,7 @@ By calculation one name in 40 to 140 needs a second round, which tells 10 bits m
 
 ## Retired keys were trusted again
 
-A Go program had to store what the verifier had heard, and give it back in three fields. `Config.Memory` names a directory, and shares the code and the layout of the command's home. It has no default, because a library that wrote to a place of its own choice would surprise, and would fail in many containers.
+A Go program had to store what the verifier had heard, and give it back in three fields. `Config.Memory` names a directory, and shares the code and the layout of the command's home. At first it had no default, because a library that wrote to a place of its own choice would surprise, and would fail in many containers. [It has one since](bugs/go-program-forgets-rosters.md).
 
 A new machine needed a second file, which was easy to forget. The genesis file can hold the changes, in a member that the id does not cover. A program that reads it with `json.Unmarshal` and calls `Dial` or `NewVerifier` then follows them with no change to its code.
 To append the PEM blocks to the JSON was simpler, and would have broken every such program. `NewVerifier` also stops at a fork, and the servers that must not stop call `NewOperatorVerifier`.

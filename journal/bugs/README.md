@@ -373,6 +373,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [withdrawn-code-from-a-backup](withdrawn-code-from-a-backup.md) | A restored EPP gateway published a withdrawn transfer code |
 | [redeemed-name-keeps-its-manager](redeemed-name-keeps-its-manager.md) | A registrar still decided what a redeemed name resolved to |
 | [watch-from-an-unread-home](watch-from-an-unread-home.md) | `ark watch` passed over changes if its home could not be read |
+| [go-program-forgets-rosters](go-program-forgets-rosters.md) | A Go program trusted retired keys again after a restart |
 | [repeated-xml-declaration](repeated-xml-declaration.md) | A small EPP frame could fill the gateway's memory |
 | [epp-against-its-rfcs](epp-against-its-rfcs.md) | Three replies of the EPP gateway were not those of the RFCs |
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |

@@ -85,7 +85,7 @@ func timeLibrary(b *testing.B, names []string) {
 	key, next, read := record.GenerateKey(), record.GenerateKey(), make([]*record.Record, len(names))
 	step := func(name string, write func(c *client.Client, i int) (*client.Outcome, error)) {
 		timeStep(b, name, func() error {
-			c := clitest.Must(client.Dial(ctx, client.Config{Genesis: genesis}))
+			c := clitest.Must(client.Dial(ctx, client.Config{Genesis: genesis, Memory: client.NoMemory}))
 			defer c.Close()
 			var errs []error
 			if name != "claim" {

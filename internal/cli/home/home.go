@@ -26,7 +26,6 @@ package home
 import (
 	"cmp"
 	"io"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -70,13 +69,7 @@ func (h *Home) NotingTo(notes io.Writer) *Home {
 }
 
 // DefaultDir returns the directory to use without --home.
-func DefaultDir() string {
-	if home := os.Getenv("ARK_HOME"); home != "" {
-		return home
-	}
-	user, _ := os.UserHomeDir()
-	return filepath.Join(user, ".ark")
-}
+func DefaultDir() string { return cmp.Or(heard.DefaultRoot(), ".ark") }
 
 // DevDir returns the directory of the registry of "ark dev".
 func (h *Home) DevDir() string { return filepath.Join(h.Dir, "dev") }

@@ -20,6 +20,18 @@ import (
 // tells of a retired key.
 var ErrDamaged = errors.New("is damaged")
 
+// DefaultRoot returns the directory that a user's programs share, or "" if the process has no home.
+func DefaultRoot() string {
+	if root := os.Getenv("ARK_HOME"); root != "" {
+		return root
+	}
+	user, err := os.UserHomeDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(user, ".ark")
+}
+
 // Dir returns the directory under root that belongs to one registry.
 func Dir(root string, registry record.Digest) string {
 	return filepath.Join(root, registry.String()[:16])
