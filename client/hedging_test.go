@@ -373,7 +373,7 @@ func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
 		for _, connect := range []bool{false, true} {
 			var chosen roster.Set
 			for i := range 40 {
-				c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Dial: dial}))
+				c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Dial: dial}))
 				if connect {
 					check(t, c.Connect(t.Context()))
 				}

@@ -126,7 +126,7 @@ the old place no longer starts, so one key cannot run on two machines.`,
 // and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
 func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
-	c, err := client.Dial(ctx, client.Config{Genesis: s.Registry, RosterChanges: s.rosters.Changes(0)})
+	c, err := client.Dial(ctx, client.Config{Genesis: s.Registry, Memory: client.NoMemory, RosterChanges: s.rosters.Changes(0)})
 	if err != nil {
 		return err
 	}
