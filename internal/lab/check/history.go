@@ -63,6 +63,7 @@ type Op struct {
 	Certificate        *cert.Quorum
 	Proof              *cert.Certified
 	KnownRoster        uint64 // the newest version that the client knew when it last sent the record
+	ByClaim            bool   // whether the write was a call of Client.Claim
 }
 
 // Got notes the certified record that came back: for a lookup, nil if there is none.
@@ -193,7 +194,7 @@ func (op *Op) prove(e *history.Event) {
 	}
 	if op.Proof != nil {
 		e.Proof, _ = op.Proof.MarshalBinary() // without it, the judge fails the write
-		e.KnownRoster = op.KnownRoster
+		e.KnownRoster, e.ByClaim = op.KnownRoster, op.ByClaim
 	}
 }
 

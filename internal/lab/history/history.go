@@ -75,6 +75,8 @@ type Event struct {
 	// KnownRoster is the newest version of the roster that a write's client knew when it sent the record. The client must not
 	// take a certificate with a key that had left by then.
 	KnownRoster uint64
+	// ByClaim says that a write was a call of Client.Claim, which tells a loser who has the name. Other writes show who has the version.
+	ByClaim bool
 }
 
 // Digests name, in hexadecimal, the record that was sent and the newest certified one that came back.

@@ -30,6 +30,7 @@ type line struct {
 	Records      [][]byte   `json:"records,omitempty"`
 	Proof        []byte     `json:"proof,omitempty"`
 	KnownRoster  uint64     `json:"known_roster,omitempty"`
+	ByClaim      bool       `json:"by_claim,omitempty"`
 	Fresh        bool       `json:"fresh,omitempty"`
 	Operators    []Operator `json:"operators,omitempty"`
 	Accused      []int      `json:"accused,omitempty"`
@@ -53,7 +54,7 @@ func lineOf(e *Event) line {
 	l := line{
 		Op: e.Kind, Name: e.Name, Start: e.Start, End: e.End, Outcome: e.Outcome,
 		Sent: e.Digests.Sent, Version: e.Digests.Version, Digest: e.Digests.Got, Prev: e.Digests.Prev,
-		AllVersions: e.Kind == Versions, Undocumented: e.Outcome == Undocumented, Client: e.Client, Note: e.Note, Error: e.Error,
+		AllVersions: e.Kind == Versions, Undocumented: e.Outcome == Undocumented, Client: e.Client, ByClaim: e.ByClaim, Note: e.Note, Error: e.Error,
 		SentRecord: e.Sent, Records: e.Got, Proof: e.Proof, KnownRoster: e.KnownRoster, Fresh: e.Fresh, Operators: e.Operators, Accused: e.Accused,
 	}
 	if l.AllVersions {
@@ -75,7 +76,7 @@ func lineOf(e *Event) line {
 func (l *line) event() Event {
 	e := Event{
 		Kind: l.Op, Name: l.Name, Start: l.Start, End: l.End, Outcome: l.Outcome, Digests: Digests{l.Sent, l.Version, l.Digest, l.Prev},
-		Client: l.Client, Note: l.Note, Error: l.Error,
+		Client: l.Client, ByClaim: l.ByClaim, Note: l.Note, Error: l.Error,
 		Sent: l.SentRecord, Got: l.Records, Proof: l.Proof, KnownRoster: l.KnownRoster, Fresh: l.Fresh, Operators: l.Operators, Accused: l.Accused,
 	}
 	if l.AllVersions {

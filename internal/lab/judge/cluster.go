@@ -68,7 +68,7 @@ func (j *judge) calm(window *history.Event) {
 	var written, read bool
 	for _, r := range j.requests[window.Name] {
 		if within(r, window) {
-			written, read = written || r.Decided(), read || r.fresh()
+			written, read = written || r.Decided(), read || r.fresh() && r.Kind != history.Write
 		}
 	}
 	j.require(Progress, written && read && window.Error == "", "from %s to %s (%s), %s: written %t, looked up %t %s",

@@ -60,8 +60,18 @@ func (r request) newest() state {
 	return state{last.Version, last.Digest}
 }
 
-// fresh reports whether r was answered with a claim to be the newest.
-func (r request) fresh() bool { return r.Outcome == history.Answered && r.Kind != history.Stale }
+// fresh reports whether r was answered with a claim to be the newest. Claim shows a loser the newest record, or else a version 1
+// that has none of the loser's keys.
+func (r request) fresh() bool {
+	if r.isLostClaim() {
+		return r.newest().version > 1 || slices.ContainsFunc(r.got, r.sent.SharesAKey)
+	}
+	return r.Outcome == history.Answered && r.Kind != history.Stale
+}
+
+func (r request) isLostClaim() bool {
+	return r.Kind == history.Write && r.ByClaim && r.Outcome == history.Lost && r.sent.Version == 1
+}
 
 func (r request) String() string {
 	return fmt.Sprintf("client %d's %s of %s (%s to %s, %s at version %d)", r.Client, r.Kind, r.Name,

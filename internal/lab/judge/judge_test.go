@@ -106,6 +106,12 @@ func (s *story) write(at time.Duration, sent, got *record.Record) *history.Event
 	return e
 }
 
+func (s *story) claim(at time.Duration, sent, got *record.Record) *history.Event {
+	e := s.write(at, sent, got)
+	e.ByClaim = true
+	return e
+}
+
 func read(kind history.Kind, at time.Duration, got ...*record.Record) *history.Event {
 	e := &history.Event{Kind: kind, Start: at, End: at + 5, Name: name, Outcome: history.Answered, Fresh: kind != history.Stale}
 	for _, r := range got {
@@ -295,7 +301,7 @@ func TestTheTwoCheckersCannotBeShownDifferentRecords(t *testing.T) {
 func TestOnlyAClaimThatHasLostMayBeShownALaterVersion(t *testing.T) {
 	s := newStory()
 	late := must(record.Content{Name: name, Version: 1, Owner: record.Sole(bob.Public())}.Sign(s.genesis.ID(), nil, bob))
-	s.events["late"] = s.write(45, late, s.v2)
+	s.events["late"] = s.claim(45, late, s.v2)
 	if v := s.verdict(); len(v.Broken) > 0 {
 		t.Errorf("a loser that is shown the newest record breaks %q", v.Broken)
 	}
@@ -303,8 +309,40 @@ func TestOnlyAClaimThatHasLostMayBeShownALaterVersion(t *testing.T) {
 	if s.verdict().Broken[Certified] == nil {
 		t.Error("a loser was told that it is saved")
 	}
-	s.events["late"] = s.write(45, s.v1, s.v2)
+	s.events["late"] = s.claim(45, s.v1, s.v2)
 	if s.verdict().Broken[Certified] == nil {
 		t.Error("the winner was told that it has lost")
+	}
+}
+
+func TestALoserIsShownOnlyWhatClaimPromises(t *testing.T) {
+	const after = 90 // the story's last version has been shown
+	for _, c := range []struct {
+		what    string
+		at      time.Duration
+		byClaim bool
+		key     record.PrivateKey
+		data    string
+		shown   int
+		breaks  Promise
+	}{
+		{"the newest version", after, true, bob, "", 3, ""},
+		{"a version that has been replaced", after, true, bob, "", 2, Fresh},
+		{"a stranger's version 1 of 29 s ago", 29 * time.Second, true, bob, "", 1, ""},
+		{"a stranger's version 1 of 31 s ago", 31 * time.Second, true, bob, "", 1, Fresh},
+		{"its own key's version 1 that has been replaced", after, true, alice, "other", 1, Fresh},
+		{"the very owner and data that it wants", after, true, alice, "2", 3, Certified},
+		{"version 1 of any age, after Submit", time.Hour, false, bob, "", 1, ""},
+		{"a later version, after Submit", after, false, bob, "", 3, Certified},
+	} {
+		s := newStory()
+		s.append3(alice, func(*record.Content) {})
+		s.send3()
+		sent := must(record.Content{Name: name, Version: 1, Owner: record.Sole(c.key.Public()), Data: []byte(c.data)}.Sign(s.genesis.ID(), nil, c.key))
+		s.events["late"] = s.write(c.at, sent, must(record.Parse(s.events["versions"].Got[c.shown-1])))
+		s.events["late"].ByClaim = c.byClaim
+		if broken := s.verdict().Broken; c.breaks == "" && len(broken) > 0 || c.breaks != "" && broken[c.breaks] == nil {
+			t.Errorf("a loser is shown %s: want %q broken, but the judge finds %q", c.what, c.breaks, broken)
+		}
 	}
 }

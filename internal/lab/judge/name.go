@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/proof"
@@ -20,6 +21,7 @@ func (j *judge) name(name string, requests []request) {
 	j.certified(requests, records)
 	j.refusals(requests, records)
 	j.freshness(requests)
+	j.recentRivals(requests)
 	j.durable(name, requests)
 	j.linearizable(name, requests, records)
 }
@@ -76,9 +78,10 @@ func (j *judge) certified(requests []request, records chain) {
 		if err != nil {
 			continue
 		}
-		// A claim that has lost may be shown the name's newest record. Another claim must then have the first version.
+		// A call of Claim that has lost may be shown the name's newest record. Another claim must then have the first version, and
+		// the name must not be just as the claimant wants it.
 		winner := shown
-		if r.Outcome == history.Lost && r.sent.Version == 1 && records[1] != nil && shown.Version > 1 {
+		if r.isLostClaim() && records[1] != nil && shown.Version > 1 && !shown.SameState(r.sent) {
 			winner = records[1]
 		}
 		sameSlot := shown.Name == r.sent.Name && winner.Version == r.sent.Version && shown.Digest == r.newest().digest
@@ -122,8 +125,26 @@ func (j *judge) freshness(requests []request) {
 		if r.fresh() {
 			j.require(Fresh, r.newest().version >= floor.newest().version, "%v came after %v", r, floor)
 		}
-		if r.fresh() && !r.Fresh {
+		if r.fresh() && r.Kind != history.Write && !r.Fresh {
 			j.require(Fresh, false, "%v is not marked fresh, and was not refused", r)
+		}
+	}
+}
+
+// rivalIsRecentFor is how long before a call of Claim a stranger's version 1 that it loses to may have been replaced.
+const rivalIsRecentFor = 30 * time.Second
+
+// recentRivals is for the one answer of Claim that need not be fresh.
+func (j *judge) recentRivals(requests []request) {
+	var replaced request // the first to show a later version
+	for _, r := range requests {
+		if r.newest().version > 1 && (replaced.Event == nil || r.End < replaced.End) {
+			replaced = r
+		}
+	}
+	for _, r := range requests {
+		if r.isLostClaim() && !r.fresh() && replaced.Event != nil {
+			j.require(Fresh, r.Start <= replaced.End+rivalIsRecentFor, "%v came more than %v after %v", r, rivalIsRecentFor, replaced)
 		}
 	}
 }
