@@ -2,6 +2,7 @@ package wide
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ func (l *load) audit() {
 		l.rec.check(agreement, false, 0, "a client with only the genesis file can read nothing at the end")
 		c = l.observer
 	}
-	newest, complete := l.readHistories(c)
+	newest, histories, complete := l.readHistories(c)
 	l.demandStatus("at the end")
 	for _, change := range l.observer.Verifier().Changes(1) {
 		l.rec.add(event{Kind: kindRoster, Proof: get(change.MarshalBinary())})
@@ -39,17 +40,20 @@ func (l *load) audit() {
 	for _, name := range l.dynamicNames {
 		l.checkProofs(name)
 	}
-	time.Sleep(6 * time.Second) // The audit and the zone are of a checkpoint.
+	time.Sleep(6 * time.Second) // The feeds, the audit and the zone are of a checkpoint.
+	l.endFeeds(c)
 	out, err := l.ark("audit", "--timeout", "60s").CombinedOutput()
 	l.rec.check(auditPasses, err == nil, 0, "ark audit: %v: %s", err, out)
-	l.compareZone("ark zone", l.exportZone(), newest)
-	l.until(stall, func() bool { return l.transfer() && len(differences(l.secondary.tokens, newest)) == 0 })
-	l.compareZone("the secondary", l.secondary.tokens, newest)
+	zone := zoneOf(histories)
+	l.compareZone("ark zone", l.exportZone(), zone)
+	l.until(stall, func() bool { return l.transfer() && agrees(l.secondary.tokens, zone) })
+	l.compareZone("the secondary", l.secondary.tokens, zone)
 }
 
-// readHistories records the history of every name, and returns the newest record of each that has one. It gives up at the first
+// readHistories records the history of every name, and returns them, with the newest record of each that has one. It gives up at the first
 // name that cannot be read, and the judge finds the rest missing.
-func (l *load) readHistories(c *caller) (newest []*record.Record, complete bool) {
+func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[string]*history, complete bool) {
+	histories = map[string]*history{}
 	var mu sync.Mutex
 	readers, ctx := errgroup.WithContext(l.ctx)
 	readers.SetLimit(64)
@@ -72,12 +76,13 @@ func (l *load) readHistories(c *caller) (newest []*record.Record, complete bool)
 			l.rec.add(e)
 			mu.Lock()
 			defer mu.Unlock()
+			histories[name] = newHistory(e.Got, nil)
 			newest = append(newest, records[max(0, len(records)-1):]...)
 			return nil
 		})
 	}
 	complete = readers.Wait() == nil
-	return newest, complete
+	return newest, histories, complete
 }
 
 func (l *load) convicted(c *caller) (seats []int) {
@@ -121,13 +126,36 @@ func (l *load) exportZone() map[string]string {
 	return tokens
 }
 
-// differences returns the records whose tokens a zone lacks. The liars may claim a released name at any time, but their data has no token.
-func differences(zone map[string]string, newest []*record.Record) []*record.Record {
-	return slices.DeleteFunc(slices.Clone(newest), func(r *record.Record) bool { return zone[r.Name] == tokenOf(r) })
+// zoneOf returns the token that a zone must have for each name that has a record. The liars may claim a released name at any time, but
+// their data has no token.
+func zoneOf(histories map[string]*history) map[string]string {
+	tokens := map[string]string{}
+	for name, h := range histories {
+		newest := h.versions[len(h.versions)-1]
+		if newest.Record == nil {
+			continue
+		}
+		tokens[name] = newest.token
+		var included string
+		var from int
+		if _, err := fmt.Sscanf(string(newest.Data), includeLine, &included, &from); err == nil {
+			tokens[name] = histories[included].includedToken(from, len(histories[included].versions)-1)
+		}
+	}
+	return tokens
 }
 
-func (l *load) compareZone(whose string, zone map[string]string, newest []*record.Record) {
-	for _, r := range newest {
-		l.rec.check(trueZone, zone[r.Name] == tokenOf(r), 0, "%s has %q for %s, and the history %q", whose, zone[r.Name], r.Name, tokenOf(r))
+func agrees(zone, want map[string]string) bool {
+	for name, token := range want {
+		if zone[name] != token {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *load) compareZone(whose string, zone, want map[string]string) {
+	for name, token := range want {
+		l.rec.check(trueZone, zone[name] == token, 0, "%s has %q for %s, and the history %q", whose, zone[name], name, token)
 	}
 }

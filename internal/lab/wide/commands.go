@@ -22,13 +22,16 @@ const (
 	exitOK, exitUsage, exitLost, exitNoOwner, exitRefused = 0, 2, 3, 4, 5
 	exitUnavailable, exitUnknown                          = 6, 7
 	exitDuplicate                                         = 11
+	exitNotOpen, exitRationed                             = 13, 14
 	killed                                                = -1
 )
 
 var outcomeOfExit = map[int]outcome{
 	exitOK: saved, exitLost: lost, exitNoOwner: refused, exitRefused: refused, exitUnavailable: refused, exitUnknown: unknown, killed: unknown,
-	exitDuplicate: saved,
+	exitDuplicate: saved, exitNotOpen: refused, exitRationed: unknown,
 }
+
+var ruleOfExit = map[int]kind{exitNotOpen: kindClosed, exitRationed: kindRationed}
 
 func exitCode(err error) int {
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
@@ -102,7 +105,7 @@ func (l *load) cliWrite(verb, name, token string, args ...string) {
 	for run := range 3 {
 		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token, Rerun: run > 0}
 		code, _ := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
-		e.Outcome, e.Duplicate = cmp.Or(outcomeOfExit[code], undocumented), code == exitDuplicate
+		e.Outcome, e.Duplicate, e.Blames = cmp.Or(outcomeOfExit[code], undocumented), code == exitDuplicate, ruleOfExit[code]
 		if l.rec.add(e); e.Outcome != unknown {
 			return
 		}

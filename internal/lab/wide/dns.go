@@ -14,9 +14,17 @@ import (
 )
 
 func (l *load) dnsLookup(n *node, name string) bool {
+	e := l.askDNS(n, name)
+	l.rec.add(e)
+	return e.Outcome == answered
+}
+
+func (l *load) askDNS(n *node, name string) event {
 	e := event{Kind: kindRead, Via: viaDNS, Name: name, Note: n.name, Start: l.rec.now(), Outcome: answered}
 	if n.cache > 0 {
 		e.Via = viaCached
+	} else if n == l.copyHolder {
+		e.Via = viaCopy
 	}
 	asker, signed := dns.Client{Net: pick([]string{"udp", "udp", "udp", "tcp"}), Timeout: gatewayLimit}, intN(4) == 0
 	answer, _, err := asker.Exchange(new(dns.Msg).SetQuestion(name+".", dns.TypeTXT).SetEdns0(4096, signed), n.addr())
@@ -46,8 +54,7 @@ func (l *load) dnsLookup(n *node, name string) bool {
 			l.rec.check(validDNSSEC, err == nil, 0, "%s's answer for %s: %v", n.name, name, err)
 		}
 	}
-	l.rec.add(e)
-	return e.Outcome == answered
+	return e
 }
 
 // learnZoneKey does what a resolver does with the anchor that a gateway has written. It is done once, since the key must never change.
@@ -188,7 +195,8 @@ type secondary struct {
 	tokens map[string]string
 }
 
-// transfer asks for what is new, and records it as a stale answer for each name that has changed.
+// transfer asks for what is new, and records it as a stale answer for each name that has changed. An includer has another
+// name's token, so only the audit compares that.
 func (l *load) transfer() bool {
 	began := l.rec.now()
 	records, err := fetchTransfer(l.primary.addr(), l.secondary.serial)
@@ -200,7 +208,7 @@ func (l *load) transfer() bool {
 	l.rec.check(trueZone, err == nil, 0, "a transfer: %v", err)
 	l.rec.check(trueZone, held == 0 || int32(l.secondary.serial-held) > 0, 0, "a transfer takes the serial from %d to %d", held, l.secondary.serial)
 	for _, name := range l.names() {
-		if token := l.secondary.tokens[name]; token != before[name] {
+		if token := l.secondary.tokens[name]; token != before[name] && !strings.HasPrefix(name, includerPrefix) {
 			l.rec.add(event{Kind: kindStale, Via: viaTransfer, Name: name, Token: token, Start: began, Outcome: answered})
 		}
 	}

@@ -41,7 +41,7 @@ func falsifications(events []event) []falsification {
 	// late picks an answer about a busy name, long after its first versions.
 	late := func(way via) func(*event) bool {
 		return func(e *event) bool {
-			return e.Kind == kindRead && e.Via == way && e.Call != callHistory && e.Outcome == answered && busySince[e.Name] > 0 && e.Start > busySince[e.Name]+2*cacheFor
+			return e.Kind == kindRead && e.Via == way && e.Call == "" && e.Outcome == answered && busySince[e.Name] > 0 && e.Start > busySince[e.Name]+2*cacheFor
 		}
 	}
 	first := func(e *event) *record.Record { return get(record.Parse(histories[e.Name][0])) }
@@ -51,7 +51,7 @@ func falsifications(events []event) []falsification {
 	longHistory := func(e *event) bool {
 		return e.Kind == kindFinal && len(e.Got) > 3 && !get(record.Parse(e.Got[len(e.Got)-2])).Owner.IsNobody()
 	}
-	return []falsification{
+	list := []falsification{
 		{certifiedOutcomes, "a certificate has a bit flipped", savedSet, func(e *event) { e.Proof = flipped(e.Proof) }},
 		{nothingIsLost, "a history loses its end", longHistory, func(e *event) { e.Got = e.Got[:1] }},
 		{oneRecordPerSlot, "a loser is shown its own record", func(e *event) bool { return e.Outcome == lost && e.Sent != nil }, func(e *event) { e.Got = [][]byte{e.Sent} }},
@@ -72,6 +72,18 @@ func falsifications(events []event) []falsification {
 		{trueDynamicUpdates, "a dynamic update is saved to no effect", func(e *event) bool { return e.Via == viaUpdate && e.Outcome == saved }, func(e *event) { e.Token = "token-0" }},
 		{trueZone, "a transfer has data that nobody wrote", func(e *event) bool { return e.Via == viaTransfer }, func(e *event) { e.Token = "token-0" }},
 	}
+	if !slices.ContainsFunc(events, func(e event) bool { return e.Kind == kindFeed }) {
+		return list
+	}
+	return append(list, []falsification{
+		{freshPrivateLookups, "a private lookup calls a busy name new", func(e *event) bool {
+			return e.Call == callPrivate && e.Outcome == answered && busySince[e.Name] > 0 && e.Start > busySince[e.Name]
+		}, func(e *event) { e.Got = nil }},
+		{feedsOmitNothing, "a feed lacks a version", func(e *event) bool { return e.Kind == kindFeed && len(e.Got) > 2 }, func(e *event) {
+			e.Got = slices.Concat(e.Got[:1], e.Got[2:])
+		}},
+		{freshCopies, "the copy gives the first version", late(viaCopy), func(e *event) { e.Token = tokenOf(first(e)) }},
+	}...)
 }
 
 // falsify tries each falsification on a recording whose verdict is known, and returns an error unless the judge catches it.

@@ -111,7 +111,11 @@ func (h *history) candidates(e *event) (versions []int) {
 			}
 		case e.Unowned:
 			fits = v.unowned()
-		case e.Via == viaDNS || e.Via == viaCached || e.Via == viaTransfer:
+		case e.Owned:
+			fits = !v.unowned()
+		case e.Via == viaIncluded:
+			fits = n >= e.IncludedFrom && h.includedToken(e.IncludedFrom, n) == e.Token
+		case e.Via == viaDNS || e.Via == viaCopy || e.Via == viaCached || e.Via == viaTransfer:
 			fits = v.token == e.Token
 		default:
 			fits = n == 0
@@ -121,6 +125,26 @@ func (h *history) candidates(e *event) (versions []int) {
 		}
 	}
 	return versions
+}
+
+// includedToken returns what a line that names one version includes while another is the newest. A release ends the line for good.
+func (h *history) includedToken(named, newest int) string {
+	if named > newest || slices.ContainsFunc(h.versions[named:newest+1], version.unowned) {
+		return ""
+	}
+	return h.versions[newest].token
+}
+
+// offerOf returns the first record that a call of Claim has signed, or nil.
+func (h *history) offerOf(call *event) *record.Record {
+	for _, e := range h.events {
+		if e.Kind == kindOffer && e.Start >= call.Start && e.Start <= call.End {
+			if r := get(record.Parse(e.Sent)); tokenOf(r) == call.Token {
+				return r
+			}
+		}
+	}
+	return nil
 }
 
 // wasOvertaken reports whether the version after n had been sent by some moment. A liar's may have been sent at any time.

@@ -130,6 +130,8 @@ func (l *load) verifyAnswer(ask *cert.Ask, r *reply) error {
 	return err
 }
 
+var ruleOfStatus = map[int]kind{http.StatusForbidden: kindClosed, http.StatusPaymentRequired: kindRationed}
+
 func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 	e := event{Kind: kindWrite, Via: viaHTTP, Call: "records", Name: rec.Name, Note: n.name, Sent: rec.Bytes(), Start: l.rec.now()}
 	post := map[string]any{"record": rec.Bytes()}
@@ -163,6 +165,8 @@ func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 	case status == 0 || status == http.StatusPreconditionFailed || status == http.StatusUnprocessableEntity || status == http.StatusTooManyRequests ||
 		status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout:
 		e.Outcome, e.Note = unknown, fmt.Sprintf("%s: %d %.200s", n.name, status, body)
+	case claim && ruleOfStatus[status] != "": // This is one seat's word.
+		e.Outcome, e.Blames, e.Note = unknown, ruleOfStatus[status], fmt.Sprintf("%s: %d %.200s", n.name, status, body)
 	case status == http.StatusNotFound && post["seat"] != nil: // Its warrant is from a key that has left.
 		e.Outcome = unknown
 	default:

@@ -27,10 +27,12 @@ type judge struct {
 	verdict
 	registry *proof.Registry
 	windows  []event
+	feeds    map[string][]*event // by name
+	spent    map[purse]int
 }
 
 func judgeAll(events []event) verdict {
-	j := &judge{verdict: newVerdict(), registry: get(proof.NewRegistry(events[0].Genesis))}
+	j := &judge{verdict: newVerdict(), registry: get(proof.NewRegistry(events[0].Genesis)), feeds: map[string][]*event{}, spent: map[purse]int{}}
 	byName := map[string][]*event{}
 	for _, e := range events {
 		switch e.Kind {
@@ -42,7 +44,9 @@ func judgeAll(events []event) verdict {
 			if most := j.longest[e.Promise]; e.took() > most.took() {
 				j.longest[e.Promise] = e
 			}
-		case kindOutage, kindParted, kindServed, kindOldDisks, kindAlone, kindRescue:
+		case kindFeed:
+			j.feeds[e.Name] = append(j.feeds[e.Name], &e)
+		case kindOutage, kindParted, kindServed, kindOldDisks, kindAlone, kindRescue, kindClosed, kindDrawing, kindRationed:
 			j.windows = append(j.windows, e)
 		case kindWrite, kindRead, kindStale:
 			j.outcomes[e.Kind][fmt.Sprint(e.Via, " ", e.Outcome)]++
@@ -55,6 +59,7 @@ func judgeAll(events []event) verdict {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		j.judgeName(j.forgiveRescues(byName[name]))
 	}
+	j.closeOpenings()
 	for seat, what := range j.registry.Contradictions() {
 		j.require(noFalseAccusation, slices.Contains(events[0].Liars, seat), "the certificates show that honest seat %d signed %s", seat, what)
 	}
@@ -92,11 +97,17 @@ func (j *judge) judgeName(events []*event) {
 		return
 	}
 	j.onlyWhatWasSent(h)
+	for _, feed := range j.feeds[events[0].Name] {
+		j.wholeFeed(h, feed)
+	}
+	for i := range j.windows {
+		j.underOpening(h, &j.windows[i])
+	}
 	for _, e := range events {
 		if e.Kind == kindOffer || e.Kind == kindFinal {
 			continue
 		}
-		j.require(documentedFailures, e.Outcome != undocumented, "%v", e)
+		j.require(documentedFailures, e.Outcome != undocumented && j.blamesARuleInForce(e), "%v", e)
 		if e.Limit > 0 {
 			j.require(callsEndInTime, e.took() < e.Limit+grace, "%v took longer than %v", e, e.Limit)
 		}
@@ -164,6 +175,21 @@ func (j *judge) onlyWhatWasSent(h *history) {
 	}
 }
 
+// wholeFeed checks that a feed has brought an unbroken run of a name's versions, which ends with the last and has every one that was
+// sent after the feed began. A liar may have added to the name since its history was read.
+func (j *judge) wholeFeed(h *history, feed *event) {
+	first := len(h.versions)
+	if len(feed.Got) > 0 {
+		first = min(first, int(get(record.Parse(feed.Got[0])).Version))
+	}
+	owed, missed := h.versions[first:], h.versions[first-1]
+	whole := len(feed.Got) >= len(owed) && (first == 1 || feed.Start > 0 && missed.offered <= feed.Start)
+	for i, raw := range feed.Got {
+		whole = whole && int(get(record.Parse(raw)).Version) == first+i && (i >= len(owed) || bytes.Equal(raw, owed[i].Bytes()))
+	}
+	j.require(feedsOmitNothing, whole, "%v has %d records from version %d on, and the history has %d versions", feed, len(feed.Got), first, len(h.versions)-1)
+}
+
 // isNewClaim reports whether a write is a later run of "ark claim". Each run is a new request, so it loses a name that has moved on
 // since an earlier run was saved. It must never take that name back.
 func (e *event) isNewClaim() bool { return e.Rerun && strings.HasPrefix(e.Call, "claim") }
@@ -185,6 +211,8 @@ func (j *judge) answer(h *history, e *event) {
 			same := func(raw []byte, v version) bool { return bytes.Equal(raw, v.Bytes()) }
 			j.require(wholeHistories, slices.EqualFunc(e.Earlier, h.versions[1:max(1, shown[0])], same), "%v has other versions than the final history", e)
 		}
+	case e.Call == callPrivate || e.Call == callAvailable:
+		j.noOlderThan(freshPrivateLookups, h, e, e.Start)
 	case e.Via == viaCached:
 		j.noOlderThan(boundedCache, h, e, e.Start-cacheFor)
 	default:
@@ -203,7 +231,7 @@ func (j *judge) zoneNeverGoesBack(h *history, e *event) {
 	}
 }
 
-var freshnessBy = map[via]promise{viaDNS: freshDNS, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes}
+var freshnessBy = map[via]promise{viaDNS: freshDNS, viaCopy: freshCopies, viaIncluded: freshInclusions, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes}
 
 // noOlderThan holds an event against the newest version that anybody had been shown by some moment.
 func (j *judge) noOlderThan(p promise, h *history, e *event, moment time.Duration) {
@@ -241,14 +269,18 @@ func (j *judge) write(h *history, e *event) {
 	}
 	if e.Call == "Claim" {
 		moment := e.Start
-		if e.Outcome == lost && slices.Equal(h.shown[e], []int{1}) {
+		if e.Outcome == lost && slices.Equal(h.shown[e], []int{1}) && !sharesAKey(h.offerOf(e), h.versions[1].Record) {
 			moment -= rivalIsRecentFor
 		}
 		j.noOlderThan(claimIsCurrent, h, e, moment)
 	}
 }
 
-// rivalIsRecentFor is how long before a call of Claim the version 1 that it loses to may have been replaced.
+func sharesAKey(claim, rival *record.Record) bool {
+	return claim != nil && slices.ContainsFunc(claim.Owner.Keys, func(key record.PublicKey) bool { return slices.Contains(rival.Owner.Keys, key) })
+}
+
+// rivalIsRecentFor is how long before a call of Claim a stranger's version 1 that it loses to may have been replaced.
 const rivalIsRecentFor = 30 * time.Second
 
 // certificate checks the proof that came with "saved" or "lost": it verifies, and it is of the write itself or of a rival.

@@ -1,10 +1,12 @@
 package wide
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -24,6 +26,13 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 
 		"Claim loses to a version 1 that has only just been replaced": claimLoses(40, 1),
+
+		"a feed that begins late lacks the earlier versions":         fed(45, 3, 4, 5),
+		"a released name is called free":                             asked(105, event{Call: callAvailable, Unowned: true}),
+		"a release has ended an inclusion":                           asked(120, event{Via: viaIncluded, IncludedFrom: 2}),
+		"a claim that was sent before the opening is saved after it": during(event{Kind: kindClosed, Start: seconds(5), End: seconds(10) + 1}),
+		"a claim is within the allowance":                            during(event{Kind: kindRationed, End: seconds(200), Shards: 1, Allowance: 1}),
+		"a loser has the higher rank":                                drawn(1),
 	} {
 		s := newStory()
 		change(s)
@@ -120,7 +129,69 @@ func savedAndCalledLost(claim event) func(*story) {
 	}
 }
 
+func asked(second int, e event) func(*story) {
+	e.Kind, e.Outcome = kindRead, answered
+	return func(s *story) { s.events["asked"] = at(second, e) }
+}
+
+func during(w event) func(*story) { return func(s *story) { s.events["window"] = &w } }
+
+// fed has a feed that began at some second bring some versions.
+func fed(second int, versions ...int) func(*story) {
+	return func(s *story) {
+		e := at(second, event{Kind: kindFeed})
+		for _, n := range versions {
+			e.Got = append(e.Got, s.v[n].Bytes())
+		}
+		s.events["feed"] = e
+	}
+}
+
+// drawn has an early claim lose to version 1, under a lot that gives it the higher rank if order is 1, and the lower if that is -1.
+func drawn(order int) func(*story) {
+	return func(s *story) {
+		loser, lot := s.next(0, &bob, "token-30"), cert.Lot(0)
+		for bytes.Compare(rank(lot, loser), rank(lot, s.v[1])) != order {
+			lot++
+		}
+		winners := cert.NewWinners(s.v[1:2])
+		q := &cert.Quorum{Entry: cert.Entry{Kind: cert.KindWinners, Round: lot.Round(), Digest: winners.Digest()}, Place: winners.Place(0)}
+		e := at(1, event{Kind: kindWrite, Via: viaGo, Call: "Claim", Note: noteEntrant, Token: "token-30", Outcome: lost, Got: raw(s.v[1])})
+		e.End, e.Proof = seconds(11), s.signAll(s.v[1], q, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+		s.events["entrant"], s.events["entry"] = e, at(1, event{Kind: kindOffer, Sent: loser.Bytes()})
+		during(event{Kind: kindDrawing, End: seconds(15)})(s)
+	}
+}
+
 var lies = []lie{
+	{"a name that has an owner is called free", promises(freshPrivateLookups), asked(45, event{Call: callAvailable, Unowned: true})},
+	{"a released name is called taken", promises(freshPrivateLookups), asked(105, event{Call: callAvailable, Owned: true})},
+	{"a private lookup misses a claim", promises(freshPrivateLookups), asked(12, event{Call: callPrivate})},
+	{"a feed lacks the first version", promises(feedsOmitNothing), fed(0, 2, 3, 4, 5)},
+	{"a feed lacks a version", promises(feedsOmitNothing), fed(0, 1, 2, 4, 5)},
+	{"a feed lacks the last version", promises(feedsOmitNothing), fed(0, 1, 2, 3, 4)},
+	{"a feed repeats a version", promises(feedsOmitNothing), fed(0, 1, 2, 3, 4, 5, 5)},
+	{"a feed lacks a write that followed its first cursor", promises(feedsOmitNothing), fed(45, 4, 5)},
+	{"a feed lacks a name", promises(feedsOmitNothing), fed(45)},
+	{"the copy of the ledger is old", promises(freshCopies), asked(45, event{Via: viaCopy, Token: "token-1"})},
+	{"included records are old", promises(freshInclusions), asked(45, event{Via: viaIncluded, IncludedFrom: 1, Token: "token-1"})},
+	{"an inclusion outlasts a release", promises(noForgedAnswers), asked(120, event{Via: viaIncluded, IncludedFrom: 2, Token: "token-5"})},
+	{"included records are left out", promises(noForgedAnswers), asked(45, event{Via: viaIncluded, IncludedFrom: 2})},
+	{"a name is claimed before the opening", promises(nothingBeforeTheBell), during(event{Kind: kindClosed, Start: seconds(5), End: seconds(15)})},
+	{"a released name is claimed before the opening", promises(nothingBeforeTheBell), during(event{Kind: kindClosed, Start: seconds(20), End: seconds(120)})},
+	{"an open registry is called closed", promises(documentedFailures), func(s *story) { s.events["refused"].Blames = kindClosed }},
+	{"a loser has the lower rank", promises(drawsAreByLot), drawn(-1)},
+	{"no claim waits for a draw", promises(drawsAreByLot), during(event{Kind: kindDrawing, End: seconds(15)})},
+	{"a claim is saved with no allowance", promises(allowancesHold), during(event{Kind: kindRationed, End: seconds(200), Shards: 1})},
+	{"one seat enters two claims with an allowance of one", promises(allowancesHold), func(s *story) {
+		s.events["first"], s.events["second"] = at(9, event{Kind: kindOffer, Call: callAtSeat + "0", Sent: s.v[1].Bytes()}), at(109, event{Kind: kindOffer, Call: callAtSeat + "0", Sent: s.v[5].Bytes()})
+		during(event{Kind: kindRationed, End: seconds(200), Shards: 1, Allowance: 1})(s)
+	}},
+	{"Claim loses to its own key's version 1, which has just been replaced", promises(claimIsCurrent), func(s *story) {
+		claimLoses(40, 1)(s)
+		s.events["offer"] = at(40, event{Kind: kindOffer, Sent: s.next(0, &alice, "token-23").Bytes()})
+	}},
+
 	{"a certificate has a bit flipped", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = flipped(s.events["set"].Proof) }},
 	{"a certificate has eight signers", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = s.certifyBy(s.v[2], 0, 1, 2, 3, 4, 5, 6, 7) }},
 	{"a certificate is of another record", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = s.certify(s.v[1]) }},

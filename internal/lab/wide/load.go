@@ -42,6 +42,7 @@ type load struct {
 
 	changes     atomic.Pointer[[]*cert.Certified] // of roster, if new clients are to be given any
 	secondary   secondary
+	feeds       []*feed
 	observer    *caller
 	checkpoints sync.Map // the digest of each that a status has shown, by shard and number
 
@@ -65,7 +66,7 @@ func pick[T any](of []T) T { return of[intN(len(of))] }
 
 func newLoad(ctx context.Context, c *cluster) *load {
 	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), newest: map[string]*record.Record{}, apart: map[string]bool{}}
-	if slices.ContainsFunc(c.episodes, func(name string) bool { return slices.Contains(rescuing, name) }) {
+	if c.hasRescue() {
 		l.certificates = map[string]map[uint64]*cert.Certified{}
 	}
 	l.observer = l.dial(viaGo)
@@ -125,19 +126,15 @@ func (l *load) someone(do func(*caller)) {
 // run begins actions at a fixed rate, however the earlier ones fare, until stop is closed.
 func (l *load) run(stop <-chan struct{}) {
 	room, act, rush := make(chan struct{}, maxPending), time.Tick(time.Second/time.Duration(l.rate)), time.Tick(10*time.Millisecond)
-	l.pending.Go(func() {
-		for {
-			select {
-			case <-stop:
-				return
-			case <-time.After(time.Second):
-				for range l.histories {
-					l.pending.Go(l.readHistory)
-				}
-				l.transfer()
-			}
+	l.repeat(stop, time.Second, func() {
+		for range l.histories {
+			l.pending.Go(l.readHistory)
 		}
+		l.transfer()
 	})
+	if l.followers {
+		l.startFollowers(stop)
+	}
 	for {
 		select {
 		case <-stop:
@@ -155,6 +152,20 @@ func (l *load) run(stop <-chan struct{}) {
 			}
 		}
 	}
+}
+
+// repeat does something after each pause, until stop is closed.
+func (l *load) repeat(stop <-chan struct{}, pause time.Duration, do func()) {
+	l.pending.Go(func() {
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(pause):
+				do()
+			}
+		}
+	})
 }
 
 // rushOnce makes a claim whose owner does not insist. One in ten is recorded in full, and of the rest only the outcome.
@@ -374,6 +385,10 @@ func (l *load) readAtOnce(name string) {
 }
 
 func (l *load) anyRead(name string) {
+	if l.followers && intN(3) == 0 {
+		l.pending.Go(func() { l.dnsLookup(l.copyHolder, name) })
+		l.pending.Go(func() { l.someone(func(c *caller) { l.readPrivately(c, name) }) })
+	}
 	switch dice := intN(200); {
 	case dice == 0:
 		l.cliLookup(name)
@@ -424,11 +439,7 @@ func (l *load) readHistory() {
 	l.someone(func(c *caller) {
 		e := event{Kind: kindRead, Via: c.via, Call: callHistory, Name: name, Limit: 3 * lookupLimit, Start: l.rec.now(), Outcome: answered}
 		records, err := c.History(ctx, name)
-		if _, isRefusal := errors.AsType[*client.RefusedError](err); isRefusal {
-			e.Outcome, e.Note = refused, err.Error()
-		} else if err != nil {
-			e.Outcome, e.Note = undocumented, err.Error()
-		}
+		e.endWith(err)
 		for _, r := range records {
 			e.Earlier, e.Got = append(e.Earlier, e.Got...), [][]byte{r.Bytes()}
 		}

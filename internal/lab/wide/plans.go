@@ -31,9 +31,13 @@ type plan struct {
 	relays, wan                         string
 	older                               string // the program that the honest begin with, if it is not this release's
 	lanes                               float64
-	lab                                 bool
+	lab, followers                      bool
 	liars                               []int
 	lies, episodes                      []string
+}
+
+func (p plan) hasRescue() bool {
+	return slices.ContainsFunc(p.episodes, func(name string) bool { return slices.Contains(rescuing, name) })
 }
 
 type options struct {
@@ -68,6 +72,9 @@ var suite = []namedPlan{
 	{"mishaps", "--rate 60 --shards 2 --mirrors 2 --episodes second-processes,disks-fail,wrong-logs,rot-everywhere,wrong-requests"},
 	{"years", "--rate 20 --mirrors 2 --episodes long-sleepers,rescue-in-change,many-changes"},
 	{"silences", "--rate 20 --mirrors 2 --episodes pause-all,long-partition,long-power-cut,gateways-cut-off"},
+	{"followers", "--followers --falsify --rate 60 --shards 2 --liars 3,8 --episodes calm,copy-old,mirrors-old,gateways-paused,outage,rekey,chaos"},
+	{"opening", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes bell,rations"},
+	{"draws", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes draws"},
 	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
 }
 
@@ -135,6 +142,9 @@ func parse(args []string) (o options, recordings []string, err error) {
 	// discusses them.
 	flags.BoolVar(&o.lab, "lab", false, "run the honest operators with arklab, so that a kill drops what they had not synced")
 	flags.StringVar(&o.wan, "wan", "", "with --lab, delay the operators' links by the round trips in this `file`")
+	// --followers is off so that a plan's load stays what its earlier runs had. Give it to any plan but "upgrade" after a change to these
+	// ways of reading. It has no gain to measure; journal/check-of-the-opening.md has such runs.
+	flags.BoolVar(&o.followers, "followers", false, "add private lookups, feeds of changes, included names and a DNS gateway that holds the ledger")
 	// --liars adds liars to a plan of your own. There are none by default, so that a failure can be put down to the episodes; the suite's
 	// plans choose theirs. Give it once the episodes pass without. journal/wide-check.md has runs with up to five.
 	flags.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
@@ -169,6 +179,8 @@ func (o options) validate() error {
 		return errors.New("want 1 to 9 shards, 1 to 52 mirrors, and a rate from 1 to a million")
 	case !slices.Contains([]string{"all", "half", "none"}, o.relays):
 		return errors.New("--relays must be all, half or none")
+	case !o.followers && slices.Contains(o.episodes, "copy-old"):
+		return errors.New("the episode copy-old needs --followers")
 	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade-in-turn")):
 		return errors.New("an upgrade needs --upgrade-from")
 	}

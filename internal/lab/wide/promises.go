@@ -73,6 +73,15 @@ const (
 	newcomersAwaitTheTrueEnd   promise = 74
 	eachRunIsANewRequest       promise = 75
 	cutOffPrimariesStop        promise = 76
+	freshPrivateLookups        promise = 77
+	freeNamesStayPrivate       promise = 78
+	feedsOmitNothing           promise = 79
+	freshCopies                promise = 80
+	freshInclusions            promise = 81
+	nothingBeforeTheBell       promise = 82
+	drawsLoseNoClaim           promise = 83
+	drawsAreByLot              promise = 84
+	allowancesHold             promise = 85
 )
 
 var titles = map[promise]string{
@@ -142,6 +151,15 @@ var titles = map[promise]string{
 	newcomersAwaitTheTrueEnd:   "a newcomer awaits the true end",
 	eachRunIsANewRequest:       "each run of a command is a new request",
 	cutOffPrimariesStop:        "a primary that is cut off stops serving",
+	freshPrivateLookups:        "a private lookup is fresh",
+	freeNamesStayPrivate:       "a free name is shown to no server",
+	feedsOmitNothing:           "the feed of changes omits nothing",
+	freshCopies:                "DNS from a copy of the ledger is fresh",
+	freshInclusions:            "included records are fresh",
+	nothingBeforeTheBell:       "nothing is claimed before the opening",
+	drawsLoseNoClaim:           "each claim in a draw has its outcome",
+	drawsAreByLot:              "the lowest rank wins a draw",
+	allowancesHold:             "no seat exceeds its allowance",
 }
 
 func (p promise) String() string { return fmt.Sprintf("P%d", int(p)) }

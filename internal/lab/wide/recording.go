@@ -29,6 +29,8 @@ type event struct {
 	Rerun bool `json:",omitempty"`
 	// Duplicate says that a command has found its change saved by another run.
 	Duplicate bool `json:",omitempty"`
+	// Blames is the kind of window, closed or rationed, that was given as the reason why a claim has failed.
+	Blames kind `json:",omitempty"`
 
 	Got     [][]byte `json:",omitempty"` // oldest first
 	Earlier [][]byte `json:",omitempty"` // in the answer of History, the versions before that one, oldest first
@@ -36,6 +38,12 @@ type event struct {
 	Known   uint64   `json:",omitempty"` // the roster that the client knew when it began, or that has yet to begin in a window
 	Digest  string   `json:",omitempty"` // in an answer without the record
 	Unowned bool     `json:",omitempty"` // all that the answer says is that the name has no owner
+	Owned   bool     `json:",omitempty"` // all that it says is that the name has one
+
+	// IncludedFrom is the version that an $INCLUDE line names, if the answer came by way of one.
+	IncludedFrom int `json:",omitempty"`
+	// Allowance is the most that one seat could pay for in one of the Shards, during a window.
+	Allowance, Shards int `json:",omitempty"`
 
 	// AsOf is when the server of a stale answer says that it was last up to date, if it says.
 	AsOf time.Duration `json:",omitempty"`
@@ -62,6 +70,7 @@ const (
 	kindRead   kind = "read"
 	kindStale  kind = "stale"
 	kindFinal  kind = "final" // a name's whole history, once writing is over
+	kindFeed   kind = "feed"  // all that one feed of changes has brought of a name. Its start is when the first cursor was taken.
 	kindRoster kind = "roster"
 	kindCheck  kind = "check" // what only the driver can see, with its verdict
 	kindEnd    kind = "end"   // the last event of a recording that is whole
@@ -73,6 +82,9 @@ const (
 	kindOldDisks kind = "old disks" // mirrors or operators have just been started on those, or on empty ones
 	kindAlone    kind = "alone"     // the same, but they can reach no operator
 	kindRescue   kind = "rescue"    // from the loss of the disks until the plan has been applied
+	kindClosed   kind = "closed"    // the opening time has not come
+	kindDrawing  kind = "drawing"   // claims are settled by draws, and no operator is harmed
+	kindRationed kind = "rationed"  // each seat has an allowance
 )
 
 // A via is a way to the registry.
@@ -86,8 +98,10 @@ const (
 	viaHTTP     via = "http"
 	viaRDAP     via = "rdap"
 	viaDNS      via = "dns"
-	viaCached   via = "cached" // the DNS gateway that has a cache
-	viaUpdate   via = "update" // a dynamic update
+	viaCached   via = "cached"   // the DNS gateway that has a cache
+	viaCopy     via = "copy"     // the DNS gateway that holds the ledger
+	viaIncluded via = "included" // a DNS query for another name, which includes this one
+	viaUpdate   via = "update"   // a dynamic update
 	viaTransfer via = "transfer"
 )
 

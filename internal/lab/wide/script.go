@@ -36,6 +36,7 @@ var episodes = map[string]func(*script){
 	"primary-old":       (*script).primaryOld,
 	"primary-cut-off":   (*script).primaryCutOff,
 	"gateways-paused":   (*script).gatewaysPaused,
+	"copy-old":          (*script).copyOld,
 	"gateways-cut-off":  (*script).gatewaysCutOff,
 
 	"kill-all":        (*script).killAll,
@@ -97,6 +98,10 @@ var episodes = map[string]func(*script){
 	"outage-in-change": (*script).outageInChange,
 	"handover-waits":   (*script).handoverWaits,
 	"retired-keys":     (*script).retiredKeys,
+
+	"bell":    (*script).bell,
+	"draws":   (*script).draws,
+	"rations": (*script).rations,
 
 	"files":             (*script).files,
 	"repeated-commands": (*script).repeatedCommands,

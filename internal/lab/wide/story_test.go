@@ -107,8 +107,11 @@ func (s *story) next(after int, owner *record.PrivateKey, token string) *record.
 func (s *story) certify(r *record.Record) []byte { return s.certifyBy(r, 0, 1, 2, 3, 4, 5, 6, 7, 8) }
 
 func (s *story) certifyBy(r *record.Record, signers ...int) []byte {
+	return s.signAll(r, &cert.Quorum{Entry: cert.EarlyEntry(r)}, signers...)
+}
+
+func (s *story) signAll(r *record.Record, q *cert.Quorum, signers ...int) []byte {
 	s.batches++
-	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
 	for _, seat := range signers {
 		header := cert.Header{Roster: 1, Seat: seat, Number: s.batches}
 		q.Members = append(q.Members, cert.NewBatch(s.genesis.ID(), key(seat), header, []cert.Entry{q.Entry}).Signed(0).Member)

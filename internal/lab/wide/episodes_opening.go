@@ -1,0 +1,235 @@
+package wide
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+const (
+	// ample is an allowance that no plan uses up.
+	ample = 1_000_000
+	// drawCheckpoints makes a window so long that most of it is more than entryTime before its end.
+	drawCheckpoints = 24
+	// drawLimit is how long a claim may take that has to outlast a fault and two windows.
+	drawLimit = stall + 2*drawCheckpoints*time.Second
+	// callAtSeat begins the Call of a claim that one seat alone was given.
+	callAtSeat = "at seat "
+)
+
+// adopt changes the rules of the opening, and returns once every honest operator works under the new ones.
+func (s *script) adopt(opening roster.Opening, what string) bool {
+	s.note("%s", what)
+	return s.changeRoster(func(r *roster.Roster) (record.Content, error) {
+		rules := r.Rules
+		rules.Opening = opening
+		return r.Amend(rules)
+	}, func() {}) && s.demandLive(changesComplete, "after: "+what, s.allOperators()...)
+}
+
+func (s *script) liftRules() {
+	must(s.heal())
+	s.start(s.all()...)
+	s.adopt(roster.Opening{}, "the rules of the opening are lifted")
+}
+
+// push gives new claims straight to one seat, as a client would that heeds no rule. It returns their names.
+func (l *load) push(seat, shard, count int) (names []string) {
+	present, m := l.observer.Verifier().Roster(), new(wire.Submit)
+	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
+	defer cancel()
+	o := present.Operators[seat]
+	conn, err := transport.Dialer{Registry: l.id, TCP: dialFrom(l.newSource())}.Dial(ctx, o.Addrs[shard], shard, o.Key)
+	if err != nil {
+		return nil
+	}
+	sealer := seal.NewSealer(l.id, present)
+	for range count {
+		name := l.nameIn(shard)
+		l.keepApart(name)
+		r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(l.keys[0].Public()), Data: dataOf(l.token())}, nil)
+		l.rec.add(event{Kind: kindOffer, Call: fmt.Sprint(callAtSeat, seat), Start: l.rec.now(), Name: name, Sent: r.Bytes()})
+		names, m.Envelopes = append(names, name), append(m.Envelopes, sealer.Seal(r))
+	}
+	conn.Send(m)
+	time.AfterFunc(3*time.Second, func() { conn.Close() })
+	return names
+}
+
+// keepPushing gives each seat of one shard some claims in each second while harm runs, and records those that it finds saved.
+func (s *script) keepPushing(shard, first, then int, harm func()) {
+	done := make(chan struct{})
+	var pushing sync.WaitGroup
+	defer pushing.Wait()
+	defer close(done)
+	for seat := range seats {
+		pushing.Go(func() {
+			for waiting := s.push(seat, shard, first); ; waiting = append(waiting, s.push(seat, shard, then)...) {
+				select {
+				case <-done:
+					s.stillAbsent(s.crowd[seat], waiting)
+					return
+				case <-time.After(time.Second):
+					waiting = s.stillAbsent(s.crowd[seat], waiting)
+				}
+			}
+		})
+	}
+	harm()
+}
+
+// stillAbsent looks names up, records those that have a record, and returns the others.
+func (l *load) stillAbsent(c *caller, names []string) (absent []string) {
+	ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
+	defer cancel()
+	began := l.rec.now()
+	records, _ := c.LookupAll(ctx, names, 0)
+	for i, r := range records {
+		if r == nil {
+			absent = append(absent, names[i])
+		} else {
+			l.rec.add(event{Kind: kindRead, Via: c.via, Call: "LookupAll", Name: names[i], Start: began, Got: [][]byte{r.Bytes()}, Outcome: answered})
+		}
+	}
+	return absent
+}
+
+// shakeMemories has operators forget what they can, since the phase and the allowances must outlast that. The snapshots are the caller's.
+func (s *script) shakeMemories(forgetful []int) {
+	s.sleep(4 * time.Second)
+	s.kill(s.allOperators()...)
+	s.start(s.allOperators()...)
+	s.note("  all operators are killed and started")
+	s.demandLive(restartedOperatorsReturn, "under the rules of an opening", s.allOperators()...)
+	s.sleep(4 * time.Second)
+	for i, seat := range forgetful {
+		[]func(...*node){s.wipe, s.rollBack}[i%2](s.ofSeats(seat)...)
+	}
+	s.start(s.allOperators()...)
+	s.note("  %v start on empty and old disks", forgetful)
+	s.demandLive(forgetfulOperatorsReturn, "under the rules of an opening", s.allOperators()...)
+	s.sleep(4 * time.Second)
+}
+
+// bell closes the registry for a minute. Claims are pushed at every seat until after the opening, and some claimants wait for it.
+func (s *script) bell() {
+	defer s.liftRules()
+	forgetful := s.honestSeats(s.spare())
+	s.snapshot(s.ofSeats(forgetful...)...)
+	opens := time.Unix(time.Now().Add(time.Minute).Unix(), 0)
+	rules := roster.Opening{OpensAt: opens.Unix(), DrawUntil: opens.Unix(), DrawCheckpoints: roster.DefaultDrawCheckpoints, ClaimsPerDay: ample, ClaimsBurst: ample}
+	if !s.adopt(rules, "the registry is closed for a minute") {
+		return
+	}
+	s.rec.add(event{Kind: kindClosed, Start: s.rec.now(), End: opens.Sub(s.rec.began), Note: s.latest})
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	for range 10 {
+		name := s.nameIn(intN(s.shards))
+		s.keepApart(name)
+		for range 3 {
+			waiting.Go(func() {
+				c := s.dial(viaNew)
+				defer c.Close()
+				ctx, cancel := context.WithDeadline(s.ctx, opens.Add(stall))
+				defer cancel()
+				err := c.AwaitOpening(ctx, name)
+				s.rec.check(nothingBeforeTheBell, err == nil && !time.Now().Before(opens), 0, "the wait ended %v after the opening: %v", time.Since(opens), err)
+				s.enterDraw(c, name)
+			})
+		}
+	}
+	s.keepPushing(s.rng.IntN(s.shards), 1, 1, func() {
+		s.demandNotOpen(opens)
+		s.shakeMemories(forgetful)
+		s.sleep(time.Until(opens) + 2*time.Second)
+	})
+}
+
+// demandNotOpen has a client with only the genesis file, which names no opening, be told the time.
+func (s *script) demandNotOpen(opens time.Time) {
+	c, name, token := s.dial(viaNew), s.nameIn(0), s.token()
+	defer c.Close()
+	s.write(c, event{Call: "Claim", Name: name, Token: token}, writeLimit, func(ctx context.Context) (*client.Outcome, error) {
+		outcome, err := c.Claim(ctx, name, s.newOwner(record.Owner{}), dataOf(token), s.signers...)
+		closed, ok := errors.AsType[*client.NotOpenError](err)
+		s.rec.check(nothingBeforeTheBell, ok && closed.OpensAt.Equal(opens), 0, "a claim %v before the opening ended with: %v", time.Until(opens), err)
+		return outcome, err
+	})
+}
+
+// enterDraw makes one call of Claim, which must be told who has won.
+func (l *load) enterDraw(c *caller, name string) {
+	token, began := l.token(), time.Now()
+	outcome := l.write(c, event{Call: "Claim", Note: noteEntrant, Name: name, Token: token}, drawLimit, func(ctx context.Context) (*client.Outcome, error) {
+		return c.Claim(ctx, name, l.newOwner(record.Owner{}), dataOf(token), l.signers...)
+	})
+	l.rec.check(drawsLoseNoClaim, outcome == saved || outcome == lost, time.Since(began), "a claim of %s in a draw was %s", name, outcome)
+}
+
+// draws has rivals enter window after window, each of which is harmed in another way.
+func (s *script) draws() {
+	defer s.liftRules()
+	rules := roster.Opening{DrawUntil: time.Now().Add(time.Hour).Unix(), DrawCheckpoints: drawCheckpoints, ClaimsPerDay: ample, ClaimsBurst: ample}
+	if !s.adopt(rules, "claims are settled by draws") {
+		return
+	}
+	var rivals sync.WaitGroup
+	defer rivals.Wait()
+	enter := func(d time.Duration) {
+		for began := time.Now(); time.Since(began) < d; s.sleep(250 * time.Millisecond) {
+			name := s.nameIn(intN(s.shards))
+			s.keepApart(name)
+			for i := range 1 + intN(4) {
+				rivals.Go(func() {
+					time.Sleep(time.Duration(i) * 300 * time.Millisecond)
+					s.someone(func(c *caller) { s.enterDraw(c, name) })
+				})
+			}
+		}
+	}
+	few := s.leaders(s.spare())
+	for _, harm := range []struct {
+		what string
+		do   func()
+	}{
+		{fmt.Sprint("kill ", few), func() { s.kill(s.ofSeats(few...)...) }},
+		{"kill all operators", func() { s.kill(s.allOperators()...) }},
+		{"pause five", func() { s.pause(s.ofSeats(s.honestSeats(tolerated + 1)...)...) }},
+		{"cut the leader off", func() { must(s.sever(s.leaders(1), allBut())) }},
+		{fmt.Sprint("wipe ", few), func() { s.wipe(s.ofSeats(few...)...) }},
+	} {
+		s.window(event{Kind: kindDrawing}, func() { enter(entryTime + 8*time.Second + time.Duration(s.rng.IntN(6))*time.Second) })
+		harm.do()
+		s.note("  %s, in a draw", harm.what)
+		enter(3 * time.Second)
+		must(s.heal())
+		s.start(s.all()...)
+		s.demandLive(forgetfulOperatorsReturn, "after: "+s.latest, s.allOperators()...)
+		enter(6 * time.Second)
+	}
+}
+
+// rations gives each seat a small allowance, and far more claims than that. No restart and no loss of a disk may fill it again.
+func (s *script) rations() {
+	const burst, perDay = 40, 4320
+	defer s.liftRules()
+	forgetful, began := s.honestSeats(s.spare()), time.Now()
+	if !s.adopt(roster.Opening{ClaimsPerDay: perDay, ClaimsBurst: burst}, "claims are rationed") {
+		return
+	}
+	w := event{Kind: kindRationed, Start: s.rec.now(), Note: s.latest, Shards: s.shards}
+	s.snapshot(s.ofSeats(forgetful...)...)
+	s.keepPushing(s.rng.IntN(s.shards), burst+10, 3, func() { s.shakeMemories(forgetful) })
+	w.Allowance = burst + 1 + int(perDay*time.Since(began).Hours()/24)
+	s.rec.add(w)
+}
