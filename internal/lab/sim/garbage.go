@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // contraband returns a bundle that no honest seat would send.
@@ -69,6 +70,22 @@ func (a *adversary) smuggle() {
 	for _, m := range a.machines {
 		if to.Has(m.seat) && m.shard == first.shard {
 			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, handOf(b, m.seat)) })
+		}
+	}
+}
+
+// overspend shows every operator a bundle of good claims, whatever the liar's allowance.
+func (a *adversary) overspend() {
+	first := a.anyone()
+	seat, ok := a.aLiar(first)
+	if !ok {
+		return
+	}
+	e := a.seal(a.sign(a.coin(first.shard), nil))
+	b := &wire.Bundle{Epoch: first.node.Status().Epoch, Seat: seat, Priced: true, Envelopes: slices.Repeat([]seal.Envelope{e}, oneOf(a.world, 12, 100))}
+	for _, m := range a.machines {
+		if m.shard == first.shard {
+			a.tell(m, seat, b)
 		}
 	}
 }

@@ -135,6 +135,9 @@ func (w *world) storm() {
 	sometimes(0.3, 50*ms, w.adversary.babble)
 	sometimes(0.3, 100*ms, w.adversary.bait)
 	sometimes(0.15, 150*ms, w.adversary.nag)
+	if w.rules.Rationed() {
+		sometimes(0.8, 300*ms, w.adversary.overspend)
+	}
 	if w.aged > 0 {
 		sometimes(1, 40*ms, w.adversary.forgePast)
 		sometimes(0.8, 200*ms, w.loseRosters)

@@ -17,6 +17,7 @@ import (
 var windows = []mutation{
 	{"a bell that rings two seconds early", gateGo, theSeeds, []string{"case now < rules.OpensAt:", "case now != 0 && now < rules.OpensAt-2:"}},
 	{"a window that is a checkpoint short", gateGo, theSeeds, []string{"s.Ended < g.Began+", "s.Ended+1 < g.Began+"}},
+	{"a lane that may run into debt", gateGo, theSeeds, []string{"key.Price <= g.Allowance(key.Seat, current)", "key.Price > 0"}},
 }
 
 // raceAtTheBell has an honest claimant and the liars' friend enter as the first window begins. The liars' machines run, and give honest bundles no
