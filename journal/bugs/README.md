@@ -388,3 +388,4 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [false-column-in-a-draw](false-column-in-a-draw.md) | One false column of shares could hold up a whole draw |
 | [own-spoilt-bundle](own-spoilt-bundle.md) | After a restart, a seat relied on its own bundle of a spoilt copy |
 | [mended-peer-disbelieved](mended-peer-disbelieved.md) | One false share barred an operator's shares until the epoch ended |
+| [lanes-full-of-small-bundles](lanes-full-of-small-bundles.md) | An operator that had paused never caught up with a busy seat's updates |
