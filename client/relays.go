@@ -18,6 +18,9 @@ const (
 	// relayPatience is how long a relay has to take a TCP connection, and then to shake hands. It is far less than connectTimeout,
 	// so that a write still reaches an operator in time if every relay is silent.
 	relayPatience = time.Second
+	// A handshake may take longer by handshakeTrips times what the TCP connection took. A Client whose own link or machine is slow would
+	// otherwise give up two handshakes that were nearly done, and then burden the operator with a third.
+	handshakeTrips = 4
 	// returnTicks is how many pings apart a Client that has fallen back on an operator looks whether its relays have returned.
 	returnTicks = 6
 )
