@@ -77,15 +77,16 @@ func squat(p *player) {
 	})
 }
 
-// land offers every honest seat a little more than its lane carries, in envelopes that cost the mob nothing. Each takes room and a
-// key exchange at every operator. It never becomes due, so it keeps its place at the desk for as long as any write can.
+// land offers every honest seat a little more than its lane carries, in valid claims of names that nobody wants. Each takes room, and every
+// operator must open, verify and keep it. Spoilt envelopes would cost the mob less, but it is fined for those.
 func land(p *player) {
 	perSecond := min(1.1*float64(p.roster().Rules.ClaimBytes)/seal.SignatureCost, 0.95*admit.Default().Claims*float64(len(p.strangers())*p.cfg.Members))
 	count := min(p.perTick(perSecond, p.strangers()), wire.MaxSubmit)
 	p.swarm(p.strangers(), p.Honest(), p.volleys(func() wire.Message {
-		m, pattern := new(wire.Submit), p.junk(1)[0]
+		m := new(wire.Submit)
 		for range count {
-			m.Envelopes = append(m.Envelopes, withNewPoint(pattern))
+			name, _ := p.newName()
+			m.Envelopes = append(m.Envelopes, p.sealer().Seal(p.Rival(name, 1, record.Digest{})))
 		}
 		return m
 	}))

@@ -84,6 +84,7 @@ const (
 	NoIndex     // the mirror keeps no index of keys
 	Closed      // the roster's opening time has not come
 	NoAllowance // the seat can pay for no more claims for now, or for no more of this client's
+	Spoilt      // the seat, or five operators, have found their shares of the envelope bad
 )
 
 var reasons = [...]error{
@@ -106,6 +107,7 @@ var reasons = [...]error{
 	NoIndex:       errors.New("the mirror keeps no index of keys"),
 	Closed:        errors.New("the registry has not opened for claims"),
 	NoAllowance:   errors.New("the seat has used up its allowance of claims"),
+	Spoilt:        errors.New("the envelope has bad shares"),
 }
 
 // Reasons is how many this release knows.
@@ -116,7 +118,7 @@ func (r Reason) known() bool { return int(r) < len(reasons) }
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
 // temporary, so that it is never taken for a verdict on a record.
 func (r Reason) Temporary() bool {
-	return r <= OldRoster || r == Closed || r == NoAllowance || !r.known()
+	return r <= OldRoster || r == Closed || r == NoAllowance || r == Spoilt || !r.known()
 }
 
 // Err returns the error that r stands for.

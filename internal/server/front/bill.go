@@ -10,6 +10,10 @@ import (
 // WriteBytes is how much of a record counts as one small write.
 const WriteBytes = 1024
 
+// spoiltFine is how many claims an envelope with bad shares counts as. The source's updates go on, since operators that cannot judge claims
+// mark every envelope bad.
+const spoiltFine = 200
+
 // A Bill charges a source for what only the replies to one connection's writes reveal. It is safe for concurrent use.
 //
 // A write that turns out to be invalid is fined. A sealed claim shows that only after every operator has stored and opened it, so
@@ -36,6 +40,8 @@ func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 		loneClaim := !b.NoHandshake && b.envelopes.Load() == 1 && b.updates.Load() == 0
 		if !m.Reason.Temporary() && !loneClaim {
 			source.Forged()
+		} else if m.Reason == wire.Spoilt && !loneClaim {
+			source.Claims.Charge(spoiltFine)
 		}
 	case *wire.Outcome: // A small claim of a name that is taken can fetch a large record.
 		source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / WriteBytes)
