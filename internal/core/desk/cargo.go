@@ -104,6 +104,7 @@ func (d *Desk) forgetDropped() {
 }
 
 func (d *Desk) forget(c *cargo) {
+	d.refuseSpoilt(c.Bundle)
 	for i, digest := range c.Digests() {
 		if c.glimpsed.Has(i) && !c.resting.Has(i) {
 			delete(d.glimpses, prefixOf(digest))

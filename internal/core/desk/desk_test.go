@@ -141,7 +141,8 @@ func TestOneSourceGetsHalfTheRoomUntilNineHaveStoredItsBundles(t *testing.T) {
 	}
 	r.bundled()
 	r.submit(greedy, r.sealer.Seal(claim))
-	receipt := wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
+	key := r.Sent[0].Message.(*wire.Bundle).Key()
+	receipt := wire.Receipt{Bundle: key, Good: wire.All(key.Count)}
 	for seat := range r.Size.Quorum() {
 		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
 	}

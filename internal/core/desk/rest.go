@@ -54,12 +54,12 @@ func (d *Desk) wake(it *item) {
 	}
 }
 
-// wakeOverdue wakes the writes whose bundles have reached another stage. One that is due is reliable at any. While the epoch is closing, an
-// update may be endorsed at any moment, and is then no longer so.
+// wakeOverdue wakes the writes whose bundles have reached another stage. One that is due is reliable at any. An update that is endorsed
+// while the epoch is closing comes to Repair again, which wakes it.
 func (d *Desk) wakeOverdue() {
 	d.resters = slices.DeleteFunc(d.resters, func(c *cargo) bool {
 		unsure := c.resting.Without(c.Due)
-		if c.timed = unsure.Len() > 0 && d.stageOf(c.Bundle) == c.stage && !c.stage.closing; !c.timed {
+		if c.timed = unsure.Len() > 0 && d.stageOf(c.Bundle) == c.stage; !c.timed {
 			for i := range unsure.Indexes() {
 				d.wake(d.find(c.Digests()[i]))
 			}

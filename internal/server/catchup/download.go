@@ -36,6 +36,7 @@ type part struct {
 	first, end uint64
 	request    *request      // the latest, unless it has failed
 	pages      *ledger.Range // once fetched
+	doubled    bool          // it has been asked of a second peer as a straggler
 }
 
 func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks func() uint64) error {
@@ -78,13 +79,53 @@ func (d *download) assign(now time.Time) {
 		if len(free) == 0 {
 			return
 		}
+		best := slices.MinFunc(free, quicker)
 		part := d.needy(now, patience)
-		if part == nil {
+		if proven := slices.DeleteFunc(free, func(p *peer) bool { return p.replied.IsZero() }); part == nil && len(proven) > 0 {
+			best = slices.MinFunc(proven, quicker)
+			part = d.straggler(now, best)
+		}
+		if part == nil || part.request == nil && d.worthWaiting(now, best) {
 			return
 		}
-		d.ask(slices.MinFunc(free, quicker), part, now)
+		d.ask(best, part, now)
 	}
 }
+
+// worthWaiting reports whether a peer that is busy or resting would still send all that is left, before a free one had sent one part.
+//
+// A mirror hears of a checkpoint from whoever has it first, so the operator beside it often lacks the pages for a moment. To fetch them across
+// an ocean instead takes so long that the mirrors which it feeds turn to the operators, whose links have no room for that.
+func (d *download) worthWaiting(now time.Time, free *peer) bool {
+	left := int((d.target.Pages - min(d.next, d.target.Pages)) / d.partPages())
+	for _, part := range d.parts {
+		if part.pages == nil {
+			left++
+		}
+	}
+	return slices.ContainsFunc(d.peers, func(p *peer) bool {
+		each := max(p.took, p.silence(now))
+		return !p.replied.IsZero() && max(p.rest, p.resting.Sub(now))+each*time.Duration(left) < min(free.took, firstPatience)
+	})
+}
+
+// straggler returns a part that a free peer could have sent several times since it was asked for, or nil. It returns each only once.
+// The patience goes by the median peer, which is far too long to wait for the last part when one peer is near.
+func (d *download) straggler(now time.Time, free *peer) *part {
+	if d.next < d.target.Pages || len(free.pending) > 0 {
+		return nil
+	}
+	for _, part := range d.parts {
+		if part.pages == nil && part.request != nil && !part.doubled && now.Sub(part.request.sent) >= max(3*free.took, leastPatience) {
+			part.doubled = true
+			return part
+		}
+	}
+	return nil
+}
+
+// partPages returns how many pages are expected to fit in one reply.
+func (d *download) partPages() uint64 { return uint64(min(ledger.MaxRange/d.pageSize, wire.MaxPages)) }
 
 // appeal asks so many idle peers for the first part that one of them is honest, if no page has come for a while. Liars could otherwise take
 // turns to keep it, each for as long as the patience lasts. The lull doubles, since the cause may be a narrow link.
@@ -112,8 +153,7 @@ func (d *download) needy(now time.Time, patience time.Duration) *part {
 	if d.next >= d.target.Pages || len(d.parts) >= maxAhead {
 		return nil
 	}
-	count := min(ledger.MaxRange/d.pageSize, wire.MaxPages)
-	part := &part{first: d.next, end: min(d.next+uint64(count), d.target.Pages)}
+	part := &part{first: d.next, end: min(d.next+d.partPages(), d.target.Pages)}
 	d.parts, d.next = append(d.parts, part), part.end
 	return part
 }
