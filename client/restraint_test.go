@@ -78,3 +78,12 @@ func TestABanOutweighsBeingNearest(t *testing.T) {
 		t.Fatal("the ban has not ended")
 	}
 }
+
+func TestClaimsThatWaitForADrawDoNotKeepAnUpdateFromBeingHedged(t *testing.T) {
+	now := time.Now()
+	update := &write{serial: 1, delivery: delivery{size: 13, holders: 0b1, askedAt: now.Add(-provenHedgeAfter)}}
+	claim := &write{serial: 2, delivery: delivery{size: 13, holders: 0b11111, askedAt: update.askedAt, isClaim: true, drawWait: time.Minute}}
+	if ws := (&writes{schedule: schedule{update, claim}}); ws.putOff(update, now) {
+		t.Error("the update is left with one seat")
+	}
+}
