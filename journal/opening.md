@@ -21,3 +21,31 @@ The lot first hashed only the keys. The lab's five liars, who must be able to ma
 A lot of 36 bits can be guessed once in 69 billion tries, and each try costs a claim.
 
 The end of a window can open 400,000 envelopes in one block. They are opened on several cores, and drawn 512 to a turn. One forged favourite used to have all its rivals checked, which is 300 signatures for each name in a race, so each pass now checks eight times as many as the last.
+
+## Against the lab's liars
+
+These runs had 13 real operators and the load on six cores, with the delays of `wan.json` and windows of 12 checkpoints. On the simulated clock the same races had not ended after 20 minutes.
+
+Each run had 1,620 races of 13 claimants, one from each city and one of them the liars' friend. Each liar dropped its clients' claims, withheld its receipts, and staked five claims of its own on every race, so the gang had 21 of 33 entries. The workloads are `checks/draws-liars-follow.json` and `checks/draws-liars-lead.json`.
+
+| The liars | Races within a window | The gang won | Its share is worth | χ² of the cities' wins | Of the other races it won | Claims' p99 | Updates' p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| follow | 1,088 | 713 | 692 ± 16 | 21 | 305 of 532 | 13.5 s | 2.5 s |
+| lead, and are deposed | 1,184 | 728 | 753 ± 17 | 7 | 263 of 436 | 16.2 s | 6.3 s |
+| follow, after [a cure in the client](bugs/update-behind-a-draw.md) | 1,126 | 716 | 717 ± 16 | 10 | 299 of 494 | 13.1 s | 2.4 s |
+| lead, after that cure | 1,222 | 729 | 778 ± 17 | 16 | 233 of 398 | 16.1 s | 6.1 s |
+
+With 13 equal cities χ² is 12 on average, and over 21 in one run of twenty. The share counts the claims that the liars meant to enter. Those that became due were not counted, and may have been fewer. Nothing was stolen. With no rules of an opening, the friend of liars who led won 1,030 of the 1,620, where 125 would have been fair.
+
+In `checks/draws-hoarders.json` four liars with 500 claims each filled their lanes for 30 s, and ended three epochs. The log certified 1,256 records in all, against their 2,000. A quarter of what they send is spoilt.
+
+`opening.json` has no liars. At a scale of 0.02, which is 400 claims a second, a window took about 9.7 s. Every claim had its outcome, the slowest in 11.7 s. The p99 of lookups was 346 ms before the rush and 416 ms in it, and that of updates 424 and 520 ms. After the rush they were 614 and 741 ms.
+The cores were short even so, and 1.1% of the load was sent late. At 0.05 that was 30%, and updates took 4.6 s. So these runs do not show that the p99 is kept, and say nothing of 20,000 claims a second.
+
+## What gave
+
+A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three bugs are open: [liars can have a window to themselves](bugs/liars-window.md), [misdealt envelopes hold up a draw](bugs/misdealt-window.md), and [several seats can pay for one claim](bugs/lured-and-paid-again.md).
+
+Two things were seen only by reading. A bundle pays when its first item is due, so liars can pay in one window for claims that fall in the next, and a window can hold more than 400,000. And an epoch ends only between windows, so an operator that has rebooted waits up to a window longer to answer readers.
+
+The simulator's referee judges the bell, the windows and the allowances from the shares, the decided blocks and the true time. It found nothing in 600 seeds with such rules, and it catches a mutation of each. It missed the allowance's until the liars were taught to overspend, since honest desks never do. The model in `spec/gate` holds, and breaks without any one of its eight rules.
