@@ -379,6 +379,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [gate-forgotten](gate-forgotten.md) | A restart could forget the gate, in a shard whose reports had had no clock |
+| [update-behind-a-draw](update-behind-a-draw.md) | A client's claims for a draw could hold up its updates |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
 | [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |
 | [epochs-end-in-a-rush](epochs-end-in-a-rush.md) | Liars who end epochs have much of a landrush refused |
