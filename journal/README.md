@@ -24,6 +24,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
 | [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | An attack on own shares, endorsing by bundle, the horizon and the upgrade |
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
+| [the-loop](the-loop.md) | what an operator's one loop spends on a write, the end of a window, and proposals by reference |
 | [opening](opening.md) | a bell, draws and allowances |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
