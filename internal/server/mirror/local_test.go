@@ -201,3 +201,32 @@ func TestLocalLookupsOfOneNameCostTheOperatorsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestALocalShowsNothingThatARescueHasGivenUp(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startLocal(t, inproc.Options{}, nil)
+		r.write("a.ark", "kept")
+		time.Sleep(3 * time.Second)
+		r.cluster.Stop(0)
+		time.Sleep(15 * time.Second)
+		r.write("a.ark", "lost")
+		time.Sleep(3 * time.Second)
+		r.write("b.ark", "lost") // This one is in no checkpoint.
+		r.expect("a.ark", "lost")
+		r.expect("b.ark", "lost")
+		r.cluster.Wipe(1)
+		r.cluster.Wipe(2)
+		r.cluster.Stop(3)
+		r.cluster.Rescue(0, 1, 2)
+		for range 100 {
+			for _, name := range []string{"a.ark", "b.ark"} {
+				if data, err := r.begin(name)(); err == nil && data == "lost" {
+					t.Fatalf("%s still has what was given up", name)
+				}
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		r.expect("a.ark", "kept")
+		r.expect("b.ark", "absent")
+	})
+}
