@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/record"
@@ -101,6 +104,33 @@ func TestTheDefaultLimitsAllowThousandsOfNamesASecondAndNoMore(t *testing.T) {
 		budget, seconds := admit.Default().Requests*namesPerRequest, time.Since(began).Seconds()
 		if names := float64(batches * forwarding.MaxBatch); names < 2000*seconds || names > budget*(1+seconds) {
 			t.Errorf("one source had %.0f names in %.2f s", names, seconds)
+		}
+	})
+}
+
+func TestAnAddressThatHasSpentItsBatchesLeavesAnotherItsOwn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, body := inproc.StartSimulated(t, inproc.Options{}).Client(), batchOf(freeNames(forwarding.MaxBatch)...)
+		must(c.Lookup(t.Context(), "ready"))
+		p := &public{T: t, network: new(wan.Memory)}
+		listener := p.network.Listen()
+		p.addr = listener.Addr().String()
+		go Serve(t.Context(), listener, New(c, nil), admit.Default(), nil)
+		var greedy sync.WaitGroup
+		var served atomic.Int64
+		defer greedy.Wait()
+		batches := int64(3 * admit.Default().Requests * namesPerRequest / forwarding.MaxBatch) // its budget for three seconds
+		for range batches {
+			greedy.Go(func() {
+				if status, _ := p.ask(mob, time.Minute, "/v1/lookups?packed=true", body); status == http.StatusOK {
+					served.Add(1)
+				}
+			})
+		}
+		time.Sleep(50 * time.Millisecond)
+		p.serves("/v1/lookups?packed=true", body)
+		if served.Load() == batches {
+			t.Error("the first address has not spent its budget")
 		}
 	})
 }
