@@ -137,6 +137,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [attack-on-restarts-and-the-race](attack-on-restarts-and-the-race.md) | an independent attack on restarts, the upgrade, handovers and the judging of leaders |
 | [attack-on-admission-and-sealing](attack-on-admission-and-sealing.md) | an independent attack on sealing at once, admission and the index of keys |
 | [check-of-protocol-4](check-of-protocol-4.md) | an independent check of every promise on real processes, after the changes of protocol 4 |
+| [check-of-the-registrars-tools](check-of-the-registrars-tools.md) | an independent check of the images, the gateways and the bulk commands, and of the tests that changed with them |
 | [check-of-the-defaults](check-of-the-defaults.md) | an independent check of the safer defaults: what gave, what held, and what remains |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
