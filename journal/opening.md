@@ -32,7 +32,7 @@ Each run had 1,620 races of 13 claimants, one from each city and one of them the
 |---|--:|--:|--:|--:|--:|--:|--:|
 | follow | 1,088 | 713 | 692 ± 16 | 21 | 305 of 532 | 13.5 s | 2.5 s |
 | lead, and are deposed | 1,184 | 728 | 753 ± 17 | 7 | 263 of 436 | 16.2 s | 6.3 s |
-| follow, after [a cure in the client](bugs/update-behind-a-draw.md) | 1,126 | 716 | 717 ± 16 | 10 | 299 of 494 | 13.1 s | 2.4 s |
+| follow, after [a cure in the client](bugs/update-behind-a-draw.md) | 1,126 | 716 | 717 ± 16 | 12 | 299 of 494 | 13.1 s | 2.4 s |
 | lead, after that cure | 1,222 | 729 | 778 ± 17 | 16 | 233 of 398 | 16.1 s | 6.1 s |
 
 With 13 equal cities χ² is 12 on average, and over 21 in one run of twenty. The share counts the claims that the liars meant to enter. Those that became due were not counted, and may have been fewer. Nothing was stolen. With no rules of an opening, the friend of liars who led won 1,030 of the 1,620, where 125 would have been fair.
