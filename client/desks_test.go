@@ -176,11 +176,11 @@ func (d *desks) serve(seat int, raw net.Conn) {
 	}
 }
 
-// seeksProof reports whether a message asks only for the hash of zeros, as a client does in shard 0 to learn that its roster is current.
+// seeksProof reports whether a message asks only for nobody's name, as a client does in shard 0 to learn that its roster is current.
 // A trial of the panel asks for that hash too, and the two may share an ask.
 func seeksProof(m wire.Message) bool {
 	ask, ok := m.(*wire.Ask)
-	return ok && slices.Equal(ask.Names, make([]record.NameHash, len(ask.Names)))
+	return ok && slices.Equal(ask.Names, slices.Repeat([]record.NameHash{{1}}, len(ask.Names)))
 }
 
 func (d *desks) prove(seat int, conn transport.Conn, ask *wire.Ask) {

@@ -41,8 +41,8 @@ func TestAHomeThatKnowsANameAsksForNoOther(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop")
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 	for hash := range u.Asked.Range {
-		// A client tries its servers out with the zero hash.
-		if hash != (record.NameHash{}) && hash != record.HashName("shop.ark") && hash != record.HashName(record.RosterName) {
+		// A client tries its servers out with a hash that no name has.
+		if hash != (record.NameHash{1}) && hash != record.HashName("shop.ark") && hash != record.HashName(record.RosterName) {
 			t.Fatalf("it has asked for %v", hash)
 		}
 	}
