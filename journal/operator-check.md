@@ -24,7 +24,7 @@ so we count as much again for the rest, and keep a fifth free. **That factor is 
 ## When every write is hostile
 
 The first model took a third of the claims to come from strangers, and every signature to be good. It counted each write once for the write-ahead log. But the sender chooses all of that, so a machine that passed could still be made to fall behind.
-The check now runs each hostile kind, and the dearest fills each road. These are five runs on six quiet cores of an AMD EPYC, in µs of one core for each 1,000 of cost:
+The check now runs each hostile kind, and the dearest fills each road. These are five runs on six otherwise idle cores of an AMD EPYC, in µs of one core for each 1,000 of cost:
 
 | | Median | Range |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # An independent review of the road
 
-A reviewer who had not written them read the changes made since [the last review](review-of-the-third-core.md): the road that lanes share, the cheaper change of view, rest, the client's restraint under overload,
+A language model that had not written them read the changes made since [the last review](review-of-the-third-core.md): the road that lanes share, the cheaper change of view, rest, the client's restraint under overload,
 relays, prefixes, upstream mirrors and trials of a link. The attacker was given four operators, any number of mirrors and clients, and such delays as each promise allows. Each suspicion was turned into a failing test before anything
 was changed. The times below are single runs on a simulated clock. Nothing here was run on a cluster, and **no cure has been measured under load**.
 

@@ -1,6 +1,6 @@
 # An independent review of the third core
 
-A reviewer who had not written the core read `seal`, `cert`, `internal/core` and the client's writes, with the aim of beating them. The attacker was given four operators, any number of clients,
+A language model that had not written the core read `seal`, `cert`, `internal/core` and the client's writes, with the aim of beating them. The attacker was given four operators, any number of clients,
 and the network's delays. Each suspicion that survived a second reading was turned into a test or a measurement before anything was changed. The times below are single runs, on the simulator's clock
 or on one core of an AMD EPYC. Nothing here was run on a cluster.
 
