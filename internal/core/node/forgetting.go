@@ -1,6 +1,9 @@
 package node
 
-import "github.com/ark-registry/ark/cert"
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/trust"
+)
 
 // This file has the ways in which a running operator finds out that it has forgotten something. memory.go has how it gets back in.
 
@@ -22,7 +25,7 @@ func (n *Node) loseMemory(why string) {
 // isOwn reports whether a verified header is of this operator's key, and of an epoch that may still matter to it.
 func (n *Node) isOwn(h *cert.Header) bool {
 	w := n.world
-	return h.Shard == w.Shard && h.Seat == w.Self && !n.signer.Lost && w.Verifier.Key(h) == n.cfg.Key.Public() && !n.outdated(h.Roster)
+	return h.Shard == w.Shard && h.Seat == w.Self && !n.signer.Lost && w.Verifier.Key(h) == n.cfg.Key.Public() && !trust.RosterIsOutdated(w.Verifier, h.Roster)
 }
 
 // hasForgotten reports whether a header, if it is genuine, shows that the operator has signed something which it does not remember.

@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -21,13 +22,10 @@ import (
 //
 // Four honest staying operators have signed the true end, so at most eight staying seats are ever at another.
 
-// A handover is the last checkpoint of a roster, which the operator has signed. It may never be shown the certificate.
+// A handover is the end of a roster that the operator has signed, with the seats that have shown its certificate.
 type handover struct {
-	roster, number uint64
-	scope          record.Digest // of that roster. A handover under a rival binds nobody under the true one.
-	state          record.Digest
-	digest         record.Digest // zero until it is signed. The state says nothing of the names, so two ends can have the same.
-	holders        roster.Set    // the seats that have shown its certificate
+	trust.End
+	holders roster.Set
 }
 
 // An arrival is a newcomer's wait at the end of the roster before its own.
@@ -36,24 +34,20 @@ type arrival struct {
 	told       bool          // its log has asked for the true end
 }
 
-func (h *handover) isUnder(s signer.Standing) bool {
-	return s.Roster == h.roster && (h.scope.IsZero() || s.Scope == h.scope)
-}
-
 // noteHandover takes a frame that is durable.
 func (n *Node) noteHandover(f *signer.Frame) {
 	h := &n.handover
-	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 && fold.Hash(f.Snapshot) != h.state {
-		*h = handover{roster: f.Roster, scope: f.Scope, number: fold.NumberOf(f.Snapshot), state: fold.Hash(f.Snapshot)}
+	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 && fold.Hash(f.Snapshot) != h.State {
+		*h = handover{End: trust.End{Roster: f.Roster, Scope: f.Scope, Number: fold.NumberOf(f.Snapshot), State: fold.Hash(f.Snapshot)}}
 	}
-	if f.Batch == nil || !h.isUnder(f.Standing) {
+	if f.Batch == nil || !h.IsOf(f.Roster, f.Scope) {
 		return
 	}
 	for _, e := range f.Batch.Entries {
-		if e.Kind != cert.KindCheckpoint || e.Number != h.number {
+		if e.Kind != cert.KindCheckpoint || e.Number != h.Number {
 			continue
 		}
-		if h.digest = e.Digest; n.signer.StandsIn(f.Roster, f.Epoch) {
+		if h.Digest = e.Digest; n.signer.StandsIn(f.Roster, f.Epoch) {
 			n.signer.Conclude(e)
 		}
 		if end := n.TrueEnd(); !end.IsZero() {
@@ -63,25 +57,10 @@ func (n *Node) noteHandover(f *signer.Frame) {
 	}
 }
 
-// contradictsHandover reports whether a checkpoint ends the operator's roster in another way than the operator has, or goes beyond that.
-// The outgoing key and the liars can make one, with four operators that have been cut off.
-func (n *Node) contradictsHandover(k *cert.CertifiedCheckpoint) bool {
-	h := n.handover
-	return !n.signer.Lost && h.isUnder(n.signer.Standing) && signedUnder(k) == h.roster && k.Number >= h.number &&
-		(k.Fold != h.state || !h.digest.IsZero() && k.Digest() != h.digest)
-}
-
-// mayBeASecondEnd reports whether a checkpoint is of a roster that the operator has left, and nothing shows it to be the true last one. The
-// numbers do not, since a second end can have that of any epoch, and the operator's ledger may be damaged or gone.
-func (n *Node) mayBeASecondEnd(k *cert.CertifiedCheckpoint) bool {
-	followed := n.newest != nil && signedUnder(n.newest) > signedUnder(k) && n.newest.Prev == k.Digest()
-	return signedUnder(k) < n.signer.Roster && k.Digest() != n.signer.Outset && !followed
-}
-
 // handsOver reports whether the operator's state is where a roster takes over, so that only the one before vouches for it.
 func (n *Node) handsOver() bool {
 	k := n.snapshot.Checkpoint
-	return k.Certificate != nil && signedUnder(k) < n.state.Epoch.Roster
+	return k.Certificate != nil && trust.SignedUnder(k) < n.state.Epoch.Roster
 }
 
 // forgetOutgoingPeer is for a state that the operator has just reached. If a roster takes over there, its last pulses may be the outgoing key's.
@@ -158,8 +137,8 @@ func (n *Node) knowsTrueEnd() bool {
 // TrueEnd returns what an outgoing operator can give its successor: the digest of its roster's last checkpoint, as it has signed it.
 // That is zero if it has signed none, or is known to keep its seat.
 func (n *Node) TrueEnd() (digest record.Digest) {
-	if h := &n.handover; n.seatedIn(h.roster) && !n.seatedIn(h.roster+1) {
-		return h.digest
+	if h := &n.handover; n.seatedIn(h.Roster) && !n.seatedIn(h.Roster+1) {
+		return h.Digest
 	}
 	return digest
 }

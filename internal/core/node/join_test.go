@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -85,7 +86,7 @@ func TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint(t *testing.T) {
 	change := must(must(r.Roster.Replace(0, successor)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
 	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
 	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
-	end.Certificate, n.handover = r.Quorum(end.Entry()), handover{roster: 1, number: 5, digest: end.Digest()}
+	end.Certificate, n.handover = r.Quorum(end.Entry()), handover{End: trust.End{Roster: 1, Number: 5, Digest: end.Digest()}}
 
 	n.SeeShard(end)
 	n.SeeHeld(5, &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 4}})

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -75,12 +76,12 @@ func (n *Node) findState() {
 
 // showCheckpoint takes a checkpoint from a peer, which the operator believes.
 func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
-	if n.newest == nil || k.Number > n.newest.Number || signedUnder(k) > signedUnder(n.newest) && n.newest.Certificate != nil {
+	if n.newest == nil || k.Number > n.newest.Number || trust.SignedUnder(k) > trust.SignedUnder(n.newest) && n.newest.Certificate != nil {
 		n.newest = k
 	}
-	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) {
+	if own := n.world.Ledger.Checkpoint(); own != nil && trust.Disproves(k, own) {
 		n.leaveForgery(own.Number, k)
-	} else if (own == nil || own.Number < n.signer.Checkpoint) && n.disprovesLog(k) {
+	} else if (own == nil || own.Number < n.signer.Checkpoint) && n.knowledge().LogIsDisprovedBy(k) {
 		n.leaveForgery(n.signer.Epoch, k)
 	}
 	if n.term != nil && k.Certificate != nil {
@@ -96,7 +97,7 @@ func (n *Node) hasState() bool {
 // earliest returns the first checkpoint from which the operator has all the frames that it needs. It needs none of an epoch that
 // has ended, and in one that retired keys have forged it may have reached any number.
 func (n *Node) earliest() uint64 {
-	if n.outdated(n.signer.Roster) {
+	if trust.RosterIsOutdated(n.world.Verifier, n.signer.Roster) {
 		return 0
 	}
 	return n.signer.Checkpoint
@@ -229,7 +230,7 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 		return holders < w.Size.OneHonest()
 	}
 	// While a seat changes hands, the fifth may be whichever of its two holders the operator does not take for its peer.
-	if min(signedUnder(k), n.Roster().Version()) < w.Verifier.Roster().Version() {
+	if min(trust.SignedUnder(k), n.Roster().Version()) < w.Verifier.Roster().Version() {
 		holders++
 	}
 	epoch := k.Certificate.Members[0].Header.Epoch
@@ -333,7 +334,7 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	// would show that, so it is sent the checkpoint now and then.
 	const everyPulses = 16
 	apart := func(k *cert.CertifiedCheckpoint) bool {
-		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || signedUnder(k) > 1 && p.Serial%everyPulses == 0
+		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || trust.SignedUnder(k) > 1 && p.Serial%everyPulses == 0
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && apart(k) && !n.worthless(k) && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
