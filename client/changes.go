@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -69,7 +70,7 @@ func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
 			return step{}, err
 		}
 		k := horizon.answer.Checkpoint
-		return step{to: place{pages: k.Pages, root: k.LogRoot, roster: ledger.RosterOf(c.verifier, k)}}, nil
+		return step{to: place{pages: k.Pages, root: k.LogRoot, roster: trust.RosterOf(c.verifier, k)}}, nil
 	})
 	if err != nil {
 		return "", err
@@ -129,7 +130,7 @@ func (sh *shard) changes(ctx context.Context, from place) (step, error) {
 		return step{}, err
 	}
 	k := horizon.answer.Checkpoint
-	under, lost := ledger.RosterOf(sh.verifier, k), &RefusedError{Reason: fmt.Errorf("%w: shard %d has other pages", ErrCursorLost, sh.number)}
+	under, lost := trust.RosterOf(sh.verifier, k), &RefusedError{Reason: fmt.Errorf("%w: shard %d has other pages", ErrCursorLost, sh.number)}
 	switch {
 	// Another server may have been a moment ahead of this one. But a later roster has fewer pages only if some were given up.
 	case k.Pages < from.pages && under > from.roster, k.Pages == from.pages && k.LogRoot != from.root:

@@ -1280,3 +1280,23 @@ A model that had not written these changes read all of them. No test was removed
 | The bait's checkpoint is prepared with its time | As strict. It would otherwise be no bait |
 | The adversary overhears one hand of each deal | As strict. It heard each bundle once before |
 | `wire.Batch` for `cert.Batch`, new arguments, and mutations fitted to moved text | The same tests |
+
+## Own shares, sponsors, the fitness check and dates
+
+A model that had not written these changes read each of them, and the code that it tests. It undid none, and ran only the three tests that it tightened. Those pass, so the looser ones hid nothing.
+
+| Change | Verdict |
+|---|---|
+| Two tests of EPP want `crID` absent for a name that the gateway did not create, in place of `crDate` | Weaker. The ledger supplies that date, but any date within an hour passed, such as the time of the query. `TestANameThatWasWrittenElsewhereHasTheLedgersDates` demands the ledger's own |
+| The test of the fitness sample counts the work of six kinds of write | Stricter, but it had stopped comparing each opened claim with the sealed one. That is restored |
+| Excuses for mutants of `roster.Opening`, `NewWithRules` and `Quorum.Lot` | True: the encoding holds no negative number and no `int` above 2³¹ − 1, and no verdict rests on `Lot`. But no test gave those values from Go. `TestAnOpeningThatCannotBeEncodedIsRefused` does |
+| "Slow opening" gives way to slow proofs, large claims and rivals | As strict. The ordinary rate of opening only words the advice, and each rate that bears on the verdict has a case |
+| The test of the alerts counts refusals by their reason | Stricter. The flooded seat must still raise its alert, and a rationed one must not |
+| `dashboard.txtar` and `kit.txtar` run a registry with an allowance, and wait for a claim and an agreed time | As strict. Every query and metric is still demanded, and those of an allowance exist only with one |
+| Two steps of the launch guide are retried | As strict. Both are new, and each is then run again and matched in full |
+| The launch guide must contain `--wait`, in place of `ark transfer` | As strict. No other page starts a rehearsal |
+| `TestCheck` has the bound of 2⁵³, and the mutation of `FinishWithin` has 900 ms | The originals |
+| `TestAttackByRushingASpoiltCopyToEverySeat` allows 350 ms, in place of a second | Stricter |
+| The storm replays whole envelopes and smuggles bundles in mixed forms, and the referee judges `Paths` | Stricter. Seeds run otherwise, but their number and the hard cases that they must reach are the same |
+| `TestEachAimActsAndLeavesNoEvidence` demands two more deeds, and its liar keeps the shares of the bundles that it made up | Stricter, with the same limits. The test stops a second seat once the liar has reformed, and a liar that lacked shares which its receipts promised would still be faulty |
+| `rdap.New` takes a calendar, and the verdict `Elsewhere` is named `Warning` | The same tests |

@@ -24,6 +24,18 @@ The names of the 144 tests and the help of all 62 commands were the same before 
 **Durable files.** The DNS gateway's key is written by `files`, and `files` and `disk` share one way to sync a directory. `disk.WriteFile` stays: it works
 through the interface behind which the tests put faults, in a directory that one process has locked.
 
+## Which checkpoint to believe
+
+Some twenty predicates in the node and the ledger decided this, and most of them read the node's fields, so only the simulator could test them. They are in
+[internal/trust](../internal/trust/trust.go), where `Judge` gives one of eight named verdicts.
+
+- The node gathers what it knows into a plain value for each judgement. A judge that kept its own copy could fall behind the signer, and an interface to the node would have needed a fake node in each test.
+- `Credible`, `Retired`, `Rescued` and `Unseated` stay in `cert`, which is public and has the keys. The mirror and the audit decide by those and by the order of checkpoints in `trust`.
+- `couldSign` stays in the node, since it judges a state of the fold, which is above the ledger. A rescue keeps its own rules for choosing a base.
+
+Seeds 1 to 40, with 25 changes of roster and 157 forged checkpoints, gave the same transcripts before and after, byte for byte. All 18 mutations whose text changed are caught by the tests that caught them before.
+Three of them first failed to compile, since they removed a file's only use of the package. That a mutation fits the text does not show this.
+
 ## The layout as a test
 
 `internal/layout` reads the table in ARCHITECTURE.md. A list in the test would have been simpler, but the table had already drifted: `cmd/arkcheck`

@@ -85,6 +85,21 @@ func TestRulesAreAmendedWithinTheirBounds(t *testing.T) {
 	}
 }
 
+// No vector can have these, since the encoding has no room for them.
+func TestAnOpeningThatCannotBeEncodedIsRefused(t *testing.T) {
+	openings := []Opening{{OpensAt: -1}, {DrawCheckpoints: -1}, {ClaimsPerDay: -1, ClaimsBurst: -1}}
+	if math.MaxInt > math.MaxInt32 {
+		openings = append(openings, Opening{ClaimsPerDay: math.MaxInt, ClaimsBurst: 1})
+	}
+	for _, opening := range openings {
+		rules := DefaultRules()
+		rules.Opening = opening
+		if _, err := NewWithRules("label", rules, operators(4)); !errors.Is(err, ErrBadRoster) || rules.Check() == nil {
+			t.Errorf("%+v: %v", opening, err)
+		}
+	}
+}
+
 func TestEditedGenesis(t *testing.T) {
 	g, file := genesis(t)
 	var read Genesis

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -120,7 +120,7 @@ func (r *route) mustVerify(m wire.Message) bool {
 // has lost its changes of roster and kept its ledger.
 func (m *machine) lacksRosterOf(message wire.Message) bool {
 	k, ok := message.(*wire.Checkpoint)
-	return ok && ledger.RosterOf(m.verifier, k.Certified) > m.verifier.Roster().Version()
+	return ok && trust.RosterOf(m.verifier, k.Certified) > m.verifier.Roster().Version()
 }
 
 func (r *route) carry(channel wire.Channel, m wire.Message, late time.Duration, verify bool) {

@@ -37,6 +37,11 @@ func TestTheSampleTakesAllTheWorkOfEachKindOfWrite(t *testing.T) {
 			t.Errorf("%s: the writes cost %d, and could have done that work for %d", name, r.cost, all*seal.SignatureCost)
 		}
 	}
+	for i, opened := range s.openRegulars().claims {
+		if opened.Digest() != s.good[i].Digest() {
+			t.Fatalf("envelope %d opens to %v", i, opened)
+		}
+	}
 }
 
 func TestMeasuringADiskLeavesNothingBehind(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 )
 
 const (
@@ -102,7 +103,7 @@ func (o *lookout) hear(seat int, at time.Time) {
 // reachable returns the operators that have shown a checkpoint and still answer, the farthest ahead first. The caller holds the lock.
 func (o *lookout) reachable() []sighting {
 	seats := slices.DeleteFunc(slices.Clone(o.seats), func(s sighting) bool { return s.latest == nil || time.Since(s.heard) > silentAfter })
-	slices.SortFunc(seats, func(a, b sighting) int { return ledger.Compare(b.latest, a.latest) })
+	slices.SortFunc(seats, func(a, b sighting) int { return trust.Compare(b.latest, a.latest) })
 	return seats
 }
 
@@ -124,7 +125,7 @@ func (o *lookout) fallback(goal *cert.CertifiedCheckpoint, stalled bool) *cert.C
 	defer o.mu.Unlock()
 	have := o.ledger.Checkpoint()
 	for i, s := range o.reachable() {
-		if assured := i == o.verifier.Size().Liars(); (assured || stalled) && ledger.Precedes(s.latest, goal) && lacks(have, s.latest) {
+		if assured := i == o.verifier.Size().Liars(); (assured || stalled) && trust.Precedes(s.latest, goal) && lacks(have, s.latest) {
 			return s.latest
 		}
 	}
@@ -133,7 +134,7 @@ func (o *lookout) fallback(goal *cert.CertifiedCheckpoint, stalled bool) *cert.C
 
 // lacks reports whether k has other records than an earlier checkpoint, which may be nil. An idle shard makes checkpoints too.
 func lacks(have, k *cert.CertifiedCheckpoint) bool {
-	return have == nil || ledger.Precedes(have, k) && have.LogRoot != k.LogRoot
+	return have == nil || trust.Precedes(have, k) && have.LogRoot != k.LogRoot
 }
 
 // review returns why the ledger is unfit to answer from, or else when it was last known to be up to date.

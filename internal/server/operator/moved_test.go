@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -63,7 +63,7 @@ func TestAnOperatorThatChangesItsAddressIsReachedBeforeTheOldEpochHasEnded(t *te
 				c.Restart(mover)
 
 				time.Sleep(30 * time.Second)
-				if k := owner.Status(t.Context())[0].Checkpoint; ledger.RosterOf(owner.Verifier(), k) != 2 {
+				if k := owner.Status(t.Context())[0].Checkpoint; trust.RosterOf(owner.Verifier(), k) != 2 {
 					t.Fatal("three operators of four are up, and they have certified nothing under the new roster")
 				}
 				if key := record.GenerateKey(); moves {

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -79,7 +79,7 @@ func (o *Operator) nodeStatus() wire.Status {
 	}
 	var holders int
 	for seat := range o.shown {
-		if k := o.shown[seat].Load(); k != nil && (status.Checkpoint == nil || !ledger.Precedes(k, status.Checkpoint)) {
+		if k := o.shown[seat].Load(); k != nil && (status.Checkpoint == nil || !trust.Precedes(k, status.Checkpoint)) {
 			holders++
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 )
 
 // This file chooses a plan's base: the checkpoint that is kept, from which a shard starts again.
@@ -19,7 +20,7 @@ import (
 // compareAge orders checkpoints from the oldest. The roster comes before the number, since retired keys can lead an operator that has lost
 // its disk to sign any number.
 func compareAge(v *cert.Verifier, a, b *cert.CertifiedCheckpoint) int {
-	return cmp.Or(cmp.Compare(ledger.RosterOf(v, a), ledger.RosterOf(v, b)), cmp.Compare(a.Number, b.Number))
+	return cmp.Or(cmp.Compare(trust.RosterOf(v, a), trust.RosterOf(v, b)), cmp.Compare(a.Number, b.Number))
 }
 
 // compareEncodings gives an order that owes nothing to that of the sources.

@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -111,7 +112,7 @@ func (t *tally) supersedes(c *cert.Certified) bool {
 	case c.Checkpoint != nil:
 		return compareAge(t.verifier, c.Checkpoint, t.base) <= 0
 	}
-	return c.Certificate != nil && c.Certificate.Members[0].Header.Roster < ledger.RosterOf(t.verifier, t.base)
+	return c.Certificate != nil && c.Certificate.Members[0].Header.Roster < trust.RosterOf(t.verifier, t.base)
 }
 
 // addSurvey takes one whose signature has been checked.
@@ -185,7 +186,7 @@ func (t *tally) likelierFirst(a, b *record.Record) int {
 func (t *tally) addEndorsements(s *Survey, records []*record.Record, kind rank) {
 	seat, seated := t.verifier.Roster().Seat(s.Operator)
 	informed := s.isInformed(t.verifier)
-	lags := !informed && s.Checkpoint != nil && ledger.SignedBefore(s.Checkpoint, t.base)
+	lags := !informed && s.Checkpoint != nil && trust.SignedBefore(s.Checkpoint, t.base)
 	for _, r := range records {
 		if t.add(r, endorsed); !seated || lags {
 			continue

@@ -21,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -108,7 +109,7 @@ func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
 	if s.Checkpoint == nil {
 		return 0
 	}
-	return ledger.RosterOf(v, s.Checkpoint)
+	return trust.RosterOf(v, s.Checkpoint)
 }
 
 // addFrame notes the records in one frame of the log. The ledger has all that truly won under an earlier roster than its own, so the

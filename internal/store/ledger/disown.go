@@ -7,23 +7,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 )
 
-// Precedes reports whether one credible checkpoint comes before another. The roster counts before the number, since along the true chain it
-// never goes back, and whoever has the keys of an old one can sign any number.
-func Precedes(a, b *cert.CertifiedCheckpoint) bool {
-	return SignedBefore(a, b) || !SignedBefore(b, a) && a.Number < b.Number
-}
-
-// Compare orders checkpoints as Precedes does.
-func Compare(a, b *cert.CertifiedCheckpoint) int {
-	switch {
-	case Precedes(a, b):
-		return -1
-	case Precedes(b, a):
-		return 1
-	}
-	return 0
-}
-
 // Contradicts reports whether Advance or Extend has failed because its target and the pages cannot both be true. The disk is then sound.
 func Contradicts(err error) bool {
 	return errors.Is(err, ErrStale) || errors.Is(err, ErrExcluded) || errors.Is(err, ErrCorrupt) || errors.Is(err, cert.ErrInvalid)

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -105,7 +106,7 @@ func (l *Ledger) Extend(r Range) error {
 	case l.failed != nil:
 	case r.first > l.log.len():
 		return ErrIncomplete
-	case now != nil && r.first == now.Pages && !r.follows.IsZero() && r.follows != now.LogRoot && l.holdsAgainst(now, r.checkpoint):
+	case now != nil && r.first == now.Pages && !r.follows.IsZero() && r.follows != now.LogRoot && trust.HoldsAgainst(l.verifier, now, r.checkpoint):
 		return ErrExcluded
 	default:
 		l.failed = l.fill(r.first, r.pages)
@@ -180,12 +181,7 @@ func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
 	if now == nil || target.Number <= now.Number || target.Pages > now.Pages || target.Pages == now.Pages && target.LogRoot == now.LogRoot {
 		return false
 	}
-	return l.holdsAgainst(now, target.Number)
-}
-
-// holdsAgainst reports whether the ledger would keep its checkpoint, if one with some number contradicted it.
-func (l *Ledger) holdsAgainst(own *cert.CertifiedCheckpoint, number uint64) bool {
-	return l.verifier.RestartBetween(own.Shard, own.Number, number) == nil && !l.retired(own)
+	return trust.HoldsAgainst(l.verifier, now, target.Number)
 }
 
 // rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
@@ -201,12 +197,10 @@ func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 		}
 		return l.giveUp(restart.Kept)
 	}
-	if Displaced(l.verifier, now) && now.Number >= l.verifier.LastRestart(now.Shard) { // No true checkpoint of that change got so far.
+	if trust.IsDisplaced(l.verifier, now) && now.Number >= l.verifier.LastRestart(now.Shard) { // No true checkpoint of that change got so far.
 		return l.giveUp(0)
 	}
-	// Along the true chain, neither the roster nor the number of pages ever goes back.
-	overtaken := now.Number >= target.Number && (RosterOf(l.verifier, now) < RosterOf(l.verifier, target) || Void(l.verifier, now))
-	if (overtaken || now.Number < target.Number && now.Pages > target.Pages) && l.retired(now) {
+	if trust.GivesWay(l.verifier, now, target) {
 		return l.giveUp(0)
 	}
 	return nil
@@ -218,18 +212,13 @@ func (l *Ledger) refetch(target *cert.CertifiedCheckpoint) error {
 	ownAreFalse := l.refetched || target.Pages == l.indexed
 	now := l.current.Load().stored
 	switch {
-	case l.rebuilding && (ownAreFalse || l.indexed == 0), ownAreFalse && l.retired(now):
+	case l.rebuilding && (ownAreFalse || l.indexed == 0), ownAreFalse && trust.MayBeForged(l.verifier, now):
 		return cmp.Or(l.giveUp(0), ErrIncomplete)
 	case l.log.len() == l.indexed:
 		return fmt.Errorf("%w: its pages are not those of checkpoint %d", ErrCorrupt, target.Number)
 	}
 	l.refetched = true
 	return cmp.Or(l.setAside(l.indexed), ErrIncomplete)
-}
-
-// retired reports whether retired keys may have forged the ledger's own checkpoint, since it has such a signer or is void.
-func (l *Ledger) retired(k *cert.CertifiedCheckpoint) bool {
-	return errors.Is(l.verifier.Checkpoint(k, k.Shard), cert.ErrRetired) || Void(l.verifier, k)
 }
 
 // GiveUp sets aside all but the first pages, and leaves the ledger without a checkpoint. A crash leaves it so too.
@@ -258,36 +247,6 @@ func (l *Ledger) setAside(kept uint64) error {
 	l.paging.Lock()
 	defer l.paging.Unlock()
 	return l.log.setAside(kept)
-}
-
-// RosterOf returns the version of the roster that vouches for a checkpoint: the one that its signers name, or that the rescue
-// made which restarts there. It is 0 if there is neither, as for checkpoint 0.
-func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
-	if k.Certificate != nil && len(k.Certificate.Members) > 0 {
-		return k.Certificate.Members[0].Header.Roster
-	}
-	for _, change := range v.Rescues() {
-		if slices.ContainsFunc(change.Rescue.Restarts, func(r cert.Restart) bool { return r.Checkpoint == k.Checkpoint }) {
-			return change.Record.Version
-		}
-	}
-	return 0
-}
-
-// Void reports whether a checkpoint that once verified no longer does, because its roster has given way to another of that version.
-func Void(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
-	return k.Certificate != nil && RosterOf(v, k) > 1 && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
-}
-
-// Displaced reports whether a checkpoint is void because a rescue has taken the version of its roster.
-func Displaced(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
-	return RosterOf(v, k) == v.LastRescue() && Void(v, k)
-}
-
-// SignedBefore reports whether two checkpoints have certificates, and the first's is under an earlier roster.
-func SignedBefore(a, b *cert.CertifiedCheckpoint) bool {
-	signed := func(k *cert.CertifiedCheckpoint) bool { return k.Certificate != nil && len(k.Certificate.Members) > 0 }
-	return signed(a) && signed(b) && a.Certificate.Members[0].Header.Roster < b.Certificate.Members[0].Header.Roster
 }
 
 // follow moves to target in one step.
