@@ -30,7 +30,11 @@ func flipped(raw []byte) []byte {
 
 func falsifications(events []event) []falsification {
 	histories, busySince := map[string][][]byte{}, map[string]time.Duration{}
+	sendings := map[string]int{} // by token. A record that is sent again may land though one attempt was refused.
 	for _, e := range events {
+		if e.Kind == kindWrite && e.Sent != nil {
+			sendings[tokenOf(get(record.Parse(e.Sent)))]++
+		}
 		if e.Kind == kindFinal {
 			histories[e.Name] = e.Got
 		}
@@ -46,7 +50,7 @@ func falsifications(events []event) []falsification {
 	}
 	first := func(e *event) *record.Record { return get(record.Parse(histories[e.Name][0])) }
 	savedSet := func(e *event) bool {
-		return e.Kind == kindWrite && e.Outcome == saved && e.Call == "set" && e.Via == viaGo
+		return e.Kind == kindWrite && e.Outcome == saved && e.Call == "set" && e.Via == viaGo && sendings[tokenOf(get(record.Parse(e.Sent)))] == 1
 	}
 	longHistory := func(e *event) bool {
 		return e.Kind == kindFinal && len(e.Got) > 3 && !get(record.Parse(e.Got[len(e.Got)-2])).Owner.IsNobody()
