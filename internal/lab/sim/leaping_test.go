@@ -43,6 +43,9 @@ func TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses(t *testing.T) 
 		w.network.drops = func(from, to *machine, message wire.Message) bool {
 			switch m := message.(type) {
 			case *wire.Snapshot:
+				if m.Checkpoint.Number < max(replied+1, w.at(0).checkpoint, w.at(2).checkpoint, w.at(3).checkpoint) {
+					return true
+				}
 				replied = m.Checkpoint.Number
 			case *wire.Pulse:
 				if to == wiped && m.Checkpoint > replied+1 {
