@@ -1300,3 +1300,12 @@ A model that had not written these changes read each of them, and the code that 
 | The storm replays whole envelopes and smuggles bundles in mixed forms, and the referee judges `Paths` | Stricter. Seeds run otherwise, but their number and the hard cases that they must reach are the same |
 | `TestEachAimActsAndLeavesNoEvidence` demands two more deeds, and its liar keeps the shares of the bundles that it made up | Stricter, with the same limits. The test stops a second seat once the liar has reformed, and a liar that lacked shares which its receipts promised would still be faulty |
 | `rdap.New` takes a calendar, and the verdict `Elsewhere` is named `Warning` | The same tests |
+
+## Two scripts that rested on luck
+
+After the changes for fewer bytes, two mutations were no longer caught. Each script was made to reach its case for certain, and its mutation is caught again. Nobody but their author has checked these two changes.
+
+- `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore` leaves the victim idle before the read fails.
+- `TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses` lets only the newest snapshot through, and none before the pulses.
+
+`TestAttackByShunningForMinutes` failed at the same time, since one operator fetched blocks for five seconds before the leader had lost its race. The test is unchanged: such an operator now asks to be passed blocks sooner.

@@ -40,10 +40,11 @@ func TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses(t *testing.T) 
 		write()
 		w.pass(time.Second)
 		wiped, replied := w.at(1), uint64(0)
+		acquainted := w.now + time.Second // Until it has had pulses from two peers, an operator takes any reply.
 		w.network.drops = func(from, to *machine, message wire.Message) bool {
 			switch m := message.(type) {
 			case *wire.Snapshot:
-				if m.Checkpoint.Number < max(replied+1, w.at(0).checkpoint, w.at(2).checkpoint, w.at(3).checkpoint) {
+				if w.now < acquainted || m.Checkpoint.Number < max(replied+1, w.at(0).checkpoint, w.at(2).checkpoint, w.at(3).checkpoint) {
 					return true
 				}
 				replied = m.Checkpoint.Number
