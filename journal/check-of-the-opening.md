@@ -33,3 +33,67 @@ Each row is a mutation of the product, in a run of real processes with seed 5512
 | Claims are ranked under another lot | P84: 72 of 126 |
 
 P80, P81 and P83 were tried against no mutation. The first two fail on falsified recordings.
+
+## The first pass
+
+All runs were on one virtual machine of 32 cores, and none with `--unhurried`. The upgrade was from db7e27c. This pass had seed 551207, and six cores for each plan. `returns` shared its cores with the start of the last pass.
+
+| Plan | Commit | Seconds | Requests | Result |
+|---|---|--:|--:|---|
+| `opening` | ee3b8e40, with a draft of the judges | 220 | 13,922 | **P23, P65** |
+| `calm`, `copy-old`, `chaos` | the same | about 235 | | **P59, P65** |
+| `draws` | the same | 240 | | **unfinished**: its time ran out in the audit |
+| `restarts` | ee3b8e40 | 115 | 12,720 | passed |
+| `liars` | ee3b8e40 | 244 | 50,675 | passed |
+| `upgrade` | ee3b8e40 | 169 | 11,888 | passed |
+| `rescues` | ee3b8e40 | 181 | 19,065 | passed |
+| `disks` | ee3b8e40 | 198 | 46,279 | passed |
+| `rosters` | ee3b8e40 | 307 | 48,316 | passed |
+| `draws` | d11a46b7 | 224 | 22,303 | passed |
+| `opening` | d11a46b7 | 138 | 11,578 | passed |
+| `followers` | d11a46b7 | 277 | 50,721 | **failed**, with no breach |
+| `leaders` | d11a46b7 | 156 | 45,354 | passed |
+| `returns` | d11a46b7 | 153 | 21,714 | passed |
+
+Each of these failures was a fault of the check. No limit, load or seed was changed for them.
+
+| Failure | Cause | Change |
+|---|---|---|
+| P23 | The check did not know the documented statuses 402 and 403, or the exit codes 13 and 14 | It accepts them within 15 s of a time when that rule is in force, and nowhere else |
+| P65 | It expected no records for a name that includes another | The audit works them out from the included name's history. Transfers of those three names are not judged before that |
+| P59 | The episode deleted the gateway's home with its old disk, and so its DNSSEC key | It restores only the ledger |
+| `followers` | The falsification "a saved write is called refused" picked a record that the load had also replayed. Such a record may land, so the judge rightly passed it | It picks one that was sent once. All 19 falsifications of the same recording are then caught |
+
+## The last pass
+
+This was of 6f1d23cb, with the unused seed 664919. Up to seven plans shared 22 cores, which were 90% busy when that was measured.
+
+| Plan | Seconds | Requests | Result |
+|---|--:|--:|---|
+| `keys` | 85 | 4,283 | passed |
+| `disks` | 283 | 47,319 | passed |
+| `liars` | 296 | 45,326 | passed |
+| `followers` | 333 | 52,431 | passed |
+| `short` | 72 | 1,905 | passed |
+| `rosters` | 394 | 57,224 | passed |
+| `lateness` | 50 | 4,642 | passed |
+| `silences` | 496 | 23,827 | passed |
+| `readers` | 218 | 38,523 | passed |
+| `draws` | 227 | 22,016 | passed |
+| `leaks` | 149 | 16,094 | passed |
+| `mishaps` | 129 | 13,876 | passed |
+| `machines` | 334 | 23,618 | passed |
+| `rescues` | 164 | 19,046 | passed |
+| `handovers` | 189 | 20,677 | **P72 P73** |
+| `backups` | 173 | 18,759 | passed |
+
+These had not ended: `primary`, `years`, `leaders`, `opening`, `starved`, `returns`, `relays`, `restarts`, `upgrade`.
+
+## What was not judged
+
+- Only the wide check was run: not plain `arkcheck`, the workloads of `everything`, or the simulator. So P15, P37, P66 and P86 to P90 were not judged.
+- The stricter judge of lost claims in `internal/lab/judge` has been run on made-up histories alone.
+- The lab's liars have honest desks, so none spent more than its allowance, or bundled a claim early. None lies about a private lookup or a feed on purpose.
+- No plan with followers has a rescue, so no cursor became void. `opening` and `draws` have one shard.
+- The loads are 5 to 100 actions a second, with rushes of up to 2,400 claims. No ledger was large enough to keep its tree on disk.
+- The manual lists [where each check is weaker than its promise](../cmd/arkcheck/README.md#where-a-check-is-weaker-than-its-promise).
