@@ -86,8 +86,25 @@ This was of 6f1d23cb, with the unused seed 664919. Up to seven plans shared 22 c
 | `rescues` | 164 | 19,046 | passed |
 | `handovers` | 189 | 20,677 | **P72 P73** |
 | `backups` | 173 | 18,759 | passed |
+| `years` | 773 | 37,914 | passed |
+| `relays` | 120 | 15,821 | passed |
+| `starved` | 77 | 12,471 | passed |
+| `restarts` | 116 | 13,539 | passed |
+| `primary` | 326 | 4,612 | passed |
+| `upgrade` | 149 | 10,782 | passed |
+| `opening` | 138 | 12,919 | passed |
+| `leaders` | 159 | 42,099 | passed |
+| `returns` | 153 | 19,341 | passed |
 
-These had not ended: `primary`, `years`, `leaders`, `opening`, `starved`, `returns`, `relays`, `restarts`, `upgrade`.
+**The breach in `handovers`.** While leaders were restarted, the slowest claim took 1.18 s, where P72 allows one, and five took 0.77 s or more. Under the two fitful leaders the usual claim took 0.92 and 0.57 s, where P73 allows 0.5 s. Nothing was lost, and no answer was wrong.
+The manual asks for eight idle cores for a plan, and this one had about three. Lookups and updates, which need no leader, were slow at the same time.
+To tell a slower core from a crowded machine, the plan was run once more with the same programs and seed, and once at 0645641f, each on eight idle cores. Both passed, and they agree. So the crowding is the likely cause, and neither the product nor a limit was changed. The first run still counts as failed.
+
+| Run of `handovers` | P72: the slowest claim | P73: the usual claim | The median lookup, in each 10 s of the first 90 |
+|---|--:|--:|--:|
+| 6f1d23cb, crowded | 1.18 s | 0.92 and 0.57 s | 41 to 93 ms |
+| 6f1d23cb, eight idle cores | 0.15 s | 0.22 and 0.06 s | 4 to 6 ms |
+| 0645641f, eight idle cores | 0.14 s | 0.22 and 0.06 s | 3 to 5 ms |
 
 ## What was not judged
 
