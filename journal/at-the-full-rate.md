@@ -10,7 +10,7 @@ Each was written before its machines were started. One machine of 32 cores offer
 3. **With what those two showed mended, what does each workload do?** `claims.json` runs on the first 26 machines, as it always has. The relays and 26 more for the load are added only for the rest.
 
 The sites and links were [those of the earlier runs](protocol-4-on-separate-machines.md#on-separate-machines). [reports/full-rate](reports/full-rate) has each summary. No run showed a wrong answer. The histories sampled 2% of the names in `claims.json`, and 0.2% in the larger loads.
-Times are p99 in seconds. db7e27c was not run again. The three clusters cost about 385 core-hours.
+Times are p99 in seconds. db7e27c was not run again. The three clusters cost 382 core-hours.
 
 | Cluster | Processors | Packets | Code |
 |---|---|--:|---|
@@ -95,3 +95,6 @@ All had relays.
 | `crowd.json` | A | One load machine of 26 had 4 cores withheld and collapsed, so 3% of lookups failed and the headline was 20.7. The other 25 saw 0.99 to 1.27 |
 | `crowd.json` | C | Claims took **1.16**, updates 0.64 and lookups 0.34. None of 19 million operations failed |
 | `siege.json`, through `Client.Claim` | C | In the attack 1.1% of claims had no outcome, and the rest took **27**. Updates took 6.9 and lookups 3.0. In the next 5 s those were 3.0, 2.3 and 0.75, and then 1.1, 2.1 and 0.29. The last entry's 6.1 was with `--submit`, beside the weaker mob. A mob's valid claims cannot be fined, and only allowances bound them |
+| `opening.json` | C | All 1.2 million claims had their outcome, with a p99 of 11.5, which includes the window. Lookups went from 0.28 to 0.32, but updates from 0.37 to 0.95 |
+
+`long-siege.json` was not run, for want of time.
