@@ -9,6 +9,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 | | |
 |---|---|
+| [determined-liars](determined-liars.md) | Four determined liars have most of a landrush refused |
 | [liars-window](liars-window.md) | Liars can have the window of a draw to themselves while one honest operator is away |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
