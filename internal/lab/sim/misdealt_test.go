@@ -60,23 +60,27 @@ func TestAttackWithAMisdealtEnvelopeWhilePathsAreLost(t *testing.T) {
 	})
 }
 
-// The spoilt copy has the identity of the claimant's envelope, and can never be due.
+// The spoilt copy has the identity of the claimant's envelope, and can never be due. The true one comes before or after the seats find that out.
 func TestAttackByRushingASpoiltCopyToEverySeat(t *testing.T) {
-	play(t, usual(4, setOf(3)), func(w *world) {
-		w.adversary.silence()
-		w.await(w.absent)
-		claim := w.sign("a.ark", nil)
-		e := w.seal(claim)
-		for _, version := range []seal.Envelope{w.spoil(e, w.size.All()), e} {
-			for _, m := range w.serving() {
-				m.turn(0, func() { m.node.Submit(new(applicant), []seal.Envelope{version}, nil) })
-			}
-			w.pass(100 * ms)
-		}
-		if w.pass(w.limits.BackupAfter / 2); !w.referee.hasWon(claim.Digest()) {
-			w.violate("the claim has no certificate")
-		}
-	})
+	for _, lead := range []time.Duration{ms, 5 * ms, 20 * ms, 50 * ms, 100 * ms} {
+		t.Run(lead.String(), func(t *testing.T) {
+			play(t, usual(4, setOf(3)), func(w *world) {
+				w.adversary.silence()
+				w.await(w.absent)
+				claim := w.sign("a.ark", nil)
+				e := w.seal(claim)
+				for _, version := range []seal.Envelope{w.spoil(e, w.size.All()), e} {
+					for _, m := range w.serving() {
+						m.turn(0, func() { m.node.Submit(new(applicant), []seal.Envelope{version}, nil) })
+					}
+					w.pass(lead)
+				}
+				if w.pass(w.limits.BackupAfter / 2); !w.referee.hasWon(claim.Digest()) {
+					w.violate("the claim has no certificate")
+				}
+			})
+		})
+	}
 }
 
 func TestAttackByFillingALaneWithMisdealtEnvelopes(t *testing.T) {
