@@ -42,6 +42,12 @@ func TestTheSampleTakesAllTheWorkOfEachKindOfWrite(t *testing.T) {
 			t.Fatalf("envelope %d opens to %v", i, opened)
 		}
 	}
+	opener := s.newOpener()
+	for i, d := range slices.Concat(s.strangers, s.largest) {
+		if _, good := opener.Share(d.slip); !good {
+			t.Fatalf("the share of stranger %d is not good", i)
+		}
+	}
 }
 
 func TestMeasuringADiskLeavesNothingBehind(t *testing.T) {
