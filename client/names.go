@@ -1,263 +1,32 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"slices"
-	"strings"
-	"sync"
-	"time"
 
-	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/client/internal/holdings"
 	"github.com/ark-registry/ark/record"
 )
 
-const (
-	// indexesAsked is how many mirrors of each shard NamesOf takes names from, so that one cannot hide a name. Names cost far less than
-	// their proofs, and each is proven once.
-	indexesAsked = 3
-	// roundPages is how many pages are taken from a mirror before their names are proven.
-	roundPages = 8
-	// maxMisses is by how many a mirror's wrong names may outnumber its right ones. An honest mirror is a few seconds behind, so it
-	// has some. A liar could otherwise keep a reader looking names up for ever.
-	maxMisses = 10_000
-	// indexPatience is how long a mirror that is overloaded, or catching up, is asked again for one page.
-	indexPatience = 3 * time.Second
-)
-
-// ErrNoIndex means that no mirror is known that keeps an index of keys. Operators keep none.
-var ErrNoIndex = errors.New("no mirror with an index of keys is known")
-
 // A Listing is what has been found of a key's names. Each record is proven fresh, and its owner includes the key. Nothing proves that no
 // name is missing: mirrors can leave one out, and they learn of a write a second or two after it is saved.
-type Listing struct {
-	// Signed has the names that the key has signed a version of, since it last became an owner. They are in order.
-	Signed []*record.Record
-	// Given has the others, in order. Anybody can give a name to any key, without its holder's consent.
-	Given []*record.Record
-	// MoreGiven is set if the limit on those has been reached, and mirrors list more.
-	MoreGiven bool
-	// Mirrors is how many mirrors have given their whole list, in the shard where the fewest have.
-	Mirrors int
-}
+//
+//	Signed    []*record.Record // the names that the key has signed a version of since it last became an owner, in order
+//	Given     []*record.Record // the others, in order; anybody can give a name to any key
+//	MoreGiven bool             // the limit on those has been reached, and mirrors list more
+//	Mirrors   int              // how many have given their whole list, in the shard where the fewest have
+type Listing = holdings.Listing
 
 // NamesOf finds the names whose owner includes a key, in the indexes of several mirrors, which learn the key. It looks each name up, so a
 // mirror cannot invent one. It finds all that the key has signed for, and at most maxGiven that were merely given to it.
 //
 // With an error it still returns what it has proven. The error wraps ErrNoIndex if there is no mirror to ask.
 func (c *Client) NamesOf(ctx context.Context, key record.PublicKey, maxGiven int) (*Listing, error) {
-	s := &search{judge: c.newJudge(key), listing: Listing{Mirrors: indexesAsked}}
-	var err error
-	for _, given := range []bool{false, true} {
-		for _, sh := range c.shards {
-			err = cmp.Or(err, s.read(ctx, sh, given, maxGiven))
-		}
-	}
-	for _, f := range s.findings {
-		s.listing.add(f)
-	}
-	byName := func(a, b *record.Record) int { return strings.Compare(a.Name, b.Name) }
-	slices.SortFunc(s.listing.Signed, byName)
-	slices.SortFunc(s.listing.Given, byName)
-	if len(s.listing.Given) > maxGiven {
-		s.listing.Given, s.listing.MoreGiven = s.listing.Given[:max(0, maxGiven)], true
-	}
-	return &s.listing, err
-}
-
-// A search is one call of NamesOf.
-type search struct {
-	*judge
-	listing Listing
-	silent  []*server // the mirrors that have failed, and are not waited for again
-}
-
-// read takes one of the key's two lists from the mirrors of a shard, and proves its names.
-func (s *search) read(ctx context.Context, sh *shard, given bool, maxGiven int) error {
-	untried := slices.DeleteFunc(sh.indexes(), func(m *server) bool { return slices.Contains(s.silent, m) })
-	var open []*cursor
-	whole, failure := 0, ErrNoIndex
-	for {
-		for ; whole+len(open) < indexesAsked && len(untried) > 0; untried = untried[1:] {
-			open = append(open, &cursor{mirror: untried[0], request: wire.GetNames{Key: s.key, Given: given}})
-		}
-		if len(open) == 0 {
-			break
-		}
-		var fetching sync.WaitGroup
-		for _, cur := range open {
-			limit := roundPages * wire.MaxNames
-			if given { // One more than is wanted shows whether there are more.
-				limit = min(limit-1, max(0, maxGiven-cur.hits)) + 1
-			}
-			fetching.Go(func() { cur.fetch(ctx, limit) })
-		}
-		fetching.Wait()
-		if err := s.prove(ctx, namesIn(open), !given); err != nil {
-			return err
-		}
-		open = slices.DeleteFunc(open, func(cur *cursor) bool {
-			s.score(cur)
-			switch {
-			case cur.err != nil:
-				s.silent, failure = append(s.silent, cur.mirror), cur.blame(failure)
-			case cur.ended || given && cur.hits > maxGiven:
-				whole++
-			default:
-				return false
-			}
-			return true
-		})
-	}
-	s.listing.Mirrors = min(s.listing.Mirrors, whole)
-	if whole == 0 {
-		return &RefusedError{Reason: failure}
-	}
-	return nil
-}
-
-// blame returns why no index could be read, given what was known of that before this cursor failed.
-func (cur *cursor) blame(known error) error {
-	if cur.err == wire.NoIndex.Err() {
-		return known
-	}
-	return fmt.Errorf("mirror %s: %w", cur.mirror.addr, cur.err)
-}
-
-// score counts a mirror's last names for it or against it.
-func (s *search) score(cur *cursor) {
-	for _, name := range cur.names {
-		if f := s.findings[name]; f.signed || f.record != nil && cur.request.Given {
-			cur.hits++
-		} else {
-			cur.misses++
-		}
-	}
-	if cur.misses > cur.hits+maxMisses {
-		cur.err = fmt.Errorf("%w: it lists names that the key does not hold", cert.ErrInvalid)
-	}
-}
-
-// indexes returns the mirrors to ask: those that the caller has named, and then the others, each in a random order.
-func (sh *shard) indexes() []*server {
-	var named, spare []*server
-	for _, i := range rand.Perm(len(sh.mirrors())) {
-		if m := sh.mirrors()[i]; m.spare {
-			spare = append(spare, m)
-		} else {
-			named = append(named, m)
-		}
-	}
-	all := append(named, spare...)
-	return all[:min(len(all), maxMirrorsTried)]
-}
-
-// A cursor is a place in one list at one mirror.
-type cursor struct {
-	mirror       *server
-	request      wire.GetNames
-	names        []string // from the last fetch
-	ended        bool
-	err          error
-	hits, misses int
-}
-
-// namesIn returns all that the cursors have just fetched, in order and once each.
-func namesIn(cursors []*cursor) (names []string) {
-	for _, cur := range cursors {
-		names = append(names, cur.names...)
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// fetch takes up to limit further names.
-func (cur *cursor) fetch(ctx context.Context, limit int) {
-	for cur.names = nil; len(cur.names) < limit && !cur.ended && cur.err == nil; {
-		cur.request.Limit = min(wire.MaxNames, limit-len(cur.names))
-		var page []string
-		page, cur.err = cur.page(ctx)
-		cur.names, cur.ended = append(cur.names, page...), len(page) < cur.request.Limit
-	}
-}
-
-// page fetches the next page. Its names must be well formed and in order, or a liar could send the same true ones for ever.
-func (cur *cursor) page(ctx context.Context) ([]string, error) {
-	sh := cur.mirror.shard
-	for began := time.Now(); ; {
-		m, err := call[*wire.Names](ctx, cur.mirror, func(id uint64) wire.Message {
-			request := cur.request
-			request.ID = id
-			return &request
-		})
-		if passing := err == wire.Overloaded.Err() || err == wire.NotReady.Err(); passing && time.Since(began) < indexPatience && sh.sleep(ctx, retrySoon) == nil {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for i, name := range m.Names {
-			if canonical, err := record.Readable(name); err != nil || canonical != name || name <= cur.request.After || i == cur.request.Limit {
-				return nil, fmt.Errorf("%w: its list of names is malformed", cert.ErrInvalid)
-			}
-			cur.request.After = name
-		}
-		return m.Names, nil
-	}
+	return c.finder.NamesOf(ctx, key, maxGiven)
 }
 
 // PageOfNames is NamesOf for a caller that shows a few names at a time. It takes up to limit names that come after a name, from one of the
 // key's two lists at one mirror of each shard, and proves them. It returns those that the key holds, in a Listing, and the name after which
 // the next page begins, which is empty after the last page.
 func (c *Client) PageOfNames(ctx context.Context, key record.PublicKey, given bool, after string, limit int) (_ *Listing, next string, _ error) {
-	limit = max(1, min(limit, wire.MaxNames))
-	var cursors []*cursor
-	for _, sh := range c.shards {
-		cur, err := sh.firstIndex(ctx, wire.GetNames{Key: key, Given: given, After: after}, limit+1)
-		if err != nil {
-			return nil, "", err
-		}
-		cursors = append(cursors, cur)
-	}
-	names, j := namesIn(cursors), c.newJudge(key)
-	if len(names) > limit {
-		names, next = names[:limit], names[limit-1]
-	}
-	if err := j.prove(ctx, names, !given); err != nil {
-		return nil, "", err
-	}
-	listing := &Listing{Mirrors: 1}
-	for _, name := range names {
-		listing.add(j.findings[name])
-	}
-	return listing, next, nil
-}
-
-// firstIndex returns a cursor with the names of the first mirror that gives any answer.
-func (sh *shard) firstIndex(ctx context.Context, request wire.GetNames, limit int) (*cursor, error) {
-	if len(request.After) > wire.MaxNameBytes {
-		return nil, &RefusedError{Reason: record.ErrBadName}
-	}
-	failure := ErrNoIndex
-	for _, m := range sh.indexes() {
-		cur := &cursor{mirror: m, request: request}
-		if cur.fetch(ctx, limit); cur.err == nil {
-			return cur, nil
-		}
-		failure = cur.blame(failure)
-	}
-	return nil, &RefusedError{Reason: failure}
-}
-
-func (l *Listing) add(f finding) {
-	switch {
-	case f.signed:
-		l.Signed = append(l.Signed, f.record)
-	case f.record != nil:
-		l.Given = append(l.Given, f.record)
-	}
+	return c.finder.PageOfNames(ctx, key, given, after, limit)
 }

@@ -8,7 +8,7 @@ A stranger's claim of a released name with 70 large versions exited with 7, and 
 **The cause.** A page is up to 256 KiB. It was asked of three servers at once, which had one second. After that their replies still came, but were thrown away, and more servers were asked.
 Each new request took a share of the link from the others, so none ended in time. The search gave up after five seconds, whatever the deadline.
 
-**The fix.** [A reply that is on its way is not thrown away](../../client/walk.go). A request for a page stays open until the page is in hand or the caller's deadline has come, and nobody else is asked while a reply is arriving.
+**The fix.** [A reply that is on its way is not thrown away](../../client/internal/read/walk.go). A request for a page stays open until the page is in hand or the caller's deadline has come, and nobody else is asked while a reply is arriving.
 A liar can send slowly too, so [the rule for late reads](short-deadline.md) comes first: after half of the caller's time the walk goes to the panel, whatever is arriving. If nothing arrives, it still goes there after 2.5 s, and gives up after 5.
 
 Two things follow from that. A relay is no longer left as silent while its reply to a ping waits behind a page. And a walk back from a certificate ends when a change of roster retires that certificate, or a slow liar could hold it until the deadline.

@@ -7,7 +7,7 @@
 
 **The cause.** Each reply was judged once, by the roster of that moment. News of a roster came only with a reply that needed it.
 
-**The fix.** All of it is in [rosters.go](../../client/rosters.go). When the roster advances, `reconsider` drops connections, refusals, bans and checkpoints, and voids the proof for sealing. A request that gathers several replies is made again, and a write's
+**The fix.** All of it is in [rosters.go](../../client/internal/conn/rosters.go). When the roster advances, `reconsider` drops connections, refusals, bans and checkpoints, and voids the proof for sealing. A request that gathers several replies is made again, and a write's
 certificate is checked again after any later step. Every connection begins by asking for changes, and a client that is in use asks one more seat and one more mirror every 30 s.
 
 **The tests.** [retired_test.go](../../client/retired_test.go). Each of those rules but the dropping of bans and checkpoints was taken out in turn, and a test failed.

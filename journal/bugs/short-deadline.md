@@ -8,7 +8,7 @@ This entry has the one rule that also ends [refusing-in-turn](refusing-in-turn.m
 
 **The cause.** The way to the operators led through the same races, counts and rankings that bad servers could sway, and did not open before 500 ms had passed. Each earlier cure had closed one way to sway them.
 
-**The fix.** [A read that has used half of its time goes to the panel](../../client/appeal.go): five operators, dialled by name at their own addresses, and asked at once. Nothing that another server does has a part in that.
+**The fix.** [A read that has used half of its time goes to the panel](../../client/internal/read/appeal.go): five operators, dialled by name at their own addresses, and asked at once. Nothing that another server does has a part in that.
 To spare a registry that is slow as a whole, only one late lookup a second goes there, unless a trial has just shown that the panel answers in a quarter of a lookup's time. The trial asks for a hash that no name has, so no write can hold it up.
 
 **The tests.** `TestAReaderWithVeryLittleTimeGetsPastSilentMirrors`, the rows of 400 ms in `TestServersCannotCensorANameByRefusingItInTurn`, and [appeal_test.go](../../client/appeal_test.go).

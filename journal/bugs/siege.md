@@ -52,7 +52,7 @@ A seat has room for only nine updates, so chance alone can fill it. And the lane
 2. **`churn` kept the epoch closing.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims. The runs are older than [the fix](endless-epochs.md) by which updates go on until the very end of an epoch.
    When an epoch ends, every seat has to bundle again all that it holds. So all were full at once, and refused updates that they had taken on. Such an update now waits for room.
 3. **A censored name went to the honest too late. This is fixed,** as far as five seconds allow. In the thieves' cities the liars answer everything but the victims' names in under a second, and the way to any honest seat takes over two.
-   A lookup went to [the panel](../../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
+   A lookup went to [the panel](../../client/internal/read/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
    Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.
 4. **A busy reader hung up on the honest answer. This is fixed.** Such a reader asks over further connections, called stripes, and closed all of a server's stripes when another server outran it. That threw away the very asks that the third cure had let stand.
    It was found by tracing the lookups that timed out. A stripe now stays open while a name that was asked on it is waited for. If that stripe is really dead, it is closed only when a later ask is outrun.

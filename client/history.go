@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/read"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
+// It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid.
+func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
+	return c.reader.History(ctx, name)
+}
+
+// Versions returns a page of a name's history, newest first: the record with a version and a digest, and some of those before
+// it. The hash links prove them, so they are as trustworthy as the digest, which is usually the Prev of a record in hand.
+func (c *Client) Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
+	return c.reader.Versions(ctx, name, version, digest)
+}
+
+// Renew returns a certificate from today's operators for a record that was certified earlier. It is for one whose own
+// certificate fails with cert.ErrRetired. If the registry has another record of that version, the error is a *LostError.
+func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	return c.reader.Renew(ctx, r)
+}
+
+// Certificate is Renew for whichever record is a version of a name. It comes with all the later versions, up to a fresh one.
+func (c *Client) Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error) {
+	return c.reader.Certificate(ctx, name, version)
+}
+
+// Dates says when versions of a name were certified, to about a second, by the operators' agreed time. It is one server's word. A proof would
+// take a whole page of the ledger for each version: see journal/dates-in-pages.md.
+//
+// A version has no date if it was imported, carried over by a rescue or certified before the registry kept time. Nor has it one for about its first second.
+//
+//	Of      map[uint64]time.Time // by version
+//	Claimed time.Time            // of the claim that the version asked for goes back to, or zero if that is not known
+//	Changed time.Time            // of that version, or zero if it is the claim
+type Dates = read.Dates
+
+// DatedAtOnce is how many versions one call of Client.Dates covers.
+const DatedAtOnce = wire.MaxHistory
+
+// Dates returns the dates of a version and of those before it. This shows the name's hash.
+func (c *Client) Dates(ctx context.Context, from record.Slot) (Dates, error) {
+	return c.reader.Dates(ctx, from)
+}
+
+// A Cursor is a place in the registry's ledger, as text that can be stored. It holds at every server. The empty one is the beginning.
+// Its method CaughtUp reports whether it was the end of the ledger when it was returned, which is how to tell when to pause.
+type Cursor = read.Cursor
+
+// CursorNow returns the end of the ledger. Every write that is made after the call comes after it, and so may an update that was saved in
+// the last few seconds. To follow some names, take it first, and then look them up.
+func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
+	return c.reader.CursorNow(ctx)
+}
+
+// Changes returns the records that come next in the ledger, up to about a megabyte from each shard, and the Cursor after them. From one
+// call to the next every version of every name comes once, and a name's versions come in order. They are proven against certified
+// checkpoints, so no server can leave one out. No server learns which of them you care for, and the cost is the same for any number of
+// names: about 250 bytes for each write in the registry.
+//
+// Changes does not wait for a write. If it returns no record, nine operators have said that their ledgers had no more when the call began.
+// A saved update reaches those within a second or two, unless the operators are replacing their leader. With an error, it returns no
+// record and the Cursor that it was given.
+func (c *Client) Changes(ctx context.Context, after Cursor) ([]*record.Record, Cursor, error) {
+	return c.reader.Changes(ctx, after)
+}

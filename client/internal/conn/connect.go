@@ -1,0 +1,422 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/transport"
+)
+
+const (
+	// After a failure a server is not dialled for a time that doubles between these.
+	firstRedial, longestRedial = 25 * time.Millisecond, 500 * time.Millisecond
+	// handshakeSlack is how long a handshake may take, beyond two round trips, before another server is sought as well.
+	handshakeSlack = 250 * time.Millisecond
+	// shunnedHandicap lets any other server in the world win a race against one that has lied.
+	shunnedHandicap = 500 * time.Millisecond
+	// maxMirrorsRaced bounds a race, however many mirrors there are. A reader that keeps on asking can afford a wider one, and
+	// needs it: a mirror that is not among the nearest would lose to an operator that is.
+	maxMirrorsRaced, maxMirrorsSought = 16, 64
+	// mirrorsHeadStart is how long after the mirrors the operators join a race.
+	mirrorsHeadStart = 25 * time.Millisecond
+	// letDownLimit is how many operators may fail after winning a race, before one that has not failed is dialled outside any race.
+	letDownLimit = 4
+	// longestTrip bounds the round trip for which a handshake is given time, or a server that was dialled by name could be slow
+	// on purpose, and then be counted on for many seconds.
+	longestTrip = 500 * time.Millisecond
+	// dialPatience is how long an operator that is dialled outside a race is counted on to take the TCP connection. It covers the longest
+	// round trip on earth.
+	dialPatience = 300 * time.Millisecond
+	// raceLasts is for how long after a race among all the operators a writer dials only as many more as it is short of.
+	raceLasts = 30 * time.Second
+	// revisitEvery is how often a Client that is in use dials the servers that have failed it. They may be its nearest.
+	revisitEvery = 5 * time.Second
+)
+
+var errOutrun = errors.New("nearer servers have connected")
+
+// A Use is what connections are wanted for.
+type Use int
+
+const (
+	Writing   Use = iota // Writing needs operators.
+	Reading              // Any server will do for reading.
+	Mirroring            // A reader that keeps on asking wants a mirror, even a spare one.
+	uses
+)
+
+// A phase is how far a server is from being connected.
+type phase uint8
+
+const (
+	unconnected phase = iota
+	racing            // its TCP connection is being made, and may yet be dropped
+	handshaking       // its TLS handshake is under way
+	connected
+)
+
+// An attempt is the connector's state for one server.
+type attempt struct {
+	phase     phase
+	named     bool               // a caller wants this very server, so it cannot lose the race
+	withdraw  context.CancelFunc // from the race
+	stallsAt  time.Time          // when its present phase is no longer counted on
+	redial    time.Duration
+	notBefore time.Time
+	missed    bool // its last connection, or attempt at one, failed
+	shunned   time.Time
+	route     route // changes only while there is no connection
+}
+
+// A Connector makes a shard's connections, as they are needed.
+//
+// A client that has only the genesis file does not know which servers are near, and a TLS handshake is the dearest thing that
+// it can ask of one. So the connector races TCP connections, which cost a server's kernel one packet, shakes hands with as many
+// of the first as are needed, and drops the rest before their servers have accepted them.
+type Connector struct {
+	shard *Shard
+
+	mu        sync.Mutex
+	targets   [uses]int // how many connections are sought; 0 once a race is over
+	revisited time.Time
+	raced     time.Time // when a writer last dialled all the operators
+	letDowns  int       // operators that have failed after winning a race, since reachOut last dialled one
+}
+
+func (s *Server) serves(u Use) bool { return u == Reading || (u == Mirroring) == (s.Seat == NoSeat) }
+
+// Seek starts a race for the nearest servers, unless total of them are connected or about to be. A caller that still has too
+// few must call seek again from time to time, since that is when failed servers are tried again.
+func (c *Connector) Seek(u Use, total int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.targets[u] = max(c.targets[u], total)
+	if c.shortfall(u, now) > 0 {
+		c.race(u, now)
+	}
+	c.tidy(now)
+}
+
+// shortfall returns how many more handshakes a use needs.
+func (c *Connector) shortfall(u Use, now time.Time) int {
+	open := c.targets[u]
+	for _, s := range c.shard.Servers {
+		if a := &s.attempt; s.serves(u) && (a.phase == connected || a.phase == handshaking && now.Before(a.stallsAt)) {
+			open--
+		}
+	}
+	return open
+}
+
+func (c *Connector) shortfalls(now time.Time) (open [uses]int) {
+	for u := range uses {
+		open[u] = c.shortfall(u, now)
+	}
+	return open
+}
+
+// race starts to dial every server that would do for a use. Mirrors get a head start, to keep readers off the operators.
+func (c *Connector) race(u Use, now time.Time) {
+	operators := c.shard.Operators
+	mirrors, handicap := c.shard.Mirrors(), time.Duration(0)
+	if (u == Reading || u == Mirroring) && len(mirrors) > 0 {
+		handicap = mirrorsHeadStart
+		entrants, most := 0, maxMirrorsRaced
+		if u == Mirroring {
+			most = maxMirrorsSought
+		}
+		for _, s := range mirrors {
+			if s.attempt.phase == racing {
+				entrants++
+			}
+		}
+		for _, i := range rand.Perm(len(mirrors)) {
+			if entrants >= most {
+				break
+			}
+			entered := (u == Mirroring || !mirrors[i].Spare) && c.enter(mirrors[i], 0, now)
+			if entered {
+				entrants++
+			}
+		}
+	}
+	if u == Mirroring {
+		return
+	}
+	c.reachOut(now)
+	dials := len(operators)
+	if u == Writing {
+		dials = c.writersDials(now)
+	}
+	order := rand.Perm(len(operators))
+	slices.SortStableFunc(order, func(i, j int) int { return FalseFirst(operators[i].attempt.missed, operators[j].attempt.missed) })
+	for _, i := range order {
+		if s := operators[i]; dials > 0 && c.enter(s, handicap+s.Handicap, now) {
+			dials--
+		}
+	}
+}
+
+// writersDials returns how many more operators a writer may dial now.
+//
+// When the registry stalls, every newcomer needs further seats, and its handshakes are slow. If each answered that with another race, the
+// crowd's dials would keep the registry stalled. So only the first race is among all the operators, to find the nearest. After that a
+// writer dials just as many as it is short of. See journal/the-collapse.md.
+func (c *Connector) writersDials(now time.Time) int {
+	short, awaited, reached := c.shortfall(Writing, now), 0, false
+	for _, s := range c.shard.Operators {
+		if s.attempt.phase == racing && now.Before(s.attempt.stallsAt) {
+			awaited++
+		}
+		reached = reached || s.attempt.phase > racing
+	}
+	oneMore := short == 1 && c.targets[Writing] > limits.ReadySeats
+	if oneMore || reached && now.Sub(c.raced) < raceLasts {
+		return short - awaited
+	}
+	c.raced = now
+	return len(c.shard.Operators)
+}
+
+// reachOut dials an operator that cannot lose the race, if the winners keep failing. The nearest servers win every race, so liars
+// among them could otherwise take turns to win one and hang up, and no honest operator would ever be connected.
+func (c *Connector) reachOut(now time.Time) {
+	if c.letDowns < letDownLimit {
+		return
+	}
+	c.letDowns = 0
+	for _, i := range rand.Perm(len(c.shard.Operators)) {
+		if s := c.shard.Operators[i]; !s.attempt.missed && (s.attempt.phase == racing || c.enter(s, 0, now)) {
+			s.attempt.named = true
+			return
+		}
+	}
+}
+
+// enter starts to dial a server after a delay, and reports whether it did. It does not if the server has only just failed.
+func (c *Connector) enter(s *Server, delay time.Duration, now time.Time) bool {
+	a := &s.attempt
+	if a.phase != unconnected || now.Before(a.notBefore) {
+		return false
+	}
+	if now.Before(a.shunned) && !a.named {
+		delay += shunnedHandicap
+	}
+	ctx, withdraw := context.WithCancel(c.shard.Ctx)
+	started := c.shard.Spawn(func() {
+		defer withdraw()
+		c.run(ctx, s, delay)
+	})
+	if !started {
+		withdraw()
+		return false
+	}
+	a.phase, a.withdraw, a.stallsAt = racing, withdraw, now.Add(dialPatience)
+	return true
+}
+
+// tidy withdraws the racers that are no longer needed, and forgets the targets of races that are over.
+func (c *Connector) tidy(now time.Time) {
+	var running [uses]bool
+	open := c.shortfalls(now)
+	for _, s := range c.shard.Servers {
+		a := &s.attempt
+		if a.phase == racing && !c.needs(s, open) {
+			a.withdraw()
+			a.stallsAt = now
+		}
+		for u := range uses {
+			running[u] = running[u] || s.serves(u) && (a.phase == racing || a.phase == handshaking)
+		}
+	}
+	for u := range uses {
+		if !running[u] {
+			c.targets[u] = 0
+		}
+	}
+}
+
+func (c *Connector) needs(s *Server, open [uses]int) bool {
+	for u := range uses {
+		if open[u] > 0 && s.serves(u) {
+			return true
+		}
+	}
+	return s.attempt.named
+}
+
+// Dial connects to one server in particular. It reports false if the server has only just failed.
+func (c *Connector) Dial(s *Server) (underWay bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.named = true
+	c.enter(s, 0, time.Now())
+	s.attempt.named = s.attempt.phase == racing
+	return s.attempt.phase != unconnected
+}
+
+// Revisit dials the servers that have failed, if it has not done so lately.
+func (c *Connector) Revisit(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.revisited) < revisitEvery {
+		return
+	}
+	c.revisited = now
+	for _, s := range c.shard.Servers {
+		if a := &s.attempt; a.missed && now.After(a.shunned) {
+			entered := c.enter(s, 0, now)
+			a.named = a.named || entered
+		}
+	}
+}
+
+// postpone keeps a server from being dialled until a time.
+func (c *Connector) postpone(s *Server, until time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.notBefore = until
+}
+
+// startAfresh forgets how a seat has behaved, and stops dialling it, because it has another key or address now.
+func (c *Connector) startAfresh(s *Server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := &s.attempt
+	a.redial, a.notBefore, a.shunned = 0, time.Time{}, time.Time{}
+	if a.phase == racing {
+		a.withdraw()
+	}
+}
+
+// Shun hangs up on a server that has lied, and lets it lose the races of the next while.
+func (c *Connector) Shun(s *Server, until time.Time) {
+	c.mu.Lock()
+	s.attempt.shunned = until
+	c.mu.Unlock()
+	s.hangUp()
+}
+
+// run makes one connection and uses it until it ends. The context is the race's.
+func (c *Connector) run(race context.Context, s *Server, delay time.Duration) {
+	dialledUnder := c.shard.Verifier.Roster()
+	conn, err := c.connect(race, s, delay)
+	began := time.Now()
+	if err == nil {
+		err = s.use(conn)
+	}
+	c.mu.Lock()
+	a, now := &s.attempt, time.Now()
+	won := a.phase != racing
+	a.phase, a.named = unconnected, false
+	failed := err != errOutrun && err != errIdle
+	if failed {
+		if now.Sub(began) > longestRedial {
+			a.redial = 0
+		}
+		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
+		a.missed = true
+		if won && s.Seat != NoSeat {
+			c.letDowns++
+		}
+		a.route = a.route.next(s.relays())
+		// Under a newer roster the next attempt may have another key or address, and need not wait.
+		if next := now.Add(a.redial); next.After(a.notBefore) && dialledUnder == c.shard.Verifier.Roster() {
+			a.notBefore = next
+		}
+		s.failed(err)
+	}
+	if s.Seat == NoSeat && errors.Is(err, transport.ErrOtherRegistry) { // it follows other shards
+		a.notBefore = now.Add(limits.Grudge)
+	}
+	c.tidy(now)
+	c.mu.Unlock()
+	if failed {
+		c.shard.Reads.Wake()
+		c.shard.Writes.Stir()
+	}
+}
+
+// connect dials a server after a delay, and shakes hands if the server is still needed by then. Otherwise it returns
+// errOutrun.
+func (c *Connector) connect(race context.Context, s *Server, delay time.Duration) (transport.Conn, error) {
+	if delay > 0 {
+		if err := c.shard.Sleep(race, delay); err != nil {
+			return nil, errOutrun
+		}
+	}
+	way, began := c.routeTo(s), time.Now()
+	raw, err := s.dialTCP(race, way)
+	for err != nil && race.Err() == nil && c.passOverRelay(s) {
+		way, began = c.routeTo(s), time.Now()
+		raw, err = s.dialTCP(race, way)
+	}
+	roundTrip := time.Since(began)
+	switch {
+	case err != nil && race.Err() != nil:
+		return nil, errOutrun
+	case err != nil:
+		return nil, err
+	}
+	kept := c.keepRacer(s, roundTrip)
+	if !kept {
+		raw.Close()
+		return nil, errOutrun
+	}
+	began = time.Now()
+	conn, err := s.shakeHands(c.shard.Ctx, raw, way, roundTrip)
+	if err != nil {
+		return nil, err
+	}
+	roundTrip = max(roundTrip, time.Since(began)/2)  // through a proxy, TCP alone seems to take no time
+	c.shard.takeCheckpoint(conn.Remote().Checkpoint) // before a claim can see the connection, and begin a lookup for want of a proof
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.phase, s.attempt.missed = connected, false
+	s.Attach(conn, roundTrip)
+	c.tidy(time.Now())
+	return conn, nil
+}
+
+func (c *Connector) routeTo(s *Server) route {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return s.attempt.route
+}
+
+// passOverRelay takes the next route to a seat if the present one leads to a relay, and reports whether it did. So
+// a seat whose relay is down stays in the race.
+func (c *Connector) passOverRelay(s *Server) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := &s.attempt
+	_, isRelay := s.address(a.route)
+	if isRelay {
+		a.route = a.route.next(s.relays())
+	}
+	return isRelay
+}
+
+// connectAgain makes one more connection to a server that is connected.
+func (c *Connector) connectAgain(s *Server) (transport.Conn, error) {
+	return s.connectBy(c.shard.Ctx, c.routeTo(s))
+}
+
+// keepRacer reports whether a server whose TCP connection is made is still needed, and counts on it if so.
+func (c *Connector) keepRacer(s *Server, roundTrip time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if !c.needs(s, c.shortfalls(now)) {
+		return false
+	}
+	s.attempt.phase, s.attempt.stallsAt = handshaking, now.Add(2*min(roundTrip, longestTrip)+handshakeSlack)
+	c.tidy(now)
+	return true
+}

@@ -1,0 +1,72 @@
+package conn
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/record"
+)
+
+// connectBy makes a connection that the connector knows nothing of.
+func (s *Server) connectBy(ctx context.Context, way route) (transport.Conn, error) {
+	began := time.Now()
+	raw, err := s.dialTCP(ctx, way)
+	if err != nil {
+		return nil, err
+	}
+	return s.shakeHands(ctx, raw, way, time.Since(began))
+}
+
+// approach returns where a route leads, and the context for one step of connecting there. A relay has so much longer than relayPatience for it.
+func (s *Server) approach(ctx context.Context, way route, longer time.Duration) (_ context.Context, done func(), addr string) {
+	addr, isRelay := s.address(way)
+	if !isRelay {
+		return ctx, func() {}, addr
+	}
+	ctx, done = context.WithTimeout(ctx, relayPatience+longer)
+	return ctx, done, addr
+}
+
+func (s *Server) dialTCP(ctx context.Context, way route) (net.Conn, error) {
+	ctx, done, addr := s.approach(ctx, way, 0)
+	defer done()
+	return s.Shard.DialTCP(ctx, addr)
+}
+
+func (s *Server) shakeHands(ctx context.Context, raw net.Conn, way route, roundTrip time.Duration) (transport.Conn, error) {
+	sh := s.Shard
+	ctx, done, addr := s.approach(ctx, way, handshakeTrips*roundTrip)
+	defer done()
+	dialer := transport.Dialer{
+		Registry: sh.Verifier.ID(), Skip: func(head []byte) bool { return sh.Writes.Superfluous(s, head) },
+		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }, Rosters: follower{s},
+		Checkpoint: s.TakesWrites() && sh.wantsProof(),
+	}
+	if s.Seat == NoSeat {
+		return dialer.Dial(ctx, addr, sh.Number, record.PublicKey{})
+	}
+	if s.isSponsoring() {
+		dialer.Sponsor = &sh.Sponsor.Key
+		return dialer.Dial(ctx, addr, sh.Number, sh.Verifier.Roster().Operators[s.Seat].Key)
+	}
+	return dialer.DialSeat(ctx, addr, sh.Number, sh.Verifier.Roster().Operators[s.Seat].Key)
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: limits.ConnectTimeout}).DialContext(ctx, "tcp", addr)
+}
+
+// DialAlone makes a connection to a seat that only its caller reads. It goes the way that the shared connection has found.
+func (s *Server) DialAlone(ctx context.Context) (transport.Conn, error) {
+	if err := s.Await(ctx); err != nil {
+		return nil, err
+	}
+	s.MarkUsed()
+	sh := s.Shard
+	addr, _ := s.address(sh.Connector.routeTo(s))
+	dialer := transport.Dialer{Registry: sh.Verifier.ID(), TCP: sh.DialTCP}
+	return dialer.DialSeat(ctx, addr, sh.Number, sh.Verifier.Roster().Operators[s.Seat].Key)
+}

@@ -1,0 +1,330 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+const (
+	// NoSeat is the Seat of a mirror.
+	NoSeat = -1
+	// pingEvery also keeps a connection from being closed as idle.
+	pingEvery = 10 * time.Second
+	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
+	maxIdleTicks = 12
+	// maxParkedBytes bounds one server's messages that wait for its changes of roster. What does not fit is dropped, like any reply
+	// that is lost.
+	maxParkedBytes = 1 << 20
+	// forgeryPause is how long a connection is left unread after a list of changes that does not verify. Each takes a millisecond to
+	// judge, so a stream of them would take a core. The server is not shunned for it, since it may be the Client that is deceived.
+	forgeryPause = 50 * time.Millisecond
+)
+
+var (
+	ErrHungUp = errors.New("the connection was lost")
+	errIdle   = errors.New("the connection was not in use")
+)
+
+// A Server is the connection to one operator or mirror, in one shard.
+type Server struct {
+	Shard  *Shard
+	Seat   int    // NoSeat for a mirror
+	Addr   string // a mirror's; a seat's are in the roster
+	Direct bool   // it is another server's bypass, and carries no writes
+	Spare  bool   // a mirror of the genesis file, when the caller has named others
+	// Handicap is a little time, drawn at random, by which the server is dialled late and counted as farther than it is.
+	Handicap time.Duration
+
+	mu        sync.Mutex
+	conn      transport.Conn // nil while there is none
+	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
+	roundTrip time.Duration  // the shortest seen on this connection
+	compared  comparison     // the last time that the server's changes of roster were held against the client's
+	ticker    *time.Timer
+	ticks     int // of this connection
+	idleTicks int
+	pingID    uint64
+	pinged    time.Time
+	calls     map[uint64]chan wire.Message
+	parked    parking
+	stripes   stripes
+	bypass    *Server // to the operator of a seat that has relays; nil until it is needed
+
+	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
+	answering sync.Mutex
+
+	used    atomic.Bool  // it has been sent a request since the last tick
+	attempt attempt      // guarded by the lock of the shard's Connector
+	unheard atomic.Bool  // it has been probed, and has said nothing since
+	spoke   atomic.Int64 // when it last said anything, in Unix nanoseconds
+}
+
+// NewServer returns an unconnected Server: a seat's, or with NoSeat the mirror at addr.
+func NewServer(sh *Shard, seat int, addr string) *Server {
+	return &Server{Shard: sh, Seat: seat, Addr: addr, Handicap: rand.N(limits.AsNear), attempt: attempt{route: randomRoute()}}
+}
+
+// TakesWrites reports whether the server is the way by which writes reach a seat.
+func (s *Server) TakesWrites() bool { return s.Seat != NoSeat && !s.Direct }
+
+// Attach takes a new connection.
+func (s *Server) Attach(conn transport.Conn, roundTrip time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn, s.dialErr, s.roundTrip, s.ticks, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0, 0
+	s.unheard.Store(false)
+}
+
+// failed notes why there is no connection.
+func (s *Server) failed(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dialErr = err
+}
+
+// use reads from the connection until it ends, and returns errIdle or ErrHungUp.
+func (s *Server) use(conn transport.Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(s.Shard.Ctx, func() { conn.Close() })()
+	s.checkSeat()
+	if asked := s.compareRosters(); !asked {
+		s.askRosters() // If the server is honest, the news comes ahead of any reply.
+	}
+	s.mu.Lock()
+	s.ticker = time.AfterFunc(pingEvery, func() { s.Tick(conn) })
+	s.mu.Unlock()
+	s.Shard.Reads.Wake()
+	s.Shard.Writes.Stir()
+	for {
+		m, err := conn.Recv()
+		if err != nil {
+			break
+		}
+		s.take(m)
+	}
+	s.mu.Lock()
+	s.conn, s.parked = nil, parking{}
+	s.ticker.Stop()
+	for id, reply := range s.calls {
+		close(reply)
+		delete(s.calls, id)
+	}
+	wasIdle := s.idleTicks >= maxIdleTicks
+	s.mu.Unlock()
+	s.CloseStripes()
+	s.Shard.Reads.Lost(s)
+	if s.TakesWrites() {
+		s.Shard.Writes.Lost(s.Seat)
+	}
+	if wasIdle {
+		return errIdle
+	}
+	return ErrHungUp
+}
+
+// take deals with a message from any of the server's connections.
+func (s *Server) take(m wire.Message) {
+	if wasUnheard := s.Hear(time.Now()); wasUnheard {
+		s.Shard.Reads.Wake()
+	}
+	if s.holdsBack(m) {
+		return
+	}
+	if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
+		s.mu.Lock()
+		s.parked.add(m)
+		s.mu.Unlock()
+		s.askRosters()
+	}
+}
+
+// checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
+func (s *Server) checkSeat() {
+	if conn, _ := s.State(); conn != nil && s.Seat != NoSeat && !conn.Remote().Serves(s.Shard.Verifier.Roster().Operators[s.Seat].Key) {
+		conn.Close()
+	}
+}
+
+// State returns the connection, or why there is none. Both are nil if it has not been needed.
+func (s *Server) State() (transport.Conn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conn, s.dialErr
+}
+
+// IsConnected reports whether there is a connection.
+func (s *Server) IsConnected() bool {
+	_, connected := s.Distance()
+	return connected
+}
+
+// IsSending reports whether a message from the server is on its way in.
+func (s *Server) IsSending() bool {
+	conn, _ := s.State()
+	return transport.IsArriving(conn)
+}
+
+func (s *Server) hangUp() {
+	if conn, _ := s.State(); conn != nil {
+		conn.Close()
+	}
+}
+
+// Distance returns the shortest round trip seen on the connection.
+func (s *Server) Distance() (roundTrip time.Duration, connected bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roundTrip, s.conn != nil
+}
+
+// Send queues a message, or drops it if there is no connection.
+func (s *Server) Send(m wire.Message) {
+	if conn, _ := s.State(); conn != nil {
+		conn.Send(m)
+	}
+}
+
+// Tick pings the server, or hangs up if the connection has long been unused, or is to a relay that has said nothing since
+// the last ping.
+func (s *Server) Tick(conn transport.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != conn || s.ticker == nil { // A new connection has no timer until it is read.
+		return
+	}
+	s.idleTicks++
+	used := s.used.Swap(false)
+	if used {
+		s.idleTicks = 0
+		s.Shard.askAround()
+	}
+	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano() && !transport.IsArriving(conn)
+	if s.idleTicks >= maxIdleTicks || silent && s.isRelay(conn) {
+		conn.Close()
+		return
+	}
+	s.ticks++
+	if s.ticks%returnTicks == 0 && !s.isRelay(conn) && len(s.relays()) > 0 {
+		s.Shard.Spawn(func() { s.returnToRelay(conn) })
+	}
+	s.pingID, s.pinged = s.Shard.NextID(), time.Now()
+	conn.Send(&wire.GetStatus{ID: s.pingID, Ping: true})
+	s.ticker.Reset(pingEvery)
+}
+
+func (s *Server) pong(m *wire.Status) {
+	s.mu.Lock()
+	if m.ID == s.pingID {
+		s.roundTrip = min(s.roundTrip, time.Since(s.pinged))
+	}
+	s.mu.Unlock()
+	if m.Roster > s.Shard.Verifier.Roster().Version() {
+		s.askRosters()
+	}
+}
+
+// Probe asks the server for a short reply, and counts it as unheard until it says something. It does nothing, and reports false, if
+// the server is unheard already.
+func (s *Server) Probe() (sent bool) {
+	alreadyProbed := s.unheard.Swap(true)
+	if !alreadyProbed {
+		s.askRosters() // No other request has a shorter reply.
+	}
+	return !alreadyProbed
+}
+
+// IsUnheard reports whether the server has been probed, and has said nothing since.
+func (s *Server) IsUnheard() bool { return s.unheard.Load() }
+
+// Hear notes that the server has said something.
+func (s *Server) Hear(now time.Time) (wasUnheard bool) {
+	s.spoke.Store(now.UnixNano())
+	return s.unheard.Swap(false)
+}
+
+// QuietFor returns how long ago the server last said anything.
+func (s *Server) QuietFor(now time.Time) time.Duration {
+	return time.Duration(now.UnixNano() - s.spoke.Load())
+}
+
+// MarkUsed keeps the connection from being dropped as idle.
+func (s *Server) MarkUsed() { s.used.Store(true) }
+
+func (s *Server) askRosters() {
+	s.Send(&wire.GetRosters{ID: s.Shard.NextID(), After: s.Shard.Verifier.Roster().Version()})
+}
+
+// receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
+func (s *Server) receive(m wire.Message) (err error) {
+	switch m := m.(type) {
+	case *wire.Answer:
+		called := s.reply(m.ID, m)
+		if !called {
+			s.answering.Lock()
+			defer s.answering.Unlock()
+			err = s.Shard.Reads.Answered(s, m)
+		}
+	case *wire.Basis:
+		s.answering.Lock()
+		defer s.answering.Unlock()
+		s.Shard.Reads.Rebase(s, m)
+	case *wire.Outcome:
+		if s.TakesWrites() {
+			err = s.Shard.Writes.Outcome(s, m)
+		}
+	case *wire.Refusal:
+		defer s.LeaveRelayFor(m.Reason)
+		if !m.Record.IsZero() && s.TakesWrites() {
+			s.Shard.Writes.Refused(s.Seat, m)
+			break
+		}
+		called := s.reply(m.ID, m)
+		if !called {
+			s.Shard.Reads.Refused(s, m)
+		}
+	case *wire.Status:
+		s.pong(m)
+		s.reply(m.ID, m)
+	case *wire.History:
+		s.reply(m.ID, m)
+	case *wire.Dates:
+		s.reply(m.ID, m)
+	case *wire.Leaves:
+		s.reply(m.ID, m)
+	case *wire.Pages:
+		s.reply(m.ID, m)
+	case *wire.Names:
+		s.reply(m.ID, m)
+	case *wire.Warrants:
+		s.reply(m.ID, m)
+	case *wire.Evidence:
+		s.reply(m.ID, m)
+	case *wire.Rosters:
+		s.rosters(m)
+	case *wire.Full:
+		s.full(m.RetryAfter())
+	}
+	return err
+}
+
+// full takes a server's word that it has no place for this connection. It counts as overloaded, and is left alone meanwhile.
+func (s *Server) full(retryAfter time.Duration) {
+	now, refusal := time.Now(), &wire.Refusal{Reason: wire.Overloaded, RetryMS: int(retryAfter.Milliseconds())}
+	until := now.Add(fault.RetryTime(refusal))
+	s.Shard.Connector.postpone(s, until)
+	s.Shard.Reads.Full(s, until)
+	if s.TakesWrites() {
+		s.Shard.Writes.Full(s.Seat, refusal, until)
+	}
+	s.hangUp()
+}

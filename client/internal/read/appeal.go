@@ -1,0 +1,193 @@
+package read
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A read goes first to whichever servers seem best. Those may all be bad: there can be any number of mirrors, the nearest win every
+// race, and each can waste a little time in its own way. So there is one rule that does not depend on what any server has said or done:
+//
+//	A read that has used half of its time goes to the panel: more operators than can lie, dialled by name and asked at once.
+//
+// One of them is honest. Lookups keep the rule in reads.bypass, and histories in fetch.run. Status and LookupStale ask every operator
+// from the start.
+
+// lateAt returns when a read has used half of its time.
+func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }
+
+// passedOverAt returns when a lookup is late if a server has passed it over. The registry is not slow then, so there is less reason
+// to spare it. The name may be censored, and liars who stand between the reader and the honest can hold up the panel's answers too.
+func passedOverAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
+
+// passedOver reports whether a server that was asked for q has answered most of that ask, or of a later one.
+func (q *query) passedOver() bool {
+	return slices.ContainsFunc(q.asked, func(a *ask) bool { return !a.sent.After(a.to.standing.heard) })
+}
+
+// panel returns the ways to so many seats that one is honest, given some that are known to lie. It leads to each seat's operator, since a
+// relay may be cut off. Until the operator is connected it leads to a relay too, since the operator's port may be closed to clients.
+//
+// Any seats will do, so those that are connected come first. One that cannot be reached is tried again, but is not counted.
+func (r *reads) panel(liars roster.Set, now time.Time) (ways []*conn.Server) {
+	seats := slices.Clone(r.Operators)
+	slices.SortFunc(seats, func(a, b *conn.Server) int {
+		return cmp.Or(
+			conn.FalseFirst(!a.Itself().IsConnected(), !b.Itself().IsConnected()), conn.FalseFirst(!a.IsConnected(), !b.IsConnected()),
+			cmp.Compare(a.Handicap, b.Handicap), // which is random, and spreads a crowd
+		)
+	})
+	withinReach := func(s *conn.Server) bool {
+		link, err := s.State()
+		return link != nil || err == nil || r.standing(s).isFull(now)
+	}
+	wanted := r.Verifier.Size().OneHonest() - liars.Len()
+	for _, s := range seats {
+		if wanted <= 0 || liars.Has(s.Seat) {
+			continue
+		}
+		operator := s.Itself()
+		ways = append(ways, operator)
+		if operator != s && !operator.IsConnected() {
+			ways = append(ways, s)
+		}
+		if withinReach(operator) || withinReach(s) {
+			wanted--
+		}
+	}
+	return ways
+}
+
+// A trial finds out whether the panel would do better than the servers that have let a lookup become late. When the whole registry is slow
+// it would not, and a crowd that put every late lookup to five operators would make matters worse.
+//
+// A trial asks for nobody's name, so neither a write nor a server outside the panel can change how it ends.
+type trial struct {
+	query
+	// limit is a quarter of the late lookup's time, so that the trial and the lookup both fit into the half that is left.
+	limit time.Duration
+	// sample is that lookup's query, if its caller still waits. It goes to the panel whatever comes of the trial.
+	sample *query
+}
+
+// bypass puts late lookups to the panel. It holds a trial once a second while there are any, and while trials succeed it puts them all.
+// Otherwise it puts one a second.
+func (r *reads) bypass(now time.Time) {
+	if now.Sub(r.bypassed) >= raceEvery {
+		r.beginTrial(now)
+	}
+	if r.trial == nil {
+		return
+	}
+	var late []*query
+	if now.Before(r.upheldUntil) {
+		for q := range r.late(now) {
+			late = append(late, q)
+		}
+	} else if q := r.trial.sample; q != nil && q.waiting() {
+		late = append(late, q)
+	}
+	for _, c := range r.candidates(r.panel(0, now), now) {
+		if !r.trial.wentTo(c.Server) {
+			r.send(c, []*query{&r.trial.query}, now, true).trialLimit = r.trial.limit
+		}
+		r.appeal(c, late, now)
+	}
+}
+
+// beginTrial dials the panel and begins a trial, if a lookup is late.
+func (r *reads) beginTrial(now time.Time) {
+	if r.trial != nil && len(r.trial.asked) < r.Verifier.Size().OneHonest() { // The seats may have moved.
+		r.Spawn(func() { r.AskMirrors(r.Ctx) })
+	}
+	r.trial = nil
+	for q, given := range r.late(now) {
+		r.trial = &trial{limit: given / 4, sample: q}
+		break
+	}
+	if r.trial == nil && r.neglected(now) {
+		r.trial = &trial{limit: firstPatience}
+	}
+	if r.trial == nil {
+		return
+	}
+	r.bypassed, r.trial.first = now, &lookup{hash: r.nobodysName(), ended: true}
+	for _, s := range r.panel(0, now) {
+		r.Connector.Dial(s)
+		if !slices.Contains(r.sources, s) {
+			r.sources = append(r.sources, s)
+		}
+	}
+}
+
+// late yields each query that has a late lookup, oldest first, with the whole of that lookup's time.
+func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
+	return func(yield func(*query, time.Duration) bool) {
+		for _, c := range r.cohorts {
+			if now.Before(passedOverAt(c.began, c.deadline)) {
+				continue
+			}
+			for _, q := range c.queries {
+				l, isLateAt := q.first, lateAt
+				if q.passedOver() {
+					isLateAt = passedOverAt
+				}
+				for l != nil && (l.ended || now.Before(isLateAt(c.began, l.deadline))) {
+					l = l.next
+				}
+				if l != nil && !yield(q, l.deadline.Sub(c.began)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// neglected reports whether a name that was asked for a second ago has been answered by nobody, and its callers have given up. A reader
+// that cancels its lookups early, and gives them no deadline, would otherwise never have a late one.
+func (r *reads) neglected(now time.Time) bool {
+	givenUp := func(q *query) bool { return q != nil && q.answeredBy == nil && !q.waiting() }
+	for _, a := range r.asks {
+		if a.trialLimit == 0 && now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
+			return true
+		}
+	}
+	return false
+}
+
+// appeal asks one of the panel for late queries, unless it still owes them or has only just been asked. The servers that had them
+// before are banned if it answers, so that the next lookups do not go to those first.
+func (r *reads) appeal(c candidate, late []*query, now time.Time) {
+	justAsked := func(a *ask) bool { return a.to.Server == c.Server && now.Sub(a.sent) < raceEvery }
+	var shared []*query
+	for _, q := range late {
+		for _, a := range q.asked {
+			a.appealed = true
+		}
+		switch {
+		case r.owes(c.Server, q) || slices.ContainsFunc(q.asked, justAsked):
+		case q.first.nonce != nil:
+			r.send(c, []*query{q}, now, false)
+		default:
+			shared = append(shared, q)
+		}
+	}
+	for some := range slices.Chunk(shared, maxAsk) {
+		r.send(c, some, now, false)
+	}
+}
+
+// blameRefusers bans the mirrors that turned away a query which a seat has answered on appeal. Supervise would not, since it forgives a
+// server that refuses promptly.
+func (q *query) blameRefusers(now time.Time) {
+	for _, a := range q.asked {
+		if a.appealed && a.refused && a.to.Seat == conn.NoSeat {
+			a.to.standing.strike(now, firstBan)
+		}
+	}
+}

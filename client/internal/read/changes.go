@@ -1,0 +1,147 @@
+package read
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/trust"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Cursor is a place in the registry's ledger, as text that can be stored. It holds at every server. The empty one is the beginning.
+type Cursor string
+
+// A place is a Cursor's part for one shard.
+type place struct {
+	pages  uint64        // how many have been read
+	root   record.Digest // of those
+	roster uint64        // the version of the one that vouched for them
+	behind bool          // the ledger was known to have more
+}
+
+type places struct {
+	registry record.Digest
+	shards   []place
+}
+
+func (ps *places) Code(c *codec.Codec) {
+	ps.registry.Code(c)
+	codec.List(c, &ps.shards, roster.MaxShards, func(p *place, c *codec.Codec) {
+		c.Uint64(&p.pages)
+		p.root.Code(c)
+		c.Uint64(&p.roster)
+		c.Bool(&p.behind)
+	})
+}
+
+func (cur Cursor) decode(into *places) error {
+	raw, err := base64.RawURLEncoding.DecodeString(string(cur))
+	if err != nil {
+		return err
+	}
+	return codec.Decode(raw, into)
+}
+
+// CaughtUp reports whether the Cursor was the end of the ledger when it was returned. In a busy registry every call of Changes brings
+// records, so this is how to tell when to pause.
+func (cur Cursor) CaughtUp() bool {
+	var ps places
+	return cur.decode(&ps) == nil && !slices.ContainsFunc(ps.shards, func(p place) bool { return p.behind })
+}
+
+// CursorNow returns the end of the ledger.
+func (rd *Reader) CursorNow(ctx context.Context) (Cursor, error) {
+	_, now, err := rd.advance(ctx, "", func(r *reads, ctx context.Context, _ place) (step, error) {
+		horizon, err := r.horizon(ctx)
+		if err != nil {
+			return step{}, err
+		}
+		k := horizon.answer.Checkpoint
+		return step{to: place{pages: k.Pages, root: k.LogRoot, roster: trust.RosterOf(rd.Verifier, k)}}, nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return now, nil
+}
+
+// Changes returns the records that come next in the ledger, up to about a megabyte from each shard, and the Cursor after them.
+func (rd *Reader) Changes(ctx context.Context, after Cursor) ([]*record.Record, Cursor, error) {
+	return rd.advance(ctx, after, (*reads).changes)
+}
+
+// A step takes one shard's place forwards.
+type step struct {
+	to      place
+	records []*record.Record
+}
+
+// advance takes a step in every shard, or else in none.
+func (rd *Reader) advance(ctx context.Context, from Cursor, take func(*reads, context.Context, place) (step, error)) (records []*record.Record, _ Cursor, _ error) {
+	ps := places{rd.Verifier.ID(), make([]place, len(rd.reads))}
+	if from != "" {
+		if from.decode(&ps) != nil || ps.registry != rd.Verifier.ID() || len(ps.shards) != len(rd.reads) {
+			return nil, from, &fault.RefusedError{Reason: fault.ErrCursorLost}
+		}
+	}
+	steps, errs := make([]step, len(rd.reads)), make([]error, len(rd.reads))
+	var shards sync.WaitGroup
+	for i, r := range rd.reads {
+		shards.Go(func() {
+			steps[i], errs[i] = conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (step, error) { return take(r, ctx, ps.shards[i]) })
+		})
+	}
+	shards.Wait()
+	for i, s := range steps {
+		if errs[i] != nil {
+			return nil, from, errs[i]
+		}
+		ps.shards[i] = s.to
+		for _, r := range s.records {
+			records = append(records, detached(r))
+		}
+	}
+	return records, Cursor(base64.RawURLEncoding.EncodeToString(codec.Append(nil, &ps))), nil
+}
+
+func (r *reads) changes(ctx context.Context, from place) (step, error) {
+	horizon, err := r.horizon(ctx)
+	if err != nil {
+		return step{}, err
+	}
+	k := horizon.answer.Checkpoint
+	under, lost := trust.RosterOf(r.Verifier, k), &fault.RefusedError{Reason: fmt.Errorf("%w: shard %d has other pages", fault.ErrCursorLost, r.Number)}
+	switch {
+	// Another server may have been a moment ahead of this one. But a later roster has fewer pages only if some were given up.
+	case k.Pages < from.pages && under > from.roster, k.Pages == from.pages && k.LogRoot != from.root:
+		return step{}, lost
+	case k.Pages <= from.pages:
+		from.behind = false
+		return step{to: from}, nil
+	}
+	read, err := fetchWhole(ctx, r, defaultTime, func(ctx context.Context, s *conn.Server) (ledger.Stretch, error) {
+		m, err := conn.Exchange[*wire.Pages](ctx, s, func(id uint64) wire.Message {
+			return &wire.GetPages{ID: id, First: from.pages, Count: k.Pages - from.pages, Size: k.Pages}
+		})
+		if err != nil {
+			return ledger.Stretch{}, err
+		}
+		return ledger.ReadPages(&k.Checkpoint, from.pages, m)
+	})
+	if err != nil {
+		return step{}, err
+	}
+	if read.Before != from.root {
+		return step{}, lost
+	}
+	return step{place{read.End, read.After, under, read.End < k.Pages}, read.Records}, nil
+}

@@ -1,0 +1,236 @@
+package read
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/packed"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// raceEvery is the time between two races, once a server has proved itself.
+	raceEvery = time.Second
+	// operatorHandicap keeps lookups off the operators while a mirror does about as well. An answer is a hundred times as large
+	// as the name in a question, and an operator's link is needed for writes. It is well above the 25 ms for which a busy mirror
+	// gathers asks and an idle operator does not.
+	operatorHandicap = 75 * time.Millisecond
+	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
+	overdueHandicap = 3 * firstPatience
+	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
+	seekMirrorEvery = time.Minute
+	// probeEvery is the least time between two checks of who is still there.
+	probeEvery = time.Second
+	// firstPatience is how long a server that has never answered is given, beyond its round trip.
+	firstPatience = 500 * time.Millisecond
+	// quietLimit is how long a server may say nothing before the next ask comes with a probe. It is also how long, beyond a
+	// round trip, the server may take to reply to the probe before others are asked too. That is far less than the wait for an
+	// answer.
+	quietLimit = 60 * time.Millisecond
+
+	// firstBan is how long a server is passed over when it has first been outrun.
+	firstBan = 2 * time.Second
+)
+
+// A standing is what the Client thinks of a server as a source of lookups.
+type standing struct {
+	// raced averages the time to answer in races only. There the rivals met the same conditions, so a stall of the whole
+	// registry does not count against the one server in use. It is 0 until the server has proved itself.
+	raced time.Duration
+	// usual averages the time to answer any ask.
+	usual time.Duration
+
+	asked       time.Time // when it was last sent an ask
+	heard       time.Time // when the latest ask that it has mostly answered was sent
+	overdue     bool      // most of a later ask is still unanswered, past its patience
+	probed      time.Time
+	busyUntil   time.Time // the time that it named when it last refused
+	overloaded  bool      // it gave overload as its reason then
+	ban         time.Duration
+	bannedUntil time.Time
+
+	// checkpoint is the newest that its answers have shown under the present roster. Its answers can leave that one out. Another
+	// server's would not do, since servers reach a checkpoint at different times.
+	checkpoint *cert.CertifiedCheckpoint
+	top        *packed.Top // what its answers have shown of that checkpoint's tree
+}
+
+// standing returns what is thought of a server. The caller holds the lock.
+func (r *reads) standing(s *conn.Server) *standing {
+	st := r.standings[s]
+	if st == nil {
+		st = new(standing)
+		r.standings[s] = st
+	}
+	return st
+}
+
+// isFull reports whether the server has said that it is overloaded, for a time that has yet to pass.
+func (st *standing) isFull(now time.Time) bool { return st.overloaded && now.Before(st.busyUntil) }
+
+func (st *standing) observe(took time.Duration, race bool) {
+	st.usual = (7*cmp.Or(st.usual, took) + took) / 8
+	if race {
+		st.raced = (cmp.Or(st.raced, took) + took) / 2
+	}
+}
+
+// strike bans the server for some time, or for four times as long if an earlier ban has ended lately. Bans grow no further, since whoever can
+// delay the way to an honest server can have it outrun again and again, and the reader must return to it soon after that has stopped.
+func (st *standing) strike(now time.Time, length time.Duration) {
+	switch since := now.Sub(st.bannedUntil); {
+	case since > limits.Grudge:
+		st.ban = length
+	case since > 0:
+		st.ban = 4 * length
+	default:
+		st.ban = max(st.ban, length)
+	}
+	st.raced, st.usual, st.bannedUntil = 0, 0, now.Add(st.ban)
+}
+
+// A candidate is a server that can be asked now.
+type candidate struct {
+	*conn.Server
+	standing  *standing
+	roundTrip time.Duration
+	handicap  time.Duration
+}
+
+// patience is how long an answer may take before another server is asked too.
+func (c candidate) patience() time.Duration {
+	if usual := c.standing.usual; usual > 0 {
+		return usual + max(usual/2, slack)
+	}
+	return c.roundTrip + firstPatience
+}
+
+// silent reports whether the server has left a probe unanswered for longer than a round trip plus grace.
+func (c candidate) silent(now time.Time, grace time.Duration) bool {
+	return c.IsUnheard() && now.Sub(c.standing.probed) > c.roundTrip+grace
+}
+
+// candidates returns the servers that are connected and not busy, nearest first. The banned come last, since with
+// nobody else left they can do no harm.
+func (r *reads) candidates(servers []*conn.Server, now time.Time) (list []candidate) {
+	for _, s := range servers {
+		roundTrip, connected := s.Distance()
+		if !connected || now.Before(r.standing(s).busyUntil) {
+			continue
+		}
+		c := candidate{Server: s, standing: r.standing(s), roundTrip: roundTrip}
+		if s.Seat != conn.NoSeat {
+			c.handicap += operatorHandicap
+		}
+		if s.Direct { // Its seat has relays, which are there to spare it.
+			c.handicap += operatorHandicap
+		}
+		if r.standing(s).overdue {
+			c.handicap += overdueHandicap
+		}
+		if c.silent(now, quietLimit) {
+			c.handicap += overdueHandicap
+		}
+		if now.Before(r.standing(s).bannedUntil) {
+			c.handicap += r.standing(s).ban
+		}
+		list = append(list, c)
+	}
+	slices.SortFunc(list, func(a, b candidate) int { return cmp.Compare(a.roundTrip+a.handicap, b.roundTrip+b.handicap) })
+	return list
+}
+
+// promoteBest moves the candidate that has done best in races to the front, if any has proved itself.
+func promoteBest(list []candidate) {
+	score := func(c candidate) time.Duration {
+		return cmp.Or(c.standing.raced, c.roundTrip+2*firstPatience) + c.handicap
+	}
+	best := 0
+	for i, c := range list {
+		if score(c) < score(list[best]) {
+			best = i
+		}
+	}
+	promote(list, best)
+}
+
+// promoteChallenger moves to the front the mirror that has waited longest to be asked, of those that are not banned. Otherwise
+// the nearest would take every race, however badly it did.
+func promoteChallenger(list []candidate, now time.Time) {
+	best := -1
+	for i, c := range list {
+		if c.Seat == conn.NoSeat && !now.Before(c.standing.bannedUntil) && (best < 0 || c.standing.asked.Before(list[best].standing.asked)) {
+			best = i
+		}
+	}
+	promote(list, best)
+}
+
+// promote moves the candidate at an index to the front, and keeps the others in order.
+func promote(list []candidate, i int) {
+	for ; i > 0; i-- {
+		list[i], list[i-1] = list[i-1], list[i]
+	}
+}
+
+// A census counts the servers of a shard, as sources of lookups.
+type census struct {
+	connected     int
+	unbanned      int  // those of them that are not banned
+	untried       bool // some server that is not connected has not failed either
+	untriedMirror bool // one such server is a mirror
+	mirrors       int  // that are connected
+	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
+	enough bool
+}
+
+func (c census) canGrow() bool { return c.untried && !c.enough }
+
+func (r *reads) census(now time.Time) (c census) {
+	operators := 0
+	for _, s := range r.Servers {
+		link, err := s.State()
+		if link == nil {
+			c.untried = c.untried || err == nil && !s.Spare
+			c.untriedMirror = c.untriedMirror || err == nil && s.Seat == conn.NoSeat
+			if s.Seat != conn.NoSeat && r.standing(s).isFull(now) {
+				operators++ // it is full
+			}
+			continue
+		}
+		c.connected++
+		if s.Seat == conn.NoSeat {
+			c.mirrors++
+		}
+		if !now.Before(r.standing(s).bannedUntil) {
+			c.unbanned++
+		}
+		// One that has left a probe unanswered may be beyond a break in the network.
+		if s.Seat != conn.NoSeat && (!s.IsUnheard() || now.Sub(r.standing(s).probed) < firstPatience) {
+			operators++
+		}
+	}
+	c.enough = operators >= roster.Size(len(r.Operators)).OneHonest()
+	return c
+}
+
+// recruit seeks connections to short more servers, unless the census says that there are enough.
+func (r *reads) recruit(c census, short int, now time.Time) {
+	if short > 0 && !c.enough {
+		r.Connector.Seek(conn.Reading, c.connected+short)
+	}
+	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.
+	// If an operator beats the mirrors that it has, as when those of its own city lie, it tries one more after each race.
+	since := now.Sub(r.mirrorSought)
+	first := c.mirrors == 0 && (c.untriedMirror || since > seekMirrorEvery)
+	another := r.onOperator && c.untriedMirror && c.mirrors < limits.MaxMirrorsTried && since > raceEvery
+	if r.asked > limits.Racers && (first || another) {
+		r.mirrorSought = now
+		r.Connector.Seek(conn.Mirroring, c.mirrors+1)
+	}
+	r.Connector.Revisit(now)
+}

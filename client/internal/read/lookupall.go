@@ -1,0 +1,100 @@
+package read
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/record"
+)
+
+// lookupWindow is how many lookups LookupAll has under way. With answers 200 ms away, it allows 40,000 a second.
+const lookupWindow = 8192
+
+// LookupAll is Lookup for many names.
+func (rd *Reader) LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	records, errs, open := make([]*record.Record, len(names)), make([]error, len(names)), make([]int, len(names))
+	for i := range open {
+		open[i] = i
+	}
+	for len(open) > 0 {
+		rd.lookupOnce(ctx, names, open, patience, records, errs)
+		var failed []int
+		var pause time.Duration
+		for _, i := range open {
+			if errs[i] != nil {
+				failed, pause = append(failed, i), max(pause, fault.RetryAfter(errs[i]))
+			}
+		}
+		if len(failed) == len(open) || rd.Sleep(ctx, min(pause, time.Second)) != nil {
+			break
+		}
+		open = failed
+	}
+	return records, errs
+}
+
+// lookupOnce makes one attempt at each of the names that are open. After a whole window of failures in a row it gives the rest the last
+// error, so that an outage is reported in seconds however long the list is.
+func (rd *Reader) lookupOnce(ctx context.Context, names []string, open []int, patience time.Duration, records []*record.Record, errs []error) {
+	type outcome struct {
+		index  int
+		record *record.Record
+		err    error
+	}
+	window := min(lookupWindow, max(1, rd.maxPending/2))
+	outcomes := make(chan outcome, window)
+	for _, i := range open {
+		errs[i] = fault.RefusedClosed
+	}
+	var lastErr error
+	for begun, ended, failures := 0, 0, 0; ended < len(open); {
+		if begun < len(open) && begun-ended < window && failures < window && ctx.Err() == nil {
+			i, deadline := open[begun], time.Time{}
+			if patience > 0 {
+				deadline = time.Now().Add(patience)
+			}
+			begun++
+			rd.LookupAsync(names[i], deadline, func(result *Result, err error) {
+				if err != nil {
+					outcomes <- outcome{i, nil, err}
+				} else {
+					outcomes <- outcome{i, result.Record, nil}
+				}
+			})
+			continue
+		}
+		if begun == ended && ctx.Err() == nil {
+			break
+		}
+		select {
+		case o := <-outcomes:
+			ended++
+			records[o.index], errs[o.index] = detached(o.record), o.err
+			if failures++; o.err == nil {
+				failures = 0
+			} else {
+				lastErr = o.err
+			}
+		case <-ctx.Done():
+			lastErr, ended = fault.Unavailable(ctx.Err()), len(open)
+		}
+	}
+	for _, i := range open {
+		if errs[i] == fault.RefusedClosed && lastErr != nil {
+			errs[i] = lastErr
+		}
+	}
+}
+
+// detached returns a copy of a record that does not keep alive the whole message that it came in.
+func detached(r *record.Record) *record.Record {
+	if r == nil {
+		return nil
+	}
+	if copied, err := record.Parse(bytes.Clone(r.Bytes())); err == nil {
+		return copied
+	}
+	return r
+}

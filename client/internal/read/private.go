@@ -1,0 +1,279 @@
+package read
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/async"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/crowd"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// branchesAtOnce is how many branches of a long list are taken from one server, which is about 200 kB.
+	branchesAtOnce = 16
+	// fetchesAtOnce is how many such requests are under way in a shard.
+	fetchesAtOnce = 8
+)
+
+var errBehindHorizon = errors.New("the server's checkpoint may lack a saved claim")
+
+// LookupPrivately is Lookup for a name that you may want to claim.
+func (rd *Reader) LookupPrivately(ctx context.Context, name string) (*Result, error) {
+	if absence, err := rd.proveAbsent(ctx, name); absence != nil || err != nil {
+		return absence, err
+	}
+	return rd.Lookup(ctx, name)
+}
+
+// WasClaimed reports whether a name has ever been claimed.
+func (rd *Reader) WasClaimed(ctx context.Context, name string) (bool, error) {
+	absence, err := rd.proveAbsent(ctx, name)
+	return absence == nil && err == nil, err
+}
+
+// proveAbsent returns the Result for a name that has never been claimed, and nil for any other.
+func (rd *Reader) proveAbsent(ctx context.Context, name string) (*Result, error) {
+	name, err := record.Readable(name)
+	if err != nil {
+		return nil, &fault.RefusedError{Reason: err}
+	}
+	if name == record.RosterName { // Its first version is in the genesis file, and in no tree.
+		return nil, nil
+	}
+	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
+	r := rd.readsOf(ask.Names[0])
+	branchAt := func(k *cert.CertifiedCheckpoint) []crowd.Branch {
+		return []crowd.Branch{crowd.BranchOf(ask.Names[0], crowd.Depth(k.Names))}
+	}
+	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
+	glance := func(ctx context.Context, s *conn.Server) (parts, error) {
+		sized, err := subtreesAt(ctx, s, nil, r.lately())
+		if err != nil {
+			return nil, err
+		}
+		return branchesAt(ctx, s, branchAt(sized[0].checkpoint), sized[0].checkpoint.Number)
+	}
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
+		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
+		parts, err := fetchWhole(ctx, r, stalledAfter, glance)
+		if err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+			return nil, err
+		}
+		horizon, err := r.horizon(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if floor := horizon.answer.Checkpoint.Number; slices.ContainsFunc(parts, func(p part) bool { return p.checkpoint.Number < floor }) {
+			if parts, err = r.branches(ctx, branchAt(horizon.answer.Checkpoint), floor); err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+				return nil, err
+			}
+		}
+		p := parts.of(ask.Names[0])
+		item := &cert.Item{Path: p.Path(ask.Names[0])}
+		return &Result{Name: name, Fresh: true, Vouchers: horizon.Vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}, nil
+	})
+}
+
+// Available reports for each name whether it can be claimed, or why that is not known.
+func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, errs []error) {
+	records, errs := rd.LookupAllPrivately(ctx, names, 0)
+	free = make([]bool, len(names))
+	for i, r := range records {
+		if errs[i] != nil || !r.Free() {
+			continue
+		}
+		switch name, err := record.Canonical(names[i]); {
+		case err != nil:
+			errs[i] = &fault.RefusedError{Reason: err}
+		case name != record.RosterName:
+			free[i] = true
+		}
+	}
+	return free, errs
+}
+
+// LookupAllPrivately is LookupAll, with the privacy of LookupPrivately.
+func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	records, errs, byShard := make([]*record.Record, len(names)), make([]error, len(names)), map[*reads][]sought{}
+	var public []int
+	for i, typed := range names {
+		switch name, err := record.Readable(typed); {
+		case err != nil:
+			errs[i] = &fault.RefusedError{Reason: err}
+		case name == record.RosterName:
+			public = append(public, i)
+		default:
+			hash := record.HashName(name)
+			byShard[rd.readsOf(hash)] = append(byShard[rd.readsOf(hash)], sought{hash: hash, index: i})
+		}
+	}
+	var shards sync.WaitGroup
+	for r, list := range byShard {
+		shards.Go(func() {
+			_, err := conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (struct{}, error) { return struct{}{}, r.seekAll(ctx, list, patience) })
+			for _, s := range list {
+				errs[s.index] = err
+			}
+		})
+	}
+	shards.Wait()
+	for _, list := range byShard {
+		for _, s := range list {
+			if s.claimed {
+				public = append(public, s.index)
+			}
+		}
+	}
+	claimed := make([]string, len(public))
+	for j, i := range public {
+		claimed[j] = names[i]
+	}
+	found, failures := rd.LookupAll(ctx, claimed, patience)
+	for j, i := range public {
+		records[i], errs[i] = found[j], failures[j]
+	}
+	return records, errs
+}
+
+// A sought is one name of a caller's list.
+type sought struct {
+	hash    record.NameHash
+	index   int
+	claimed bool
+}
+
+// seekAll sorts a list, and finds out which of its names have ever been claimed.
+func (r *reads) seekAll(ctx context.Context, list []sought, patience time.Duration) error {
+	brief := ctx
+	if patience > 0 {
+		var cancel context.CancelFunc
+		brief, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	horizon, err := r.horizon(brief)
+	if err != nil {
+		return err
+	}
+	floor, depth := horizon.answer.Checkpoint.Number, crowd.Depth(horizon.answer.Checkpoint.Names)
+	slices.SortFunc(list, func(a, b sought) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchesAtOnce)
+	for len(list) > 0 {
+		var branches []crowd.Branch
+		n := 0
+		for ; n < len(list); n++ {
+			if b := crowd.BranchOf(list[n].hash, depth); n == 0 || b != branches[len(branches)-1] {
+				if len(branches) == branchesAtOnce {
+					break
+				}
+				branches = append(branches, b)
+			}
+		}
+		some := list[:n]
+		list = list[n:]
+		group.Go(func() error {
+			parts, err := r.branches(ctx, branches, floor)
+			for i := range some {
+				some[i].claimed = err == nil && parts.of(some[i].hash).Has(some[i].hash)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// horizon looks up crowd.Horizon. The checkpoint of its answer has every name whose first claim was saved before the call.
+func (r *reads) horizon(ctx context.Context) (*Result, error) {
+	return r.lookup(ctx, &lookup{hash: crowd.Horizon(r.Number)})
+}
+
+// lately returns the number of a checkpoint that honest servers should have, by those that this Client has seen. A liar could otherwise
+// answer with the first, which has no names. Only the horizon would then show that a name is claimed, and in an outage there is none.
+func (r *reads) lately() (number uint64) {
+	const usualLag = 3
+	r.locked(func(*async.Callbacks) {
+		for _, s := range r.sources {
+			if k := r.standing(s).checkpoint; k != nil && k.Number > usualLag {
+				number = max(number, k.Number-usualLag)
+			}
+		}
+	})
+	return number
+}
+
+// A part is a subtree that has been verified.
+type part struct {
+	crowd.Subtree
+	node       crowd.Branch
+	checkpoint *cert.CertifiedCheckpoint
+}
+
+// parts together cover some branches.
+type parts []part
+
+// of returns the part that holds a hash, which must be in one of the branches.
+func (ps parts) of(hash record.NameHash) *part {
+	return &ps[slices.IndexFunc(ps, func(p part) bool { return p.node.Holds(hash) })]
+}
+
+// branches fetches the whole of some branches, as of checkpoints from floor on.
+//
+// It does not know which names are sought. A server could otherwise tell, by holding some parts back, in which of them a name is.
+func (r *reads) branches(ctx context.Context, branches []crowd.Branch, floor uint64) (parts, error) {
+	return fetchWhole(ctx, r, time.Duration(max(1, len(branches)))*stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) {
+		return branchesAt(ctx, s, branches, floor)
+	})
+}
+
+func branchesAt(ctx context.Context, s *conn.Server, open []crowd.Branch, floor uint64) (all parts, _ error) {
+	for len(open) > 0 {
+		asked := open[:min(len(open), wire.MaxBranches)]
+		some, err := subtreesAt(ctx, s, asked, floor)
+		if err != nil {
+			return nil, err
+		}
+		all, open = append(all, some...), slices.Clip(open[len(some):])
+		for i, p := range some {
+			open = append(open, asked[i].After(p.Depth())...)
+		}
+	}
+	return all, nil
+}
+
+// subtreesAt returns the first part of each of the first branches. If there is no branch, it returns one part with a checkpoint alone.
+func subtreesAt(ctx context.Context, s *conn.Server, asked []crowd.Branch, floor uint64) (ps parts, _ error) {
+	m, err := conn.Exchange[*wire.Leaves](ctx, s, func(id uint64) wire.Message { return &wire.GetLeaves{ID: id, From: floor, Branches: asked} })
+	if err != nil {
+		return nil, err
+	}
+	if m.Checkpoint.Number < floor {
+		return nil, errBehindHorizon
+	}
+	if err := s.Verify(ctx, func() error { return s.Shard.Verifier.Checkpoint(m.Checkpoint, s.Shard.Number) }); err != nil {
+		return nil, err
+	}
+	if len(asked) == 0 {
+		return parts{{checkpoint: m.Checkpoint}}, nil
+	}
+	if len(m.Subtrees) == 0 || len(m.Subtrees) > len(asked) {
+		return nil, fmt.Errorf("%w: %d subtrees for %d branches", cert.ErrInvalid, len(m.Subtrees), len(asked))
+	}
+	for i, subtree := range m.Subtrees {
+		if err := subtree.Check(m.Checkpoint.Root, asked[i]); err != nil {
+			return nil, err
+		}
+		ps = append(ps, part{subtree, crowd.BranchOf(asked[i].First, subtree.Depth()), m.Checkpoint})
+	}
+	return ps, nil
+}

@@ -1,0 +1,63 @@
+package read
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Each of these guards a rule by which a crowd of Clients keeps from making a slow registry slower.
+
+func TestTheHedgeThatNeedsNoCreditIsRationed(t *testing.T) {
+	r := newRig(t, 2)
+	r.step(0, 0)
+	r.debt = 1e6
+	for i := range 10 { // each is an ask of its own, and none is answered
+		r.step(time.Millisecond, 1, i+1, 0)
+		r.speak(0, 1)
+	}
+	r.step(limits.LookupTimeout/2, 0, 10, 1)
+	r.speak(0, 1)
+	r.step(raceEvery/2, 0, 10, 1)
+	r.speak(0, 1)
+	r.step(raceEvery, 0, 10, 2)
+}
+
+func TestAReaderLeavesTheOperatorsAloneForHalfOfItsTime(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 1)
+	if r.bypass(r.now.Add(limits.LookupTimeout/2 - time.Millisecond)); !r.bypassed.IsZero() {
+		t.Fatal("it turned to the operators too soon")
+	}
+	first := r.now.Add(limits.LookupTimeout/2 + time.Millisecond)
+	if r.bypass(first); !r.bypassed.Equal(first) {
+		t.Fatal("it did not turn to the operators")
+	}
+	if r.bypass(first.Add(raceEvery / 2)); !r.bypassed.Equal(first) {
+		t.Fatal("it turned to them twice in a second")
+	}
+}
+
+func TestAServerIsLeftAloneForTheTimeThatItNames(t *testing.T) {
+	r := newRig(t, 2)
+	r.step(0, 1, 1, 0)
+	r.Refused(r.Servers[0], &wire.Refusal{ID: 1, Reason: wire.Overloaded, RetryMS: 900})
+	r.speak(0, 1)
+	r.step(0, 0, 1, 1)
+	clear(r.asks)
+	r.speak(0, 1)
+	r.step(800*time.Millisecond, 1, 1, 2)
+}
+
+func TestABanOutweighsBeingNearest(t *testing.T) {
+	r := newRig(t, 2)
+	r.standing(r.Servers[0]).strike(r.now, firstBan)
+	if list := r.candidates(r.Servers, r.now.Add(firstBan-time.Millisecond)); list[0].Server != r.Servers[1] {
+		t.Fatal("the banned server still comes first")
+	}
+	if list := r.candidates(r.Servers, r.now.Add(firstBan)); list[0].Server != r.Servers[0] {
+		t.Fatal("the ban has not ended")
+	}
+}

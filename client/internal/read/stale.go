@@ -1,0 +1,105 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// LookupStale returns the newest authentic record that any reachable server has.
+func (rd *Reader) LookupStale(ctx context.Context, name string) (*Result, error) {
+	name, err := record.Readable(name)
+	if err != nil {
+		return nil, &fault.RefusedError{Reason: err}
+	}
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) { return rd.lookupStale(ctx, name) })
+}
+
+func (rd *Reader) lookupStale(ctx context.Context, name string) (*Result, error) {
+	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
+	sh := rd.ShardOf(ask.Names[0])
+	servers := slices.DeleteFunc(slices.Clone(sh.Servers), func(s *conn.Server) bool { return s.Spare })
+	servers = append(servers, sh.BehindRelays()...) // Relays may be cut off from operators who are well, and need not say so.
+	var results []*Result
+	for began := time.Now(); ; {
+		var catchingUp bool
+		var err error
+		results, catchingUp, err = peekAll(ctx, servers, name, ask)
+		if len(results) > 0 {
+			break
+		}
+		if !catchingUp || time.Since(began) > limits.LookupTimeout || rd.Sleep(ctx, limits.RetrySoon) != nil {
+			return nil, fault.Unavailable(err)
+		}
+	}
+	return slices.MaxFunc(results, func(a, b *Result) int {
+		return cmp.Or(cmp.Compare(a.item.Version(), b.item.Version()), cmp.Compare(a.answer.Checkpoint.Number, b.answer.Checkpoint.Number))
+	}), nil
+}
+
+// An answer is old if its server has not known itself to be up to date for oldAfter. The others then have oldGrace to give a better one.
+const oldAfter, oldGrace = 10 * time.Second, 3 * time.Second
+
+func (r *Result) recent() bool { return time.Since(r.AsOf) < oldAfter }
+
+// peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
+// Any liar can say that its answer is recent, so the wait for the rest is cut short only when more seats have said so than can lie.
+func peekAll(ctx context.Context, servers []*conn.Server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var notReady, retired atomic.Bool
+	var mu sync.Mutex
+	var recent roster.Set
+	results, err := conn.Poll(ctx, servers, 1, oldGrace, func(ctx context.Context, s *conn.Server) (*Result, error) {
+		result, err := peek(ctx, s, name, ask)
+		switch {
+		case err == wire.NotReady.Err():
+			notReady.Store(true)
+		case errors.Is(err, cert.ErrRetired):
+			retired.Store(true)
+		case err == nil && result.recent() && s.Seat != conn.NoSeat:
+			mu.Lock()
+			defer mu.Unlock()
+			if recent = recent.With(s.Seat); recent.Len() >= s.Shard.Verifier.Size().OneHonest() {
+				time.AfterFunc(limits.StragglerGrace, cancel)
+			}
+		}
+		return result, err
+	})
+	if retired.Load() {
+		// Any liar can show checkpoint 0, in which the name has not been claimed. It must not be left as the only answer.
+		return slices.DeleteFunc(results, func(r *Result) bool { return r.answer.Checkpoint.Number == 0 }), true, cert.ErrRetired
+	}
+	return results, notReady.Load(), err
+}
+
+func peek(ctx context.Context, s *conn.Server, name string, ask *cert.Ask) (*Result, error) {
+	m, err := conn.Call[*wire.Answer](ctx, s, func(id uint64) wire.Message { return &wire.Peek{ID: id, Name: ask.Names[0]} })
+	if err != nil {
+		return nil, err
+	}
+	if len(m.Items) != 1 {
+		return nil, fmt.Errorf("%w: %d items for one name", cert.ErrInvalid, len(m.Items))
+	}
+	item := &m.Items[0]
+	return &Result{Name: name, Record: item.Record, AsOf: m.Age.Time(), ask: ask, answer: &m.Answer, item: item}, s.Verify(ctx, func() error {
+		reading, err := s.Shard.Verifier.Answer(ask, &m.Answer)
+		if err != nil {
+			return err
+		}
+		return reading.Authentic(item)
+	})
+}

@@ -1,0 +1,135 @@
+package send
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/async"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// drawWait returns how long a claim that is sent now may have to wait for its draw, or 0 if the draws are known to be over.
+func (ws *writes) drawWait() time.Duration {
+	return ws.Verifier.Roster().Rules.DrawWait(ws.AgreedTime())
+}
+
+// isEntering reports whether the write is a claim for a draw that no honest seat need hold yet. Nothing proves that a claim has been
+// entered, and a seat that drops it is found out only when the draw is over. So no seat is trusted with it alone.
+func (d *delivery) isEntering() bool { return d.drawWait > 0 && d.holders.Len() < d.size.OneHonest() }
+
+// goesStraightOn reports whether a refusal, or a broken connection if that is nil, is to count towards no back-off. Otherwise liars could
+// use up a claim's window, and it would take many seconds to find the last seat that has any allowance.
+func (d *delivery) goesStraightOn(m *wire.Refusal) bool {
+	return !d.cameRound && (d.drawWait > 0 && d.asked.Len() < d.size.OneHonest() || d.isRationed && m != nil && m.Reason == wire.NoAllowance)
+}
+
+// lacksAllowance reports whether a quorum of seats have last said that they cannot pay for the claim, and all that sponsor it.
+func (d *delivery) lacksAllowance() bool {
+	return d.refusedFor(wire.NoAllowance) >= d.size.Quorum() && !d.mayHaveQuota()
+}
+
+// heedOpening tells a claim's delivery of the roster's rules, and seeks the connections that those call for.
+func (ws *writes) heedOpening(w *write) {
+	if !w.isClaim {
+		return
+	}
+	w.drawWait, w.isRationed, w.sponsoring = ws.drawWait(), w.sealedFor.Rules.Rationed(), ws.Sponsor.Seats
+	if w.isEntering() {
+		ws.short = max(ws.short, w.size.OneHonest()-ws.forClaims.connected.Len())
+	}
+}
+
+// A lotlessLoss is a rival's record that has been proven by a checkpoint, which states no lot. An honest seat does that if the checkpoint
+// overtakes the certificate, and a liar can do it on purpose. So the claim's other seats are given a moment to show the lot.
+type lotlessLoss struct {
+	shown *cert.Certified
+	from  roster.Set
+	until time.Time
+}
+
+// lacksLot reports whether a verified outcome is such a loss, while another seat has yet to answer.
+func (ws *writes) lacksLot(w *write, seat int, shown *cert.Certified) bool {
+	if w.ended || w.drawWait == 0 || shown.Certificate != nil || shown.Record.SameContent(&w.record.Content) {
+		return false
+	}
+	if w.loss == nil {
+		w.loss, w.nextAt = &lotlessLoss{shown: shown, until: time.Now().Add(limits.WitnessWait)}, time.Now()
+		ws.reschedule(w)
+	}
+	w.loss.from = w.loss.from.With(seat)
+	return w.holders&^w.loss.from != 0
+}
+
+// awaitLot is all that there is to do for a claim that has lost.
+func (ws *writes) awaitLot(w *write, now time.Time, then *async.Callbacks) {
+	if !now.Before(w.loss.until) {
+		ws.settle(w, w.loss.shown, then)
+		return
+	}
+	w.wake = limits.Earliest(w.loss.until, w.deadline)
+	heap.Fix(&ws.schedule, w.index)
+}
+
+type outlastKey struct{}
+
+// OutlastDraws marks a context's time limit as one for the registry's usual work.
+func OutlastDraws(limited, whole context.Context) context.Context {
+	return context.WithValue(limited, outlastKey{}, whole)
+}
+
+// A drawContext ends as the context within it does, but later by the wait for a draw. That is not known until a seat has been reached.
+type drawContext struct {
+	context.Context
+	writes *writes
+	wait   atomic.Int64 // never shrinks, so that the end of the draws does not bring the deadline forward
+	done   chan struct{}
+}
+
+// ThroughDraw does what OutlastDraws has asked for, for a claim of a name.
+func (sn *Sender) ThroughDraw(ctx context.Context, name record.NameHash) (context.Context, context.CancelFunc) {
+	whole, asked := ctx.Value(outlastKey{}).(context.Context)
+	if !asked {
+		return ctx, func() {}
+	}
+	whole, cancel := context.WithCancel(whole)
+	longer := &drawContext{Context: context.WithValue(ctx, outlastKey{}, nil), writes: sn.writesOf(name), done: make(chan struct{})}
+	stop := context.AfterFunc(ctx, func() {
+		sn.Sleep(whole, longer.extension())
+		close(longer.done)
+	})
+	return longer, func() {
+		if cancel(); stop() {
+			close(longer.done)
+		}
+	}
+}
+
+func (c *drawContext) extension() time.Duration {
+	c.wait.CompareAndSwap(0, int64(c.writes.drawWait()))
+	return time.Duration(c.wait.Load())
+}
+
+func (c *drawContext) Deadline() (time.Time, bool) {
+	if deadline, ok := c.Context.Deadline(); ok {
+		return deadline.Add(c.extension()), true
+	}
+	return time.Time{}, false
+}
+
+func (c *drawContext) Done() <-chan struct{} { return c.done }
+
+func (c *drawContext) Err() error {
+	select {
+	case <-c.done:
+		return cmp.Or(c.Context.Err(), context.Canceled)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,55 @@
+package send
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// awaitsSponsoring dials the sponsoring seats for a claim, and reports whether that should wait for one. A nearer seat would
+// otherwise have it first, and take it from the public's quota or refuse it.
+func (ws *writes) awaitsSponsoring(w *write, now time.Time) (awaits bool) {
+	ss := ws.seatsFor(w)
+	for seat := range (ss.sponsoring &^ ss.connected).Seats() {
+		_, failure := ws.Operators[seat].State()
+		awaits = ws.Connector.Dial(ws.Operators[seat]) && failure == nil || awaits
+	}
+	return awaits && ss.sponsoring&ss.connected&^w.asked == 0 && now.Sub(w.began) < limits.NewSeatWait
+}
+
+// chooseSponsoring is choose among the sponsoring seats that are open to a claim. They come first even while they are suspected,
+// since liars could otherwise slander them, and so send every claim to seats that have no quota for it.
+func (ss *seats) chooseSponsoring(open roster.Set) (number int, alone time.Duration, found bool) {
+	at := slices.IndexFunc(ss.order, (open & ss.sponsoring).Has)
+	if at < 0 {
+		return 0, 0, false
+	}
+	if number = ss.order[at]; (ss.proven &^ ss.suspects).Has(number) {
+		return number, limits.ProvenHedgeAfter, true
+	}
+	return number, limits.HedgeAfter, true
+}
+
+// returnToSponsoring gives another turn to those of the sponsoring seats that were only busy, each time that a claim has gone elsewhere.
+// The other seats may have nothing left for the public, and to go round them all would take longer than a draw's window.
+func (d *delivery) returnToSponsoring(sponsoring roster.Set) {
+	for seat := range (sponsoring & d.asked &^ d.holders).Seats() {
+		if m := d.refusals[seat]; m == nil || m.Reason == wire.Overloaded || m.Reason == wire.NotReady || m.Reason == wire.Closed {
+			d.asked = d.asked.Without(seat)
+		}
+	}
+}
+
+// mayHaveQuota reports whether a sponsoring seat has yet to say that the quota is used up. That seat may only be restarting, so the
+// others' refusals are no reason to give the claim up.
+func (d *delivery) mayHaveQuota() bool {
+	for seat := range d.sponsoring.Seats() {
+		if m := d.refusals[seat]; m == nil || m.Reason != wire.NoAllowance {
+			return true
+		}
+	}
+	return false
+}

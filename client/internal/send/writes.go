@@ -1,0 +1,260 @@
+package send
+
+import (
+	"container/heap"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/async"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A write is one caller's wait for the outcome of a record.
+type write struct {
+	record   *record.Record
+	patient  bool      // it goes on trying while the seats are overloaded
+	deadline time.Time // zero for none
+	began    time.Time
+	done     func(*cert.Certified, error)
+
+	// The rest is guarded by the lock of writes.
+	delivery
+	envelope   seal.Envelope // what is sent in place of a claim
+	sealedFor  *roster.Roster
+	digest     record.Digest // of what is sent, which is how a refusal names it
+	wake       time.Time     // when to look at it next
+	index      int           // in the schedule
+	serial     uint64        // counts the writes in the order in which they began
+	stuckSince time.Time     // since when it has been due with no seat that it may go to, or zero
+	probe      bool          // it is hedged even while the registry seems to have stalled
+	reported   Progress
+	loss       *lotlessLoss // nil unless it waits for a certificate that states the lot
+	overtaken  roster.Set   // the seats that had it before the one whose outcome came first, and have yet to send theirs
+	ended      bool         // its caller has been answered; it may stay a little longer to hear witnesses
+}
+
+// refusalsAwaited returns how many more seats must be full before a caller who will not wait is told so, once all the seats that a new
+// Client begins with have been. To dial those one after another would take seconds. It returns 0 for any other write.
+func (w *write) refusalsAwaited() int {
+	full := w.refusedFor(wire.Overloaded)
+	if w.patient || w.holders != 0 || full < limits.ReadySeats {
+		return 0
+	}
+	return max(w.size.OneHonest()-full, 0)
+}
+
+// writes carries the writes of one shard. A delivery says when each is to go to another seat, and seats says to which.
+type writes struct {
+	*conn.Shard
+	sender *Sender
+	woken  pace.Loop
+
+	mu              sync.Mutex
+	started, closed bool
+	pending         int   // writes that have not ended
+	owed            []int // how many more outcomes each seat may send
+	schedule        schedule
+	bySlot          index[record.Slot]
+	byDigest        index[record.Digest]
+	// A seat has separate room for claims and for updates, and a liar may serve one kind and drop the other.
+	forClaims, forUpdates seats
+	stirred               bool      // a connection, a proof or a roster has come since the last step
+	begun, answered       uint64    // the serial of the last write, and the highest that has had an outcome
+	nextProbe             time.Time // when another write may be hedged although none after it has had an outcome
+	nextSearch            time.Time // when the writes may next be searched for those that a seat has passed over
+	proving               bool      // a lookup for a proof of the roster is under way
+	askingTime            bool      // the seats are being asked whether the registry has opened, or have just been
+	nextProof             time.Time // when there may be another, after one was shed
+
+	// These are gathered during one step.
+	outbox []wire.Submit // by seat
+	short  int           // how many more connections are wanted
+	adrift bool          // a write has long found no seat, so the seats may have moved
+}
+
+// An index finds the writes that a reply concerns.
+type index[K comparable] map[K][]*write
+
+func (x index[K]) add(key K, w *write) { x[key] = append(x[key], w) }
+
+func (x index[K]) remove(key K, w *write) {
+	x[key] = slices.DeleteFunc(x[key], func(other *write) bool { return other == w })
+	if len(x[key]) == 0 {
+		delete(x, key)
+	}
+}
+
+func newWrites(sender *Sender, sh *conn.Shard) *writes {
+	size := sh.Verifier.Size()
+	ws := &writes{
+		Shard: sh, sender: sender, woken: pace.New(), forClaims: newSeats(size), forUpdates: newSeats(size),
+		outbox: make([]wire.Submit, size), owed: make([]int, size), bySlot: index[record.Slot]{}, byDigest: index[record.Digest]{},
+	}
+	ws.forClaims.sponsoring = sh.Sponsor.Seats
+	return ws
+}
+
+func (ws *writes) seatsFor(w *write) *seats {
+	if w.isClaim {
+		return &ws.forClaims
+	}
+	return &ws.forUpdates
+}
+
+func (ws *writes) allSeats() [2]*seats { return [2]*seats{&ws.forClaims, &ws.forUpdates} }
+
+func (ws *writes) locked(f func(then *async.Callbacks)) {
+	var then async.Callbacks
+	ws.mu.Lock()
+	f(&then)
+	ws.mu.Unlock()
+	then.Run()
+}
+
+// begin takes a write on. It calls done once, perhaps before it returns.
+func (ws *writes) begin(w *write) {
+	w.size, w.began = ws.Reconsider().Roster.Size(), time.Now()
+	if w.isClaim {
+		ws.ExpectClaims()
+	}
+	ws.encode(w) // outside the lock, so that callers seal side by side
+	if err := ws.admit(w); err != nil {
+		w.done(nil, err)
+	}
+}
+
+func (ws *writes) admit(w *write) error {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if !ws.started {
+		ws.started = ws.Spawn(ws.run)
+	}
+	switch {
+	case ws.closed || ws.Ctx.Err() != nil:
+		w.ended = true
+		return fault.RefusedClosed
+	case ws.pending >= ws.sender.maxPending:
+		w.ended = true
+		return fault.RefusedFull
+	}
+	ws.pending++
+	ws.begun++
+	w.serial = ws.begun
+	ws.bySlot.add(w.record.Slot(), w)
+	ws.byDigest.add(w.digest, w)
+	heap.Push(&ws.schedule, w)
+	ws.woken.Wake()
+	return nil
+}
+
+// end answers a write's caller. If the write was hedged it stays listed for a while, to learn which seat bundled it.
+func (ws *writes) end(w *write, shown *cert.Certified, err error, then *async.Callbacks) {
+	if w.ended {
+		return
+	}
+	w.ended = true
+	ws.pending--
+	if errors.Is(err, fault.ErrOverloaded) {
+		ws.seatsFor(w).shed = true
+	}
+	ws.byDigest.remove(w.digest, w)
+	if shown != nil && w.holders.Len() > 1 {
+		w.wake = time.Now().Add(limits.WitnessWait)
+		heap.Fix(&ws.schedule, w.index)
+		ws.woken.Wake()
+	} else {
+		ws.forget(w)
+	}
+	then.Add(func() { w.done(shown, err) })
+}
+
+func (ws *writes) forget(w *write) {
+	heap.Remove(&ws.schedule, w.index)
+	ws.bySlot.remove(w.record.Slot(), w)
+}
+
+// giveUp ends a write without an outcome. It counts as refused only if it never left: one seat that has had it, even one that
+// said it had turned it away, can have it certified at any time.
+func (ws *writes) giveUp(w *write, cause error, then *async.Callbacks) {
+	if w.loss != nil && !ws.outdated(w) {
+		ws.settle(w, w.loss.shown, then)
+	} else if w.hasLeft() {
+		ws.end(w, nil, w.unknown(cause), then)
+	} else {
+		ws.end(w, nil, fault.Unavailable(cause), then)
+	}
+}
+
+// reschedule has a write looked at when its delivery is next due, if that is sooner than was planned.
+//
+// A write that is on its way to being shed does not back off while there are seats that it has not been to.
+func (ws *writes) reschedule(w *write) {
+	if w.refusalsAwaited() > 0 && w.tries < w.size.OneHonest() {
+		w.nextAt = w.askedAt
+	}
+	w.wake = limits.Earliest(w.wake, w.nextAt)
+	heap.Fix(&ws.schedule, w.index)
+	ws.woken.Wake()
+}
+
+// heldBy returns the writes under way that a seat holds.
+func (ws *writes) heldBy(seat int) (held []*write) {
+	for _, w := range ws.schedule {
+		if !w.ended && w.holders.Has(seat) {
+			held = append(held, w)
+		}
+	}
+	return held
+}
+
+func (ws *writes) run() {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ws.woken:
+		case <-timer.C:
+		case <-ws.Ctx.Done():
+			ws.locked(ws.close)
+			return
+		}
+		began, sent := time.Now(), false
+		ws.locked(func(then *async.Callbacks) {
+			ws.step(time.Now(), then)
+			sent = ws.flush()
+			if len(ws.schedule) > 0 {
+				timer.Reset(time.Until(ws.schedule[0].wake))
+			}
+		})
+		if sent {
+			time.Sleep(limits.GatherFor - time.Since(began))
+		}
+	}
+}
+
+func (ws *writes) close(then *async.Callbacks) {
+	ws.closed = true
+	for _, w := range slices.Clone(ws.schedule) {
+		ws.giveUp(w, fault.ErrClosed, then)
+	}
+}
+
+// Stir has the writes that wait for a connection or a proof looked at, because one has come or has failed.
+func (ws *writes) Stir() {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.pending > 0 {
+		ws.stirred = true
+		ws.woken.Wake()
+	}
+}

@@ -1,0 +1,157 @@
+package write
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/client/internal/survey"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// ChangeRoster submits the next roster, signed by the offline keys, and hands the certified change to every shard.
+func (wr *Writer) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
+	return wr.changeRoster(ctx, r, false, false)
+}
+
+// HandOverSeat is Save for a change of roster whose seat will stay live: the outgoing operator runs until its epoch has ended, and the new key has
+// a directory that is prepared for it, or the outgoing one's.
+func (wr *Writer) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome, error) {
+	return wr.saveRoster(ctx, r, true)
+}
+
+func (wr *Writer) saveRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
+	if err := wr.permit(r); err != nil {
+		return nil, err
+	}
+	return wr.changeRoster(ctx, r, handover, true)
+}
+
+func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, patient bool) (*Outcome, error) {
+	if r.Name != record.RosterName {
+		return nil, &fault.RefusedError{Reason: roster.ErrBadRoster}
+	}
+	if err := wr.canSpare(ctx, r, handover); err != nil {
+		return nil, err
+	}
+	if err := wr.awaitShards(ctx, r); err != nil {
+		return nil, err
+	}
+	shown, err := wr.decide(ctx, nil, r, patient)
+	if err != nil {
+		return nil, err
+	}
+	if wr.Verifier.Roster().Version()+1 < shown.Record.Version {
+		wr.surveyor.Status(ctx) // learns the versions between
+	}
+	if err := wr.Follow(shown); err != nil {
+		return nil, &fault.UnknownError{Reasons: []error{err}}
+	}
+	for _, sh := range wr.Shards {
+		if err := announce(ctx, sh, r.Version); err != nil {
+			return nil, &fault.UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.Number, err)}}
+		}
+	}
+	return wr.judge(ctx, r, shown)
+}
+
+// rollCall is how long canSpare waits for operators that do not answer.
+const rollCall = 2 * time.Second
+
+// canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
+// outgoing operator stays, under its new key. That is so for one seat only, however many the change moves.
+func (wr *Writer) canSpare(ctx context.Context, change *record.Record, handover bool) error {
+	ctx, cancel := context.WithTimeout(ctx, rollCall)
+	defer cancel()
+	accounts := wr.surveyor.Status(ctx)
+	present := wr.Verifier.Roster()
+	if change.Version > present.Version()+1 { // The operators may have the roster before it all the same, and would take it unchecked.
+		return &fault.RefusedError{Reason: fault.ErrFutureVersion, RetryAfter: time.Second}
+	}
+	next, err := present.Successor(change)
+	if err != nil {
+		return nil // it has been made already, or the operators will say what is wrong with it
+	}
+	staying, handedOver := make([]int, len(wr.Shards)), make([]bool, len(wr.Shards))
+	for _, a := range accounts {
+		was, will := a.Operator, next.Operators[a.Seat]
+		stays := was.Key == will.Key && was.SealingKey == will.SealingKey && was.Addrs[a.Shard] == will.Addrs[a.Shard]
+		if a.State == wire.Live.String() && (stays || handover && !handedOver[a.Shard]) {
+			staying[a.Shard]++
+			handedOver[a.Shard] = handedOver[a.Shard] || !stays
+		}
+	}
+	if have, need := slices.Min(staying), wr.Verifier.Size().Quorum(); have < need {
+		return &fault.RefusedError{
+			Reason:     fmt.Errorf("%w: %d of those who stay are live, and the change needs %d", fault.ErrUnavailable, have, need),
+			RetryAfter: time.Second,
+		}
+	}
+	return nil
+}
+
+// awaitShards waits a little until every shard has shown a checkpoint that was certified under the roster which a change follows.
+// That is proof that the shard has ended the epochs of all earlier rosters.
+func (wr *Writer) awaitShards(ctx context.Context, change *record.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*rollCall)
+	defer cancel()
+	for _, sh := range wr.Shards {
+		for !hasTakenUpRoster(ctx, sh) && change.Version == wr.Verifier.Roster().Version()+1 {
+			if sh.Sleep(ctx, limits.RetrySoon) != nil {
+				return &fault.RefusedError{
+					Reason:     fmt.Errorf("%w: shard %d has yet to begin an epoch under roster %d", fault.ErrUnavailable, sh.Number, change.Version-1),
+					RetryAfter: time.Second,
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func hasTakenUpRoster(ctx context.Context, sh *conn.Shard) bool {
+	version := sh.Verifier.Roster().Version()
+	if version == max(sh.Verifier.LastRescue(), 1) { // Every shard began with it.
+		return true
+	}
+	shown, _ := conn.Poll(ctx, sh.Operators, 1, 0, func(ctx context.Context, s *conn.Server) (*conn.Server, error) {
+		k := survey.StatusOf(ctx, s.Itself()).Checkpoint
+		if k == nil || k.Certificate == nil || k.Certificate.Members[0].Header.Roster < version {
+			return nil, fault.ErrUnavailable
+		}
+		return s, nil
+	})
+	return len(shown) > 0
+}
+
+// maxAnnounced is how many changes of roster are announced. The whole chain would in time be too large for one message. No change is
+// made until every shard has taken up the last, so a quorum lacks only the newest, and those who lack more have them from their peers.
+const maxAnnounced = 8
+
+// announce hands the roster's last changes to the shard's operators, until an honest one has this version to pass on.
+func announce(ctx context.Context, sh *conn.Shard, version uint64) error {
+	enough := sh.Verifier.Size().OneHonest()
+	for {
+		changes := sh.Verifier.Changes(0)
+		changes = changes[max(0, len(changes)-maxAnnounced):]
+		told, _ := conn.Poll(ctx, sh.Operators, enough, 0, func(ctx context.Context, s *conn.Server) (*conn.Server, error) {
+			s.Send(&wire.Rosters{Changes: changes})
+			m, err := conn.Call[*wire.Status](ctx, s, func(id uint64) wire.Message { return &wire.GetStatus{ID: id} })
+			if err == nil && m.Roster < version {
+				err = fault.ErrUnavailable
+			}
+			return s, err
+		})
+		if len(told) >= enough {
+			return nil
+		}
+		if err := sh.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
