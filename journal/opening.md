@@ -44,7 +44,7 @@ The cores were short even so, and 1.1% of the load was sent late. At 0.05 that w
 
 ## What gave
 
-A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three bugs are open: [liars can have a window to themselves](bugs/liars-window.md), [misdealt envelopes hold up a draw](bugs/misdealt-window.md), and [several seats can pay for one claim](bugs/lured-and-paid-again.md).
+A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three more took new rules: [liars could have a window to themselves](bugs/liars-window.md), [misdealt envelopes held up a draw](bugs/misdealt-window.md), and [several seats could pay for one claim](bugs/lured-and-paid-again.md).
 
 Two things were seen only by reading. A bundle pays when its first item is due, so liars can pay in one window for claims that fall in the next, and a window can hold more than 400,000. And an epoch ends only between windows, so an operator that has rebooted waits up to a window longer to answer readers.
 

@@ -28,6 +28,8 @@ const (
 	// DefaultDrawCheckpoints makes a window last about ten seconds among operators all over the world.
 	DefaultDrawCheckpoints = 12
 	mostDrawCheckpoints    = 60
+	// MostExtension is how many more checkpoints a window may last, while it waits for an operator that its claims need.
+	MostExtension = 120
 	// lastTime is the end of the year 9999. It catches a time that was given in milliseconds.
 	lastTime = 253_402_300_799
 )

@@ -2,9 +2,15 @@
 //
 // The log is taken as agreed, and the liars choose its order: when a claim has its ninth receipt, when a checkpoint ends, how far the
 // agreed time jumps there, and when an epoch is asked to end. There is one lane, and each claim costs 1.
+//
+// absence.go models how a window waits for an operator, and quotas.go how a seat divides its allowance.
 package gate
 
-import "github.com/ark-registry/ark/spec/search"
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/spec/search"
+)
 
 // The verdicts.
 const (
@@ -38,9 +44,12 @@ type state struct {
 	early, undrawn, dropped bool
 }
 
-type model struct{ without string }
+// rules are all but one.
+type rules struct{ without string }
 
-func (m *model) keeps(rule string) bool { return m.without != rule }
+func (r rules) keeps(rule string) bool { return r.without != rule }
+
+type model struct{ rules }
 
 func (m *model) Start() state { return state{} }
 
@@ -131,13 +140,20 @@ func (m *model) Reduce(*state) {}
 // Goal is that the draws are over, with nothing left sealed and no request left waiting.
 func (m *model) Goal(s *state) bool { return s.phase == open && s.waiting == 0 && !s.asked }
 
-// Cases returns every search of this model.
-func Cases() []search.Case {
-	without := func(rule string, want search.Verdict) search.Case {
-		return search.Case{World: "an opening", Without: rule, Want: want, Run: func(budget search.Budget) search.Result {
-			return search.Run(&model{rule}, budget)
+// Cases returns every search of this package's models.
+func Cases() []search.Case { return slices.Concat(gateCases(), absenceCases(), quotaCases()) }
+
+// casesOf returns a function that makes the case of a model which lacks one rule.
+func casesOf[S comparable](world string, model func(rules) search.Model[S]) func(rule string, want search.Verdict) search.Case {
+	return func(rule string, want search.Verdict) search.Case {
+		return search.Case{World: world, Without: rule, Want: want, Run: func(budget search.Budget) search.Result {
+			return search.Run(model(rules{rule}), budget)
 		}}
 	}
+}
+
+func gateCases() []search.Case {
+	without := casesOf("an opening", func(r rules) search.Model[state] { return &model{r} })
 	return []search.Case{
 		without("", search.Holds),
 		without("bell: receipts are ignored before it", Early),

@@ -3,6 +3,7 @@ package desk
 import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
 )
@@ -53,5 +54,20 @@ func (d *Desk) park(t *ticket) {
 	if place := d.parked.take(t.client.Source(), 1, fold.MostWaiting); place != nil {
 		t.place.release()
 		t.place = place
+	}
+}
+
+// drawing reports whether an item is a claim for a draw.
+func (d *Desk) drawing(it *item) bool {
+	return it.envelope != nil && d.parts.Fold.Phase() == fold.Drawing
+}
+
+// lapse takes a client's write that this seat has bundled in vain, and refuses it. But a window waits for an absent operator only while the
+// log shows a claim that needs one, so a claim for a draw is bundled again for as long as its client waits.
+func (d *Desk) lapse(it *item) {
+	if d.drawing(it) {
+		d.pursue(it)
+	} else {
+		d.turnAwayAll(it, d.overload(world.Lapsed, len(it.tickets)))
 	}
 }

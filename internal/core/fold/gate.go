@@ -29,12 +29,14 @@ func (p Phase) String() string { return [...]string{"open", "closed", "drawing",
 // Under a roster with no such rules nothing has a price, and the gate stays as its zero value.
 type Gate struct {
 	Phase   Phase
-	Began   uint64 // the checkpoint at which the window did
+	Began   uint64 // the checkpoint at which the window did, or last began again
 	Waiting []Due  // empty unless Drawing
 
 	// owed is how far each lane's allowance is from full, in claims times the seconds of a day, so that it fills by whole numbers.
 	owed   [roster.MaxSeats]uint64
 	filled uint64 // the agreed time at which they last did, in seconds
+
+	absences
 
 	holders map[wire.BundleKey]roster.Set // of what is waiting
 }
@@ -57,10 +59,13 @@ func (g *Gate) code(c *codec.Codec) {
 	for seat := range g.owed {
 		c.Uint64(&g.owed[seat])
 	}
+	g.absences.code(c)
 }
 
 // used reports whether the gate holds anything that a restart must find. It can before any report has had a clock.
-func (g *Gate) used() bool { return g.Phase != Open || g.owed != [roster.MaxSeats]uint64{} }
+func (g *Gate) used() bool {
+	return g.Phase != Open || g.owed != [roster.MaxSeats]uint64{} || g.absences != absences{}
+}
 
 func (g *Gate) index() {
 	g.holders = make(map[wire.BundleKey]roster.Set, len(g.Waiting))
@@ -97,6 +102,13 @@ func (g *Gate) fill(now uint64, rules roster.Opening) {
 	g.filled = now
 }
 
+// hear notes the tick of a decided report, for as long as a window may have to ask who is away.
+func (g *Gate) hear(r *wire.Report) {
+	if r.Tick != 0 && g.Phase != Open {
+		g.ticked[r.Seat()] = r.Tick
+	}
+}
+
 // pass takes a receipt through the gate to its tally. A bundle is paid for when the first of its items would be due. If it cannot be, none ever is.
 func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most int) (_ Due, some bool) {
 	g, key := &s.Gate, r.Bundle
@@ -128,8 +140,11 @@ func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most in
 // turnGate sets the phase that follows a checkpoint. If a window ends there, it returns what has waited for that.
 func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	g, rules, now := &s.Gate, current.Rules.Opening, int64(s.Clocks.Time/1000)
-	if g.Phase == Drawing && s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
-		return nil
+	if g.Phase == Drawing {
+		if s.extendWindow(current.Size()); s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
+			return nil
+		}
+		g.endWindow()
 	}
 	g.fill(uint64(now), rules)
 	switch s.Epoch.Held = false; {

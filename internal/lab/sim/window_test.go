@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/fold"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -18,6 +17,18 @@ var windows = []mutation{
 	{"a bell that rings two seconds early", gateGo, theSeeds, []string{"case now < rules.OpensAt:", "case now != 0 && now < rules.OpensAt-2:"}},
 	{"a window that is a checkpoint short", gateGo, theSeeds, []string{"s.Ended < g.Began+", "s.Ended+1 < g.Began+"}},
 	{"a lane that may run into debt", gateGo, theSeeds, []string{"key.Price <= g.Allowance(key.Seat, current)", "key.Price > 0"}},
+}
+
+const hedgesGo = "desk/hedges.go"
+
+var fairness = []mutation{
+	{"a window that waits for nobody", gateGo, "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"s.extendWindow(current.Size()); ", ""}},
+	{"refusing a claim whose window waits for it", "desk/opening.go", "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"if d.drawing(it) {", "if false {"}},
+	{"a receipt for priced slips", "lanes/lanes.go", theAttack("ByCuttingAPricedBundle"), []string{" l.isCut(m) ||", ""}},
+	{"taking a bare copy of a priced bundle", "lanes/copies.go", theAttack("ByCuttingAPricedBundle"), []string{" && !l.isCut(m.Bundle)", ""}},
+	{"holders that give up on a liar together", hedgesGo, "^TestALuredClaimIsPaidForOnce$", []string{"d.world.Now < it.hedge.asked+wait", "wait < 0"}},
+	{"a sponsor's wait that a liar can start", hedgesGo, theAttack("OnASponsorsBill"), []string{" || bySponsor && !h.sponsored", ""}},
+	{"paying for the twin of a claim that is entered", hedgesGo, theAttack("OnASponsorsBill"), []string{"if first.entered {", "if false {"}},
 }
 
 // raceAtTheBell has an honest claimant and the liars' friend enter as the first window begins. The liars' machines run, and give honest bundles no
@@ -50,13 +61,15 @@ func TestAttackByCensoringThroughoutAWindow(t *testing.T) {
 	censorAtTheBell(t, roster.DefaultDrawCheckpoints)
 }
 
+// Four lying leaders in a row outlast a window of five checkpoints.
+func TestAttackByCensoringThroughoutAShortWindow(t *testing.T) { censorAtTheBell(t, 5) }
+
 func TestAWindowWaitsForAnOperatorThatHonestClaimsNeed(t *testing.T) {
-	knownbug.Expect(t, "liars-window", "has missed the first draw")
 	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).pausedUntil = w.now + 10*time.Second })
 }
 
-// misdealWindow has the liar fill a window with misdealt envelopes, and plays a script from the window's end. Help is slowed so that their proofs take as long
-// as those of a whole window of 400,000 would.
+// misdealWindow has the liar fill a window with misdealt envelopes, and plays a script from the window's end. Help is slowed so that proofs of their shares
+// would take as long as those of a whole window of 400,000.
 func misdealWindow(t *testing.T, script func(w *world, owned *record.Record, e *entrant)) {
 	const bundles = 2*wire.MaxPaths/wire.MaxBundle + 1
 	s := usual(4, setOf(3))
@@ -90,7 +103,6 @@ func TestAttackOnUpdatesWithAWindowOfMisdealtEnvelopes(t *testing.T) {
 }
 
 func TestMisdealtEnvelopesDoNotHoldUpADraw(t *testing.T) {
-	knownbug.Expect(t, "misdealt-window", "has no outcome")
 	misdealWindow(t, func(w *world, _ *record.Record, e *entrant) {
 		if w.pass(2 * time.Second); e.outcome == nil {
 			w.violate("two seconds after its window, a claim has no outcome")
@@ -98,9 +110,32 @@ func TestMisdealtEnvelopesDoNotHoldUpADraw(t *testing.T) {
 	})
 }
 
+// The liar deals a misdealt envelope as slips. It then deals one whole to all but one operator, and offers that one a copy with no commitments.
+func TestAttackByCuttingAPricedBundle(t *testing.T) {
+	rules := draws
+	rules.DrawCheckpoints = 4
+	playOpening(t, rules, func(w *world) {
+		e := w.misdeal(w.sign("void.ark", nil))
+		bundleOf := func(number uint64, e seal.Envelope) *wire.Bundle {
+			return &wire.Bundle{Seat: 3, Number: number, Priced: true, Envelopes: []seal.Envelope{e}}
+		}
+		for seat := range w.honest().Seats() {
+			w.tell(setOf(seat), 3, bundleOf(0, e.CopyFor(seat)))
+		}
+		w.tell(w.honest(2), 3, bundleOf(1, e))
+		w.liarsReport(w.honest(), vouch(0, bundleOf(0, e), bundleOf(1, e)))
+		for cut := bundleOf(1, e.CopyFor(2).CopyFor(2)); w.now < 5*time.Second; w.pass(5 * ms) {
+			w.tell(setOf(2), 3, &wire.Copy{Key: cut.Key(), Bundle: cut})
+		}
+		stats := w.at(2).node.Stats()
+		if w.assume(stats.Due > 0); stats.Doubts > 0 {
+			w.violate("a draw has needed a round of proofs")
+		}
+	})
+}
+
 // The liar is the claimant's first seat. It shows the claim to the next four alone, so its bundle is never due and costs it nothing.
 func TestALuredClaimIsPaidForOnce(t *testing.T) {
-	knownbug.Expect(t, "lured-and-paid-again", "seats have paid for one claim")
 	s := usual(13, followers)
 	s.rules.Opening = draws
 	play(t, s, func(w *world) {
