@@ -10,14 +10,11 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | | |
 |---|---|
 | [determined-liars](determined-liars.md) | Four determined liars have most of a landrush refused |
-| [liars-window](liars-window.md) | Liars can have the window of a draw to themselves while one honest operator is away |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
-| [misdealt-window](misdealt-window.md) | Misdealt envelopes hold up a draw |
-| [lured-and-paid-again](lured-and-paid-again.md) | A liar can make several seats pay for one claim |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
 | [suspended-bulk-command](suspended-bulk-command.md) | A suspended bulk command holds up the other commands of its home |
@@ -380,6 +377,9 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [gate-forgotten](gate-forgotten.md) | A restart could forget the gate, in a shard whose reports had had no clock |
+| [liars-window](liars-window.md) | Liars could have the window of a draw to themselves while one honest operator was away |
+| [misdealt-window](misdealt-window.md) | Misdealt envelopes held up a draw |
+| [lured-and-paid-again](lured-and-paid-again.md) | A liar could make several seats pay for one claim |
 | [update-behind-a-draw](update-behind-a-draw.md) | A client's claims for a draw could hold up its updates |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
 | [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
-	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -80,6 +79,7 @@ func (d *Desk) Arrived(b *lanes.Bundle) {
 			continue
 		}
 		it := d.item(digest)
+		it.noteCarrier(lanes.Item{Bundle: b, Index: i})
 		// Only the first bundle is relied on, or liars could take turns to put the item off.
 		if it.bundles++; b.Prompt && it.bundles == 1 && it.via.Bundle == nil || ownFromBefore {
 			d.wake(it)
@@ -123,7 +123,7 @@ func (d *Desk) drop(it *item, b *lanes.Bundle) {
 	if it.bundles--; it.via.Bundle == b {
 		d.wake(it)
 		if it.via = (lanes.Item{}); b.Seat == d.world.Self && !it.settled && !it.listed {
-			d.turnAwayAll(it, d.overload(world.Lapsed, len(it.tickets)))
+			d.lapse(it)
 		}
 	}
 	d.discard(it)

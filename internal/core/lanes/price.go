@@ -1,11 +1,22 @@
 package lanes
 
-import "github.com/ark-registry/ark/internal/net/wire"
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
 
 // mustBePriced reports whether a bundle gets a receipt only if its key states a price. The fold never sees the bundle, so it takes one with no
 // price for updates, and would let it past the allowance, the opening time and the draw.
 func (l *Lanes) mustBePriced(m *wire.Bundle) bool {
 	return classOf(m) == Claims && l.term.Roster.Rules.Rationed()
+}
+
+// isCut reports whether a priced bundle has an envelope that is not whole, for which the bundle is ignored. Without its commitments a misdealt
+// envelope takes a round of proofs. A window may hold hundreds of thousands, and they show only at its end, when a fine comes too late.
+func (l *Lanes) isCut(m *wire.Bundle) bool {
+	return m.Priced && slices.ContainsFunc(m.Envelopes, func(e seal.Envelope) bool { return e.Check(l.term.Size) != nil })
 }
 
 // Unpaid returns the price of this seat's bundles that may yet become due.

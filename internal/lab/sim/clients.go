@@ -125,6 +125,7 @@ type client struct {
 	*world
 	record   *record.Record
 	envelope seal.Envelope
+	sponsor  desk.Sponsor   // whose key it proves, if any
 	spoilt   bool           // its envelope is, so it may be refused for good
 	outcome  *record.Record // once it holds a certificate
 	refused  bool           // for good
@@ -186,7 +187,10 @@ func (c *client) sendTo(m *machine) {
 	} else {
 		updates = nil
 	}
-	m.turn(c.network.delay(), func() { m.node.Submit(caller{c, m}, envelopes, updates) })
+	m.turn(c.network.delay(), func() {
+		c.referee.noteSponsored(m, c)
+		m.node.Submit(caller{c, m}, envelopes, updates)
+	})
 }
 
 // unanswered names a record whose client insists, and has no outcome.
@@ -215,7 +219,12 @@ type caller struct {
 	at *machine
 }
 
-func (c caller) Source() desk.Source { return c.client }
+func (c caller) Source() desk.Source {
+	if c.sponsor != (desk.Sponsor{}) {
+		return c.sponsor
+	}
+	return c.client
+}
 
 func (c caller) Send(message wire.Message) {
 	if c.at.lies || c.referee.judgeHearsay(c.at, message) {

@@ -137,6 +137,8 @@ func (w *world) storm() {
 	sometimes(0.15, 150*ms, w.adversary.nag)
 	if w.rules.Rationed() {
 		sometimes(0.8, 300*ms, w.adversary.overspend)
+		sometimes(0.8, 200*ms, w.listSponsors)
+		sometimes(0.8, 400*ms, w.claimForSponsor)
 	}
 	if w.aged > 0 {
 		sometimes(1, 40*ms, w.adversary.forgePast)
@@ -301,6 +303,7 @@ func (w *world) calm() {
 	for _, m := range w.machines {
 		m.disk.FailStep(0, faultfs.Lost)
 	}
+	w.dropSponsors()
 	if w.chance(0.6) {
 		w.adversary.silence()
 	}
