@@ -157,7 +157,7 @@ func (m *mender) citedDomains() map[string]bool {
 		}
 	}
 	for _, e := range m.entries {
-		for _, field := range nameFields[e.rrtype] {
+		for _, field := range nameFields(e.rrtype, e.value()) {
 			if field >= len(e.value()) {
 				break
 			}

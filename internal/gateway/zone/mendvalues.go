@@ -20,12 +20,15 @@ func (m *mender) mendValue(e *typedEntry) {
 		m.checkBytes(e)
 		return
 	}
-	for _, field := range nameFields[e.rrtype] {
+	for _, field := range nameFields(e.rrtype, e.value()) {
 		if first+field < len(e.words) && (e.hostAt <= 0 || !isQuoted(e.words[first])) {
 			m.mendTarget(e, first+field, isMailbox(e.rrtype, field))
 		}
 	}
+	withoutMnemonics(e.rrtype, e.value())
 	switch {
+	case e.rrtype == dns.TypeLOC:
+		withSeconds(e)
 	case takesText(e.rrtype):
 		m.mendText(e, first)
 	case e.rrtype == dns.TypeCAA, e.rrtype == dns.TypeURI:

@@ -31,6 +31,11 @@ var encoders = map[uint16]func(*encoder){
 	dns.TypeAPL: func(*encoder) {}, // The library reads any list but the empty one.
 	dns.TypeCAA: func(e *encoder) { e.number(8, nil); e.counted([]byte(e.word())); e.add(e.text()...) },
 	dns.TypeURI: func(e *encoder) { e.number(16, nil); e.number(16, nil); e.add(e.text()...) },
+	dns.TypeISDN: func(e *encoder) {
+		if e.counted(e.text()); len(e.words) > 0 {
+			e.counted(e.text())
+		}
+	},
 	dns.TypeAMTRELAY: func(e *encoder) {
 		e.number(8, nil)
 		optional, relay := e.parse(e.word(), 1, nil), e.parse(e.word(), 2, nil)
@@ -45,15 +50,7 @@ var encoders = map[uint16]func(*encoder){
 			e.name()
 		}
 	},
-	typeWKS: func(e *encoder) {
-		e.add(e.address(32)...)
-		e.number(8, map[string]uint64{"tcp": 6, "udp": 17})
-		for start := len(e.data); len(e.words) > 0; {
-			port := int(e.parse(e.word(), 16, services))
-			e.add(make([]byte, max(0, start+port/8+1-len(e.data)))...)
-			e.data[start+port/8] |= 0x80 >> (port % 8)
-		}
-	},
+	typeWKS: (*encoder).wks,
 	typeNSAP: func(e *encoder) {
 		digits, ok := strings.CutPrefix(strings.ToLower(e.word()), "0x")
 		e.require(ok)
@@ -119,13 +116,6 @@ var encoders = map[uint16]func(*encoder){
 			e.number(32, nil)
 		}
 	},
-}
-
-// services are the names that a WKS record may give for ports. A machine's own list would make gateways disagree.
-var services = map[string]uint64{
-	"echo": 7, "discard": 9, "daytime": 13, "chargen": 19, "ftp-data": 20, "ftp": 21, "ssh": 22, "telnet": 23, "smtp": 25, "time": 37, "whois": 43,
-	"domain": 53, "tftp": 69, "gopher": 70, "finger": 79, "http": 80, "www": 80, "pop3": 110, "sunrpc": 111, "nntp": 119, "ntp": 123, "imap": 143,
-	"snmp": 161, "ldap": 389, "https": 443,
 }
 
 // An encoder takes words and adds bytes. After a bad word it goes on, and its result is not used.
@@ -233,7 +223,7 @@ func scanOpaque(text, origin string, ttl uint32) dns.RR {
 }
 
 // Fragile are the types of which the library misreads some lawful records in a message. FromRdata reads them.
-var Fragile = []uint16{dns.TypeCAA, dns.TypeURI, dns.TypeAMTRELAY, dns.TypeSVCB, dns.TypeHTTPS}
+var Fragile = []uint16{dns.TypeCAA, dns.TypeURI, dns.TypeAMTRELAY, dns.TypeSVCB, dns.TypeHTTPS, dns.TypeISDN}
 
 // MayBeEmpty reports whether a type that the library knows has a lawful record with no data.
 func MayBeEmpty(rrtype uint16) bool { return rrtype == dns.TypeAPL || rrtype == dns.TypeNULL }
@@ -249,7 +239,9 @@ func FromRdata(h dns.RR_Header, data []byte) dns.RR {
 			parameters := serviceOf(rr).Value
 			parameters[slices.IndexFunc(parameters, func(p dns.SVCBKeyValue) bool { return p.Key() == dns.SVCB_IPV6HINT })] = *hint
 		}
-		if caa, isCAA := rr.(*dns.CAA); (!isCAA || caaValue.MatchString(caa.Value)) && isExact(rr) {
+		caa, isCAA := rr.(*dns.CAA)
+		relay, isRelay := rr.(*dns.AMTRELAY)
+		if (!isCAA || isUsualCAA(caa)) && (!isRelay || relay.GatewayType <= discoveryOptional) && isExact(rr) {
 			return rr
 		}
 	}
@@ -262,8 +254,12 @@ func FromRdata(h dns.RR_Header, data []byte) dns.RR {
 		}
 	case dns.TypeURI:
 		lawful = len(data) > 4
+	case dns.TypeISDN:
+		lawful = len(data) > 0 && len(data) == 1+int(data[0])
 	case dns.TypeAMTRELAY:
-		if len(data) > 2 && data[1] > discoveryOptional {
+		if len(data) >= 2 && data[1]&^discoveryOptional > dns.AMTRELAYHost {
+			lawful = true // It has a relay of a type that is yet to be assigned.
+		} else if len(data) > 2 && data[1] > discoveryOptional {
 			lawful = FromRdata(h, slices.Concat(data[:1], []byte{data[1] - discoveryOptional}, data[2:])) != nil
 		}
 	default:
@@ -298,7 +294,8 @@ func withoutMappedHint(rrtype uint16, data []byte) ([]byte, *mappedHint) {
 	return data, nil
 }
 
-// opaqueValue returns the usual text of a record that is kept as bytes, for the types that people edit. Otherwise it returns "".
+// opaqueValue returns the usual text of a record that is kept as bytes, for the types that people edit and those whose target an import
+// must move. Otherwise it returns "".
 func opaqueValue(rr *dns.RFC3597) string {
 	data, _ := hex.DecodeString(rr.Rdata)
 	quoted := func(value []byte) string {
@@ -320,10 +317,29 @@ func opaqueValue(rr *dns.RFC3597) string {
 		return fmt.Sprintf("%d %s %s", data[0], data[2:][:data[1]], quoted(data[2+int(data[1]):]))
 	case rr.Hdr.Rrtype == dns.TypeURI:
 		return fmt.Sprintf("%d %d %s", number(data), number(data[2:]), quoted(data[4:]))
-	case rr.Hdr.Rrtype == typeDSYNC:
-		if target, end, err := dns.UnpackDomainName(data, 5); err == nil && end == len(data) && plain(target) && len(target)+6 == end {
-			return fmt.Sprintf("%s %d %d %s", typeName(number(data)), data[2], number(data[3:]), target)
+	case rr.Hdr.Rrtype == typeDSYNC && finalName(data, 5) != "":
+		return fmt.Sprintf("%s %d %d %s", typeName(number(data)), data[2], number(data[3:]), finalName(data, 5))
+	case rr.Hdr.Rrtype == dns.TypeAMTRELAY && finalName(data, 2) != "" && data[1] == discoveryOptional|dns.AMTRELAYHost:
+		return fmt.Sprintf("%d 1 3 %s", data[0], finalName(data, 2))
+	case rr.Hdr.Rrtype == typeA6 && len(data) > 0 && data[0] > 0 && data[0] <= 128:
+		var suffix [16]byte
+		switch prefix := finalName(data, 1+copy(suffix[data[0]/8:], data[1:])); {
+		case prefix != "" && data[0] == 128:
+			return "128 " + prefix
+		case prefix != "":
+			return fmt.Sprintf("%d %v %s", data[0], netip.AddrFrom16(suffix), prefix)
 		}
 	}
 	return ""
+}
+
+// finalName returns the uncompressed name that takes up a record's data from an offset on, or "" if there is none.
+func finalName(data []byte, at int) string {
+	data = data[min(at, len(data)):]
+	name, _, err := dns.UnpackDomainName(data, 0)
+	again := make([]byte, 256)
+	if end, _ := dns.PackDomainName(name, again, 0, nil, false); err != nil || !bytes.Equal(again[:end], data) {
+		return ""
+	}
+	return spell(strings.ToLower(name))
 }

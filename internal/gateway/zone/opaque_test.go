@@ -3,6 +3,8 @@ package zone
 import (
 	"fmt"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,11 +17,13 @@ var rareRecords = []string{
 	"APL", `APL \# 0`, `NULL \# 0`,
 	`CAA 0 issue "a\"b"`, `CAA 128 iodef "a\\b\000\255"`, `CAA 0 issue "\097"`, `CAA 0 issue "` + strings.Repeat("x", 256) + `"`,
 	`CAA 0 issue "` + strings.Repeat("x;", 700) + `"`, `CAA \# 5 0001615c62`,
+	`CAA 0 sixteencharacters "a"`, "CAA 0 " + strings.Repeat("x", 255) + ` ""`, `CAA \# 18 0010` + strings.Repeat("61", 16),
 	`URI 1 2 "a\\b"`, `URI 1 2 "` + strings.Repeat("x", 256) + `"`, `URI 1 2 "` + strings.Repeat("x", 1500) + `"`, `URI \# 7 00010001615c62`,
 	"AMTRELAY 10 1 1 203.0.113.15", "AMTRELAY 10 1 2 2001:db8::15", "AMTRELAY 10 1 3 relay", `AMTRELAY \# 6 0a81cb00710f`,
 	`HTTPS \# 23 0001000006001000000000000000000000ffffc0000201`,
 	"WKS 192.0.2.1 6 25 80 1023", "WKS 192.0.2.1 17", "NSAP 0x47.0005.80.005a00.0000.0001.e133.ffffff000161.00",
 	"ATMA +1.800.555", "ATMA 39.246f00e7c9c0312000100100001234567800", "A6 0 2001:db8::1", "A6 61 ::7:1:2:3:4 net", "A6 128 net",
+	`AMTRELAY \# 2 0084`,
 	"SINK 1 2 3", "SINK 1 2 3 YW Jj", `DOA 0 1 2 "" -`, `DOA 0 1 2 "image/gif" YWJj`,
 }
 
@@ -76,9 +80,96 @@ func TestNewTypesAreReadFromTheirText(t *testing.T) {
 	for value, want := range map[string]string{
 		"DSYNC CDS NOTIFY 5359 b.": "003B0114EF016200", "DSYNC CSYNC 1 53 b": "003E010035016201610361726B00",
 		"HHIT YWJj": "616263", "BRID YW Jj": "616263", "IPN 1.2": "0000000100000002", "IPN 258": "0000000000000102",
-		"WKS 192.0.2.1 TCP smtp FTP": "C00002010600000440",
+		"WKS 192.0.2.1 TCP smtp FTP": "C00002010600000440", "WKS 192.0.2.1 sctp tcpmux rje qotd": "C000020184440040",
 	} {
 		expectRdata(t, value, want)
+	}
+}
+
+func TestNumbersThatAreNamedOrLeftOutAreWrittenOut(t *testing.T) {
+	digest := strings.Repeat("ab", 32)
+	for typed, want := range map[string]string{
+		"CERT ipkix 1 NSEC3RSASHA1 YWJj": "CERT 4 1 7 YWJj", "CERT PGP 1 ECC-GOST YWJj": "CERT 3 1 12 YWJj", "KEY 512 3 ED25519 YWJj": "KEY 512 3 15 YWJj",
+		"TA 1 RSASHA256 SHA-256 " + digest: "TA 1 8 2 " + digest, "LOC 42 21 N 71 6 W 2m": "LOC 42 21 0 N 71 6 0 W 2m", "LOC 42 N 71 6 W 2m": "LOC 42 N 71 6 0 W 2m",
+	} {
+		if data, warnings, err := Mend("a.ark", nil, []byte("x "+typed)); string(data) != "x "+want || len(warnings) > 0 || err != nil {
+			t.Errorf("%s is saved as %q, with %q and %v", typed, data, warnings, err)
+		}
+	}
+}
+
+func TestWhatAnImportCannotUseIsExplained(t *testing.T) {
+	const soa = " 60 IN SOA a.example. b.example. 1 2 3 4 5\n@ A 192.0.2.1\n"
+	for file, want := range map[string]string{
+		"@" + soa + "www CNAME example.com.":                                                     `^\[\] .*--origin`,
+		"example.com." + soa + "www CNAME example.net.":                                          `^\[\] \[left out the provider's own records: SOA\]$`,
+		"example.com." + soa + "@ 0 TYPE65534 \\# 1 00\nk. 0 ANY TSIG hmac-sha256. 1 300 3 YWJj": `^\[\] .*SOA, TSIG, TYPE65534`,
+		"example.com." + soa + "www A Parked":                                                    "not an IP address",
+		"Type,Name,Value\nA,@,192.0.2.1":                                                         "not as CSV",
+	} {
+		imported, err := Import("a.ark", []byte(file), "")
+		told := fmt.Sprint(err)
+		if err == nil {
+			told = fmt.Sprint(imported.Omissions, imported.Notes)
+		}
+		if !regexp.MustCompile(want).MatchString(told) {
+			t.Errorf("%q gives %s, want %s", file, told, want)
+		}
+	}
+}
+
+func TestRecordsThatTheLibraryAltersKeepTheirBytesAndTheirRank(t *testing.T) {
+	for value, want := range map[string]string{
+		"ISDN 15": "023135", `ISDN "1 5"`: "03312035", `ISDN 1 ""`: "013100", `ISDN \# 2 0131`: "0131", `AMTRELAY \# 4 0004abcd`: "0004ABCD",
+	} {
+		records, _ := Parse("a.ark", []byte("x "+value+"\nx CNAME b."))
+		if got := rdataOf(Rewrite("a.ark", nil, records)); got != want {
+			t.Errorf("%s is %s, want %s", value, got, want)
+		}
+	}
+}
+
+func TestAnUnknownPortIsNamed(t *testing.T) {
+	if err := Check("a.ark", []byte("x WKS 192.0.2.1 tcp imaps 8080 nonsense")); !strings.Contains(fmt.Sprint(err), `"nonsense" is not`) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// NSD would refuse the whole zone.
+func TestALongCAATagIsNotExported(t *testing.T) {
+	for length, want := range map[int]bool{15: true, 16: false} {
+		records, err := Parse("a.ark", fmt.Appendf(nil, `@ CAA 0 %s "\""`, strings.Repeat("x", length)))
+		if err != nil || portable(records[0]) != want {
+			t.Errorf("a tag of %d characters gives %v, %v, and should be exported: %v", length, records, err, want)
+		}
+	}
+}
+
+func TestAnImportMovesTheTargetsOfEveryType(t *testing.T) {
+	tried := map[uint16]bool{}
+	for _, value := range []string{
+		"NS %s", "CNAME %s", "DNAME %s", "PTR %s", "MB %s", "MD %s", "MF %s", "NSAP-PTR %s", "TALINK %s %s", "MX 1 %s", "AFSDB 1 %s", "KX 1 %s",
+		"RT 1 %s", "LP 1 %s", "SVCB 1 %s", "HTTPS 1 %s ipv6hint=::ffff:192.0.2.1", "RP . %s", "PX 1 %s %s", "SRV 1 2 3 %s", `NAPTR 1 2 "" "" "" %s`,
+		"DSYNC CDS 1 53 %s", "A6 64 ::1:2:3:4 %s", "A6 128 %s", "AMTRELAY 10 0 3 %s", "AMTRELAY 10 1 3 %s", "IPSECKEY 10 3 2 %s YWJj",
+		"HIP 2 200100107B1A74DF365639CC39F1D578 YWJj %s %s",
+	} {
+		line := func(target string) []byte { return []byte("x 60 " + strings.ReplaceAll(value, "%s", target) + "\n") }
+		tried[typeNumber(typeWord(value))] = true
+		for written, moved := range map[string]string{
+			"T.Example.com.": "t.a.ark.", "t": "t.a.ark.", "@": "a.ark.", "t.example.com": "t.a.ark.", "t.example.net": "t.example.net.",
+		} {
+			imported, err := Import("a.ark", line(written), "example.com")
+			if err != nil {
+				t.Errorf("%s: %v", line(written), err)
+			} else if got, want := rdataOf(imported.Data, nil), rdataOf(line(moved), nil); got != want || Check("a.ark", line(moved)) != nil {
+				t.Errorf("%q is imported as %q, which is %s, want %s", line(written), imported.Data, got, want)
+			}
+		}
+	}
+	for rrtype, blank := range dns.TypeToRR {
+		if len(namesIn(blank())) > 0 && !tried[rrtype] && !isMailbox(rrtype, 0) && !slices.Contains(ofZones, rrtype) && rrtype&0xff80 != 128 {
+			t.Errorf("%v has a target, and is not tried", dns.Type(rrtype))
+		}
 	}
 }
 

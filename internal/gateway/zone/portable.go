@@ -49,6 +49,9 @@ func portable(rr dns.RR) bool {
 		return true
 	}
 	rrtype := rr.Header().Rrtype
+	if _, isOpaque := rr.(*dns.RFC3597); isOpaque && rrtype == dns.TypeCAA {
+		return Rdata(rr)[1] <= maxUsualTag
+	}
 	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || rrtype >= firstPrivateType && rrtype <= lastPrivateType && len(Rdata(rr)) > 0
 }
 

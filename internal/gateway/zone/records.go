@@ -105,17 +105,26 @@ func (rs Records) Addresses(host string) []dns.RR {
 func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
 	h := rr.Header()
 	encoded := func(rr dns.RR) []byte {
-		if rdata[rr] == nil {
-			rdata[rr] = Rdata(rr)
+		data := rdata[rr]
+		if data == nil {
+			data = Rdata(rr)
+			rdata[rr] = data
 		}
-		return rdata[rr]
+		return data
+	}
+	var own []byte
+	repeats := func(earlier dns.RR) bool {
+		if own == nil {
+			own = encoded(rr)
+		}
+		return bytes.Equal(encoded(earlier), own)
 	}
 	for _, earlier := range *rs {
 		e := earlier.Header()
 		switch {
 		case e.Name != h.Name:
 			continue
-		case e.Rrtype == h.Rrtype && bytes.Equal(encoded(earlier), encoded(rr)):
+		case e.Rrtype == h.Rrtype && repeats(earlier):
 			return nil
 		case e.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME:
 			return fmt.Errorf("%s cannot have both a CNAME and another record", h.Name)

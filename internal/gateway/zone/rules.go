@@ -22,7 +22,7 @@ import (
 const maxRdata = 4096
 
 var (
-	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,15}$`)
+	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,255}$`)
 	caaValue = regexp.MustCompile(`^[ !#-\[\]-~]{0,255}$`) // printable, with nothing to escape
 
 	// ofZones are the types that make a zone or sign it, which for .ark the gateway does.
@@ -62,7 +62,7 @@ func Normalize(rr dns.RR) error {
 		ok = rr.Certificate != ""
 	case *dns.CAA:
 		rr.Tag = strings.ToLower(rr.Tag) // tags are compared without case, and NSD reads only this one
-		ok = caaTag.MatchString(rr.Tag) && caaValue.MatchString(rr.Value)
+		ok = caaTag.MatchString(rr.Tag) && isUsualCAA(rr)
 	case *dns.DS:
 		ok = isDigest(rr.Digest, rr.DigestType, dsDigits)
 	case *dns.SSHFP:
@@ -88,7 +88,7 @@ func Normalize(rr dns.RR) error {
 		return fmt.Errorf("%v is a part of DNS messages, and not a type of record", dns.Type(h.Rrtype))
 	case !ok || !validNames || !throughWire(rr):
 		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
-	case len(Rdata(rr)) > maxRdata:
+	case dns.Len(rr) > maxRdata && len(Rdata(rr)) > maxRdata:
 		return fmt.Errorf("a record can hold at most %d bytes", maxRdata)
 	}
 	for _, name := range hosts(rr) {
@@ -97,6 +97,14 @@ func Normalize(rr dns.RR) error {
 		}
 	}
 	return nil
+}
+
+// maxUsualTag is the longest tag of a CAA record that RFC 6844 allowed, and that NSD reads. RFC 8659 has no such limit.
+const maxUsualTag = 15
+
+// isUsualCAA reports whether a CAA record is one of the basic records. Any other is kept as bytes.
+func isUsualCAA(rr *dns.CAA) bool {
+	return len(rr.Tag) <= maxUsualTag && caaValue.MatchString(rr.Value)
 }
 
 // isDigest reports whether a digest has the length of its type. Type 0 is reserved, and one that is assigned later may have any length.
@@ -153,7 +161,7 @@ func throughWire(rr dns.RR) bool {
 		return false
 	}
 	again, _, err := dns.UnpackRR(wire[:n], 0)
-	return err == nil && bytes.Equal(Rdata(again), Rdata(rr))
+	return err == nil && bytes.Equal(Rdata(again), wire[n-int(rr.Header().Rdlength):n])
 }
 
 // lawfulParameters checks the rules of RFC 9460 that concern more than one part of the record.

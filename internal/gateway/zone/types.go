@@ -24,9 +24,38 @@ var otherTypes = map[string]uint16{
 	"DOA": typeDOA, "WALLET": typeWALLET, "CLA": typeCLA, "IPN": typeIPN,
 }
 
-// nameFields says which words of a record's value are domain names, by its type.
-var nameFields = map[uint16][]int{
+// nameFields returns which words of a record's value are domain names. If the value is cut short, some may be past its end.
+func nameFields(rrtype uint16, value []string) (fields []int) {
+	is := func(at, want int) bool {
+		if at >= len(value) {
+			return false
+		}
+		number, err := strconv.Atoi(value[at])
+		return err == nil && number == want
+	}
+	switch {
+	case len(value) > 0 && value[0] == `\#`:
+	case rrtype == dns.TypeAMTRELAY && is(2, int(dns.AMTRELAYHost)):
+		return []int{3}
+	case rrtype == dns.TypeIPSECKEY && is(1, int(dns.IPSECGatewayHost)):
+		return []int{3}
+	case rrtype == typeA6 && is(0, 128):
+		return []int{1}
+	case rrtype == typeA6 && !is(0, 0):
+		return []int{2}
+	case rrtype == dns.TypeHIP:
+		for at := 3; at < len(value); at++ {
+			fields = append(fields, at)
+		}
+	default:
+		return fixedNameFields[rrtype]
+	}
+	return fields
+}
+
+var fixedNameFields = map[uint16][]int{
 	dns.TypeNS: {0}, dns.TypeCNAME: {0}, dns.TypeDNAME: {0}, dns.TypePTR: {0}, dns.TypeMB: {0}, dns.TypeMG: {0}, dns.TypeMR: {0},
+	dns.TypeMD: {0}, dns.TypeMF: {0}, dns.TypeNSAPPTR: {0}, dns.TypeTALINK: {0, 1},
 	dns.TypeMX: {1}, dns.TypeAFSDB: {1}, dns.TypeKX: {1}, dns.TypeRT: {1}, dns.TypeLP: {1}, dns.TypeSVCB: {1}, dns.TypeHTTPS: {1},
 	dns.TypeRP: {0, 1}, dns.TypeMINFO: {0, 1}, dns.TypePX: {1, 2}, dns.TypeSRV: {3}, dns.TypeNAPTR: {5}, typeDSYNC: {3},
 }
@@ -142,6 +171,8 @@ func scanExtended(text, origin string, ttl uint32) (dns.RR, error) {
 		return nil, err
 	case slices.Contains(words[at:], `\#`):
 		return scanAs(fmt.Sprint("TYPE", rrtype))
+	case rrtype == typeWKS && unknownPort(words[at+1:]) != nil:
+		return nil, unknownPort(words[at+1:])
 	case takesText(rrtype):
 		if rr, err = scanAs("TXT"); err != nil || !throughWire(rr) {
 			return nil, fmt.Errorf("not a valid %s record", typeName(rrtype))
