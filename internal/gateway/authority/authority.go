@@ -110,10 +110,10 @@ func (ks Keys) Check(w dns.ResponseWriter, m *dns.Msg) *Request {
 	case r.Err != nil:
 	case opt != nil && opt.Version() != 0:
 		r.Err = Refuse(dns.RcodeBadVers, "the request has EDNS version %d, and only 0 is known", opt.Version())
-	case !unmaskFragile(m):
-		r.Err = Refuse(dns.RcodeFormatError, "the message has a record that cannot be read")
 	case badOPT != nil:
 		r.Err = Refuse(dns.RcodeFormatError, "%w", badOPT)
+	default:
+		r.Err = unmaskFragile(m)
 	}
 	return r
 }

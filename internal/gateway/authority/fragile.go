@@ -29,8 +29,11 @@ func swapped(rrtype uint16) uint16 {
 // maskFragile hides the fragile records in a packet. A second call gives the original back, which is what a TSIG signature covers.
 func maskFragile(packet []byte) { pointers.Retype(packet, swapped) }
 
-// unmaskFragile reads the records that were hidden, and reports whether they are well formed.
-func unmaskFragile(m *dns.Msg) bool {
+// unmaskFragile reads the records that were hidden, and returns a Refusal if one is malformed.
+func unmaskFragile(m *dns.Msg) error {
+	unreadable := func(h *dns.RR_Header) error {
+		return Refuse(dns.RcodeFormatError, "the %v record of %s cannot be read", dns.Type(h.Rrtype), h.Name)
+	}
 	for _, section := range [][]dns.RR{m.Answer, m.Ns, m.Extra} {
 		for i, rr := range section {
 			h := rr.Header()
@@ -39,7 +42,7 @@ func unmaskFragile(m *dns.Msg) bool {
 			}
 			raw, wasMasked := rr.(*dns.RFC3597)
 			if !wasMasked {
-				return false
+				return unreadable(h)
 			}
 			if h.Rrtype = swapped(h.Rrtype); h.Rdlength == 0 { // In an update this stands for a whole set.
 				section[i], _, _ = dns.UnpackRRWithHeader(*h, nil, 0)
@@ -47,10 +50,10 @@ func unmaskFragile(m *dns.Msg) bool {
 			}
 			data, _ := hex.DecodeString(raw.Rdata)
 			if rr = zone.FromRdata(*h, data); rr == nil {
-				return false
+				return unreadable(h)
 			}
 			section[i] = rr
 		}
 	}
-	return true
+	return nil
 }

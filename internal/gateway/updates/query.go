@@ -23,6 +23,10 @@ const (
 func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request, reply *dns.Msg) error {
 	q := r.Question[0]
 	host := dns.CanonicalName(q.Name)
+	readsServers := signer != nil && q.Qtype == dns.TypeNS
+	if readsServers && !zone.Within(host, zone.Apex) {
+		host = s.completed(host, signer)
+	}
 	name, isTransfer := zone.Registered(host), q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR
 	switch {
 	case !s.names[name] || q.Qclass != dns.ClassINET:
@@ -44,12 +48,31 @@ func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request
 	switch {
 	case !isTransfer:
 		reply.Rcode = answer(reply, records, host, q.Qtype)
+		if readsServers && !reply.Authoritative && reply.Ns[0].Header().Name == host {
+			// Ansible's module looks for a delegation only among the answers. A resolver signs nothing, and so still gets a referral.
+			reply.Answer, reply.Ns = reply.Ns, nil
+		}
 	case r.OverUDP(): // The SOA record alone tells the sender of an IXFR to ask over TCP (RFC 1995, section 2).
 		reply.Answer = records[:1]
 	default:
 		reply.Answer = append(records, records[0])
 	}
 	return nil
+}
+
+// completed reads a host outside .ark as relative to the one name in which the signer may change its NS records, and returns it as it is if
+// there is no such name, or more than one. Ansible's module leaves the zone out when it asks for the NS records that it is about to replace.
+func (s *Server) completed(host string, signer *secret) string {
+	var candidates []string
+	for name := range s.names {
+		if whole := strings.TrimPrefix(host, ".") + name + "."; signer.allows(whole, dns.TypeNS) {
+			candidates = append(candidates, whole)
+		}
+	}
+	if len(candidates) != 1 {
+		return host
+	}
+	return candidates[0]
 }
 
 // zoneOf returns a name as a zone. It makes up what tools expect of one: first an SOA record, whose serial is the edited version, and

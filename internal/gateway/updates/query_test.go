@@ -63,6 +63,29 @@ big     TXT ` + strings.Repeat("x", 700) + "\n")
 	}
 }
 
+// These are the questions that Ansible's module asks before it replaces NS records.
+func TestAToolFindsADelegationAmongTheAnswers(t *testing.T) {
+	w := newWorld(t)
+	w.set("sub NS ns.example.\n")
+	addr, _ := w.serve(Config{})
+	for _, c := range []struct{ secret, host, want string }{
+		{"all", "sub.a.ark.", "NOERROR sub.a.ark. 300 NS ns.example. 1"},
+		{"all", "x.sub.a.ark.", "NOERROR sub.a.ark. 300 NS ns.example. 0"},
+		{"a", "sub.", "NOERROR sub.a.ark. 300 NS ns.example. 1"},
+		{"a", ".", "NOERROR aa a.ark. 0 NS localhost. 1"},
+		{"all", "sub.", "REFUSED 0"},
+		{"acme", "sub.", "REFUSED 0"},
+	} {
+		m := new(dns.Msg).SetQuestion(c.host, dns.TypeNS).SetTsig(c.secret+".", dns.HmacSHA256, 300, 0)
+		client := dns.Client{Timeout: patience, TsigSecret: map[string]string{c.secret + ".": valueOf(c.secret)}}
+		reply, _, err := client.Exchange(m, addr)
+		must(reply, err).Extra = nil
+		if got := fmt.Sprint(outline(reply), " ", len(reply.Answer)); got != c.want {
+			t.Errorf("%s asks for %s, and gets %q answers, want %q", c.secret, c.host, got, c.want)
+		}
+	}
+}
+
 func outline(m *dns.Msg) string {
 	words := []string{dns.RcodeToString[m.Rcode]}
 	if m.Authoritative {

@@ -46,7 +46,8 @@ func keyOf(secret string) string {
 	return fmt.Sprintf("key %q {\n\talgorithm hmac-sha256;\n\tsecret %q;\n};\n", secret, valueOf(secret))
 }
 
-var testSecrets = keyOf("all") + keyOf("acme") + `
+var testSecrets = keyOf("all") + keyOf("acme") + keyOf("a") + `
+grant a subdomain a.ark NS;
 grant all subdomain ark ANY;
 grant acme name _acme-challenge.a.ark TXT; # and its machines:
 grant acme subdomain lan.a.ark A AAAA;`
@@ -598,11 +599,10 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 func TestRecordsThatTheLibraryMisreadsAreSavedExactly(t *testing.T) {
 	w := newWorld(t)
 	addr, _ := w.serve(Config{})
-	conn := dial(t, "tcp", addr)
 	records := func() (all []dns.RR) {
 		for rrtype, values := range map[uint16][]string{
 			dns.TypeURI:      {"00010001615c62", "00010001" + strings.Repeat("78", 1100)},
-			dns.TypeCAA:      {"0001615c2200", "000161" + strings.Repeat("78", 300)},
+			dns.TypeCAA:      {"0001615c2200", "000161" + strings.Repeat("78", 300), "0010" + strings.Repeat("61", 17)},
 			dns.TypeAMTRELAY: {"0a81cb00710f", "0a83016100"},
 			dns.TypeHTTPS:    {"0001000003000201bb0006001000000000000000000000ffffc0000201"},
 			dns.TypeAPL:      {""},
@@ -614,20 +614,40 @@ func TestRecordsThatTheLibraryMisreadsAreSavedExactly(t *testing.T) {
 		}
 		return all
 	}
-	m := adding()
-	m.Insert(records())
-	w.expect(conn, signed(m, "all"), "NOERROR")
-	saved := must(zone.Parse("a.ark", w.newest().Data))
-	for _, rr := range records() {
-		if !saved.Has(rr) {
-			t.Errorf("%.100s is not in:\n%s", rr, w.data())
+	for _, network := range []string{"udp", "tcp"} {
+		m := adding()
+		m.Insert(records())
+		w.expect(dial(t, network, addr), signed(m, "all"), "NOERROR")
+		saved := must(zone.Parse("a.ark", w.newest().Data))
+		for _, rr := range records() {
+			if !saved.Has(rr) || len(saved) != len(records()) {
+				t.Errorf("over %s, %.100s is not in, or not alone with the others in:\n%s", network, rr, w.data())
+			}
+		}
+		m = adding()
+		m.Used(records())
+		m.Remove(records())
+		w.expect(dial(t, network, addr), signed(m, "all"), "NOERROR")
+		w.expectData("")
+	}
+}
+
+// Each of these is well formed, so only zone.Normalize stands between it and the name. The last would be gone again by the update's end.
+func TestARecordThatCannotBeServedIsRefusedWithAllOfItsUpdate(t *testing.T) {
+	w := newWorld(t)
+	addr, _ := w.serve(Config{})
+	for _, network := range []string{"udp", "tcp"} {
+		for _, value := range []string{"MX 1 _x.b.", `CAA 0 is-sue "a"`, "SSHFP 1 1 abcd", "HTTPS 1 . mandatory=port", "DNSKEY 257 3 13 YWJj", "NS ."} {
+			m := adding("ok.a.ark. 5 TXT hi", "x.a.ark. 5 "+value)
+			if value == "NS ." {
+				m.RemoveRRset(m.Ns[1:2])
+			}
+			w.expect(dial(t, network, addr), signed(m, "all"), "REFUSED")
+			if saved := w.newest(); saved.Version != 1 {
+				t.Fatalf("over %s, %s has saved:\n%s", network, value, saved.Data)
+			}
 		}
 	}
-	m = adding()
-	m.Used(records())
-	m.Remove(records())
-	w.expect(dial(t, "tcp", addr), signed(m, "all"), "NOERROR")
-	w.expectData("")
 }
 
 // The library cannot read such a record. Its own reply has the opcode of a query, so that nsupdate does not even show the code.
@@ -642,7 +662,7 @@ func TestAnUpdateThatCannotBeReadIsAnsweredAsAnUpdateAndLogged(t *testing.T) {
 		if must(0, reply.Unpack(must(conn.ReadMsgHeader(nil)))); reply.Opcode != dns.OpcodeUpdate || reply.Rcode != dns.RcodeFormatError {
 			t.Fatalf("over %s the reply is %v", network, &reply.MsgHdr)
 		}
-		if line := <-logged; !strings.Contains(line, "cannot be read") {
+		if line := <-logged; !strings.Contains(line, "cannot be read") || rrtype == dns.TypeAMTRELAY && !strings.Contains(line, "AMTRELAY") {
 			t.Errorf("the log says: %s", line)
 		}
 	}
