@@ -26,6 +26,23 @@ func (e env) Send(to roster.Set, m wire.Message) {
 	transport.Broadcast(conns, m)
 }
 
+// SendDealt implements world.Dealer.
+func (e env) SendDealt(to roster.Set, m *wire.Bundle) {
+	for seat := range to.Seats() {
+		for _, conn := range e.links[seat][wire.Claims].choose(nil) {
+			e.toPeers.add(e.ctx, dealtTo{conn, seat}, m)
+		}
+	}
+}
+
+// A dealtTo is a peer that is sent only its own shares of a bundle.
+type dealtTo struct {
+	conn transport.Conn
+	seat int
+}
+
+func (d dealtTo) Send(m wire.Message) { d.conn.Send(m.(*wire.Bundle).CopyFor(d.seat)) }
+
 func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(work()) }) }
 
 func (e env) FetchPages(target *cert.Checkpoint, then func(error)) {

@@ -19,7 +19,7 @@ func (o *Operator) restore(s *session, m *wire.Restore) {
 	proof, err := frozen.Prove(o.verifier, c)
 	switch {
 	case err == nil:
-		o.request(s, s.party, 1, func() { o.node.Restore(s, proof) })
+		o.request(s, s.party, 1, func() { o.node.Restore(viaOutbox{s, o}, proof) })
 	case errors.Is(err, frozen.ErrNoProof):
 		refuse(wire.NotFrozen)
 	default: // The operator may have yet to hear of the rescue, and a final refusal would have the owner give the write up.

@@ -1,0 +1,23 @@
+package world
+
+import (
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Dealer is an Env that can do the work of World.Deal beside the core. That work is to copy every envelope once for each peer.
+type Dealer interface {
+	SendDealt(to roster.Set, m *wire.Bundle)
+}
+
+// Deal sends each of some peers a bundle of this seat's claims, with no shares but that peer's own.
+func (w *World) Deal(to roster.Set, m *wire.Bundle) {
+	to = to.Without(w.Self)
+	if dealer, ok := w.env.(Dealer); ok && w.err == nil {
+		dealer.SendDealt(to, m)
+		return
+	}
+	for peer, dealt := range m.Deal(to) {
+		w.Send(One(peer), dealt)
+	}
+}

@@ -1,0 +1,68 @@
+package operator
+
+import (
+	"context"
+
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/front"
+)
+
+// An outbox sends the loop's messages from another goroutine, in the order in which they were added. To encode a reply and wake its
+// connection takes several times as long as to decide on it, and a loop that did both would fall behind with its votes whenever it had many
+// clients to refuse. A message must not be changed once it has been added.
+type outbox struct {
+	gathered []letter // only the loop uses it
+	batches  chan []letter
+}
+
+type letter struct {
+	to      front.Sender
+	message wire.Message
+}
+
+// An outbox holds so many batches of at most so many letters. When it is full the loop waits, and so takes in no more than can be answered.
+const outboxBatches, batchLetters = 256, 256
+
+func newOutbox() *outbox { return &outbox{batches: make(chan []letter, outboxBatches)} }
+
+// add queues a message, which may wait until the next flush. Only the loop may call it.
+func (b *outbox) add(ctx context.Context, to front.Sender, m wire.Message) {
+	if b.gathered = append(b.gathered, letter{to, m}); len(b.gathered) == batchLetters {
+		b.flush(ctx)
+	}
+}
+
+// flush passes on what has been added. Only the loop may call it.
+func (b *outbox) flush(ctx context.Context) {
+	if len(b.gathered) == 0 {
+		return
+	}
+	select {
+	case b.batches <- b.gathered:
+	case <-ctx.Done():
+	}
+	b.gathered = nil
+}
+
+// deliver sends until ctx ends. No Send waits for the network, so a client that does not read holds up nobody else.
+func (b *outbox) deliver(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case batch := <-b.batches:
+			for _, l := range batch {
+				l.to.Send(l.message)
+			}
+		}
+	}
+}
+
+// A viaOutbox is a client as the node is shown it. Only the loop may call its Send.
+type viaOutbox struct {
+	desk.Client
+	operator *Operator
+}
+
+func (c viaOutbox) Send(m wire.Message) { c.operator.toClients.add(c.operator.ctx, c.Client, m) }
