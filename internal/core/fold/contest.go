@@ -13,24 +13,29 @@ import (
 type contest struct {
 	entries []int // indexes into the job's claims
 	winner  *record.Record
-	isNext  bool // they follow the ledger's leaf
+	isNext  bool   // they follow the ledger's leaf
+	stored  uint64 // the version of that
+	first   [1]int // has room for the entries of nearly every contest
 }
 
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
 // that checking signatures, which is most of the fold's work, is spread over all cores.
 func (f *Fold) nominate(j *job) error {
+	if k := f.term.Ledger.Checkpoint(); k != nil { // In a backlog, several land while a job waits for a core.
+		j.ledgerAt = max(j.ledgerAt, k.Number)
+	}
 	contests := f.contests(j)
-	j.forged = map[*record.Record]error{}
 	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
 	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
 	for from := 0; from < len(j.claims); from = 8*from + 1 {
 		f.verify(j, contests, func(c *contest) []int { return c.entries[min(from, len(c.entries)):min(8*from+1, len(c.entries))] })
 	}
+	j.candidates = make([]candidate, 0, len(contests))
 	for _, c := range contests {
 		if c.winner == nil {
 			continue
 		}
-		next := candidate{Record: c.winner, isNext: c.isNext}
+		next := candidate{winner: newWinner(c.winner), isNext: c.isNext}
 		if c.winner.Version > 1 {
 			var err error
 			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
@@ -50,6 +55,7 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 		prev record.Digest
 	}
 	bySubject := make(map[subject]*contest, len(j.claims))
+	j.dockets, contests = make([]docket, len(j.claims)), make([]*contest, 0, len(j.claims))
 	for i, r := range j.claims {
 		if r == nil {
 			continue
@@ -58,12 +64,13 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 		c := bySubject[s]
 		if c == nil {
 			leaf := f.term.Ledger.Newest(s.slot.Name)
-			c = &contest{isNext: isNext(r, leaf)}
+			c = &contest{isNext: isNext(r, leaf), stored: leaf.Slot.Version}
+			c.entries = c.first[:0]
 			if bySubject[s] = c; leaf.Slot.Version < r.Version {
 				contests = append(contests, c)
 			}
 		}
-		c.entries = append(c.entries, i)
+		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, stored: c.stored}
 	}
 	ranks := make([]record.Digest, len(j.claims))
 	for _, c := range contests {
@@ -93,10 +100,11 @@ const verifiedTogether = 128
 func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 	var claims []*record.Record
 	var of []*contest
+	var indexes []int
 	for _, c := range contests {
 		if c.winner == nil {
 			for _, i := range pick(c) {
-				claims, of = append(claims, j.claims[i]), append(of, c)
+				claims, of, indexes = append(claims, j.claims[i]), append(of, c), append(indexes, i)
 			}
 		}
 	}
@@ -106,7 +114,7 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 	})
 	for i, r := range claims {
 		if errs[i] != nil {
-			j.forged[r] = errs[i]
+			j.dockets[indexes[i]].forged = errs[i]
 		} else if of[i].winner == nil {
 			of[i].winner = r
 		}

@@ -55,7 +55,7 @@ func TestAWinnerCanBeAskedForWhileItsBlockIsBeingDrawn(t *testing.T) {
 	l := newLog(t)
 	f, j := New(l.Term, l.Signer, nil, l.State), &job{height: 1, items: drawnAtOnce + 1, opening: opening{stage: opened}}
 	for i := range j.items {
-		j.candidates = append(j.candidates, candidate{Record: l.Claim(fmt.Sprint("name", max(i, 1)))})
+		j.candidates = append(j.candidates, candidate{winner: newWinner(l.Claim(fmt.Sprint("name", max(i, 1))))})
 	}
 	slot := j.candidates[drawnAtOnce-1].Slot()
 	f.jobs = []*job{j}

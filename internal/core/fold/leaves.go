@@ -1,8 +1,6 @@
 package fold
 
 import (
-	"maps"
-
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 )
@@ -33,9 +31,10 @@ func (f *Fold) Prefetch(records []*record.Record, then func()) {
 		}
 		return nil
 	}, func() {
+		f.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })
 		// If a checkpoint has landed meanwhile, a leaf may be from before it, and nothing would bring that up to date.
-		for i := 0; i < len(records) && f.certified == at && len(f.fetched) < mostFetched; i++ {
-			f.fetched[records[i].Slot().Name] = fetched{leaves[i].Slot.Version, leaves[i].Digest, at}
+		for i := 0; i < len(records) && f.certified == at && f.fetched.Len() < mostFetched; i++ {
+			f.fetched.Set(records[i].Slot().Name, fetched{leaves[i].Slot.Version, leaves[i].Digest, at})
 		}
 		then()
 	})
@@ -43,7 +42,7 @@ func (f *Fold) Prefetch(records []*record.Record, then func()) {
 
 // Stored returns a name's leaf in the ledger, as of the last checkpoint that has landed or the next.
 func (f *Fold) Stored(name record.NameHash) cert.Leaf {
-	switch leaf, ok := f.fetched[name]; {
+	switch leaf, ok := f.fetched.Lookup(name); {
 	case !ok:
 		return f.term.Ledger.Newest(name)
 	case leaf.version == 0:
@@ -53,12 +52,21 @@ func (f *Fold) Stored(name record.NameHash) cert.Leaf {
 	}
 }
 
-// refresh brings the fetched leaves up to a checkpoint that has landed. Its winners are in the order in which they won.
-func (f *Fold) refresh(done *filing) {
-	maps.DeleteFunc(f.fetched, func(_ record.NameHash, leaf fetched) bool { return leaf.at+fetchedLife < done.number })
-	for _, w := range done.winners {
-		if leaf, ok := f.fetched[w.Slot().Name]; ok {
-			f.fetched[w.Slot().Name] = fetched{w.Version, w.Digest(), leaf.at}
-		}
+// IsUnfiled reports whether the fold can tell, with no lookup in the ledger, that the ledger has yet to reach a slot.
+func (f *Fold) IsUnfiled(slot record.Slot) bool {
+	w, k := f.newest.Get(slot.Name), f.term.Ledger.Checkpoint()
+	return w != nil && w.leaf.Slot == slot && k != nil && k.Number == f.certified
+}
+
+// Warm makes Newest and Stored quicker, for a moment, for name(0) to name(n-1).
+func (f *Fold) Warm(n int, name func(i int) record.NameHash) {
+	f.newest.Warm(n, name)
+	f.fetched.Warm(n, name)
+}
+
+// refresh takes a leaf of a checkpoint that has landed. Those of one name must come in the order in which they won.
+func (f *Fold) refresh(landed cert.Leaf) {
+	if leaf, ok := f.fetched.Lookup(landed.Slot.Name); ok {
+		f.fetched.Set(landed.Slot.Name, fetched{landed.Slot.Version, landed.Digest, leaf.at})
 	}
 }

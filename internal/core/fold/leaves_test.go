@@ -22,7 +22,7 @@ func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			f.filings = []*filing{{number: 1, winners: []*winner{f.award(claim)}}}
+			f.filings = []*filing{{number: 1, winners: []*winner{f.award(newWinner(claim))}}}
 			f.land(f.filings[0])
 		}
 		f.Prefetch([]*record.Record{claim}, func() {})
@@ -33,7 +33,8 @@ func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
 		if land("afterwards"); f.Newest(claim.Slot().Name).Digest != claim.Digest() {
 			t.Errorf("the fold has lost a record that landed %s", lands)
 		}
-		if f.refresh(&filing{number: 1 + fetchedLife}); len(f.fetched) > 0 {
+		f.filings = []*filing{{number: 1 + fetchedLife}}
+		if f.land(f.filings[0]); f.fetched.Len() > 0 {
 			t.Error("a leaf is remembered for too long")
 		}
 	}
@@ -46,8 +47,8 @@ func TestAClaimLosesToOneThatHasLandedSinceItWasLookedUp(t *testing.T) {
 	if err := f.nominate(late); err != nil || !f.isStillNext(late, late.candidates[0]) {
 		t.Fatalf("a claim of a free name must be looked up again; the error is %v", err)
 	}
-	f.fetched[name] = fetched{} // It stands in for the ledger.
-	f.filings = []*filing{{number: 1, winners: []*winner{f.award(first)}}}
+	f.fetched.Set(name, fetched{}) // It stands in for the ledger.
+	f.filings = []*filing{{number: 1, winners: []*winner{f.award(newWinner(first))}}}
 	if f.isStillNext(late, late.candidates[0]) {
 		t.Error("a recent winner is overlooked")
 	}

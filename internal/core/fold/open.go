@@ -48,12 +48,12 @@ type opening struct {
 
 	doubts // which only the loop touches
 
-	envelopes  []lanes.Item // The next two lists are in the same order.
+	envelopes  []lanes.Item // The next three lists are in the same order.
 	openings   []seal.Opening
 	claims     []*record.Record // nil for one that is void
-	forged     map[*record.Record]error
+	dockets    []docket
 	candidates []candidate
-	ledgerAt   uint64 // the last checkpoint that had landed before they were looked up
+	ledgerAt   uint64 // a checkpoint that the ledger had reached before they were looked up
 	lot        cert.Lot
 	firstRound uint64 // of its lists of winners, which states the lot
 }
@@ -69,9 +69,9 @@ const (
 
 // A candidate is the well-signed claim that ranks first among those that follow the same record.
 type candidate struct {
-	*record.Record
-	before *record.Record // the ledger's newest of that name, when the claim was opened
-	isNext bool           // it followed the ledger's leaf then
+	*winner                // that it would be
+	before  *record.Record // the ledger's newest of that name, when the claim was opened
+	isNext  bool           // it followed the ledger's leaf then
 }
 
 // Shares takes a peer's column.

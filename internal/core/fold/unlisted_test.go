@@ -12,7 +12,8 @@ func TestAWinnerThatIsNotListedYetHasNoCertificate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &Fold{names: names{newest: map[record.NameHash]*winner{r.Slot().Name: {Record: r}}}}
+	f := new(Fold)
+	f.newest.Set(r.Slot().Name, newWinner(r))
 	if f.Certificate(r.Slot()) != nil || len(f.Certificates()) > 0 {
 		t.Error("it has a certificate")
 	}

@@ -110,7 +110,7 @@ func (w *claimant) Send(m wire.Message) {
 	if _, certified := m.(*wire.Outcome); !certified {
 		w.c.b.Fatalf("a write has drawn %+v", m)
 	}
-	w.c.encode(m)
+	w.c.after(0, func() { w.c.aside(func() { w.c.encode(m) }) }) // as an operator's outbox does
 	w.waiting--
 }
 

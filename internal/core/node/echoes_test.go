@@ -103,9 +103,19 @@ func (c *echoChamber) Send(to roster.Set, m wire.Message) {
 	}
 }
 
+// SendDealt implements world.Dealer. The peers have no use for a bundle.
+func (c *echoChamber) SendDealt(to roster.Set, m *wire.Bundle) {
+	c.Go(func() func() {
+		for _, dealt := range m.Deal(to) {
+			c.encode(dealt)
+		}
+		return func() {}
+	})
+}
+
 var scratch []byte
 
-// encode stands for the part of sending that the loop does.
+// encode stands for sending.
 func (c *echoChamber) encode(m wire.Message) { scratch = must(wire.Append(scratch[:0], m)) }
 
 func (c *echoChamber) deliver(from int, m wire.Message) {

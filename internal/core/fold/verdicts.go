@@ -1,0 +1,37 @@
+package fold
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// A docket is what the verdict on a claim needs. It is made beside the core, so that a turn seldom has to read the claim or the ledger.
+type docket struct {
+	slot   record.Slot // zero if the envelope is void
+	stored uint64      // the ledger's version of the name, as of the job's ledgerAt
+	forged error       // nil unless the signatures have been checked, and are bad
+}
+
+// judgeClaims gives the job's claims their verdicts, up to an index. All its candidates must have been drawn.
+func (f *Fold) judgeClaims(j *job, until int) {
+	dockets := j.dockets[j.judged:until]
+	f.newest.Warm(len(dockets), func(i int) record.NameHash { return dockets[i].slot.Name })
+	f.Verdicts = slices.Grow(f.Verdicts, len(dockets))
+	for ; j.judged < until; j.judged++ {
+		d, via := &j.dockets[j.judged], j.envelopes[j.judged]
+		v := Verdict{Item: via.Digest(), Via: via, Slot: d.slot}
+		switch recent := f.newest.Get(d.slot.Name); {
+		case d.slot.Version != 0 && (d.stored >= d.slot.Version || recent != nil && recent.leaf.Slot.Version >= d.slot.Version):
+		case d.forged != nil && j.ledgerAt >= f.certified: // Any winner that the docket lacks would still be among the newest.
+			v.Err = d.forged
+		default:
+			v = f.verdict(via, j.claims[j.judged], d.forged)
+		}
+		if v.Err != nil {
+			j.notLost++
+			f.term.Counters.ClaimsInvalid++
+		}
+		f.Verdicts = append(f.Verdicts, v)
+	}
+}
