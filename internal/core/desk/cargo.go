@@ -27,12 +27,18 @@ type cargo struct {
 // prefixOf shortens a digest. A write is not glimpsed if another with its prefix is, so a collision costs only an item.
 func prefixOf(digest record.Digest) uint64 { return binary.LittleEndian.Uint64(digest[:]) }
 
+// warm makes the next lookups of some writes quicker.
+func (d *Desk) warm(digests []record.Digest) {
+	d.glimpses.Warm(len(digests), func(i int) uint64 { return prefixOf(digests[i]) })
+	d.items.Warm(len(digests), func(i int) record.Digest { return digests[i] })
+}
+
 // find returns the item of a write that the desk knows of, or nil.
 func (d *Desk) find(digest record.Digest) *item {
-	if it := d.items[digest]; it != nil {
+	if it := d.items.Get(digest); it != nil {
 		return it
 	}
-	if c := d.glimpses[prefixOf(digest)]; c != nil {
+	if c := d.glimpses.Get(prefixOf(digest)); c != nil {
 		if i := slices.Index(c.Digests(), digest); i >= 0 && c.glimpsed.Has(i) {
 			return d.unpack(c, i)
 		}
@@ -54,8 +60,8 @@ func (d *Desk) unpack(c *cargo, i int) *item {
 		it.update, it.via, it.repair, it.listed, it.rests = c.Updates[i], at, true, true, true
 	}
 	c.glimpsed.Remove(i)
-	delete(d.glimpses, prefixOf(it.digest))
-	d.items[it.digest] = it
+	d.glimpses.Delete(prefixOf(it.digest))
+	d.items.Set(it.digest, it)
 	return it
 }
 
@@ -72,9 +78,10 @@ func (d *Desk) Arrived(b *lanes.Bundle) {
 	ownFromBefore := b.Inherited && b.Seat == d.world.Self
 	c := &cargo{Bundle: b, prompt: b.Prompt || ownFromBefore}
 	d.cargoes[b] = c
+	d.warm(b.Digests())
 	for i, digest := range b.Digests() {
-		if d.glimpses[prefixOf(digest)] == nil && d.items[digest] == nil {
-			d.glimpses[prefixOf(digest)] = c
+		if d.glimpses.Get(prefixOf(digest)) == nil && d.items.Get(digest) == nil {
+			d.glimpses.Set(prefixOf(digest), c)
 			c.glimpsed.Add(i)
 			continue
 		}
@@ -105,9 +112,10 @@ func (d *Desk) forgetDropped() {
 
 func (d *Desk) forget(c *cargo) {
 	d.refuseSpoilt(c.Bundle)
+	d.warm(c.Digests())
 	for i, digest := range c.Digests() {
 		if c.glimpsed.Has(i) && !c.resting.Has(i) {
-			delete(d.glimpses, prefixOf(digest))
+			d.glimpses.Delete(prefixOf(digest))
 		} else {
 			d.drop(d.find(digest), c.Bundle)
 		}

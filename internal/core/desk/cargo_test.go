@@ -37,8 +37,8 @@ func TestAClientThatComesAfterTheVerdictOnAPeersBundleIsToldIt(t *testing.T) {
 	r, owner, cheat := newRig(t), new(mob), new(client)
 	claim := r.Claim("example")
 	good, void := r.store(r.envelopes(3, claim)), r.store(r.envelopes(3, claim))
-	if r.judge(good, claim.Slot(), nil); len(r.desk.items) > 0 {
-		t.Errorf("the desk has %d items, and no client", len(r.desk.items))
+	if r.judge(good, claim.Slot(), nil); r.desk.items.Len() > 0 {
+		t.Errorf("the desk has %d items, and no client", r.desk.items.Len())
 	}
 	r.judge(void, record.Slot{}, wire.Void.Err())
 	r.certifyEarly(r.Update(claim, 1))
@@ -80,7 +80,7 @@ func TestDroppedBundlesAreForgottenOverSeveralTurns(t *testing.T) {
 	if r.desk.Tick(); len(r.desk.cargoes) != len(bundles)/2 || r.Wake() != r.Now+1 {
 		t.Errorf("%d of %d bundles are left after one turn, or no other is asked for", len(r.desk.cargoes), len(bundles))
 	}
-	if r.desk.Tick(); len(r.desk.cargoes)+len(r.desk.glimpses)+len(r.desk.items) > 0 {
+	if r.desk.Tick(); len(r.desk.cargoes)+r.desk.glimpses.Len()+r.desk.items.Len() > 0 {
 		t.Error("some writes are kept for ever")
 	}
 }

@@ -191,7 +191,7 @@ func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
 		r.desk.Watch(c, update.Slot())
 		r.desk.Submit(c, nil, []*record.Record{update}, true)
 	}
-	it, name := r.desk.items[update.Digest()], claim.Slot().Name
+	it, name := r.desk.items.Get(update.Digest()), claim.Slot().Name
 	for _, at := range r.Dice.Perm(len(r.desk.tickets)) {
 		closed := r.desk.tickets[at]
 		r.desk.close(closed)

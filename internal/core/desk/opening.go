@@ -38,7 +38,7 @@ func (d *Desk) Entered(b *lanes.Bundle) {
 	c.entered = b.Due
 	for i := range b.Due.Without(c.glimpsed).Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}
-		for _, it := range []*item{d.items[at.Digest()], d.twins[at]} {
+		for _, it := range []*item{d.items.Get(at.Digest()), d.twins[at]} {
 			if it != nil {
 				it.entered = true
 			}

@@ -12,7 +12,7 @@ import (
 func (d *Desk) refuseSpoilt(b *lanes.Bundle) {
 	for i := range b.Spoilt(d.world.Size).Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}
-		if it := cmp.Or(d.twins[at], d.items[at.Digest()]); it != nil && it.via == at && it.wanted() {
+		if it := cmp.Or(d.twins[at], d.items.Get(at.Digest())); it != nil && it.via == at && it.wanted() {
 			d.turnAwayAll(it, wire.Spoilt)
 			it.via = lanes.Item{}
 		}

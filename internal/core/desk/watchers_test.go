@@ -35,7 +35,7 @@ func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
 			if err != nil || r.Ledger.Commit(next, r.Quorum(next.Checkpoint.Entry())) != nil {
 				t.Fatal("the ledger does not take the records")
 			}
-			r.desk.Land(records)
+			r.desk.Land([]record.Slot{claim.Slot(), update.Slot()})
 		}
 		const most = 2048
 		for before, turns := 0, 0; before < watches; before, turns = w.outcomes, turns+1 {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/record"
 )
@@ -12,6 +13,12 @@ import (
 // A Witness knows what an operator must tell readers: the names for which it has endorsed something that an older checkpoint
 // lacks. It is safe for concurrent use, so a statement takes no turn of the node.
 type Witness struct {
+	// To index a record takes longer than the rest of endorsing it. So the core only adds it to the notes, and whoever is about to read
+	// the index catches up with those first. The locks are taken in the order in which they stand here.
+	catchingUp sync.Mutex
+	noting     sync.Mutex
+	notes      []note
+
 	mu       sync.RWMutex
 	roster   uint64    // of the epoch, or 0 while the operator may sign no statement
 	handover uint64    // the roster of the newest epoch whose beginning the operator has signed; Reset keeps it
@@ -35,6 +42,9 @@ type endorsed struct {
 	landed  uint64 // a checkpoint that holds it, or 0
 }
 
+// A note is some records that have yet to be indexed, and the checkpoint that they go into, or 0 if that is not known.
+type note landing
+
 type landing struct {
 	checkpoint uint64
 	records    []*record.Record
@@ -43,6 +53,9 @@ type landing struct {
 // Reset stops the statements, and starts afresh from a checkpoint. Before Open, Note must be told of every endorsement that
 // still counts and that the checkpoint lacks.
 func (w *Witness) Reset(checkpoint uint64) {
+	w.catchingUp.Lock()
+	defer w.catchingUp.Unlock()
+	w.takeNotes()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
@@ -52,6 +65,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 
 // Open lets the operator sign statements, in an epoch of this roster.
 func (w *Witness) Open(roster uint64) {
+	w.catchUp() // A reader may have done so before the Reset, and not have read yet.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster = roster
@@ -74,24 +88,36 @@ func (w *Witness) TakeBack(roster uint64) {
 }
 
 // Note or NoteWinners must be told of each record before its endorsement is sent.
-func (w *Witness) Note(records ...*record.Record) {
-	w.inSteps(records, func(slot record.Slot) {
-		if slot.Version == 1 {
-			w.unplaced[slot.Name] = struct{}{}
-		}
-		w.note(slot)
-	})
+func (w *Witness) Note(records ...*record.Record) { w.NoteWinners(0, records) }
+
+// NoteWinners is Note for the records that the fold has drawn for a checkpoint. The list must not be changed afterwards.
+func (w *Witness) NoteWinners(checkpoint uint64, records []*record.Record) {
+	w.noting.Lock()
+	defer w.noting.Unlock()
+	w.notes = append(w.notes, note{checkpoint, records})
 }
 
-// NoteWinners is Note for the records that the fold has drawn for a checkpoint.
-func (w *Witness) NoteWinners(checkpoint uint64, records []*record.Record) {
-	w.inSteps(records, func(slot record.Slot) {
-		if slot.Version == 1 {
-			w.horizon = checkpoint
-			delete(w.unplaced, slot.Name)
-		}
-		w.note(slot)
-	})
+func (w *Witness) takeNotes() []note {
+	w.noting.Lock()
+	defer w.noting.Unlock()
+	return world.Take(&w.notes)
+}
+
+// catchUp returns once the index has every record that was noted before the call.
+func (w *Witness) catchUp() {
+	w.catchingUp.Lock()
+	defer w.catchingUp.Unlock()
+	for _, n := range w.takeNotes() {
+		w.inSteps(n.records, func(slot record.Slot) {
+			if slot.Version == 1 && n.checkpoint == 0 {
+				w.unplaced[slot.Name] = struct{}{}
+			} else if slot.Version == 1 {
+				w.horizon = n.checkpoint
+				delete(w.unplaced, slot.Name)
+			}
+			w.note(slot)
+		})
+	}
 }
 
 func (w *Witness) note(slot record.Slot) {
@@ -115,6 +141,7 @@ func (w *Witness) find(name record.NameHash) *endorsed {
 // Land notes that the operator has reached a checkpoint, which adds these records. A mirror may lag by as many checkpoints as
 // are remembered, and still be answered relative to its own.
 func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered int) {
+	w.catchUp()
 	w.inSteps(records, func(slot record.Slot) {
 		if e := w.find(slot.Name); e != nil && e.version == slot.Version {
 			e.landed = checkpoint
@@ -155,6 +182,7 @@ func (w *Witness) inSteps(records []*record.Record, change func(record.Slot)) {
 
 // fill gives a statement its checkpoint and its exceptions. It returns the roster under which the witness was opened.
 func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open bool) {
+	w.catchUp()
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	s.Checkpoint = min(max(q.Checkpoint, w.floor), w.newest)
