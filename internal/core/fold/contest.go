@@ -109,7 +109,7 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 		}
 	}
 	errs, chunks := make([]error, len(claims)), slices.Collect(slices.Chunk(claims, verifiedTogether))
-	parallel.Modestly(len(chunks), true, func(i int) {
+	parallel.InTurn(j.height, len(chunks), true, func(i int) {
 		copy(errs[i*verifiedTogether:], record.VerifyClaims(f.term.Verifier.ID(), chunks[i]))
 	})
 	for i, r := range claims {

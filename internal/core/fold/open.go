@@ -188,7 +188,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 		for i := 0; afresh && i < len(j.openings); i++ {
 			j.openings[i].StartOver()
 		}
-		found = offer(j.openings, news, replies, doubtAll)
+		found = j.offer(news, replies, doubtAll)
 		if found.judge(j, all); !found.complete {
 			return nil
 		}
@@ -213,9 +213,10 @@ type findings struct {
 	misdealt []lanes.Item
 }
 
-func offer(openings []seal.Opening, columns []column, replies []reply, doubtAll bool) (found findings) {
+func (j *job) offer(columns []column, replies []reply, doubtAll bool) (found findings) {
+	openings := j.openings
 	prove(openings, replies)
-	inChunks(openings, func(first int, some []seal.Opening) {
+	j.inChunks(func(first int, some []seal.Opening) {
 		for i := range some {
 			for _, c := range columns {
 				some[i].Offer(c.seat, c.share(first+i))
@@ -237,16 +238,16 @@ func offer(openings []seal.Opening, columns []column, replies []reply, doubtAll 
 }
 
 // inChunks spreads the work on a large block over some cores. After a stall there are many blocks, which must not take every core.
-func inChunks(openings []seal.Opening, work func(first int, some []seal.Opening)) {
-	const together = 2048
-	chunks := slices.Collect(slices.Chunk(openings, together))
-	parallel.Modestly(len(chunks), len(chunks) > 1, func(i int) { work(i*together, chunks[i]) })
+func (j *job) inChunks(work func(first int, some []seal.Opening)) {
+	const together = 512
+	chunks := slices.Collect(slices.Chunk(j.openings, together))
+	parallel.InTurn(j.height, len(chunks), len(chunks) > 1, func(i int) { work(i*together, chunks[i]) })
 }
 
 // read decrypts a block's envelopes, and draws its lot. The keys of void ones are left out, since operators may differ on those.
 func (f *Fold) read(j *job) {
 	j.claims = make([]*record.Record, len(j.openings))
-	inChunks(j.openings, func(first int, some []seal.Opening) { copy(j.claims[first:], f.opener.Open(some)) })
+	j.inChunks(func(first int, some []seal.Opening) { copy(j.claims[first:], f.opener.Open(some)) })
 	keys := make([]record.Digest, 0, len(j.claims))
 	for i, r := range j.claims {
 		if r != nil {

@@ -1,0 +1,65 @@
+package parallel
+
+import (
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+)
+
+// ModestCores returns how many of a machine's cores all callers of Modestly and InTurn share. The rest are left for the operator's
+// loop, its connections and the garbage collector.
+func ModestCores(cores int) int { return max(1, cores*5/8) }
+
+var modest = turnstile{free: ModestCores(runtime.GOMAXPROCS(0))}
+
+// Modestly is For on some of the cores, for jobs that more urgent ones must not wait for. It goes before any caller of InTurn.
+func Modestly(n int, large bool, do func(i int)) { InTurn(0, n, large, do) }
+
+// InTurn is Modestly for jobs whose results are used in the order of their ranks. If a backlog of those shared the cores evenly, none
+// would be finished until nearly all were. So a core that becomes free goes to the lowest rank.
+func InTurn(rank uint64, n int, large bool, do func(i int)) {
+	spread(ModestCores(runtime.GOMAXPROCS(0)), n, large, func(i int) {
+		modest.enter(rank)
+		defer modest.leave()
+		do(i)
+	})
+}
+
+// A turnstile is a semaphore that admits the lowest rank first, and equals in the order in which they came.
+type turnstile struct {
+	mu      sync.Mutex
+	free    int
+	waiting []*waiter // in the order of admission
+}
+
+type waiter struct {
+	rank uint64
+	// admitted is locked until then. A channel would not do, since tests on separate simulated clocks may not share one.
+	admitted sync.Mutex
+}
+
+func (t *turnstile) enter(rank uint64) {
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+		return
+	}
+	w := &waiter{rank: rank}
+	w.admitted.Lock()
+	t.waiting = slices.Insert(t.waiting, sort.Search(len(t.waiting), func(i int) bool { return t.waiting[i].rank > rank }), w)
+	t.mu.Unlock()
+	w.admitted.Lock()
+}
+
+func (t *turnstile) leave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.waiting) == 0 {
+		t.free++
+		return
+	}
+	t.waiting[0].admitted.Unlock()
+	t.waiting = t.waiting[1:]
+}
