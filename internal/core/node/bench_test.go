@@ -83,8 +83,7 @@ func (c *echoChamber) claims(count int, label func(int) string) ([]seal.Envelope
 	envelopes, records, shares := make([]seal.Envelope, count), make([]*record.Record, count), make([][]seal.Share, count)
 	parallel.For(count, true, func(i int) {
 		claim := record.Content{Name: label(i) + record.Suffix, Version: 1, Owner: record.Sole(r.Owner.Public()), Data: fmt.Appendf(nil, "%120d", i)}
-		records[i] = must(claim.Sign(r.Verifier.ID(), nil, r.Owner))
-		envelopes[i] = sealer.Seal(records[i])
+		envelopes[i], records[i] = c.seal(sealer, claim)
 		for _, opener := range openers {
 			share, _ := opener.Share(envelopes[i])
 			shares[i] = append(shares[i], share)
@@ -107,7 +106,7 @@ type claimant struct{ *crowd }
 func (w *claimant) Source() desk.Source { return w }
 
 func (w *claimant) Send(m wire.Message) {
-	if _, certified := m.(*wire.Outcome); !certified {
+	if _, certified := m.(*wire.Outcome); !certified && w.c.flaw == (flaw{}) {
 		w.c.b.Fatalf("a write has drawn %+v", m)
 	}
 	w.c.after(0, func() { w.c.aside(func() { w.c.encode(m) }) }) // as an operator's outbox does

@@ -20,6 +20,7 @@ type echoChamber struct {
 	b    *testing.B
 	rig  *coretest.Rig
 	node *Node
+	flaw flaw // of the claims that it makes
 
 	now     time.Duration
 	events  map[time.Duration][]func()
