@@ -54,8 +54,14 @@ func (f *Fold) Stored(name record.NameHash) cert.Leaf {
 
 // IsUnfiled reports whether the fold can tell, with no lookup in the ledger, that the ledger has yet to reach a slot.
 func (f *Fold) IsUnfiled(slot record.Slot) bool {
-	w, k := f.newest.Get(slot.Name), f.term.Ledger.Checkpoint()
-	return w != nil && w.leaf.Slot == slot && k != nil && k.Number == f.certified
+	if k := f.term.Ledger.Checkpoint(); k == nil || k.Number != f.certified {
+		return false
+	}
+	if w := f.newest.Get(slot.Name); w != nil && w.leaf.Slot == slot {
+		return true
+	}
+	leaf, ok := f.fetched.Lookup(slot.Name)
+	return ok && leaf.version < slot.Version
 }
 
 // Warm makes Newest and Stored quicker, for a moment, for name(0) to name(n-1).
