@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 
@@ -88,24 +89,25 @@ func VerifyClaims(registry Digest, claims []*Record) []error {
 }
 
 func verifyTogether(registry Digest, records []*Record, signerOf func(i int) (Owner, error)) []error {
-	errs, signers := make([]error, len(records)), make([]Owner, len(records))
+	errs, recordOf := make([]error, len(records)), make([]int, 0, len(records))
 	batch := ed25519.NewBatchVerifierWithCapacity(len(records)).ForceNoPublicKeyExpansion()
 	for i, r := range records {
-		signers[i], errs[i] = signerOf(i)
-		if errs[i] != nil {
+		var signer Owner
+		if signer, errs[i] = signerOf(i); errs[i] != nil {
 			continue
 		}
 		errs[i] = r.checkNewName()
 		message := r.Message(registry)
 		for j := range r.Shares {
-			batch.AddWithOptions(signers[i].Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)
+			batch.AddWithOptions(signer.Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)
+			recordOf = append(recordOf, i)
 		}
 	}
-	if !batch.VerifyBatchOnly(rand.Reader) {
-		for i, r := range records {
-			if errs[i] == nil {
-				errs[i] = r.signedBy(registry, signers[i])
-			}
+	// If the batch fails, the library checks each signature alone, with the points that it has already decoded.
+	_, valid := batch.Verify(rand.Reader)
+	for signature, i := range recordOf {
+		if !valid[signature] {
+			errs[i] = cmp.Or(errs[i], ErrBadSignature)
 		}
 	}
 	return errs
