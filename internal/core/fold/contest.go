@@ -21,10 +21,8 @@ type contest struct {
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
 // that checking signatures, which is most of the fold's work, is spread over all cores.
 func (f *Fold) nominate(j *job) error {
-	if k := f.term.Ledger.Checkpoint(); k != nil { // In a backlog, several land while a job waits for a core.
-		j.ledgerAt = max(j.ledgerAt, k.Number)
-	}
-	contests := f.contests(j)
+	var contests []*contest
+	parallel.InTurn(j.height, 1, false, func(int) { contests = f.contests(j) })
 	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
 	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
 	for from := 0; from < len(j.claims); from = 8*from + 1 {
@@ -53,6 +51,9 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 	type subject struct {
 		slot record.Slot
 		prev record.Digest
+	}
+	if k := f.term.Ledger.Checkpoint(); k != nil { // In a backlog, several land while a job waits for a core.
+		j.ledgerAt = max(j.ledgerAt, k.Number)
 	}
 	bySubject := make(map[subject]*contest, len(j.claims))
 	j.dockets, contests = make([]docket, len(j.claims)), make([]*contest, 0, len(j.claims))
@@ -93,30 +94,32 @@ func (j *job) rank(claim int) record.Digest {
 	return sha256.Sum256(slices.Concat(j.block[:], envelope[:]))
 }
 
-// verifiedTogether is how many signatures make one batch. A larger one saves little more, and one forgery spoils all of it.
-const verifiedTogether = 128
-
 // verify checks some claims of each contest that has no winner, and makes the first good one its winner.
 func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
-	var claims []*record.Record
-	var of []*contest
-	var indexes []int
+	var open []*contest
+	var picked []int
 	for _, c := range contests {
 		if c.winner == nil {
-			for _, i := range pick(c) {
-				claims, of, indexes = append(claims, j.claims[i]), append(of, c), append(indexes, i)
-			}
+			open, picked = append(open, c), append(picked, pick(c)...)
 		}
 	}
-	errs, chunks := make([]error, len(claims)), slices.Collect(slices.Chunk(claims, verifiedTogether))
-	parallel.InTurn(j.height, len(chunks), true, func(i int) {
-		copy(errs[i*verifiedTogether:], record.VerifyClaims(f.term.Verifier.ID(), chunks[i]))
+	batches := f.forgers.batches(j, picked)
+	parallel.InTurn(j.height, len(batches), true, func(at int) {
+		claims := make([]*record.Record, len(batches[at]))
+		for i, claim := range batches[at] {
+			claims[i] = j.claims[claim]
+		}
+		errs := record.VerifyClaims(f.term.Verifier.ID(), claims)
+		for i, claim := range batches[at] {
+			if errs[i] != nil {
+				j.dockets[claim].forged = errs[i]
+				f.forgers.note(j, claim)
+			}
+		}
 	})
-	for i, r := range claims {
-		if errs[i] != nil {
-			j.dockets[indexes[i]].forged = errs[i]
-		} else if of[i].winner == nil {
-			of[i].winner = r
+	for _, c := range open {
+		if at := slices.IndexFunc(pick(c), func(claim int) bool { return j.dockets[claim].forged == nil }); at >= 0 {
+			c.winner = j.claims[pick(c)[at]]
 		}
 	}
 }

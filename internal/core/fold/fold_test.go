@@ -2,8 +2,10 @@ package fold
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
@@ -61,5 +63,30 @@ func TestAWinnerCanBeAskedForWhileItsBlockIsBeingDrawn(t *testing.T) {
 	f.jobs = []*job{j}
 	if f.Tick(); !f.Settled(slot) || f.Certificate(slot) != nil || len(f.Certificates()) > 0 {
 		t.Error("the slot should have a winner, and no certificate")
+	}
+}
+
+func TestAJobThatHasWaitedLeavesOutALiarWhoWasCaughtMeanwhile(t *testing.T) {
+	const liar = 0
+	l := newLog(t)
+	openerOf := func(seat int) *seal.Opener { return seal.NewOpener(l.Verifier.ID(), l.Roster, 0, seat, l.Keys[seat]) }
+	f, e := New(l.Term, l.Signer, openerOf(l.Self), l.State), seal.NewSealer(l.Verifier.ID(), l.Roster).Seal(l.Claim("example"))
+	var columns []column
+	for seat := range l.Size.OneHonest() + 1 {
+		share, _ := openerOf(seat).Share(e)
+		columns = append(columns, column{seat, share[:]})
+	}
+	columns[liar].shares[0]++
+	begin := func(columns []column) *job {
+		j := &job{opening: opening{envelopes: []lanes.Item{inLane(1)}, openings: []seal.Opening{f.opener.Begin(e.CopyFor(l.Self))}}}
+		f.unseal(j, columns)
+		return j
+	}
+	begin(slices.Concat(columns[1:], columns[:1])) // The false column comes last here, and is refuted.
+	finishFirst := l.StartWork()
+	second := begin(columns)
+	finishFirst()
+	if l.Work(); !f.caught.Has(liar) || second.stage != opened {
+		t.Errorf("the seats %v are caught, and the second job has the doubts %v", f.caught, second.doubtful)
 	}
 }

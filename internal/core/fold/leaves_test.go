@@ -3,6 +3,7 @@ package fold
 import (
 	"testing"
 
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -43,7 +44,7 @@ func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
 func TestAClaimLosesToOneThatHasLandedSinceItWasLookedUp(t *testing.T) {
 	l := newLog(t)
 	f, first := New(l.Term, l.Signer, nil, l.State), l.Claim("example")
-	name, late := first.Slot().Name, &job{height: 1, items: 1, opening: opening{stage: opened, claims: []*record.Record{first}}}
+	name, late := first.Slot().Name, &job{height: 1, items: 1, opening: opening{stage: opened, claims: []*record.Record{first}, envelopes: []lanes.Item{inLane(0)}}}
 	if err := f.nominate(late); err != nil || !f.isStillNext(late, late.candidates[0]) {
 		t.Fatalf("a claim of a free name must be looked up again; the error is %v", err)
 	}

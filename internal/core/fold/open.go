@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
@@ -21,6 +22,8 @@ type shares struct {
 	columns map[uint64][]column // by the height of their block
 	sent    []released          // oldest first
 	caught  roster.Set          // the peers that have sent a false share in this term
+	// caughtSoFar is the same, for the background. In a backlog many jobs wait for a core with a column that is meanwhile found to be false.
+	caughtSoFar atomic.Uint32
 }
 
 // released is this operator's column for one block, with the envelopes that it is of.
@@ -147,6 +150,8 @@ func (f *Fold) release(j *job) {
 		hands[i] = d.Hand
 	}
 	t.Background(func() error {
+		// An operator that was behind has given no receipts for these, and may have a key exchange to make for every envelope.
+		parallel.Modestly(len(hands), j.items > drawnAtOnce, func(at int) { hands[at].Shares(f.opener) })
 		j.openings, j.envelopes = make([]seal.Opening, 0, j.items), make([]lanes.Item, 0, j.items)
 		own.envelopes = make([]seal.Envelope, 0, j.items)
 		for at, d := range j.due {
@@ -188,7 +193,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 		for i := 0; afresh && i < len(j.openings); i++ {
 			j.openings[i].StartOver()
 		}
-		found = j.offer(news, replies, doubtAll)
+		found = f.offer(j, news, replies, doubtAll)
 		if found.judge(j, all); !found.complete {
 			return nil
 		}
@@ -196,6 +201,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 		return f.nominate(j)
 	}, func() {
 		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
+		f.caughtSoFar.Store(uint32(f.caught))
 		if j.stage, j.doubtful, j.short = awaitingShares, found.doubtful, found.short; found.complete {
 			j.stage = opened
 		} else if len(j.doubtful) > 0 && !f.mayDispel(j) {
@@ -213,13 +219,16 @@ type findings struct {
 	misdealt []lanes.Item
 }
 
-func (j *job) offer(columns []column, replies []reply, doubtAll bool) (found findings) {
+func (f *Fold) offer(j *job, columns []column, replies []reply, doubtAll bool) (found findings) {
 	openings := j.openings
 	prove(openings, replies)
 	j.inChunks(func(first int, some []seal.Opening) {
+		caught := roster.Set(f.caughtSoFar.Load())
 		for i := range some {
 			for _, c := range columns {
-				some[i].Offer(c.seat, c.share(first+i))
+				if !caught.Has(c.seat) {
+					some[i].Offer(c.seat, c.share(first+i))
+				}
 			}
 		}
 	})
