@@ -30,6 +30,9 @@ const (
 	mostDrawCheckpoints    = 60
 	// MostExtension is how many more checkpoints a window may last, while it waits for an operator that its claims need.
 	MostExtension = 120
+	// LongestExtension is how long a client should allow for those. The window stops waiting if all its stuck claims are given up.
+	LongestExtension  = MostExtension * longestCheckpoint
+	longestCheckpoint = 1500 * time.Millisecond
 	// lastTime is the end of the year 9999. It catches a time that was given in milliseconds.
 	lastTime = 253_402_300_799
 )
@@ -38,9 +41,9 @@ const (
 func (o Opening) Rationed() bool { return o.ClaimsPerDay > 0 }
 
 // LongestWindow is how long a client should allow for the window of a draw. A window is counted in checkpoints, which come every 0.5 to 1 s,
-// so only one in which the log stalls takes longer.
+// so only one that is extended, or in which the log stalls, takes longer.
 func (o Opening) LongestWindow() time.Duration {
-	return time.Duration(o.DrawCheckpoints) * 1500 * time.Millisecond
+	return time.Duration(o.DrawCheckpoints) * longestCheckpoint
 }
 
 // DrawWait returns LongestWindow, or 0 for a claim that is made when the last window must have ended.

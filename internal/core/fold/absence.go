@@ -57,19 +57,20 @@ func (s *State) extendWindow(size roster.Size) {
 // receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.
 func (s *State) missed(size roster.Size) (missed roster.Set) {
 	var lackingIn [roster.MaxSeats]roster.Set
+	away := s.away(size)
 	for _, t := range s.tallies {
-		if t.key.Price == 0 || s.byKey[t.key] != t || s.Ended < t.began+stuckAfter || !t.mayHaveMoreDue(size) {
+		if t.key.Price == 0 || t.finished || s.byKey[t.key] != t || s.Ended < t.began+stuckAfter {
 			continue
 		}
-		lacking := size.All().Without(t.key.Seat) // A seat that has died has left its own last bundles half sent.
-		for _, voter := range t.voters {
-			lacking = lacking.Without(voter)
+		lane, lacking := t.key.Seat, size.All()&^t.holders()
+		if t.wouldGainBy(lacking&away, size) {
+			missed |= (lacking & away).Without(lane) // A seat that has died has left its own last bundles half sent.
 		}
-		for seat := range lacking.Seats() {
-			if len(t.voters) >= size.OneHonest() {
-				lackingIn[seat] = lackingIn[seat].With(t.key.Seat)
-			}
-			if s.Ended >= s.Gate.ticked[seat]+awayAfter || lackingIn[seat].Len() >= size.OneHonest() {
+		if len(t.voters) < size.OneHonest() || !t.wouldGainBy(lacking, size) {
+			continue
+		}
+		for seat := range lacking.Without(lane).Seats() {
+			if lackingIn[seat] = lackingIn[seat].With(lane); lackingIn[seat].Len() >= size.OneHonest() {
 				missed = missed.With(seat)
 			}
 		}
@@ -77,8 +78,18 @@ func (s *State) missed(size roster.Size) (missed roster.Set) {
 	return missed
 }
 
-// mayHaveMoreDue reports whether the receipts that a tally lacks could make another of its items due.
-func (t *tally) mayHaveMoreDue(size roster.Size) bool {
-	needed := max(len(t.voters)-(int(size)-size.Quorum()), 0)
-	return !t.finished && (needed == 0 || wire.Common(t.goods, needed).Without(t.due) != wire.Selection{})
+// away returns the seats whose ticks have stopped.
+func (s *State) away(size roster.Size) (away roster.Set) {
+	for seat := range size.All().Seats() {
+		if s.Ended >= s.Gate.ticked[seat]+awayAfter {
+			away = away.With(seat)
+		}
+	}
+	return away
+}
+
+// wouldGainBy reports whether the good bits of some more seats would make another of a tally's items due.
+func (t *tally) wouldGainBy(seats roster.Set, size roster.Size) bool {
+	needed := size.Quorum() - seats.Len()
+	return needed <= 0 || wire.Common(t.goods, needed).Without(t.due) != wire.Selection{}
 }

@@ -68,15 +68,16 @@ func TestAWindowWaitsOnlyForASeatThatIsMissed(t *testing.T) {
 		spell
 		want int
 	}{
-		"liars withhold their receipts":            {spell{away: ninth, lanes: 1, good: eight}, longest},
-		"liars mark the claims bad":                {spell{away: ninth, lanes: 1, good: eight, bad: liars}, longest},
-		"a leader leaves out eight seats' reports": {spell{away: everyone &^ liars &^ 1, lanes: 1, good: 1}, longest},
-		"a seat ticks, and gives no receipts":      {spell{lanes: 0b11111, good: eight, bad: liars}, longest},
-		"nobody needs the seats that are away":     {spell{away: liars, lanes: eight, good: eight | ninth}, usualWindow},
-		"the claims are spoilt beyond help":        {spell{away: ninth, lanes: eight, good: eight &^ 1, bad: liars | 1}, usualWindow},
-		"a dead seat's bundles are half sent":      {spell{away: ninth, lanes: ninth, good: eight}, usualWindow},
-		"liars keep their bundles from a seat":     {spell{lanes: liars, good: eight}, usualWindow},
-		"liars make up receipts in every lane":     {spell{lanes: everyone, good: liars}, usualWindow},
+		"liars withhold their receipts":             {spell{away: ninth, lanes: 1, good: eight}, longest},
+		"liars mark the claims bad":                 {spell{away: ninth, lanes: 1, good: eight, bad: liars}, longest},
+		"a leader leaves out eight seats' reports":  {spell{away: everyone &^ liars &^ 1, lanes: 1, good: 1}, longest},
+		"a seat ticks, and gives no receipts":       {spell{lanes: 0b11111, good: eight, bad: liars}, longest},
+		"nobody needs the seats that are away":      {spell{away: liars, lanes: eight, good: eight | ninth}, usualWindow},
+		"the claims are spoilt beyond help":         {spell{away: ninth, lanes: eight, good: eight &^ 1, bad: liars | 1}, usualWindow},
+		"the seat that is away would not be enough": {spell{away: ninth, lanes: 1, good: eight &^ 1}, usualWindow},
+		"a dead seat's bundles are half sent":       {spell{away: ninth, lanes: ninth, good: eight}, usualWindow},
+		"liars keep their bundles from a seat":      {spell{lanes: liars, good: eight}, usualWindow},
+		"liars make up receipts in every lane":      {spell{lanes: everyone, good: liars}, usualWindow},
 	} {
 		if got := newDraws(t).window(t, c.spell); got != c.want {
 			t.Errorf("%s: the window has lasted %d checkpoints, and not %d", name, got, c.want)
