@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,6 +112,42 @@ func TestInADrawNoSeatIsTrustedWithAClaim(t *testing.T) {
 	}
 }
 
+func TestTheOutcomesOfADrawShareTheirSignatures(t *testing.T) {
+	for name, relays := range map[string]int{"from operators": 0, "from relays": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const operators, claims = 4, 40
+				var whole atomic.Int64
+				count := func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+					return func(conn transport.Conn) transport.Conn { return signatureCounter{conn, &whole} }
+				}
+				options := inproc.Options{Operators: operators, Rules: withDraws(0), Wrap: count, Mirrors: relays, Certified: relays > 0, Relays: relays > 0}
+				cluster := inproc.StartSimulated(t, options)
+				var saving sync.WaitGroup
+				for i, c := 0, cluster.Client(); i < claims; i++ {
+					saving.Go(func() { must(c.Submit(t.Context(), claim(cluster, fmt.Sprintf("name-%d.ark", i), alice))) })
+				}
+				if saving.Wait(); whole.Load() == 0 || whole.Load() > operators {
+					t.Errorf("the signatures of one list of winners have been sent %d times", whole.Load())
+				}
+			})
+		})
+	}
+}
+
+// A signatureCounter counts the outcomes that a server sends a client with a whole certificate.
+type signatureCounter struct {
+	transport.Conn
+	whole *atomic.Int64
+}
+
+func (c signatureCounter) Send(m wire.Message) {
+	if o, ok := m.(*wire.Outcome); ok && o.Certified.Certificate != nil && len(o.Certified.Certificate.Members) > 0 {
+		c.whole.Add(1)
+	}
+	c.Conn.Send(m)
+}
+
 func TestATimeLimitCanAllowForADraw(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		save := func(d *desks, wholeLasts time.Duration) (time.Duration, error) {
@@ -126,9 +164,9 @@ func TestATimeLimitCanAllowForADraw(t *testing.T) {
 			desks      *desks
 			wholeLasts time.Duration
 		}{
-			23 * time.Second: {drawingDesks(t, 30*time.Second), time.Hour},
-			9 * time.Second:  {drawingDesks(t, 30*time.Second), 9 * time.Second},
-			5 * time.Second:  {newDesks(t, 30*time.Second), time.Hour},
+			203 * time.Second: {drawingDesks(t, 210*time.Second), time.Hour},
+			9 * time.Second:   {drawingDesks(t, 30*time.Second), 9 * time.Second},
+			5 * time.Second:   {newDesks(t, 30*time.Second), time.Hour},
 		} {
 			if took, err := save(c.desks, c.wholeLasts); took != want || !errors.Is(err, context.DeadlineExceeded) {
 				t.Errorf("it ends after %v, and should after %v: %v", took, want, err)

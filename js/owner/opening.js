@@ -10,6 +10,9 @@ import * as layout from '../src/layout.js';
 /** How near the opening must be for a claim to wait for it unasked, since the agreed time lags the true one. */
 export const GRACE_MS = 4000;
 
+/** How much longer a window may last, while it waits for an operator. It stops waiting if all its stuck claims are given up. */
+export const EXTENSION_MS = 180_000;
+
 const POLL_MS = 300;
 const RESTLESS_MS = 8000; // a registry makes checkpoints without a rest for this long before it opens
 const LONGEST_PAUSE_MS = 60_000; // a timer stands still while the machine is suspended

@@ -63,6 +63,8 @@ type Server struct {
 	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
 	answering sync.Mutex
 
+	abridger atomic.Pointer[wire.Abridger] // of this connection, if it has asked for one
+
 	used    atomic.Bool  // it has been sent a request since the last tick
 	attempt attempt      // guarded by the lock of the shard's Connector
 	unheard atomic.Bool  // it has been probed, and has said nothing since
@@ -83,6 +85,17 @@ func (s *Server) Attach(conn transport.Conn, roundTrip time.Duration) {
 	defer s.mu.Unlock()
 	s.conn, s.dialErr, s.roundTrip, s.ticks, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0, 0
 	s.unheard.Store(false)
+	s.abridger.Store(nil)
+}
+
+// Abridge asks the server, once on each connection, to leave out of its outcomes the signatures that it has sent before.
+func (s *Server) Abridge() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil && s.abridger.Load() == nil {
+		s.abridger.Store(new(wire.Abridger))
+		s.conn.Send(&wire.Abridge{})
+	}
 }
 
 // failed notes why there is no connection.
@@ -110,7 +123,7 @@ func (s *Server) use(conn transport.Conn) error {
 		if err != nil {
 			break
 		}
-		s.take(m)
+		s.take(s.abridger.Load().Restore(m))
 	}
 	s.mu.Lock()
 	s.conn, s.parked = nil, parking{}

@@ -46,6 +46,14 @@ func (ws *writes) heedOpening(w *write) {
 	}
 }
 
+// expectBurst has a seat abridge its outcomes, if it owes several during draws. A window's all come at once, from five seats, and an update's
+// would wait for seconds behind them. See journal/opening.md.
+func (ws *writes) expectBurst(seat int) {
+	if ws.owed[seat] > 1 && len(ws.outbox[seat].Envelopes) > 0 && ws.drawWait() > 0 {
+		ws.Operators[seat].Abridge()
+	}
+}
+
 // A lotlessLoss is a rival's record that has been proven by a checkpoint, which states no lot. An honest seat does that if the checkpoint
 // overtakes the certificate, and a liar can do it on purpose. So the claim's other seats are given a moment to show the lot.
 type lotlessLoss struct {
@@ -112,7 +120,9 @@ func (sn *Sender) ThroughDraw(ctx context.Context, name record.NameHash) (contex
 }
 
 func (c *drawContext) extension() time.Duration {
-	c.wait.CompareAndSwap(0, int64(c.writes.drawWait()))
+	if wait := c.writes.drawWait(); wait > 0 {
+		c.wait.CompareAndSwap(0, int64(wait+roster.LongestExtension))
+	}
 	return time.Duration(c.wait.Load())
 }
 

@@ -217,6 +217,7 @@ func (ws *writes) flush() (sent bool) {
 		ws.owed[seat] += len(out.Envelopes) + len(out.Updates)
 		for len(out.Envelopes)+len(out.Updates) > 0 {
 			s.MarkUsed()
+			ws.expectBurst(seat)
 			s.Send(&wire.Submit{Envelopes: takeSome(&out.Envelopes), Updates: takeSome(&out.Updates)})
 			sent = true
 		}

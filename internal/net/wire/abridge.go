@@ -8,12 +8,12 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// Abridge is a relay's word to its operator that it remembers certificates, as an Abridger does, for the rest of this connection.
+// Abridge is a relay's word to its operator, or a client's to its seat, that it remembers certificates, as an Abridger does, for the rest of this connection.
 type Abridge struct{}
 
 func (m *Abridge) Code(*codec.Codec) {}
 
-// An Abridger keeps an operator from sending its relay the same signatures for every claim. Most of an Outcome is the members of
+// An Abridger keeps a seat from sending a relay or a client the same signatures for every claim. Most of an Outcome is the members of
 // its certificate, and all the records in one list of winners have the same ones. So each end of the connection remembers the
 // lists that have lately crossed it, and an Outcome of such a list travels with no members.
 //
@@ -22,48 +22,60 @@ func (m *Abridge) Code(*codec.Codec) {}
 //
 // Both ends must see every Outcome, in the same order. An Abridger is not safe for concurrent use.
 type Abridger struct {
-	lists [256]*cert.Quorum // by the first byte of the list's digest
-	early []cert.Member
+	// Both maps go by the first byte of a list's digest. The sender keeps no signatures, or each stranger could make it hold 256 old certificates.
+	sent     map[byte]sentList
+	received map[byte][]cert.Member
+	early    []cert.Member
 }
 
-// placeFor returns where the certificate of an Outcome is remembered, or nil if it is not of a list of winners.
-func (a *Abridger) placeFor(m *Outcome) **cert.Quorum {
-	if q := m.Certified.Certificate; q != nil && q.Kind == cert.KindWinners {
-		return &a.lists[q.Digest[0]]
+// A sentList names a certificate. A later epoch may certify the same list again, and the earlier signers may have retired by then.
+type sentList struct {
+	cert.Entry
+	epoch uint64
+}
+
+// Abridge returns what to send for a message. A nil Abridger abridges nothing.
+func (a *Abridger) Abridge(message Message) Message {
+	m, isOutcome := message.(*Outcome)
+	if a == nil || !isOutcome || m.Certified.Certificate == nil || len(m.Certified.Certificate.Members) == 0 {
+		return message
 	}
-	return nil
-}
-
-// Abridge returns what to send for an Outcome.
-func (a *Abridger) Abridge(m *Outcome) *Outcome {
-	place, q := a.placeFor(m), m.Certified.Certificate
-	if q != nil && q.Kind == cert.KindEarly {
+	switch q := m.Certified.Certificate; q.Kind {
+	case cert.KindEarly:
 		return a.abridgeEarly(m)
+	case cert.KindWinners:
+		list := sentList{q.Entry, q.Members[0].Header.Epoch}
+		if a.sent[q.Digest[0]] == list {
+			return withMembers(m, nil)
+		}
+		remember(&a.sent, q, list)
 	}
-	if place == nil || len(q.Members) == 0 {
-		return m
-	}
-	// A later epoch may certify the same list again, and the earlier signers may have retired by then.
-	if sent := *place; sent != nil && sent.Entry == q.Entry && sent.Members[0].Header.Epoch == q.Members[0].Header.Epoch {
-		return withMembers(m, nil)
-	}
-	*place = q
 	return m
 }
 
-// Restore returns the whole Outcome for one that was received.
-func (a *Abridger) Restore(m *Outcome) *Outcome {
-	place, q := a.placeFor(m), m.Certified.Certificate
-	switch {
-	case q != nil && q.Kind == cert.KindEarly:
+// Restore returns the whole message for one that was received.
+func (a *Abridger) Restore(message Message) Message {
+	m, isOutcome := message.(*Outcome)
+	if a == nil || !isOutcome || m.Certified.Certificate == nil {
+		return message
+	}
+	switch q := m.Certified.Certificate; {
+	case q.Kind == cert.KindEarly:
 		return a.restoreEarly(m)
-	case place == nil:
+	case q.Kind != cert.KindWinners:
 	case len(q.Members) > 0:
-		*place = q
-	case *place != nil:
-		return withMembers(m, (*place).Members)
+		remember(&a.received, q, q.Members)
+	default:
+		return withMembers(m, a.received[q.Digest[0]])
 	}
 	return m
+}
+
+func remember[V any](table *map[byte]V, list *cert.Quorum, value V) {
+	if *table == nil {
+		*table = map[byte]V{}
+	}
+	(*table)[list.Digest[0]] = value
 }
 
 func (a *Abridger) abridgeEarly(m *Outcome) *Outcome {

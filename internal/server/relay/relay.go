@@ -9,6 +9,7 @@ package relay
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -80,6 +81,8 @@ type Caller struct {
 	client Client
 	source *admit.Source
 	bill   front.Bill
+	// abridger is nil unless the client has asked for one. Only the goroutine that reads the uplink uses it.
+	abridger atomic.Pointer[wire.Abridger]
 
 	// The rest is guarded by the Relay.
 	number     uint64 // 0 until something of it has been passed on
@@ -129,6 +132,8 @@ func (c *Caller) Handle(m wire.Message) bool {
 			c.bill.Add(screened)
 			c.pass(screened, cost)
 		}
+	case *wire.Abridge:
+		c.abridger.Store(new(wire.Abridger))
 	case *wire.GetEvidence, *wire.GetWarrants:
 		const cost = 100 // the reply may be large
 		c.source.Requests.Charge(cost)
@@ -209,11 +214,7 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 		case *wire.Taken:
 			r.taken(m.Number)
 		case *wire.Relay:
-			reply := m.Message
-			if outcome, ok := reply.(*wire.Outcome); ok {
-				reply = abridger.Restore(outcome)
-			}
-			r.reply(m.Client, reply)
+			r.reply(m.Client, abridger.Restore(m.Message))
 		}
 	}
 }
@@ -261,7 +262,7 @@ func (r *Relay) reply(caller uint64, m wire.Message) {
 	r.mu.Unlock()
 	c.bill.Charge(c.source, m)
 	if !gone {
-		c.client.Send(m)
+		c.client.Send(c.abridger.Load().Abridge(m))
 	}
 }
 
