@@ -333,7 +333,7 @@ func BenchmarkReach(b *testing.B) {
 		l, err := ledger.OpenToServe(dir, g.Verifier, 0, nil)
 		g.Must(err)
 		f := New(l, n.dial, seats, seats-1, nil)
-		go tend(f.ctx, l)
+		go Tend(f.ctx, l)
 		g.Must(f.Fetch(b.Context(), &k.Checkpoint))
 		came := time.Now()
 		g.Must(f.Reach(b.Context(), k))

@@ -31,7 +31,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
-	workers.Go(func() { tend(ctx, f.ledger) })
+	workers.Go(func() { Tend(ctx, f.ledger) })
 	workers.Go(func() { checkPages(ctx, f.ledger) })
 	for ctx.Err() == nil {
 		gaps, changed := f.ledger.Gaps()

@@ -7,8 +7,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
-// tend has the ledger write its images, and index a long catch-up as the pages come, until ctx ends.
-func tend(ctx context.Context, l *ledger.Ledger) {
+// Tend has the ledger write its images, and index a long catch-up as the pages come, until ctx ends. Repair does that too.
+func Tend(ctx context.Context, l *ledger.Ledger) {
 	for {
 		select {
 		case <-l.Chores():

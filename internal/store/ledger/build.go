@@ -39,8 +39,8 @@ func (l *Ledger) inherit(end uint64) *builder {
 
 // load takes the builder to page end, or as far as the pages are sound. It writes images on the way, which bounds its memory.
 func (b *builder) load(g *log, end uint64) error {
-	_, err := g.scan(b.at.Pages, end, func(entries []tree.Entry, end uint64) error {
-		b.tree.Load(entries...)
+	_, err := g.scanFor(b.tree, b.at.Pages, end, func(entries []tree.Entry, end uint64) error {
+		b.tree.Queue(entries)
 		b.at = g.mark(end)
 		return b.tree.Save(b.at, unshared)
 	})
@@ -59,7 +59,7 @@ func (b *builder) close() {
 // build returns the tree of the first end pages, which are those of k. Without k nothing could vouch for an image, so it then uses only
 // the pages. If a page is damaged, it leaves what it has done in l.ahead. The caller holds imaging.
 //
-// Each try that the images spoil leads to one that relies on less: on the sound images, on none but new ones, and on no disk at all.
+// Each try that the images spoil leads to one that relies on less: on no outline, on the sound images, on none but new ones, and on no disk at all.
 func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error) {
 	const allImages, soundImages, newImages, noImages = 0, 1, 2, 3
 	try := allImages
@@ -93,6 +93,8 @@ func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error
 			return b, nil
 		case errors.Is(err, tree.ErrDamaged):
 			b.tree.RemoveDamaged()
+		case b.tree.Unproven():
+			l.images.Quick, try = false, try-1 // The fault may be an outline's.
 		case b.inherited:
 			try = soundImages // Every checksum is right, so nothing tells which image is false.
 		default:

@@ -65,6 +65,15 @@ func (l *Ledger) Page(i uint64) ([]*record.Record, error) {
 	return records, err
 }
 
+// Select is Page for the records whose encodings pass a test, and spends no time on the others.
+func (l *Ledger) Select(i uint64, test func(encoded []byte) bool) (records []*record.Record, _ error) {
+	rows, err := l.page(i)
+	if err != nil {
+		return nil, err
+	}
+	return parseRows(rows, test)
+}
+
 func (l *Ledger) page(i uint64) ([]byte, error) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
@@ -77,10 +86,18 @@ func (l *Ledger) page(i uint64) ([]byte, error) {
 // ParsePage returns the records in a page, oldest first, and their time, which is 0 if they have none. It verifies nothing.
 func ParsePage(rows []byte) (records []*record.Record, time uint64, err error) {
 	time, _ = cutStamp(rows)
+	records, err = parseRows(rows, func([]byte) bool { return true })
+	return records, time, err
+}
+
+func parseRows(rows []byte, test func(encoded []byte) bool) (records []*record.Record, err error) {
 	err = eachRow(rows, 0, func(row row, _ place) error {
+		if !test(row.raw) {
+			return nil
+		}
 		r, err := record.Parse(row.raw)
 		records = append(records, r)
 		return err
 	})
-	return records, time, err
+	return records, err
 }

@@ -11,7 +11,7 @@ import (
 
 // OpenSmall is OpenToServe for a ledger that has images, and takes a catch-up for a long one, at a few hundred names.
 func OpenSmall(fs disk.FS, v *cert.Verifier, unsaved uint64) (*Ledger, error) {
-	return open(fs, v, 0, options{tended: true, images: tree.Config{Unsaved: unsaved}, maxStep: 4096})
+	return open(fs, v, 0, options{tended: true, images: tree.Config{Unsaved: unsaved, Quick: true}, maxStep: 4096})
 }
 
 // NewSmallImport is NewImport for such a ledger.
@@ -21,6 +21,9 @@ func NewSmallImport(fs disk.FS, unsaved uint64) *Import {
 
 // PagesSkipped returns how many pages the start did not have to read.
 func (l *Ledger) PagesSkipped() uint64 { return l.unchecked }
+
+// Unproven reports whether the start has left any entries for Tend to hash.
+func (l *Ledger) Unproven() bool { return l.tree.Unproven() }
 
 // ImportPagesFirst is an import of claims that writes all the pages, calls then, and makes the tree from them as a start without images does.
 // It writes no image until it has loaded a share of the pages.

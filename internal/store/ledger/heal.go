@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file is what happens when an image turns out to be damaged while the ledger is in use. Whoever needs the lost entries waits until
+// This file is what happens when an image in use has more damage than its parity makes up for. Whoever needs the lost entries waits until
 // the tree has been built again, since any guess could call a name free that has an owner.
 
 var errMisplaced = fmt.Errorf("%w: it has a record in the wrong place", tree.ErrDamaged)
@@ -63,6 +63,7 @@ func (l *Ledger) heal(cause error) (page uint64, _ error) {
 	defer l.imaging.Unlock()
 	l.dropAhead()
 	l.tree.RemoveDamaged()
+	l.images.Quick = false // A false image that cannot be removed would otherwise be taken in again and again.
 	k := l.Checkpoint()
 	if l.rebuilding || l.misled {
 		k = nil

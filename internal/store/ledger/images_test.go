@@ -2,10 +2,8 @@ package ledger_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -94,9 +92,7 @@ func entryIn(image string, r *record.Record) int {
 
 // forged changes a record's entry, and makes the image's checksum right again.
 func forged(image string, r *record.Record, change func(entry []byte)) string {
-	data := []byte(image[:len(image)-4])
-	change(data[entryIn(image, r):][:80])
-	return string(binary.BigEndian.AppendUint32(data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
+	return resealed(image, func(data []byte) { change(data[entryIn(image, r):][:80]) })
 }
 
 // uses are all the ways to depend on the first name's entry. Each reports whether it got the right answer.

@@ -8,7 +8,7 @@
 // ledger-checkpoint is replaced once its pages are durable, and an operator has a copy of it, ledger-spare. The log may be ahead of the
 // checkpoint: that is how a catch-up resumes. A damaged page is fetched again and mended where it is, while the others go on being served.
 //
-// A large ledger also has the files ledger-names-*, which are images of the tree. They save memory, and time at a start. Any of them may be
+// A large ledger also has the files ledger-names-*, which are images and outlines of the tree. They save memory, and time at a start. Any of them may be
 // lost, old or false at any moment, and is then made again from the pages.
 package ledger
 
@@ -59,6 +59,7 @@ type Ledger struct {
 	current      atomic.Pointer[state]
 	patience     func() (context.Context, context.CancelFunc) // see AwaitRepairs
 	healPatience atomic.Value                                 // see AwaitRepairsToRebuild
+	guard        atomic.Pointer[chan error]                   // see Guard
 	options
 	chores chan struct{}
 	// The start did not read the pages before unchecked. CheckPages has since read those before checked.
@@ -88,6 +89,7 @@ type Ledger struct {
 	// A damaged head stays where it is until a new one replaces it. Without it, the next start would pass for a first one.
 	damagedHeads []string
 	hasSpare     bool
+	outlined     int // see writeOutline
 }
 
 // noTree is the tree of every ledger that has yet to build one. It is never changed.
@@ -115,10 +117,11 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	return open(fs, v, shard, options{})
 }
 
-// OpenToServe is Open for a server, which must start quickly and then keep its pace. It does not read the pages that the images cover, and
-// Commit writes no images. The caller must see to both, with CheckPages and Tend. Whatever is read from a page is checked in any case.
+// OpenToServe is Open for a server, which must start quickly and then keep its pace. It does not read the pages that the images cover, or
+// hash the entries that the outlines do, and Commit writes no images. The caller must see to all that, with CheckPages and Tend. Whatever is
+// read from a page or an image is checked in any case.
 func OpenToServe(fs disk.FS, v *cert.Verifier, shard int, log *slog.Logger) (*Ledger, error) {
-	return open(fs, v, shard, options{tended: true, images: tree.Config{Log: log}})
+	return open(fs, v, shard, options{tended: true, images: tree.Config{Log: log, Quick: true}})
 }
 
 func open(fs disk.FS, v *cert.Verifier, shard int, o options) (*Ledger, error) {
@@ -245,6 +248,7 @@ func (l *Ledger) publish(k *cert.CertifiedCheckpoint) {
 	old := l.current.Load()
 	l.indexed, l.rebuilding, l.refetched = k.Pages, false, false
 	l.current.Store(&state{k, k, old.hot.fitted(k.Names), make(chan struct{})})
+	l.outlined = max(0, l.outlined-outlinesPerCheckpoint)
 	close(old.replaced)
 	l.wake()
 }

@@ -74,8 +74,7 @@ func openLog(fs disk.FS) (*log, error) {
 
 // readHeaders adds the pages that follow the last one in the file.
 func (g *log) readHeaders() error {
-	var header [headerSize]byte
-	size := g.file.Size()
+	size, ahead := g.file.Size(), readAhead{log: g}
 	g.cutShort = false
 	for page := g.len(); ; page++ {
 		rows := position(g.start(page), page)
@@ -83,7 +82,8 @@ func (g *log) readHeaders() error {
 			g.cutShort = g.fileSize(page) < size
 			return nil
 		}
-		if err := g.readAt(header[:], rows-headerSize); disk.Unreadable(err) {
+		header, err := ahead.header(rows-headerSize, size)
+		if disk.Unreadable(err) {
 			return nil
 		} else if err != nil {
 			return err
@@ -98,6 +98,34 @@ func (g *log) readHeaders() error {
 		}
 		g.add(int(length), record.Digest(header[4:]))
 	}
+}
+
+// smallPage is the size below which it is quicker to read through a page than to make a call for the header after it. Each checkpoint
+// begins a page, so a ledger that has grown slowly has millions of small ones.
+const smallPage = 8 << 10
+
+// A readAhead reads one header after another.
+type readAhead struct {
+	log        *log
+	buf        []byte
+	from, last int64 // the positions of buf, and of the header before
+}
+
+// header returns the header at a position, in a file of some size.
+func (r *readAhead) header(at, size int64) ([]byte, error) {
+	near := at-r.last <= smallPage
+	if r.last = at; at+headerSize <= r.from+int64(len(r.buf)) {
+		return r.buf[at-r.from:][:headerSize], nil
+	}
+	read := func(length int) error {
+		r.from, r.buf = at, slices.Grow(r.buf[:0], length)[:length]
+		return r.log.readAt(r.buf, at)
+	}
+	if near && read(int(min(size-at, 8*smallPage))) == nil {
+		return r.buf[:headerSize], nil
+	}
+	err := read(headerSize) // A bad sector further on must not hide this header.
+	return r.buf, err
 }
 
 // add notes a page that the file has after the last.

@@ -101,8 +101,8 @@ func eachRow(rows []byte, offset int64, visit func(row, place) error) error {
 }
 
 // appendEntries appends a page's entries to buf. It reads only each record's name and version: the rest was checked by
-// those who certified the page.
-func appendEntries(buf []tree.Entry, rows []byte, offset int64) ([]tree.Entry, error) {
+// those who certified the page. Entries that t has no need of get no digest.
+func appendEntries(buf []tree.Entry, rows []byte, offset int64, t *tree.Tree) ([]tree.Entry, error) {
 	err := eachRow(rows, offset, func(r row, at place) error {
 		slot, err := record.SlotOf(r.raw)
 		if errors.Is(err, record.ErrUnsupported) {
@@ -110,7 +110,10 @@ func appendEntries(buf []tree.Entry, rows []byte, offset int64) ([]tree.Entry, e
 		} else if err != nil {
 			return errRow
 		}
-		buf = append(buf, tree.Entry{Leaf: cert.Leaf{Slot: slot, Digest: record.Sum(r.raw)}, Place: at})
+		buf = append(buf, tree.Entry{Leaf: cert.Leaf{Slot: slot}, Place: at})
+		if e := &buf[len(buf)-1]; !t.Covers(e) {
+			e.Digest = record.Sum(r.raw)
+		}
 		return nil
 	})
 	return buf, err

@@ -15,12 +15,13 @@ import (
 // Newest returns a name's leaf, or the zero Leaf. It is certified, and as of Checkpoint or later. A free name seldom takes more than a read
 // of memory, and any other takes one block of an image.
 //
-// If that block is damaged, Newest waits until the tree has been built again. If a page that this takes is damaged too, and no peer mends it
-// in time, then no answer would be safe, and Newest panics. The next start finds the page, and has no checkpoint until that is mended.
+// If the image is badly damaged, Newest waits until the tree has been built again. If a page that this takes is damaged too, and no peer mends it
+// in time, then no answer would be safe, and Newest does not return: it ends the server's Guard, or panics if there is none. The next start
+// finds the page, and has no checkpoint until that is mended.
 func (l *Ledger) Newest(name record.NameHash) cert.Leaf {
 	e, err := l.find(name)
 	if err != nil {
-		panic(err)
+		l.halt(err)
 	}
 	return e.Leaf
 }

@@ -57,6 +57,49 @@ func (l *Ledger) Replayer(v *cert.Verifier) *Replayer {
 
 // To replays the pages of checkpoint k that it has not read yet. After an error, the Replayer is of no more use.
 func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*record.Record) error) error {
+	if err := p.follow(k, visit); err != nil {
+		return err
+	}
+	return cmp.Or(p.tree.Rehash(), matches(&p.tree, k))
+}
+
+// ReplayFrom is Replay for the pages of the ledger's own checkpoint from first on, once those before have passed. The ledger has compared
+// both roots on its way there, so this leaves them out.
+func (l *Ledger) ReplayFrom(v *cert.Verifier, first uint64, visit func(records, prevs []*record.Record) error) error {
+	p, k := l.Replayer(v), l.Checkpoint()
+	if first == k.Pages {
+		return nil
+	}
+	if err := p.skip(first, k.Pages); err != nil {
+		return err
+	}
+	return p.follow(k, visit)
+}
+
+// skip takes a new Replayer to page first without any check. It may leave out the names that do not occur between there and page end.
+func (p *Replayer) skip(first, end uint64) (err error) {
+	var wanted map[record.NameHash]bool // nil for all
+	if skipped := p.log.start(first); p.log.start(end)-skipped < skipped/4 {
+		wanted = map[record.NameHash]bool{}
+		_, err = p.log.scan(first, end, func(entries []tree.Entry, _ uint64) error {
+			for i := range entries {
+				wanted[entries[i].Slot.Name] = true
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	p.pages, err = p.log.scan(0, first, func(entries []tree.Entry, _ uint64) error {
+		p.tree.Load(slices.DeleteFunc(entries, func(e tree.Entry) bool { return wanted != nil && !wanted[e.Slot.Name] })...)
+		return nil
+	})
+	return err
+}
+
+// follow is To without the root of the tree.
+func (p *Replayer) follow(k *cert.CertifiedCheckpoint, visit func(records, prevs []*record.Record) error) error {
 	if !p.log.holds(&k.Checkpoint) {
 		return fmt.Errorf("%w: its %d pages are not the %d of checkpoint %d", ErrCorrupt, p.log.len(), k.Pages, k.Number)
 	}
@@ -87,7 +130,7 @@ func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*
 		entries = entries[:0]
 		clear(pending)
 	}
-	return cmp.Or(p.tree.Rehash(), matches(&p.tree, k))
+	return nil
 }
 
 // A replayedPage has the rows of a page that come before its first error.

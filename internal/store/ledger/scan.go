@@ -7,37 +7,48 @@ import (
 	"github.com/ark-registry/ark/internal/store/tree"
 )
 
-// scanPages is how many pages scan reads side by side.
+// scanPages is how many full pages scan reads side by side. Small pages are taken in runs of the size of a full one.
 const scanPages = 64
 
 // scan checks pages first to end, and hands their entries to visit, if there is one, in order and many at a time. The
 // entries are overwritten after each visit. It returns how far it came.
 func (g *log) scan(first, end uint64, visit func(entries []tree.Entry, end uint64) error) (uint64, error) {
-	type reader struct {
-		rows    []byte
-		entries []tree.Entry
-		err     error
+	return g.scanFor(&noTree, first, end, visit)
+}
+
+// scanFor is scan for entries that go into t. Those that its images cover have no digest.
+func (g *log) scanFor(t *tree.Tree, first, end uint64, visit func(entries []tree.Entry, end uint64) error) (uint64, error) {
+	type run struct {
+		next, end uint64
+		rows      []byte
+		entries   []tree.Entry
+		err       error // of page next
 	}
-	readers := make([]reader, min(scanPages, end-first))
+	read := func(r *run) {
+		for r.entries = r.entries[:0]; r.next < r.end; r.next++ {
+			entries := r.entries
+			if r.rows, r.err = g.readPage(r.rows, r.next); r.err == nil && visit != nil {
+				entries, r.err = appendEntries(entries, r.rows, g.start(r.next), t)
+			}
+			if r.err != nil {
+				return
+			}
+			r.entries = entries
+		}
+	}
+	runs := make([]run, min(scanPages, end-first))
 	var entries []tree.Entry
 	for first < end {
-		readers = readers[:min(scanPages, end-first)]
-		large := g.start(first+uint64(len(readers)))-g.start(first) > MaxPage
-		parallel.For(len(readers), large, func(i int) {
-			r, page := &readers[i], first+uint64(i)
-			r.rows, r.err = g.readPage(r.rows, page)
-			if r.err == nil && visit != nil {
-				r.entries, r.err = appendEntries(r.entries[:0], r.rows, g.start(page))
-			}
-		})
+		count := 0
+		for page := first; page < end && count < len(runs); count++ {
+			runs[count].next, runs[count].end = page, max(page+1, g.fit(page, end, MaxPage))
+			page = runs[count].end
+		}
+		parallel.For(count, true, func(i int) { read(&runs[i]) })
 		var err error
 		entries = entries[:0]
-		for _, r := range readers {
-			err = r.err
-			if err != nil {
-				break
-			}
-			entries, first = append(entries, r.entries...), first+1
+		for i := 0; i < count && err == nil; i++ {
+			entries, first, err = append(entries, runs[i].entries...), runs[i].next, runs[i].err
 		}
 		if visit != nil {
 			err = cmp.Or(visit(entries, first), err)

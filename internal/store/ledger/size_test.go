@@ -138,6 +138,9 @@ func BenchmarkSizeStart(b *testing.B) {
 		}
 	}
 	each("ns/first-taken", 0, newest(1))
+	began := time.Now()
+	tend(l) // The first run also writes the outlines.
+	b.ReportMetric(time.Since(began).Seconds(), "s/tending")
 	each("ns/taken", 0, newest(1))
 	each("ns/free", -*benchNames, newest(0))
 	each("ns/proof", 0, func(names []record.NameHash) {

@@ -16,7 +16,44 @@ func (l *Ledger) wake() {
 
 // Tend does one piece of work on the tree of names, and reports whether there was any. One goroutine at a time may call it. A failure costs
 // only memory or time, so it is logged and not returned.
-func (l *Ledger) Tend() bool { return l.indexAhead() || l.writeImage() }
+func (l *Ledger) Tend() bool {
+	return l.indexAhead() || l.writeImage() || l.confirm() || l.writeOutline()
+}
+
+// confirm hashes some of the entries that the start did not. Checkpoints wait for that, for some milliseconds.
+func (l *Ledger) confirm() bool {
+	l.writing.Lock()
+	more, err := l.tree.Confirm(l.exclusively)
+	l.writing.Unlock()
+	if err != nil {
+		_, err = l.heal(err) // If a page is damaged too, the next checkpoint or reader tries again.
+		return err == nil
+	}
+	return more
+}
+
+// An outline takes several syncs of the disk that votes need too, and a rush would ask for twenty a second. So each checkpoint allows
+// only a few more, up to one for each part.
+const outlinesPerCheckpoint, mostOutlines = 4, 256
+
+// writeOutline writes the next outline, if one is due and allowed.
+func (l *Ledger) writeOutline() bool {
+	l.writing.Lock()
+	var outline *tree.Outline
+	if l.failed == nil && !l.rebuilding && l.outlined < mostOutlines && l.tree.HasImages() {
+		outline = l.tree.Outline(l.log.mark(l.indexed))
+	}
+	if outline == nil {
+		l.writing.Unlock()
+		return false
+	}
+	l.outlined++
+	l.imaging.Lock()
+	defer l.imaging.Unlock()
+	l.writing.Unlock()
+	outline.Write()
+	return true
+}
 
 // writeImage writes the next image, if one is due. Checkpoints wait only while a part's later entries are copied, and later dropped.
 func (l *Ledger) writeImage() bool {

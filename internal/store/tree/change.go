@@ -126,6 +126,8 @@ func (t *Tree) Apply(c *Change) {
 		change := &c.parts[i]
 		p := &t.parts[change.number]
 		p.root, p.hash = p.apply(p.root, partBits, change.entries, new(change.steps))
+		p.sinceOutline.versions += uint64(change.versions)
+		p.sinceOutline.names += change.names - p.names
 		p.names, p.unsaved = change.names, p.unsaved+uint64(change.versions)
 	})
 	for _, change := range c.top {

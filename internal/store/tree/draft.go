@@ -26,7 +26,7 @@ type Draft struct {
 }
 
 // Draft copies the later entries of the part whose turn it is. It reads the tree, which must have just the entries before now.
-func (t *Tree) Draft(now Mark) *Draft { return t.draft(t.byAge()[0], now) }
+func (t *Tree) Draft(now Mark) *Draft { return t.draft(t.byTurn()[0], now) }
 
 func (t *Tree) draft(number int, now Mark) *Draft {
 	p := &t.parts[number]
@@ -141,14 +141,17 @@ func (t *Tree) Adopt(d *Draft, exclusively func(func())) error {
 		return nil
 	}
 	if d.err != nil {
-		if t.resting < t.versions {
+		if t.resting <= t.versions {
 			t.config.Log.Warn("an image of the tree of names could not be written, so its names stay in memory", "err", d.err)
 		}
-		t.resting = t.versions + t.allowance()/8
+		t.resting = t.versions + t.allowance()/8 + 1
 		if d.old != nil && d.old.damaged.Load() && errors.Is(d.err, ErrDamaged) {
 			return d.err
 		}
 		return nil
+	}
+	if d.old.isWorn() {
+		t.config.Log.Warn("an image of the tree of names was damaged on disk, and has been mended", "file", imageName(d.part))
 	}
 	p := &t.parts[d.part]
 	next := p.from(d.Mark.Place)
@@ -164,6 +167,7 @@ func (d *Draft) Close() { d.spare.close() }
 // from returns a part with the same hashes, and only those later entries that are at or after a place.
 func (p *part) from(place uint64) part {
 	next := part{root: max(p.root, 0), hash: p.hash, names: p.names, hashes: p.hashes, milestones: maps.Clone(p.milestones)}
+	next.outline, next.sinceOutline, next.unproven = p.outline, p.sinceOutline, p.unproven
 	maps.DeleteFunc(next.milestones, func(_ record.Slot, e Entry) bool { return e.Place < place })
 	for i := range p.forks.len {
 		f := p.forks.at(i)

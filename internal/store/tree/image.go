@@ -47,6 +47,7 @@ type image struct {
 	index      // empty until the image has been checked
 	milestones []Entry
 	damaged    atomic.Bool
+	worn       atomic.Bool // see isWorn
 }
 
 type trailer struct {
@@ -61,6 +62,7 @@ type index struct {
 	blocks []block
 	starts []uint32 // for each of so many equal ranges of keys, the first block whose key is not before it
 	taken  sieve
+	parity parity
 }
 
 // A block is the least that is read. Its key is that of its first name.
@@ -81,6 +83,7 @@ func sumOf(block []byte) uint32 { return uint32(maphash.Bytes(blockSeed, block))
 // add takes the next entries, which must be whole blocks unless they are the last.
 func (x *index) add(entries []byte) {
 	for raw := range slices.Chunk(entries, blockSize) {
+		x.parity.add(len(x.blocks), raw)
 		x.blocks = append(x.blocks, block{keyOf((*packed)(raw).name()), sumOf(raw)})
 	}
 	for raw := range slices.Chunk(entries, entrySize) {
@@ -89,7 +92,7 @@ func (x *index) add(entries []byte) {
 }
 
 func newIndex(names int) index {
-	return index{blocks: make([]block, 0, names/blockEntries+1), taken: newSieve(names)}
+	return index{blocks: make([]block, 0, names/blockEntries+1), taken: newSieve(names), parity: newParity(names)}
 }
 
 func (x *index) finish() {
@@ -207,18 +210,31 @@ func (im *image) mark() Mark {
 
 // read returns the entries of some blocks. It checks a copy of them, since the mapping could change between a check and the use.
 func (im *image) read(with *reader, first, end int) ([]byte, error) {
-	size := (min(end*blockEntries, im.len()) - first*blockEntries) * entrySize
+	size := im.sizeOf(first, end)
 	with.raw = slices.Grow(with.raw[:0], size)[:size]
-	if n, err := im.file.ReadAt(with.raw, int64(len(imageLine))+int64(first)*blockSize); n < size {
-		return nil, im.fail(err)
-	}
+	unread := im.readBlocks(with.raw, first)
 	for raw := range slices.Chunk(with.raw, blockSize) {
-		if sumOf(raw) != im.blocks[first].sum {
-			return nil, im.fail(fmt.Errorf("block %d has changed", first))
+		if unread != nil || sumOf(raw) != im.blocks[first].sum {
+			if err := im.salvage(first, raw); err != nil {
+				return nil, err
+			}
 		}
 		first++
 	}
 	return with.raw, nil
+}
+
+// sizeOf returns the bytes in some blocks. An image's last block may be short.
+func (im *image) sizeOf(first, end int) int {
+	return (min(end*blockEntries, im.len()) - first*blockEntries) * entrySize
+}
+
+// readBlocks fills buf from one block on, and checks nothing.
+func (im *image) readBlocks(buf []byte, first int) error {
+	if n, err := im.file.ReadAt(buf, int64(len(imageLine))+int64(first)*blockSize); n < len(buf) {
+		return err
+	}
+	return nil
 }
 
 // under puts the entries of a branch into with.stored.

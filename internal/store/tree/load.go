@@ -9,9 +9,42 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// mostQueued is how many entries a part takes in at once. Save comes sooner, unless the tree is very large or has no disk.
+const mostQueued = 1 << 13
+
 // Load adds entries, or replaces those of the same names. They must come in the order of their places. It skips those that an image covers.
 // It hashes nothing, so Root, Path and Prepare must not be used again before Rehash.
 func (t *Tree) Load(entries ...Entry) {
+	t.deal(entries, func(n int, entry func(i int) *Entry) {
+		for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
+			if e := entry(i); !t.Covers(e) {
+				t.partOf(&e.Slot.Name).unsaved++
+				t.partOf(&e.Slot.Name).load(e)
+			}
+		}
+	})
+}
+
+// Queue is Load for a caller that reads nothing from the tree before Rehash. It is several times quicker, since each part takes its entries
+// in long runs, during which it stays in the processor's cache.
+func (t *Tree) Queue(entries []Entry) {
+	t.deal(entries, func(n int, entry func(i int) *Entry) {
+		for i := range n {
+			if e := entry(i); !t.Covers(e) {
+				t.partOf(&e.Slot.Name).enqueue(e)
+			}
+		}
+	})
+}
+
+// Covers reports whether an image makes an entry needless. It looks only at the entry's name and place.
+func (t *Tree) Covers(e *Entry) bool {
+	im := t.partOf(&e.Slot.Name).image
+	return im != nil && e.Place < im.Mark.Place
+}
+
+// deal counts entries, and gives them to take in groups, side by side. No two groups have entries of the same part.
+func (t *Tree) deal(entries []Entry, take func(n int, entry func(i int) *Entry)) {
 	for i := 0; i < parts && len(entries) > 0 && entries[0].Place < t.covered; i++ {
 		p := &t.parts[i]
 		if saved := sort.Search(len(entries), func(i int) bool { return entries[i].Place >= p.image.mark().Place }); saved > 0 {
@@ -20,32 +53,42 @@ func (t *Tree) Load(entries ...Entry) {
 	}
 	t.versions += uint64(len(entries))
 	if len(entries) < manyEntries {
-		t.load(len(entries), func(i int) *Entry { return &entries[i] })
+		take(len(entries), func(i int) *Entry { return &entries[i] })
 		return
 	}
 	var byPart [parts][]int32
+	for p := range byPart {
+		byPart[p] = make([]int32, 0, 3*len(entries)/(2*parts))
+	}
 	for i := range entries {
 		p := entries[i].Slot.Name[0]
 		byPart[p] = append(byPart[p], int32(i))
 	}
 	parallel.For(parts, true, func(p int) {
-		t.load(len(byPart[p]), func(i int) *Entry { return &entries[byPart[p][i]] })
+		take(len(byPart[p]), func(i int) *Entry { return &entries[byPart[p][i]] })
 	})
 }
 
-// load stores n entries, and touches no other parts than theirs.
-func (t *Tree) load(n int, entry func(i int) *Entry) {
-	for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
-		e := entry(i)
-		if p := t.partOf(&e.Slot.Name); e.Place >= p.image.mark().Place {
-			p.load(e)
-		}
+func (p *part) enqueue(e *Entry) {
+	p.unsaved++
+	if p.queue.at(p.queue.grow() - 1).set(e); p.queue.len == mostQueued {
+		p.drain()
 	}
+}
+
+// drain loads what has been queued.
+func (p *part) drain() {
+	for i := range p.queue.len {
+		p.load(new(p.queue.at(i).entry()))
+	}
+	p.queue = arena[packed]{}
 }
 
 // load stores e, and clears the hashes above it. It reads no image, so it splits a bucket only if the later entries alone are too many.
 func (p *part) load(e *Entry) {
-	p.unsaved++
+	if e.Place >= p.outline.Mark.Place {
+		p.sinceOutline.add(e)
+	}
 	if e.Slot.Version%milestoneEvery == 0 {
 		p.mark(e)
 	}
@@ -71,7 +114,7 @@ func (t *Tree) Rehash() error {
 	var errs [parts]error
 	parallel.For(parts, t.versions+t.stored() >= manyEntries, func(i int) {
 		p := &t.parts[i]
-		errs[i] = p.rehash(wholePart(i))
+		errs[i] = p.rehash(t.config, wholePart(i))
 		t.top[parts+i] = summary{p.names, p.hash}
 	})
 	for i := parts - 1; i > 0; i-- {
@@ -80,12 +123,19 @@ func (t *Tree) Rehash() error {
 	return cmp.Or(errs[:]...)
 }
 
-func (p *part) rehash(b branch) error {
+func (p *part) rehash(c Config, b branch) error {
+	p.drain()
 	if err := p.image.check(); err != nil || p.image == nil && p.root == 0 {
 		return err
 	}
 	h := rehasher{part: p, with: readers.Get().(*reader), most: p.bucketSize()}
 	defer readers.Put(h.with)
+	if p.unproven, h.outline = 0, p.readOutline(c.FS, h.with); h.outline != nil {
+		p.root, p.hash = h.recall(p.root, b)
+		p.names, p.unproven = p.outline.Names+p.sinceOutline.names, pieces
+		return h.err
+	}
+	p.outline = outlineHead{}
 	p.root, p.hash = h.refresh(p.root, p.hash, b)
 	p.names = h.counted
 	if p.image == nil {
@@ -99,6 +149,7 @@ type rehasher struct {
 	with    *reader
 	most    int
 	steps   steps
+	outline []byte // what recall has yet to read
 	counted uint64 // the names that it has hashed
 	err     error
 }

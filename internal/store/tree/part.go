@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/ark-registry/ark/record"
@@ -19,11 +20,16 @@ type part struct {
 
 	image      *image // nil until one is written
 	leaves     arena[leaf]
-	taken      sieve // of the leaves
+	taken      sieve         // of the leaves
+	queue      arena[packed] // see Tree.Queue
 	milestones map[record.Slot]Entry
 
 	unsaved uint64 // the versions that it has been given since its image
 	savedAt uint64 // Tree.versions as of its image
+
+	outline      outlineHead // of the one on disk, or zeros
+	sinceOutline growth
+	unproven     int // so many of its first pieces are
 }
 
 // A ref is n for the nth fork, -n for the bucket that starts at the nth leaf, and 0 for a bucket with no later entries.
@@ -57,6 +63,7 @@ func (p *part) leaf(r ref) *leaf              { return p.leaves.at(int(-r) - 1) 
 type reader struct {
 	raw                           []byte
 	stored, later, whole, changed []Entry
+	outline                       bytes.Buffer
 }
 
 var readers = sync.Pool{New: func() any { return new(reader) }}
@@ -67,14 +74,21 @@ func (p *part) bucket(with *reader, r ref, b *branch) ([]Entry, error) {
 	if p.image == nil {
 		return with.later, nil
 	}
-	if err := p.image.under(with, b); err != nil || len(with.later) == 0 {
-		return with.stored, err
+	if err := p.image.under(with, b); err != nil {
+		return nil, err
 	}
-	with.whole = merge(with.whole[:0], with.stored, with.later)
-	return with.whole, nil
+	entries := with.stored
+	if len(with.later) > 0 {
+		with.whole = merge(with.whole[:0], with.stored, with.later)
+		entries = with.whole
+	}
+	return entries, p.prove(entries, b)
 }
 
 func (p *part) get(name *record.NameHash) (Entry, error) {
+	if p.unproven > 0 {
+		return p.getUnproven(name)
+	}
 	if p.taken.mayHave(name) {
 		at, _ := p.find(name)
 		for r := *at; r != 0; r = p.leaf(r).next {

@@ -33,16 +33,21 @@ func Open(c Config, fits func(m Mark, bytes int64) bool) (t *Tree, page uint64) 
 			t.config.Log.Warn("an image of the tree of names will be rebuilt from the pages", "err", err)
 		} else if fits(im.Mark, im.file.Size()) {
 			t.parts[i].image = im
+			if _, found := slices.BinarySearch(names, outlineName(i)); found && c.Quick {
+				if head := readOutlineHead(c.FS, i); fits(head.Mark, 0) {
+					t.parts[i].outline = head
+				}
+			}
 		} else {
 			im.close()
 		}
 	})
-	order := t.byAge()
+	order := t.byTurn()
 	t.covered = t.parts[order[parts-1]].image.mark().Place
 	return t, t.parts[order[0]].image.mark().Pages
 }
 
-// IsImage reports whether a file's name is that of an image, or of an unfinished one.
+// IsImage reports whether a file's name is that of an image or an outline, finished or not.
 func IsImage(name string) bool { return strings.HasPrefix(name, imagePrefix) }
 
 // RemoveImages removes all the images in a directory.
@@ -98,9 +103,14 @@ func (t *Tree) stored() (names uint64) {
 
 func (t *Tree) allowance() uint64 { return max(t.config.Unsaved, t.stored()/unsavedShare) }
 
-// Due reports whether an image should be written: too much waits in memory, or a part is so far behind that it would slow a start.
+// Due reports whether an image should be written: one is worn, too much waits in memory, or a part is so far behind that it would slow a start.
 func (t *Tree) Due() bool {
-	if t.config.FS == nil || t.versions <= max(t.config.Unsaved, t.resting) {
+	switch {
+	case t.config.FS == nil || t.versions < t.resting:
+		return false
+	case t.any((*image).isWorn):
+		return true
+	case t.versions <= t.config.Unsaved:
 		return false
 	}
 	unsaved, oldest := uint64(0), t.versions
@@ -110,15 +120,17 @@ func (t *Tree) Due() bool {
 	return max(unsaved, (t.versions-oldest)/3) > t.allowance()
 }
 
-// byAge returns the numbers of the parts, that with the oldest image first.
-func (t *Tree) byAge() []int {
+// byTurn returns the numbers of the parts: those with a worn image, and then the others, that with the oldest image first.
+func (t *Tree) byTurn() []int {
+	var ranks [parts]uint64 // 0 comes first
 	numbers := make([]int, parts)
 	for i := range numbers {
-		numbers[i] = i
+		if numbers[i] = i; !t.parts[i].image.isWorn() {
+			ranks[i] = 1 + t.parts[i].image.mark().Place
+		}
 	}
 	slices.SortStableFunc(numbers, func(i, j int) int {
-		a, b := &t.parts[i], &t.parts[j]
-		return cmp.Or(cmp.Compare(a.image.mark().Place, b.image.mark().Place), cmp.Compare(a.savedAt, b.savedAt))
+		return cmp.Or(cmp.Compare(ranks[i], ranks[j]), cmp.Compare(t.parts[i].savedAt, t.parts[j].savedAt))
 	})
 	return numbers
 }
@@ -126,8 +138,11 @@ func (t *Tree) byAge() []int {
 // Save writes and adopts images for as long as any is due. The tree must have just the entries before now. Nobody else may be changing it.
 func (t *Tree) Save(now Mark, exclusively func(func())) (err error) {
 	for t.Due() {
-		drafts, numbers := make([]*Draft, savedTogether), t.byAge()
+		// While a lost image is made again, the others are ahead of now, and must stay as they are.
+		numbers := slices.DeleteFunc(t.byTurn(), func(i int) bool { return t.parts[i].image.mark().Place > now.Place })
+		drafts := make([]*Draft, min(savedTogether, len(numbers)))
 		parallel.For(len(drafts), t.versions >= manyEntries, func(i int) {
+			t.parts[numbers[i]].drain()
 			drafts[i] = t.draft(numbers[i], now)
 			drafts[i].Write()
 		})

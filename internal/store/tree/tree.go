@@ -5,8 +5,9 @@
 // in memory down to subtrees of a few names, and are computed below that when a path is asked for. A large tree takes about 15 bytes of
 // memory for a name, in arrays that the garbage collector need not read, and 80 of disk. A small one has no images.
 //
-// Nothing in an image is taken on trust. Rehash computes the root from all the entries, and the caller compares it with a certified one.
-// Every later read is checked against checksums that were taken of those same bytes, and that never leave memory.
+// Nothing in an image is taken on trust. The caller compares the root from Rehash with a certified one, and no entry is used before it has been
+// hashed up to that root. Every later read is checked against checksums that were taken of those same bytes, and that never leave memory.
+// A block that fails is worked out again from a parity, which is in memory too.
 package tree
 
 import (
@@ -36,6 +37,8 @@ type Config struct {
 	Unsaved uint64
 	// Reserve is the room that images leave on the disk for files that a server cannot do without. Zero means 1 GiB.
 	Reserve int64
+	// Quick lets Open use outlines. It is for a caller that goes on to call Confirm, since reads are several times slower until then.
+	Quick bool
 }
 
 // A Tree may be read from many goroutines, or changed by one. The zero Tree is empty, and stays in memory.

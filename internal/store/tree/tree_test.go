@@ -95,7 +95,7 @@ var crowded = rapid.Custom(func(t *rapid.T) (name record.NameHash) {
 
 func TestAgreesWithTheDefinition(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		config := Config{FS: faultfs.NewMemory()}
+		config := Config{FS: faultfs.NewMemory(), Unsaved: 1, Quick: true}
 		tree, m, names := New(config), model{}, rapid.SliceOfN(crowded, 0, 24)
 		var log []Entry
 		change := func(t *rapid.T) []Entry {
@@ -118,6 +118,16 @@ func TestAgreesWithTheDefinition(t *testing.T) {
 				must(0, cmp.Or(d.err, tree.Adopt(d, unshared)))
 				d.Close()
 				tree.Apply(prepared)
+			},
+			"write an outline": func(*rapid.T) {
+				if outline := tree.Outline(m.now()); outline != nil {
+					outline.Write()
+				}
+			},
+			"confirm": func(t *rapid.T) {
+				for range rapid.IntRange(1, pieces).Draw(t, "pieces") {
+					must(tree.Confirm(unshared))
+				}
 			},
 			"list a branch": func(t *rapid.T) {
 				name, depth := crowded.Draw(t, "name"), rapid.SampledFrom([]int{0, 3, 8, 9, 17, 255, 256}).Draw(t, "depth")
@@ -161,6 +171,25 @@ func TestLargeChanges(t *testing.T) {
 		}
 		m.check(t, tree, names[n:])
 	}
+}
+
+// The roster is the one name whose first version in a ledger is its second.
+func TestAnOutlineCountsTheRosterAsANewName(t *testing.T) {
+	config, m, names := Config{FS: faultfs.NewMemory(), Unsaved: 1, Quick: true}, model{}, spread(0, 40)
+	for i := range names {
+		names[i][0] = rosterName[0]
+	}
+	tree := New(config)
+	tree.Queue(m.change(names))
+	must(0, cmp.Or(tree.Save(m.now(), unshared), tree.Rehash()))
+	tree.Outline(m.now()).Write()
+	m[rosterName] = Entry{Leaf: cert.Leaf{Slot: record.Slot{Version: 1}}}
+	tree, _ = Open(config, func(Mark, int64) bool { return true })
+	tree.Queue(m.change([]record.NameHash{rosterName, rosterName}))
+	if must(0, tree.Rehash()); !tree.Unproven() {
+		t.Error("the outline was not used")
+	}
+	m.check(t, tree, nil)
 }
 
 // metered counts the bytes that are written to a directory.

@@ -1,0 +1,101 @@
+package tree
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/record"
+)
+
+// A part whose hashes have come from its outline is unproven: its image could lack a name, or have a false entry, under a true root.
+// So whoever reads one of its buckets hashes that too, and compares it with the hash in the trie, and nobody believes its sieve.
+// Confirm does the same for all buckets, one piece of a part at a time, after which that piece is read at the usual cost.
+
+const (
+	pieceBits = 5
+	pieces    = 1 << pieceBits
+	// confirmedTogether is how many parts Confirm works on side by side.
+	confirmedTogether = 8
+)
+
+func pieceOf(name *record.NameHash) int { return int(keyOf(name) >> (32 - pieceBits)) }
+
+func (p *part) isUnproven(name *record.NameHash) bool { return pieceOf(name) < p.unproven }
+
+// hashOf returns the hash of the bucket that holds a name.
+func (p *part) hashOf(name *record.NameHash) record.Digest {
+	hash := &p.hash
+	for r, depth := p.root, partBits; r > 0; depth++ {
+		hash, r = &p.below(r)[bit(name, depth)], p.fork(r)[bit(name, depth)]
+	}
+	return *hash
+}
+
+// prove checks all the entries of a bucket against the trie, if that has yet to be done. A bucket is of the piece in which it begins.
+func (p *part) prove(entries []Entry, b *branch) error {
+	if p.isUnproven(&b.first) && hashEntries(entries, b.depth) != p.hashOf(&b.first) {
+		return p.image.fail(errors.New("its entries are not the certified ones"))
+	}
+	return nil
+}
+
+// getUnproven is get for a part that has any unproven piece.
+func (p *part) getUnproven(name *record.NameHash) (Entry, error) {
+	with := readers.Get().(*reader)
+	defer readers.Put(with)
+	at, depth := p.find(name)
+	entries, err := p.bucket(with, *at, new(branchOf(*name, depth)))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if entries[i].Slot.Name == *name {
+			return entries[i], nil
+		}
+	}
+	return Entry{}, err
+}
+
+// Confirm proves a few more pieces, and reports whether there were any. Others may be reading the tree, but not changing it. It calls
+// exclusively for the moment in which it notes its progress.
+func (t *Tree) Confirm(exclusively func(func())) (bool, error) {
+	var next []*part
+	for i := 0; i < parts && len(next) < confirmedTogether; i++ {
+		if t.parts[i].unproven > 0 {
+			next = append(next, &t.parts[i])
+		}
+	}
+	if len(next) == 0 {
+		return false, nil
+	}
+	errs := make([]error, len(next))
+	parallel.Modestly(len(next), true, func(i int) {
+		p, with := next[i], readers.Get().(*reader)
+		defer readers.Put(with)
+		errs[i] = p.provePiece(with, p.root, wholePart(p.image.part), p.unproven-1)
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return false, err
+	}
+	exclusively(func() {
+		for _, p := range next {
+			p.unproven--
+		}
+	})
+	return true, nil
+}
+
+// provePiece reads the buckets of one piece in a subtree.
+func (p *part) provePiece(with *reader, r ref, b branch, piece int) (err error) {
+	switch {
+	case pieceOf(&b.first) != piece && (r <= 0 || b.depth >= partBits+pieceBits):
+	case r > 0:
+		err = cmp.Or(p.provePiece(with, p.fork(r)[0], b.child(0), piece), p.provePiece(with, p.fork(r)[1], b.child(1), piece))
+	default:
+		_, err = p.bucket(with, r, &b)
+	}
+	return err
+}
+
+// Unproven reports whether Confirm has anything left to do.
+func (t *Tree) Unproven() bool {
+	return t.any(func(im *image) bool { return t.parts[im.part].unproven > 0 })
+}
