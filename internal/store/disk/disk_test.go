@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 func open(t *testing.T, path string) *Dir {
@@ -47,5 +48,13 @@ func TestWriteFile(t *testing.T) {
 	data, _ := ReadFile(dir, "file")
 	if names, _ := dir.List(); err != nil || string(data) != "whole" || !slices.Equal(names, []string{"file"}) {
 		t.Fatalf("%q among %v, %v", data, names, err)
+	}
+}
+
+func TestAFileThatIsReplacedIsSyncedOnce(t *testing.T) {
+	dir, syncs := open(t, t.TempDir()), 0
+	dir.Synced = func(string, time.Duration) { syncs++ }
+	if err := WriteFile(dir, "file", []byte("whole")); err != nil || syncs != 1 {
+		t.Errorf("%d syncs, %v", syncs, err)
 	}
 }
