@@ -34,6 +34,7 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 			return err
 		}
 		defer follower.Close()
+		follower.Once()
 		if notes != "" {
 			follower.NoteIn(notes + strconv.Itoa(shard))
 		}

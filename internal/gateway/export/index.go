@@ -20,6 +20,8 @@ import (
 type Shard interface {
 	// Page returns the records of a page, oldest first.
 	Page(page uint64) ([]*record.Record, error)
+	// Select returns those of them whose encodings pass a test.
+	Select(page uint64, test func(encoded []byte) bool) ([]*record.Record, error)
 	// History returns some versions of a name, from one downwards.
 	History(from record.Slot, limit int) ([]*record.Record, error)
 	// Record returns a name's newest record in all of the copy's Pages, or nil.
@@ -36,8 +38,9 @@ type Index struct {
 	pages     []uint64 // by shard: how many have been read
 
 	mu        sync.RWMutex
-	timelines map[string]*timeline // of each name that has ever included another, or been included
-	included  []*timeline          // those of the latter
+	timelines map[string]*timeline     // of each name that has ever included another, or been included
+	hashes    map[record.NameHash]bool // of the same names
+	included  []*timeline              // those that have been included
 }
 
 // A timeline says which version of a name was the newest at each page, from the time at which it first took part in an $INCLUDE.
@@ -57,7 +60,7 @@ type step struct {
 
 // NewIndex returns an Index that has read no page yet.
 func NewIndex[S Shard](shards []S) *Index {
-	x := &Index{pages: make([]uint64, len(shards)), timelines: map[string]*timeline{}}
+	x := &Index{pages: make([]uint64, len(shards)), timelines: map[string]*timeline{}, hashes: map[record.NameHash]bool{}}
 	for _, shard := range shards {
 		x.shards = append(x.shards, shard)
 	}
@@ -96,11 +99,14 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 	timelineOf := func(name string) *timeline {
 		if x.timelines[name] == nil {
 			x.timelines[name] = &timeline{name: name, shard: x.shardOf(name)}
-			fresh = append(fresh, x.timelines[name])
+			fresh, x.hashes[record.HashName(name)] = append(fresh, x.timelines[name]), true
 		}
 		return x.timelines[name]
 	}
-	err := x.scan(ctx, pages, func(s sighting) bool { return s.include.Name != "" }, func(s sighting) {
+	err := x.scan(ctx, pages, zone.MayInclude, func(s sighting) {
+		if s.include.Name == "" {
+			return
+		}
 		included := timelineOf(s.include.Name)
 		if included.includers == nil {
 			included.includers, x.included = map[*timeline]bool{}, append(x.included, included)
@@ -108,7 +114,7 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 		included.includers[timelineOf(s.name)] = true
 	})
 	if err == nil && len(x.timelines) > 0 {
-		err = x.scan(ctx, pages, func(s sighting) bool { return x.timelines[s.name] != nil }, func(s sighting) {
+		err = x.scan(ctx, pages, x.hasTimeline, func(s sighting) {
 			t := x.timelines[s.name]
 			t.steps = append(t.steps, step{s.pages, s.version, x.timelines[s.include.Name], s.include.Since})
 		})
@@ -120,6 +126,11 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 	return err
 }
 
+func (x *Index) hasTimeline(encoded []byte) bool {
+	slot, _ := record.SlotOf(encoded) // The audit has parsed it.
+	return x.hashes[slot.Name]
+}
+
 // A sighting is what the Index needs of a record.
 type sighting struct {
 	name           string
@@ -128,16 +139,17 @@ type sighting struct {
 }
 
 // scan gives note, in order and under the lock, the wanted records of the pages that have not been read yet.
-func (x *Index) scan(ctx context.Context, pages []uint64, wanted func(sighting) bool, note func(sighting)) error {
+func (x *Index) scan(ctx context.Context, pages []uint64, wanted func(encoded []byte) bool, note func(sighting)) error {
 	return inOrder(ctx, places(x.pages, pages, forwards), func(at place) (found []sighting, _ error) {
-		records, err := x.page(at)
+		records, err := x.shards[at.shard].Select(at.page, wanted)
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", at.shard, err)
+		}
 		for _, r := range records {
 			include, _ := zone.IncludeOf(r.Name, r.Data)
-			if s := (sighting{r.Name, include, r.Version, at.page + 1}); wanted(s) {
-				found = append(found, s)
-			}
+			found = append(found, sighting{r.Name, include, r.Version, at.page + 1})
 		}
-		return found, err
+		return found, nil
 	}, func(found []sighting) error {
 		x.mu.Lock()
 		defer x.mu.Unlock()

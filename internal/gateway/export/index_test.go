@@ -29,6 +29,10 @@ func (s *memoryShard) Page(page uint64) ([]*record.Record, error) {
 	return slices.Clone(s.pages[page]), nil
 }
 
+func (s *memoryShard) Select(page uint64, test func([]byte) bool) ([]*record.Record, error) {
+	return slices.DeleteFunc(slices.Clone(s.pages[page]), func(r *record.Record) bool { return !test(r.Bytes()) }), nil
+}
+
 func (s *memoryShard) Pages() uint64 { return uint64(len(s.pages)) }
 
 func (s *memoryShard) History(from record.Slot, limit int) ([]*record.Record, error) {

@@ -19,7 +19,7 @@ type checkedNote struct {
 }
 
 // NoteIn has a Follower keep a note, in a file, of the pages whose signatures it has checked, and believe the note that it finds there.
-// Signatures are nearly all the work of an audit. Chains and roots are checked again all the same. A note that cannot be read or written
+// Signatures are nearly all the work of an audit. The roots are checked again all the same. A note that cannot be read or written
 // only costs that time. Call it before Advance.
 func (f *Follower) NoteIn(path string) { f.notePath = path }
 
@@ -27,16 +27,30 @@ func (f *Follower) noteOf(m ledger.Mark) checkedNote {
 	return checkedNote{buildinfo.Version(), f.verifier.ID(), f.shard, m}
 }
 
-// replayUnchecked is Replayer.To from the first page, but shows visit no records of the pages that the note covers.
-func (f *Follower) replayUnchecked(k *cert.CertifiedCheckpoint, visit visitor) error {
+// checkedPages returns how many of a checkpoint's pages the note covers.
+func (f *Follower) checkedPages(k *cert.CertifiedCheckpoint) uint64 {
 	var note checkedNote
 	text, err := files.Read(f.notePath, files.MaxSmall)
 	if err != nil || json.Unmarshal(text, &note) != nil || note != f.noteOf(note.Mark) || note.Pages > k.Pages || !f.ledger.Begins(note.Mark) {
-		note.Pages = 0
+		return 0
+	}
+	return note.Pages
+}
+
+// replayUnchecked is Replayer.To from the first page, but shows visit no records of the pages that the note covers.
+func (f *Follower) replayUnchecked(k *cert.CertifiedCheckpoint, visit visitor) error {
+	checked := f.checkedPages(k)
+	if f.once {
+		for range checked {
+			if err := visit(nil, nil); err != nil {
+				return err
+			}
+		}
+		return f.ledger.ReplayFrom(f.verifier, checked, visit)
 	}
 	return f.replayer.To(k, func(records, prevs []*record.Record) error {
-		if note.Pages > 0 {
-			note.Pages--
+		if checked > 0 {
+			checked--
 			return visit(nil, nil)
 		}
 		return visit(records, prevs)

@@ -13,9 +13,14 @@ import (
 )
 
 func TestANoteSparesOnlyTheVeryPagesThatWereChecked(t *testing.T) {
+	t.Run("following", func(t *testing.T) { tryNotes(t, false) })
+	t.Run("once", func(t *testing.T) { tryNotes(t, true) })
+}
+
+func tryNotes(t *testing.T, once bool) {
 	g, path := ledgertest.New(t, 1), filepath.Join(t.TempDir(), "note")
 	sound, other := g.Open(faultfs.NewMemory()), g.Open(faultfs.NewMemory())
-	follow := func(l *ledger.Ledger) *Follower { return &Follower{verifier: g.Verifier, ledger: l, notePath: path} }
+	follow := func(l *ledger.Ledger) *Follower { return &Follower{verifier: g.Verifier, ledger: l, notePath: path, once: once} }
 	expect := func(what string, l *ledger.Ledger, want error) {
 		t.Helper()
 		if _, err := follow(l).audit(t.Context(), nil); !errors.Is(err, want) {
@@ -42,4 +47,24 @@ func TestANoteSparesOnlyTheVeryPagesThatWereChecked(t *testing.T) {
 	expect("pages that the note covers", other, nil)
 	g.Must(os.Truncate(path, 100))
 	expect("a note that is cut short", other, record.ErrBadSignature)
+}
+
+// The note covers many pages, and a few follow, so only the names in those are looked for.
+func TestAnAuditThatSkipsPagesStillFollowsChainsIntoThem(t *testing.T) {
+	g, path := ledgertest.New(t, 1), filepath.Join(t.TempDir(), "note")
+	l, claims, thief := g.Open(faultfs.NewMemory()), g.Claims(0, 50, 1), record.GenerateKey()
+	audit := func(added ...*record.Record) error {
+		g.Commit(l, added...)
+		_, err := (&Follower{verifier: g.Verifier, ledger: l, notePath: path, once: true}).audit(t.Context(), nil)
+		return err
+	}
+	second := g.Next(claims[7])
+	g.Must(errors.Join(audit(claims...), audit(second), audit(), audit(g.Next(second))))
+	content := claims[8].Next()
+	content.Owner = record.Sole(thief.Public())
+	stolen, err := content.Sign(g.ID(), nil, thief)
+	g.Must(err)
+	if err := audit(stolen); !errors.Is(err, record.ErrBadSignature) {
+		t.Errorf("a theft gave %v", err)
+	}
 }
