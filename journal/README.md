@@ -43,6 +43,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 |---|---|
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
+| [upgrades](upgrades.md) | testing an upgrade on the files that older releases really left |
 | [images-of-the-tree](images-of-the-tree.md) | the tree of names on disk, and why it is never believed |
 | [dates-in-pages](dates-in-pages.md) | where the time of each version is kept |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |

@@ -46,15 +46,15 @@ func cutInclude(entry string) (argument string, found bool) {
 	return rest, strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
 }
 
-// mayInclude looks for the directive's first two characters, in each spelling that strings.ToUpper accepts. A gateway asks at every query,
+// MayInclude looks for the directive's first two characters, in each spelling that strings.ToUpper accepts. A gateway asks at every query,
 // and to split 4 KiB into entries, for the sake of a $TTL line, would cost more than all the rest of an answer.
-func mayInclude(data []byte) bool {
+func MayInclude(data []byte) bool {
 	return bytes.Contains(data, []byte("$I")) || bytes.Contains(data, []byte("$i")) || bytes.Contains(data, []byte("$\u0131"))
 }
 
 // IncludeOf returns the $INCLUDE line that counts in a name's data, if there is one. It parses no records, so it costs far less than Parse.
 func IncludeOf(name string, data []byte) (_ Include, found bool) {
-	if !mayInclude(data) || name == record.RosterName {
+	if !MayInclude(data) || name == record.RosterName {
 		return Include{}, false
 	}
 	p, count := newParser(name), 0
