@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/loopback"
 )
 
 // aimed returns the episodes that chance would seldom find: those that hit the leader, a change of view, or the end of an epoch.
@@ -21,7 +21,7 @@ func (s *schedule) leader() int { return s.load.Foremost(s.ctx).Leader }
 
 // leaders returns the next n honest seats that are to lead, beginning with the present leader.
 func (s *schedule) leaders(n int) (seats []int) {
-	for seat := s.leader(); len(seats) < n; seat = (seat + 1) % rig.Seats {
+	for seat := s.leader(); len(seats) < n; seat = (seat + 1) % loopback.Seats {
 		if !slices.Contains(s.liars, seat) {
 			seats = append(seats, seat)
 		}
@@ -38,35 +38,35 @@ func (s *schedule) endure(format string, args ...any) {
 
 func (s *schedule) killLeaders() {
 	seats := s.leaders(s.spare())
-	s.rig.Kill(seats...)
+	s.cluster.Kill(seats...)
 	s.endure("kill the next leaders %v", seats)
 }
 
 // pauseLeader wakes the leader only once its peers have forgotten the blocks that it missed.
 func (s *schedule) pauseLeader() {
 	seats := s.leaders(1)
-	s.rig.Pause(seats...)
+	s.cluster.Pause(seats...)
 	s.endure("pause the leader %v", seats)
 	s.wait(8 * time.Second)
 }
 
 func (s *schedule) deafenLeader() {
 	seats := s.leaders(s.spare())
-	s.rig.Cut(func(from, to rig.Party) bool { return from < rig.Seats && slices.Contains(seats, to) })
+	s.cluster.Cut(func(from, to loopback.Party) bool { return from < loopback.Seats && slices.Contains(seats, to) })
 	s.endure("the next leaders %v hear only clients", seats)
 }
 
 func (s *schedule) muteLeader() {
 	seats := s.leaders(s.spare())
-	s.rig.Cut(func(from, to rig.Party) bool { return to < rig.Seats && slices.Contains(seats, from) })
+	s.cluster.Cut(func(from, to loopback.Party) bool { return to < loopback.Seats && slices.Contains(seats, from) })
 	s.endure("the next leaders %v are heard only by clients", seats)
 }
 
 // narrowLeader cuts the leader from five peers. That leaves it no quorum, though the seven others still hear from it.
 func (s *schedule) narrowLeader() {
 	leader := s.leaders(1)[0]
-	far := slices.DeleteFunc(s.honest(rig.Seats), func(seat int) bool { return seat == leader })[:tolerated+1]
-	s.rig.Cut(func(from, to rig.Party) bool {
+	far := slices.DeleteFunc(s.honest(loopback.Seats), func(seat int) bool { return seat == leader })[:tolerated+1]
+	s.cluster.Cut(func(from, to loopback.Party) bool {
 		return from == leader && slices.Contains(far, to) || to == leader && slices.Contains(far, from)
 	})
 	s.endure("cut the leader %d from %v", leader, far)
@@ -77,8 +77,8 @@ func (s *schedule) bounceLeader() {
 	s.note("kill and restart the leader, again and again")
 	for range 6 {
 		leader := s.leader()
-		s.rig.Kill(leader)
-		s.rig.Start(leader)
+		s.cluster.Kill(leader)
+		s.cluster.Start(leader)
 		s.wait(time.Second)
 	}
 }
@@ -88,12 +88,12 @@ func (s *schedule) killAllBetweenViews() {
 	s.note("kill the leader, and then all")
 	for range 3 {
 		leader := s.leader()
-		s.rig.Kill(leader)
+		s.cluster.Kill(leader)
 		time.Sleep(time.Second)
 		s.wait(400 * time.Millisecond)
-		seats := s.anyone(rig.Seats)
-		s.rig.Kill(seats...)
-		s.rig.Start(seats...)
+		seats := s.anyone(loopback.Seats)
+		s.cluster.Kill(seats...)
+		s.cluster.Start(seats...)
 		s.wait(2 * time.Second)
 	}
 }
@@ -101,7 +101,7 @@ func (s *schedule) killAllBetweenViews() {
 // longOutage outlasts the time for which a seat holds a write.
 func (s *schedule) longOutage() {
 	seats := s.honest(tolerated + 1)
-	s.rig.Pause(seats...)
+	s.cluster.Pause(seats...)
 	time.Sleep(16 * time.Second)
 	s.outage("%v have been paused for 16 s", seats)
 }
@@ -109,36 +109,36 @@ func (s *schedule) longOutage() {
 // rollingCrash does not wait for one operator to return before it kills the next.
 func (s *schedule) rollingCrash() {
 	s.note("kill and restart each in turn")
-	for _, seat := range s.anyone(rig.Seats) {
-		s.rig.Kill(seat)
+	for _, seat := range s.anyone(loopback.Seats) {
+		s.cluster.Kill(seat)
 		s.wait(400 * time.Millisecond)
-		s.rig.Start(seat)
+		s.cluster.Start(seat)
 	}
 }
 
 // wipeLeaders kills the wiped operators once more, while they ask to rejoin.
 func (s *schedule) wipeLeaders() {
 	seats := s.leaders(s.spare())
-	s.rig.Wipe(seats...)
-	s.rig.Start(seats...)
+	s.cluster.Wipe(seats...)
+	s.cluster.Start(seats...)
 	s.note("wipe the next leaders %v, and kill them as they return", seats)
 	s.wait(600 * time.Millisecond)
-	s.rig.Kill(seats...)
+	s.cluster.Kill(seats...)
 }
 
 // rollBackLeaders takes back only a moment, so that the old disks still have the present checkpoint and view.
 func (s *schedule) rollBackLeaders() {
 	seats := s.leaders(s.spare())
-	s.rig.Snapshot(seats...)
+	s.cluster.Snapshot(seats...)
 	s.wait(400 * time.Millisecond)
-	s.rig.RollBack(seats...)
+	s.cluster.RollBack(seats...)
 	s.note("roll the next leaders %v back by a moment", seats)
 }
 
 func (s *schedule) damageLeader() {
 	for i, seat := range s.leaders(min(s.spare(), 3)) {
 		pattern := []string{"wal-0*", "ledger-pages", "ledger-checkpoint"}[i]
-		s.rig.Damage(seat, pattern)
+		s.cluster.Damage(seat, pattern)
 		s.note("damage %s of %d", pattern, seat)
 	}
 }
@@ -147,9 +147,9 @@ func (s *schedule) newKey() { s.rekeyLeader("", func() {}) }
 
 func (s *schedule) newKeyInBlackout() {
 	s.rekeyLeader(", and kill all once that is certified", func() {
-		seats := s.anyone(rig.Seats)
-		s.rig.Kill(seats...)
-		s.rig.Start(seats...)
+		seats := s.anyone(loopback.Seats)
+		s.cluster.Kill(seats...)
+		s.cluster.Start(seats...)
 	})
 }
 
@@ -157,8 +157,8 @@ func (s *schedule) newKeyInBlackout() {
 func (s *schedule) rekeyLeader(and string, meanwhile func()) {
 	seat := s.leaders(1)[0]
 	s.note("give the leader %d a new key%s", seat, and)
-	keyFile, change := s.rig.DraftNewKey(s.load.Roster(), seat)
+	keyFile, change := s.cluster.DraftNewKey(s.load.Roster(), seat)
 	if change != nil && s.load.ChangeRoster(s.ctx, change, meanwhile) {
-		s.rig.Rekey(seat, keyFile)
+		s.cluster.Rekey(seat, keyFile)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/judge"
 	labreport "github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/rig"
 )
 
 func buildArklab(t *testing.T) (path string) {
@@ -17,8 +18,8 @@ func buildArklab(t *testing.T) (path string) {
 		t.Skip("runs a cluster of processes")
 	}
 	path = filepath.Join(t.TempDir(), "arklab")
-	if out, err := exec.Command("go", "build", "-o", path, "../arklab").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	if err := rig.Build(t.Context(), "arklab", path, nil); err != nil {
+		t.Fatal(err)
 	}
 	return path
 }

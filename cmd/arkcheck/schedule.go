@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/loopback"
 	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // tolerated is how many operators may lie, or have lost their memory, at once.
-const tolerated = (rig.Seats - 1) / 3
+const tolerated = (loopback.Seats - 1) / 3
 
 var behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
 
@@ -39,14 +39,14 @@ func drawLies(rng *rand.Rand, liars []int) map[int][]string {
 
 // A schedule draws every fault from the seed alone, whatever the cluster does in between, except that some aim at the leader.
 type schedule struct {
-	ctx    context.Context
-	rng    *rand.Rand
-	rig    *rig.Rig
-	load   *load.Load
-	rec    *history.Recorder
-	log    io.Writer
-	liars  []int
-	latest string // fault
+	ctx     context.Context
+	rng     *rand.Rand
+	cluster *loopback.Cluster
+	load    *load.Load
+	rec     *history.Recorder
+	log     io.Writer
+	liars   []int
+	latest  string // fault
 }
 
 // random returns the episodes whose victims are drawn by chance.
@@ -76,12 +76,12 @@ func (s *schedule) play(episodes []func(), rounds int) {
 // if the liars leave room for that, and once it has returned. It stops at a stall.
 func (s *schedule) upgrade(older, newer string) {
 	install := func(seat int, program string) bool {
-		s.rig.Install(seat, program)
+		s.cluster.Install(seat, program)
 		s.note("stop %d, and install %s", seat, filepath.Base(program))
 		wentOn := s.spare() == 0 || s.load.DemandProgress(s.ctx, "during "+s.latest)
 		return s.heal() && wentOn
 	}
-	for _, seat := range s.anyone(rig.Seats) {
+	for _, seat := range s.anyone(loopback.Seats) {
 		if !install(seat, newer) {
 			return
 		}
@@ -96,10 +96,10 @@ func (s *schedule) upgrade(older, newer string) {
 func (s *schedule) heal() bool {
 	when := "after " + s.latest
 	if s.rng.IntN(2) == 0 {
-		s.rig.Reset()
+		s.cluster.Reset()
 	}
-	s.rig.Cut(nil)
-	s.rig.Start(s.anyone(rig.Seats)...)
+	s.cluster.Cut(nil)
+	s.cluster.Start(s.anyone(loopback.Seats)...)
 	s.note("heal")
 	return s.load.Await(s.ctx, history.Recovered, when) && s.load.DemandProgress(s.ctx, when)
 }
@@ -120,10 +120,10 @@ func (s *schedule) wait(most time.Duration) {
 
 func (s *schedule) spare() int { return max(0, tolerated-len(s.liars)) }
 
-func (s *schedule) anyone(n int) []int { return s.rng.Perm(rig.Seats)[:n] }
+func (s *schedule) anyone(n int) []int { return s.rng.Perm(loopback.Seats)[:n] }
 
 func (s *schedule) honest(n int) []int {
-	seats := slices.DeleteFunc(s.anyone(rig.Seats), func(seat int) bool { return slices.Contains(s.liars, seat) })
+	seats := slices.DeleteFunc(s.anyone(loopback.Seats), func(seat int) bool { return slices.Contains(s.liars, seat) })
 	return seats[:min(n, len(seats))]
 }
 
@@ -142,8 +142,8 @@ func (s *schedule) tolerable() {
 	if len(s.liars) > 0 {
 		seats = append(seats, s.liars[s.rng.IntN(len(s.liars))])
 	}
-	s.rig.Pause(seats[0])
-	s.rig.Kill(seats[1:]...)
+	s.cluster.Pause(seats[0])
+	s.cluster.Kill(seats[1:]...)
 	s.note("pause %v, kill %v", seats[:1], seats[1:])
 	s.wait(time.Second)
 	s.load.DemandProgress(s.ctx, "during "+s.latest)
@@ -151,21 +151,23 @@ func (s *schedule) tolerable() {
 
 func (s *schedule) killFive() {
 	seats := s.honest(tolerated + 1)
-	s.rig.Kill(seats...)
+	s.cluster.Kill(seats...)
 	s.outage("kill %v", seats)
 }
 
 func (s *schedule) pauseFive() {
 	seats := s.honest(tolerated + 1)
-	s.rig.Pause(seats...)
+	s.cluster.Pause(seats...)
 	s.outage("pause %v", seats)
 }
 
 // partition parts the seats, with the even clients, from everyone else. Bridges reach both sides, and loners neither.
 func (s *schedule) partition(seats, bridges, loners []int) {
-	inside := func(p rig.Party) bool { return slices.Contains(seats, p) || p >= rig.Seats && (p-rig.Seats)%2 == 0 }
-	bridges = append([]int{rig.Client(load.Observer)}, bridges...)
-	s.rig.Cut(func(from, to rig.Party) bool {
+	inside := func(p loopback.Party) bool {
+		return slices.Contains(seats, p) || p >= loopback.Seats && (p-loopback.Seats)%2 == 0
+	}
+	bridges = append([]int{loopback.Client(load.Observer)}, bridges...)
+	s.cluster.Cut(func(from, to loopback.Party) bool {
 		apart := inside(from) != inside(to) || slices.Contains(loners, from) || slices.Contains(loners, to)
 		return apart && !slices.Contains(bridges, from) && !slices.Contains(bridges, to)
 	})
@@ -178,10 +180,10 @@ func (s *schedule) split() {
 	for _, liar := range s.liars {
 		signers[slices.Contains(seats, liar)] = len(s.liars)
 	}
-	for seat := range rig.Seats {
+	for seat := range loopback.Seats {
 		if side := slices.Contains(seats, seat); !slices.Contains(s.liars, seat) {
 			signers[side]++
-			if signers[side] >= rig.Seats-tolerated {
+			if signers[side] >= loopback.Seats-tolerated {
 				loners = append(loners, seat)
 			}
 		}
@@ -201,7 +203,7 @@ func (s *schedule) splitBrain() {
 func (s *schedule) oneWay() {
 	seats := s.anyone(2 + s.rng.IntN(4))
 	deaf, mute := seats[:len(seats)/2], seats[len(seats)/2:]
-	s.rig.Cut(func(from, to rig.Party) bool { return slices.Contains(deaf, to) || slices.Contains(mute, from) })
+	s.cluster.Cut(func(from, to loopback.Party) bool { return slices.Contains(deaf, to) || slices.Contains(mute, from) })
 	s.note("one way: %v hear nothing, %v are not heard", deaf, mute)
 	s.wait(3 * time.Second)
 }
@@ -210,21 +212,21 @@ func (s *schedule) oneWay() {
 func (s *schedule) flap() {
 	s.note("flap random links, one way each")
 	for range 5 {
-		cut := map[[2]rig.Party]bool{}
-		for parties := rig.Client(load.Clients); len(cut) < parties*parties/5; {
-			cut[[2]rig.Party{s.rng.IntN(parties), s.rng.IntN(parties)}] = true
+		cut := map[[2]loopback.Party]bool{}
+		for parties := loopback.Client(load.Clients); len(cut) < parties*parties/5; {
+			cut[[2]loopback.Party{s.rng.IntN(parties), s.rng.IntN(parties)}] = true
 		}
-		s.rig.Cut(func(from, to rig.Party) bool { return cut[[2]rig.Party{from, to}] })
+		s.cluster.Cut(func(from, to loopback.Party) bool { return cut[[2]loopback.Party{from, to}] })
 		s.wait(800 * time.Millisecond)
 	}
 }
 
 // killAll brings just a quorum back first, so that what was saved must be on more disks than the rest.
 func (s *schedule) killAll() {
-	seats := s.anyone(rig.Seats)
+	seats := s.anyone(loopback.Seats)
 	s.wait(time.Second)
-	s.rig.Kill(seats...)
-	s.rig.Start(seats[tolerated:]...)
+	s.cluster.Kill(seats...)
+	s.cluster.Start(seats[tolerated:]...)
 	s.note("kill all, and start all but %v", seats[:tolerated])
 	s.wait(3 * time.Second)
 }
@@ -233,25 +235,25 @@ func (s *schedule) churn() {
 	s.note("kill and restart three at a time")
 	for range 5 {
 		seats := s.anyone(3)
-		s.rig.Kill(seats...)
-		s.rig.Start(seats...)
+		s.cluster.Kill(seats...)
+		s.cluster.Start(seats...)
 		s.wait(600 * time.Millisecond)
 	}
 }
 
 func (s *schedule) wipe() {
 	seats := s.honest(s.spare())
-	s.rig.Wipe(seats...)
+	s.cluster.Wipe(seats...)
 	s.note("wipe %v", seats)
 }
 
 func (s *schedule) rollBack() {
 	seats := s.honest(s.spare())
-	s.rig.Snapshot(seats...)
+	s.cluster.Snapshot(seats...)
 	s.note("snapshot %v", seats)
 	s.load.DemandProgress(s.ctx, "after "+s.latest)
 	s.wait(time.Second)
-	s.rig.RollBack(seats...)
+	s.cluster.RollBack(seats...)
 	s.note("roll back %v", seats)
 }
 
@@ -259,10 +261,10 @@ func (s *schedule) rollBack() {
 func (s *schedule) wipeInTrouble() {
 	s.splitBrain()
 	s.wipe()
-	s.rig.Start(s.anyone(rig.Seats)...)
+	s.cluster.Start(s.anyone(loopback.Seats)...)
 	s.wait(time.Second)
-	s.rig.Cut(nil)
+	s.cluster.Cut(nil)
 	s.wait(time.Second)
-	s.rig.Kill(s.anyone(rig.Seats)...)
+	s.cluster.Kill(s.anyone(loopback.Seats)...)
 	s.note("kill all during a recovery")
 }

@@ -1,15 +1,14 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/rig"
 )
 
 // nextRelease edits the sources into a release that has changed in each way that docs/protocol.md allows: it prefers a new version of
@@ -26,7 +25,7 @@ var nextRelease = map[string][]string{
 }
 
 func buildNextRelease(t *testing.T) (path string) {
-	dir, edited := t.TempDir(), map[string]string{}
+	edited := map[string]string{}
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -41,16 +40,10 @@ func buildNextRelease(t *testing.T) (path string) {
 				t.Fatalf("%s no longer has %q", file, edit[0])
 			}
 		}
-		edited[file] = filepath.Join(dir, filepath.Base(file))
-		check(os.WriteFile(edited[file], []byte(strings.NewReplacer(edits...).Replace(string(source))), 0o644))
+		edited[file] = strings.NewReplacer(edits...).Replace(string(source))
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": edited})
-	check(err)
-	check(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	path = filepath.Join(dir, "arklab-next")
-	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", path, "../arklab").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	path = filepath.Join(t.TempDir(), "arklab-next")
+	check(rig.Build(t.Context(), "arklab", path, edited))
 	return path
 }
 

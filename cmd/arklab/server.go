@@ -11,14 +11,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/spf13/cobra"
 )
 
 type genesisFlags struct {
@@ -187,10 +186,10 @@ func (f *serverFlags) complete(args []string) (err error) {
 	if r := f.Genesis.Roster; f.Seat < 0 || f.Seat >= int(r.Size()) || f.Shard < 0 || f.Shard >= r.Shards() || f.Mirror >= len(f.Genesis.Mirrors) {
 		return fmt.Errorf("%s has %d seats, %d shards and %d mirrors, each numbered from 0", f.genesis, r.Size(), r.Shards(), len(f.Genesis.Mirrors))
 	}
-	if f.Genesis.Roster.Operators[0].Key != cluster.OperatorKey(f.Workload, 0).Public() {
+	if f.Genesis.Roster.Operators[0].Key != f.Workload.OperatorKey(0).Public() {
 		return fmt.Errorf("%s was not derived from this workload's seed", f.genesis)
 	}
-	f.Key = cluster.OperatorKey(f.Workload, f.Seat)
+	f.Key = f.Workload.OperatorKey(f.Seat)
 	if f.key != "" {
 		f.Key, err = keyfile.Read(f.key)
 		if err != nil {

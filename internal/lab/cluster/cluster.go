@@ -13,12 +13,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
+	"golang.org/x/sync/errgroup"
 )
 
 // Config describes a cluster on this machine.
@@ -144,7 +144,7 @@ func (c *Cluster) await(ctx context.Context, done func() bool) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		c.mu.Lock()
 		ok := done()
-		crashed := slices.ContainsFunc(c.processes, func(p *process) bool { return p.life == nil })
+		crashed := slices.ContainsFunc(c.processes, func(p *process) bool { return p.input == nil })
 		c.mu.Unlock()
 		switch {
 		case ok:
@@ -170,7 +170,7 @@ func (c *Cluster) Stop() {
 	if c.clerk != nil {
 		c.clerk.finish(0)
 	}
-	c.kill(c.processes)
+	rig.Kill(c.processes...)
 	for _, p := range c.processes {
 		p.snapshotted() // only a rollback cares whether it failed
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/packets"
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
 )
@@ -84,9 +85,9 @@ func (c *Cluster) do(f workload.Fault) error {
 			c.replaceKey(seat)
 		}
 	case workload.Pause:
-		child.Pause(children(c.living(processes...))...)
+		rig.Pause(processes...)
 	case workload.Resume:
-		child.Resume(children(c.living(processes...))...)
+		rig.Resume(processes...)
 	case workload.Partition:
 		return c.partition(setOf(f.Operators), setOf(f.Bridges))
 	case workload.Heal:
@@ -126,12 +127,12 @@ func setOf(seats []int) (set roster.Set) {
 func (c *Cluster) dead(seat int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.seat(seat)[0].life == nil
+	return c.seat(seat)[0].input == nil
 }
 
 // crash kills operators, and notes what is about to be done to their disks.
 func (c *Cluster) crash(seats []int, disk string) {
-	c.kill(c.seat(seats...))
+	rig.Kill(c.seat(seats...)...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, seat := range seats {
@@ -175,7 +176,7 @@ func snapshotDir(p *process) string { return p.Server.Dir + ".snapshot" }
 // snapshot copies a disk as it is at one moment. The process stands still only while its files are opened, and the
 // copying goes on behind, because on a slow disk it would put off the next faults, and could shrink a partition to nothing.
 func (c *Cluster) snapshot(p *process) error {
-	running := slices.DeleteFunc(children(c.living(p)), (*child.Process).Paused)
+	running := slices.DeleteFunc(rig.Processes(p), (*child.Process).Paused)
 	child.Pause(running...)
 	image, err := openImage(p.Server.Dir)
 	child.Resume(running...)
@@ -191,9 +192,7 @@ func (c *Cluster) snapshot(p *process) error {
 	return nil
 }
 
-func wipe(p *process) error {
-	return errors.Join(intactFile(IntactPath(p.Server.Dir)).remove(), empty(p.Server.Dir))
-}
+func wipe(p *process) error { return rig.Disk(p.Server.Dir).Wipe() }
 
 func rollBack(p *process) error {
 	if err := p.snapshotted(); err != nil {
@@ -211,10 +210,10 @@ func (c *Cluster) Mend() (err error) {
 	c.harming.Lock()
 	defer c.harming.Unlock()
 	err = c.partition(0, 0)
-	child.Resume(children(c.living(c.processes...))...)
+	rig.Resume(c.processes...)
 	for _, p := range c.processes {
 		c.mu.Lock()
-		dead := p.life == nil
+		dead := p.input == nil
 		c.mu.Unlock()
 		if dead {
 			err = errors.Join(err, c.start(p))

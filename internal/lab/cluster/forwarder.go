@@ -56,12 +56,18 @@ type forwarder struct {
 // startForwarder returns once the network carries packets.
 func (c *Cluster) startForwarder() error {
 	log := c.logPath("forwarder")
-	p, orders, answers, err := converse(child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss), "--link", fmt.Sprint(c.Link)), log)
+	cmd := child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss), "--link", fmt.Sprint(c.Link))
+	err := converse(cmd, func(orders io.Writer, answers io.ReadCloser) error {
+		p, err := child.Start(cmd, log)
+		if err == nil {
+			c.locks = append(c.locks, answers)
+			c.forwarder = &forwarder{Process: p, log: log, orders: json.NewEncoder(orders), answers: json.NewDecoder(answers)}
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	c.locks = append(c.locks, answers)
-	c.forwarder = &forwarder{Process: p, log: log, orders: json.NewEncoder(orders), answers: json.NewDecoder(answers)}
 	_, err = c.forwarder.ask(ForwarderOrders{})
 	return err
 }

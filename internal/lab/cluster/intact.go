@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/node"
@@ -16,9 +15,6 @@ import (
 // for both the machine's memory and an administrator who vouches at once. The disk is intact while that file exists, and whoever
 // wipes the disk or rolls it back must remove it. The file holds the operator's last grant, or is empty as after a power cut.
 type intactFile string
-
-// IntactPath returns where that file lies for a data directory.
-func IntactPath(dir string) string { return filepath.Clean(dir) + ".intact" }
 
 type datedGrant struct {
 	node.Grant
@@ -32,8 +28,6 @@ func (f intactFile) exists() bool {
 
 // vouch leaves the file there, without a grant.
 func (f intactFile) vouch() error { return os.WriteFile(string(f), nil, 0o644) }
-
-func (f intactFile) remove() error { return os.RemoveAll(string(f)) }
 
 func (f intactFile) grant() *node.Grant {
 	var last datedGrant

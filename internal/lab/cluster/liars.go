@@ -25,7 +25,7 @@ func GangConfig(w *workload.Workload, genesis *roster.Genesis, behaviours []stri
 		Victims: w.Victims(), Floods: w.Floods, Stake: w.Stake(),
 	}
 	for _, l := range w.Liars {
-		cfg.Gang[l.Operator] = OperatorKey(w, l.Operator)
+		cfg.Gang[l.Operator] = w.OperatorKey(l.Operator)
 	}
 	return cfg
 }

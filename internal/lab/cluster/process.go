@@ -13,31 +13,27 @@ import (
 
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // A process is one server through all its lives. The cluster's lock guards it.
 type process struct {
+	rig.Node
 	Server  *Server // only describes it
 	name    string
 	keyPath string // of a newcomer to the seat; it is guarded by the lock for harming
 	// snapshotted waits until the last snapshot of its disk is complete. The lock for harming guards it too.
 	snapshotted func() error
 	orders      Orders
-	life        *life // nil while it is dead
-	stats       Stats // of this life
-	past        Stats // totals of the lives before
-}
-
-type life struct {
-	*child.Process
-	orders  io.Writer
-	watched chan struct{} // closed once all its events have been handled
+	input       io.Writer // takes its orders; nil while it is dead
+	stats       Stats     // of this life
+	past        Stats     // totals of the lives before
 }
 
 func (p *process) isOperator() bool { return p.Server.Mirror < 0 }
 
-func (p *process) live() bool { return p.life != nil && p.stats.State == wire.Live.String() }
+func (p *process) live() bool { return p.input != nil && p.stats.State == wire.Live.String() }
 
 // total adds up all the process's lives.
 func (p *process) total() Stats {
@@ -72,36 +68,36 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 	return cmd
 }
 
-// converse starts a child that takes orders on its standard input, and answers on its standard output.
-func converse(cmd *exec.Cmd, log string) (p *child.Process, orders io.Writer, answers io.ReadCloser, err error) {
-	orders, err = cmd.StdinPipe()
+// converse starts a child that takes orders on its standard input, and answers on its standard output. It is start that runs cmd.
+func converse(cmd *exec.Cmd, start func(orders io.Writer, answers io.ReadCloser) error) error {
+	orders, err := cmd.StdinPipe()
 	if err != nil {
-		return nil, nil, nil, err
+		return err
 	}
 	// StdoutPipe would close when the child ends, and so lose its last words.
 	answers, childsEnd, err := os.Pipe()
 	if err != nil {
-		return nil, nil, nil, err
+		return err
 	}
 	defer childsEnd.Close()
 	cmd.Stdout = childsEnd
-	p, err = child.Start(cmd, log)
-	if err != nil {
+	if err = start(orders, answers); err != nil {
 		answers.Close()
 	}
-	return p, orders, answers, err
+	return err
 }
 
 // start gives a dead process a new life.
 func (c *Cluster) start(p *process) error {
-	started, orders, events, err := converse(c.command(p), c.logPath(p.name))
-	if err != nil {
+	cmd := c.command(p)
+	return converse(cmd, func(orders io.Writer, events io.ReadCloser) error {
+		c.order(p, func(*Orders) { p.input = orders }) // They wait in the pipe.
+		err := p.Start(cmd, c.logPath(p.name), func(life *child.Process) { c.watch(p, life, events) })
+		if err != nil {
+			c.order(p, func(*Orders) { p.input = nil })
+		}
 		return err
-	}
-	l := &life{started, orders, make(chan struct{})}
-	c.order(p, func(*Orders) { p.life = l })
-	go c.watch(p, l, events)
-	return nil
+	})
 }
 
 // order changes a process's orders, which it gets again at each restart.
@@ -109,14 +105,13 @@ func (c *Cluster) order(p *process, change func(*Orders)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change(&p.orders)
-	if p.life != nil {
-		json.NewEncoder(p.life.orders).Encode(p.orders) // fails only if it has died, which watch reports
+	if p.input != nil {
+		json.NewEncoder(p.input).Encode(p.orders) // fails only if it has died, which watch reports
 	}
 }
 
 // watch follows one life to its end.
-func (c *Cluster) watch(p *process, l *life, events io.ReadCloser) {
-	defer close(l.watched)
+func (c *Cluster) watch(p *process, life *child.Process, events io.ReadCloser) {
 	defer events.Close()
 	for decoder := json.NewDecoder(events); ; {
 		var e event
@@ -131,10 +126,10 @@ func (c *Cluster) watch(p *process, l *life, events io.ReadCloser) {
 		}
 	}
 	io.Copy(io.Discard, events)
-	err := l.Crash()
+	err := life.Crash()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.life, p.past, p.stats = nil, p.total(), Stats{}
+	p.input, p.past, p.stats = nil, p.total(), Stats{}
 	if err != nil {
 		log := c.logPath(p.name)
 		c.crashes = append(c.crashes, fmt.Errorf("%s stopped by itself (%v): see %s, which ends: %s", p.name, err, log, lastLine(log)))
@@ -162,33 +157,5 @@ func (c *Cluster) update(p *process, stats Stats) {
 		if finished {
 			c.recovering[seat] = nil
 		}
-	}
-}
-
-// living returns the present lives of those of the processes that are not dead.
-func (c *Cluster) living(processes ...*process) (lives []*life) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, p := range processes {
-		if p.life != nil {
-			lives = append(lives, p.life)
-		}
-	}
-	return lives
-}
-
-func children(lives []*life) (all []*child.Process) {
-	for _, l := range lives {
-		all = append(all, l.Process)
-	}
-	return all
-}
-
-// kill ends processes at one moment, and waits until they are gone.
-func (c *Cluster) kill(processes []*process) {
-	lives := c.living(processes...)
-	child.Kill(children(lives)...)
-	for _, l := range lives {
-		<-l.watched
 	}
 }

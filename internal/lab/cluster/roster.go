@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/record"
@@ -80,23 +79,7 @@ func (c *Cluster) replaceKey(seat int) {
 
 // changeRoster makes a key, and has the registry certify that it holds a seat.
 func (c *Cluster) changeRoster(ctx context.Context, seat int) (keyPath string, err error) {
-	present := c.clerk.roster
-	keyPath = filepath.Join(c.Dir, fmt.Sprintf("roster-%d.key", present.Version()+1))
-	key, err := keyfile.Generate(keyPath)
-	if err != nil {
-		return "", err
-	}
-	newcomer := present.Operators[seat]
-	newcomer.Key, newcomer.SealingKey = key.Public(), roster.SealingKeyOf(key)
-	content, err := present.Replace(seat, newcomer)
-	if err != nil {
-		return "", err
-	}
-	var signers []record.PrivateKey
-	for signer := range workload.Operators.Quorum() {
-		signers = append(signers, offlineKey(c.Workload, signer))
-	}
-	change, err := content.Sign(c.Genesis.ID(), present.Record, signers...)
+	keyPath, change, err := rig.NewKey(c.Dir, c.Genesis.ID(), c.clerk.roster, seat, c.Workload.OfflineKeys(workload.Operators.Quorum()))
 	if err != nil {
 		return "", err
 	}

@@ -13,9 +13,11 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 )
+
+// SecretPrefix begins a name that is random, and is shown to nobody before it has an owner. A liar who claims one has read a sealed claim.
+const SecretPrefix = "secret-"
 
 // A Kind says what an Event is.
 type Kind string
@@ -139,25 +141,23 @@ func Read(path string) (*History, error) {
 
 // A Recorder writes a recording. It is safe for concurrent use.
 type Recorder struct {
-	began time.Time
+	tape *Tape
 
 	mu     sync.Mutex
-	file   *os.File
-	out    *bufio.Writer // keeps its first failure, for Close to report
-	last   []byte        // the last operation, which is held back to carry the riders
+	last   []byte // the last operation, which is held back to carry the riders
 	riders [][]byte
 }
 
 // Create starts a recording at path with the header, if any, and the events of h. Whatever is added is later than all of those.
 func Create(path string, h *History) (*Recorder, error) {
-	f, err := os.Create(path)
+	tape, err := NewTape(path)
 	if err != nil {
 		return nil, err
 	}
-	r, last := &Recorder{file: f, out: bufio.NewWriterSize(f, 64<<10)}, time.Duration(0)
+	r, last := &Recorder{tape: tape}, time.Duration(0)
 	if h.Genesis != nil {
 		if !json.Valid(h.Genesis) {
-			return nil, errors.Join(errors.New("the genesis file is not JSON"), f.Close())
+			return nil, errors.Join(errors.New("the genesis file is not JSON"), tape.Close())
 		}
 		r.Describe(h.Header)
 	}
@@ -165,7 +165,7 @@ func Create(path string, h *History) (*Recorder, error) {
 		r.Put(&e)
 		last = max(last, e.End)
 	}
-	r.began = time.Now().Add(-last)
+	tape.Began = time.Now().Add(-last)
 	return r, nil
 }
 
@@ -176,7 +176,7 @@ func (r *Recorder) Describe(h Header) { r.write(line{Op: run, Header: &h}) }
 func (r *Recorder) Put(e *Event) { r.write(lineOf(e)) }
 
 // Now reads the recording's clock.
-func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+func (r *Recorder) Now() time.Duration { return r.tape.Now() }
 
 // Add records an event that ends now.
 func (r *Recorder) Add(e Event) {
@@ -208,8 +208,7 @@ func (r *Recorder) release() {
 	if len(r.riders) > 0 {
 		r.last = fmt.Appendf(bytes.TrimSuffix(r.last, []byte("}")), `,"also":[%s]}`, bytes.Join(r.riders, []byte(",")))
 	}
-	r.out.Write(r.last)
-	r.out.WriteByte('\n')
+	r.tape.WriteLine(r.last)
 	r.last, r.riders = nil, nil
 }
 
@@ -224,9 +223,5 @@ func (r *Recorder) Close() error {
 	if r.last != nil {
 		r.release()
 	}
-	flushErr, syncErr := r.out.Flush(), r.file.Sync()
-	if errors.Is(syncErr, syscall.EINVAL) { // it is a pipe or a device
-		syncErr = nil
-	}
-	return errors.Join(flushErr, syncErr, r.file.Close())
+	return r.tape.Close()
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
-
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/proof"
@@ -18,7 +17,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-const name, liar = SecretPrefix + "a.ark", 3
+const name, liar = history.SecretPrefix + "a.ark", 3
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -57,12 +57,9 @@ func (j *judge) ownerSigned(records chain) {
 	}
 }
 
-// SecretPrefix starts a name that nobody could guess, and that was sent only in claims until one of them had an outcome.
-const SecretPrefix = "secret-"
-
 // secret demands that such a name goes to one of our claims. A stranger could have learnt it only by reading one too early.
 func (j *judge) secret(name string, records chain) {
-	if first := records[1]; first != nil && strings.HasPrefix(name, SecretPrefix) {
+	if first := records[1]; first != nil && strings.HasPrefix(name, history.SecretPrefix) {
 		_, sent := j.offered[first.Digest]
 		j.require(Secret, sent, "%s went to a stranger's claim, %v", name, first.Digest)
 	}

@@ -9,10 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ark-registry/ark/internal/lab/proof"
 	"github.com/ark-registry/ark/record"
+	"golang.org/x/sync/errgroup"
 )
 
 // audit ends a recording. A client that knows only the genesis file reads every version of every name, or else an older one does.
@@ -52,16 +51,16 @@ func (l *load) audit() {
 
 // readHistories records the history of every name, and returns them, with the newest record of each that has one. It gives up at the first
 // name that cannot be read, and the judge finds the rest missing.
-func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[string]*history, complete bool) {
-	histories = map[string]*history{}
+func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[string]*timeline, complete bool) {
+	histories = map[string]*timeline{}
 	var mu sync.Mutex
 	readers, ctx := errgroup.WithContext(l.ctx)
 	readers.SetLimit(64)
-	for _, name := range l.names() {
+	for _, name := range l.names.All() {
 		readers.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, stall)
 			defer cancel()
-			e := event{Kind: kindFinal, Name: name, Start: l.rec.now(), Outcome: answered}
+			e := event{Kind: kindFinal, Name: name, Start: l.rec.Now(), Outcome: answered}
 			var records []*record.Record
 			l.until(stall, func() bool {
 				records, err = c.History(ctx, name)
@@ -76,7 +75,7 @@ func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[
 			l.rec.add(e)
 			mu.Lock()
 			defer mu.Unlock()
-			histories[name] = newHistory(e.Got, nil)
+			histories[name] = newTimeline(e.Got, nil)
 			newest = append(newest, records[max(0, len(records)-1):]...)
 			return nil
 		})
@@ -128,7 +127,7 @@ func (l *load) exportZone() map[string]string {
 
 // zoneOf returns the token that a zone must have for each name that has a record. The liars may claim a released name at any time, but
 // their data has no token.
-func zoneOf(histories map[string]*history) map[string]string {
+func zoneOf(histories map[string]*timeline) map[string]string {
 	tokens := map[string]string{}
 	for name, h := range histories {
 		newest := h.versions[len(h.versions)-1]

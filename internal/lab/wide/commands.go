@@ -58,7 +58,7 @@ func (l *load) cli(e *event, home string, args ...string) (code int, out []byte)
 	var stdout, stderr bytes.Buffer
 	cmd := l.ark(append(args, "--json", "--home", home)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	e.Via, e.Start = viaCLI, l.rec.now()
+	e.Via, e.Start = viaCLI, l.rec.Now()
 	p := get(child.Start(cmd, ""))
 	defer time.AfterFunc(90*time.Second, func() { l.rec.check(callsEndInTime, false, 0, "ark %v hangs", args); child.Kill(p) }).Stop()
 	if dice := intN(20); dice < 7 {
@@ -73,7 +73,7 @@ func (l *load) cli(e *event, home string, args ...string) (code int, out []byte)
 		}
 	}
 	code = exitCode(p.Wait())
-	e.End, e.Note = l.rec.now(), fmt.Sprintf("exit %d: %.300s", code, stderr.Bytes())
+	e.End, e.Note = l.rec.Now(), fmt.Sprintf("exit %d: %.300s", code, stderr.Bytes())
 	return code, stdout.Bytes()
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -53,8 +54,8 @@ func all[T any](list []T, task func(T) bool) bool {
 
 func (l *load) nameIn(shard int) string {
 	for {
-		if name := secretName(); record.HashName(name).Shard(l.shards) == shard {
-			return l.use(name)
+		if name := users.SecretName(); record.HashName(name).Shard(l.shards) == shard {
+			return l.names.Use(name)
 		}
 	}
 }
@@ -82,7 +83,7 @@ func (l *load) demandProgress(p promise, limit time.Duration, when string) bool 
 			defer func() { prev = r }()
 			return step(what, func() bool { return l.save(c, what, prev, r, writeLimit) == saved })
 		}
-		l.keepApart(name)
+		l.names.KeepApart(name)
 		if !write("claim", record.Content{Name: name, Version: 1, Owner: l.newOwner(record.Owner{}), Data: dataOf(l.token())}) {
 			return false
 		}
@@ -107,7 +108,7 @@ func (l *load) ownedName(shard int) *record.Record {
 }
 
 func (l *load) claimApart(name string, owner record.Owner) *record.Record {
-	l.keepApart(l.use(name))
+	l.names.KeepApart(l.names.Use(name))
 	r := l.sign(get(client.DraftClaim(name, nil, owner, dataOf(l.token()))), nil)
 	l.demandSaved(progress, nil, r)
 	return r
@@ -210,16 +211,8 @@ func (l *load) demandStatus(when string) {
 }
 
 // foremost returns the status of the honest operator that is in a shard's latest epoch and view.
-func (l *load) foremost(shard int) (best client.Status) {
-	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
-	defer cancel()
-	for _, s := range l.observer.Status(ctx) {
-		later := slices.Compare([]uint64{s.Epoch, s.View}, []uint64{best.Epoch, best.View}) >= 0
-		if later && s.Shard == shard && s.State == "live" && !slices.Contains(l.liars, s.Seat) {
-			best = s
-		}
-	}
-	return best
+func (l *load) foremost(shard int) client.Status {
+	return users.Foremost(l.ctx, l.observer.Client, shard, l.liars)
 }
 
 var epochInLog = regexp.MustCompile(`msg=live .*epoch=(\d+)`)

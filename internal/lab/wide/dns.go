@@ -20,7 +20,7 @@ func (l *load) dnsLookup(n *node, name string) bool {
 }
 
 func (l *load) askDNS(n *node, name string) event {
-	e := event{Kind: kindRead, Via: viaDNS, Name: name, Note: n.name, Start: l.rec.now(), Outcome: answered}
+	e := event{Kind: kindRead, Via: viaDNS, Name: name, Note: n.name, Start: l.rec.Now(), Outcome: answered}
 	if n.cache > 0 {
 		e.Via = viaCached
 	} else if n == l.copyHolder {
@@ -32,7 +32,7 @@ func (l *load) askDNS(n *node, name string) event {
 		asker.Net = "tcp"
 		answer, _, err = asker.Exchange(new(dns.Msg).SetQuestion(name+".", dns.TypeTXT).SetEdns0(4096, signed), n.addr())
 	}
-	e.End = l.rec.now()
+	e.End = l.rec.Now()
 	switch {
 	case err != nil:
 		e.Outcome, e.Note = unreachable, err.Error()
@@ -151,7 +151,7 @@ func (l *load) dynamicUpdate() bool {
 }
 
 func (l *load) sendUpdate(e event, signed []byte) outcome {
-	e.Start = l.rec.now()
+	e.Start = l.rec.Now()
 	reply, err := exchangeRaw(pick([]string{"udp", "tcp"}), l.updater.addr(), signed)
 	switch {
 	case err != nil:
@@ -198,7 +198,7 @@ type secondary struct {
 // transfer asks for what is new, and records it as a stale answer for each name that has changed. An includer has another
 // name's token, so only the audit compares that.
 func (l *load) transfer() bool {
-	began := l.rec.now()
+	began := l.rec.Now()
 	records, err := fetchTransfer(l.primary.addr(), l.secondary.serial)
 	if err != nil || len(records) == 1 {
 		return err == nil
@@ -207,7 +207,7 @@ func (l *load) transfer() bool {
 	err = l.secondary.apply(records)
 	l.rec.check(trueZone, err == nil, 0, "a transfer: %v", err)
 	l.rec.check(trueZone, held == 0 || int32(l.secondary.serial-held) > 0, 0, "a transfer takes the serial from %d to %d", held, l.secondary.serial)
-	for _, name := range l.names() {
+	for _, name := range l.names.All() {
 		if token := l.secondary.tokens[name]; token != before[name] && !strings.HasPrefix(name, includerPrefix) {
 			l.rec.add(event{Kind: kindStale, Via: viaTransfer, Name: name, Token: token, Start: began, Outcome: answered})
 		}

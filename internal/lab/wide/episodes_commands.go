@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/users"
 )
 
 // repeatedCommands runs the same words again, where the load gives each change data of its own. The names are not among those that are
@@ -22,7 +24,7 @@ func (s *script) repeatedCommands() {
 }
 
 func (l *load) repeatCommands() {
-	name, home := secretName(), l.newHome()
+	name, home := users.SecretName(), l.newHome()
 	defer os.RemoveAll(home)
 	run := func(home, verb string, args ...string) int {
 		return exitCode(l.ark(slices.Concat([]string{verb, name, "--key", "owner-0.key", "--home", home}, args)...).Run())

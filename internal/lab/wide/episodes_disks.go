@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/rig"
 )
 
 func (s *script) powerCutAndWipe() {
@@ -120,11 +122,11 @@ func (s *script) disksFull() {
 			return nil
 		})
 		n.mayExit.Store(true)
-		s.do(exec.Command("prlimit", "--pid", fmt.Sprint(n.process.Load().Pid()), fmt.Sprint("--fsize=", largest+s.rng.Int64N(20_000))))
+		s.do(exec.Command("prlimit", "--pid", fmt.Sprint(n.Process().Pid()), fmt.Sprint("--fsize=", largest+s.rng.Int64N(20_000))))
 	}
 	s.note("the disks of all operators and mirrors fill up")
 	s.sleep(8 * time.Second)
-	exited := len(victims) - len(processes(victims))
+	exited := len(victims) - len(rig.Processes(victims...))
 	s.rec.check(badDisksAreNoticed, exited > 0, time.Nanosecond, "%d of %d servers exited when their disks were full", exited, len(victims))
 	s.kill(victims...)
 	for _, n := range victims {
@@ -165,7 +167,7 @@ func (s *script) fiveGoBack(how string, goBack func(...*node)) {
 	s.start(wise...)
 	s.sleep(5 * time.Second)
 	s.kill(slices.Concat(wise, s.mirrors)...)
-	lostAt := s.rec.now()
+	lostAt := s.rec.Now()
 	goBack(old...)
 	s.start(slices.Concat(behind, old)...)
 	s.note("%v were down for 5 s; now %v have %s, and %v are down", list[:4], list[4:9], how, list[9:])

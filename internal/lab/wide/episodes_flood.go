@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -39,10 +40,10 @@ func (s *script) flood() {
 		clients = append(clients, c)
 	}
 	send(20_000, func() {
-		pick(clients).LookupAsync(secretName(), time.Now().Add(lookupLimit), func(*client.Result, error) {})
+		pick(clients).LookupAsync(users.SecretName(), time.Now().Add(lookupLimit), func(*client.Result, error) {})
 	})
 	send(1500, func() {
-		r := s.sign(record.Content{Name: secretName(), Version: 1, Owner: record.Sole(s.keys[0].Public())}, nil)
+		r := s.sign(record.Content{Name: users.SecretName(), Version: 1, Owner: record.Sole(s.owners.Keys[0].Public())}, nil)
 		pick(clients).SubmitAsync(r, time.Now().Add(lookupLimit), func(*client.Outcome, error) {})
 	})
 	send(500, func() { senders.Go(func() { loiter(ctx, dial, pick(servers).addr()) }) })
@@ -50,7 +51,7 @@ func (s *script) flood() {
 	defer browser.CloseIdleConnections()
 	send(500, func() {
 		senders.Go(func() {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, pick(honest(s.mirrors)).web()+"/v1/names/"+secretName(), nil)
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, pick(honest(s.mirrors)).web()+"/v1/names/"+users.SecretName(), nil)
 			if reply, err := browser.Do(request); err == nil {
 				reply.Body.Close()
 			}

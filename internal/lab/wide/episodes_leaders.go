@@ -70,7 +70,7 @@ func (s *script) timeClaims(during func()) (times []time.Duration) {
 	defer c.Close()
 	claim := func() time.Duration {
 		name := s.nameIn(0)
-		s.keepApart(name)
+		s.names.KeepApart(name)
 		r := s.sign(get(client.DraftClaim(name, nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil)
 		took, _ := s.until(stall, func() bool { return s.save(c, "timed", nil, r, writeLimit) == saved })
 		return took

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -83,8 +84,8 @@ func (s *script) throttle(victim []*node, turn time.Duration) {
 func (s *script) bigRace() {
 	s.note("300 claimants race for one name, three times")
 	for range 3 {
-		name := s.use(secretName())
-		s.keepApart(name)
+		name := s.names.Use(users.SecretName())
+		s.names.KeepApart(name)
 		all(make([]struct{}, 30), func(struct{}) bool {
 			c := s.dial(viaNew)
 			defer c.Close()

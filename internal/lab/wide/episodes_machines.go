@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/child"
+	"github.com/ark-registry/ark/internal/lab/users"
 )
 
 // wrongClocks leaves the clocks jumping for the rest of the run: the operators' by years, which outlasts the relays' warrants,
@@ -44,14 +45,14 @@ func (s *script) files() {
 	stopped := victims[0]
 	s.stop(victims...)
 	s.note("commands are told to write over keys and a ledger")
-	config, mirrorKey := s.configure(stopped), s.secrets.Key("@mirror", 0).Public().Checksummed()
+	config, mirrorKey := s.configure(stopped), s.secrets.MirrorKey(0).Public().Checksummed()
 	for _, file := range []string{s.path("owner-7.key"), stopped.keyFile, s.path("%s/ledger-pages", stopped.data()), s.path("genesis.json")} {
 		for _, args := range [][]string{
 			{"keygen", file},
 			{"lookup", name, "--out", file},
 			{"lookup", name, "--proof", file},
-			{"claim", secretName(), "--key", "owner-0.key", "--out", file},
-			{"claim", secretName(), "--key", "owner-0.key", "--propose", file},
+			{"claim", users.SecretName(), "--key", "owner-0.key", "--out", file},
+			{"claim", users.SecretName(), "--key", "owner-0.key", "--propose", file},
 			{"request", name, "--key", "owner-0.key", "--out", file},
 			{"zone", "--out", file},
 			{"page", "--gateway", "https://example.org", "--out", file},

@@ -79,10 +79,10 @@ func (s *script) disksFail() {
 	s.note("the disks of %s take no more writes", seatsOf(victims))
 	for _, n := range victims {
 		n.mayExit.Store(true)
-		s.do(exec.Command("prlimit", "--pid", fmt.Sprint(n.process.Load().Pid()), "--fsize=0"))
+		s.do(exec.Command("prlimit", "--pid", fmt.Sprint(n.Process().Pid()), "--fsize=0"))
 	}
 	all(victims, func(n *node) bool {
-		took, exited := s.until(stall, func() bool { return n.process.Load() == nil })
+		took, exited := s.until(stall, func() bool { return n.Process() == nil })
 		return s.rec.check(badDisksAreNoticed, exited, took, "%s exited (%t) %.1f s after its disk had failed", n.name, exited, took.Seconds())
 	})
 	s.demandProgress(progress, stall, "while "+s.latest)
@@ -123,7 +123,7 @@ func (s *script) wrongRequests() {
 		for path, field := range map[string]string{"/v1/claims": "envelope", "/v1/records": "record"} {
 			name := s.nameIn(0)
 			claim := s.sign(get(client.DraftClaim(name, nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil)
-			e := event{Kind: kindWrite, Via: viaHTTP, Call: "claims", Name: name, Sent: claim.Bytes(), Wrong: "it was not sealed", Start: s.rec.now(), Outcome: unknown}
+			e := event{Kind: kindWrite, Via: viaHTTP, Call: "claims", Name: name, Sent: claim.Bytes(), Wrong: "it was not sealed", Start: s.rec.Now(), Outcome: unknown}
 			status, body := fetch(n.web()+path, map[string]any{field: claim.Bytes()})
 			s.rec.add(e)
 			s.rec.check(trueHTTPClaims, status/100 == 4, 0, "%s answered an unsealed claim at %s with %d %.200s", n.name, path, status, body)

@@ -55,9 +55,9 @@ func (l *load) push(seat, shard, count int) (names []string) {
 	sealer := seal.NewSealer(l.id, present)
 	for range count {
 		name := l.nameIn(shard)
-		l.keepApart(name)
-		r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(l.keys[0].Public()), Data: dataOf(l.token())}, nil)
-		l.rec.add(event{Kind: kindOffer, Call: fmt.Sprint(callAtSeat, seat), Start: l.rec.now(), Name: name, Sent: r.Bytes()})
+		l.names.KeepApart(name)
+		r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(l.owners.Keys[0].Public()), Data: dataOf(l.token())}, nil)
+		l.rec.add(event{Kind: kindOffer, Call: fmt.Sprint(callAtSeat, seat), Start: l.rec.Now(), Name: name, Sent: r.Bytes()})
 		names, m.Envelopes = append(names, name), append(m.Envelopes, sealer.Seal(r))
 	}
 	conn.Send(m)
@@ -91,7 +91,7 @@ func (s *script) keepPushing(shard, first, then int, harm func()) {
 func (l *load) stillAbsent(c *caller, names []string) (absent []string) {
 	ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
 	defer cancel()
-	began := l.rec.now()
+	began := l.rec.Now()
 	records, _ := c.LookupAll(ctx, names, 0)
 	for i, r := range records {
 		if r == nil {
@@ -130,12 +130,12 @@ func (s *script) bell() {
 	if !s.adopt(rules, "the registry is closed for a minute") {
 		return
 	}
-	s.rec.add(event{Kind: kindClosed, Start: s.rec.now(), End: opens.Sub(s.rec.began), Note: s.latest})
+	s.rec.add(event{Kind: kindClosed, Start: s.rec.Now(), End: opens.Sub(s.rec.Began), Note: s.latest})
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	for range 10 {
 		name := s.nameIn(intN(s.shards))
-		s.keepApart(name)
+		s.names.KeepApart(name)
 		for range 3 {
 			waiting.Go(func() {
 				c := s.dial(viaNew)
@@ -188,7 +188,7 @@ func (s *script) draws() {
 	enter := func(d time.Duration) {
 		for began := time.Now(); time.Since(began) < d; s.sleep(250 * time.Millisecond) {
 			name := s.nameIn(intN(s.shards))
-			s.keepApart(name)
+			s.names.KeepApart(name)
 			for i := range 1 + intN(4) {
 				rivals.Go(func() {
 					time.Sleep(time.Duration(i) * 300 * time.Millisecond)
@@ -227,7 +227,7 @@ func (s *script) rations() {
 	if !s.adopt(roster.Opening{ClaimsPerDay: perDay, ClaimsBurst: burst}, "claims are rationed") {
 		return
 	}
-	w := event{Kind: kindRationed, Start: s.rec.now(), Note: s.latest, Shards: s.shards}
+	w := event{Kind: kindRationed, Start: s.rec.Now(), Note: s.latest, Shards: s.shards}
 	s.snapshot(s.ofSeats(forgetful...)...)
 	s.keepPushing(s.rng.IntN(s.shards), burst+10, 3, func() { s.shakeMemories(forgetful) })
 	w.Allowance = burst + 1 + int(perDay*time.Since(began).Hours()/24)

@@ -20,7 +20,7 @@ var rescuing = []string{"rescue", "rescue-in-change", "five-old-disks", "five-sn
 
 // rescue has five honest operators lose their disks at once. If it can be spared, a sixth is sometimes down, and takes no part.
 func (s *script) rescue() {
-	list, lostAt := s.honestSeats(tolerated+1+min(s.spare(), s.rng.IntN(2))), s.rec.now()
+	list, lostAt := s.honestSeats(tolerated+1+min(s.spare(), s.rng.IntN(2))), s.rec.Now()
 	victims, absent := list[:tolerated+1], list[tolerated+1:]
 	s.kill(s.ofSeats(list...)...)
 	s.wipe(s.ofSeats(victims...)...)
@@ -164,7 +164,7 @@ func (s *script) restoreFrozen(givenUp map[string]uint64, unreliable []int) {
 func (s *script) restoreOne(c *caller, old *cert.Certified) error {
 	ctx, cancel := context.WithTimeout(s.ctx, stall)
 	defer cancel()
-	e := event{Kind: kindWrite, Via: c.via, Call: "Restore", Name: old.Record.Name, Sent: old.Record.Bytes(), Known: c.Verifier().Roster().Version(), Start: s.rec.now(), Outcome: saved}
+	e := event{Kind: kindWrite, Via: c.via, Call: "Restore", Name: old.Record.Name, Sent: old.Record.Bytes(), Known: c.Verifier().Roster().Version(), Start: s.rec.Now(), Outcome: saved}
 	certified, err := c.Restore(ctx, old)
 	if err == nil {
 		e.Got, e.Proof = [][]byte{certified.Record.Bytes()}, get(certified.MarshalBinary())

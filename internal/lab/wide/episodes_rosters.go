@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -38,11 +39,7 @@ func (s *script) changeRoster(draft func(*roster.Roster) (record.Content, error)
 }
 
 func (s *script) signOffline(change record.Content, present *roster.Roster) *record.Record {
-	var keys []record.PrivateKey
-	for seat := range seats {
-		keys = append(keys, s.offlineKey(seat))
-	}
-	return get(change.Sign(s.id, present.Record, keys...))
+	return get(change.Sign(s.id, present.Record, s.secrets.OfflineKeys(seats)...))
 }
 
 // trouble is what happens just after a change is certified.
@@ -63,9 +60,7 @@ func (s *script) trouble() {
 
 func (s *script) newKey(seat int) (successor roster.Operator, file string) {
 	present, key := s.observer.Verifier().Roster(), record.GenerateKey()
-	successor = present.Operators[seat]
-	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
-	return successor, writeKey(s.path("roster-%d.key", present.Version()+1), key)
+	return rig.WithKey(present.Operators[seat], key), writeKey(s.path("roster-%d.key", present.Version()+1), key)
 }
 
 func (s *script) replace() { s.replaceSeat(s.honestSeats(1)[0], s.trouble) }

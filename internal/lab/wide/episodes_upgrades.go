@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -18,7 +19,7 @@ func (s *script) upgradeAtOnce() {
 	s.start(slices.Concat(s.allOperators(), s.mirrors)...)
 	s.demandLive(upgradesLoseNothing, "under the older release", s.allOperators()...)
 	for _, name := range s.dynamicNames {
-		s.keepApart(s.use(name))
+		s.names.KeepApart(s.names.Use(name))
 		s.cliWrite("claim", name, s.token(), "--key", "owner-0.key")
 	}
 	s.start(s.readers()...)
@@ -29,7 +30,7 @@ func (s *script) upgradeAtOnce() {
 	s.do(s.ark("roster", "submit", "change.json"))
 	all(make([]struct{}, 32), func(struct{}) bool {
 		for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(time.Second) {
-			name := s.use(secretName())
+			name := s.names.Use(users.SecretName())
 			s.cliWrite("claim", name, s.token(), "--key", "owner-1.key")
 			s.cliWrite("set", name, s.token(), "--key", "owner-1.key", "--from", "1")
 		}
@@ -51,7 +52,7 @@ func (s *script) upgradeAtOnce() {
 	s.owed = upgradesLoseNothing
 	out, err := s.ark("verify", "--offline", "older.cert").CombinedOutput()
 	s.rec.check(upgradesLoseNothing, err == nil, 0, "a certificate from the older release: %v: %s", err, out)
-	all(s.names(), func(name string) bool { // The load goes on with the names that it has read.
+	all(s.names.All(), func(name string) bool { // The load goes on with the names that it has read.
 		took, ok := s.until(stall, func() bool { return s.lookup(pick(s.clients), kindRead, name) })
 		return s.rec.check(upgradesLoseNothing, ok, took, "a name from the older release was read in %.1f s", took.Seconds())
 	})
@@ -90,9 +91,9 @@ func (s *script) upgradeInTurn() {
 		s.note("take %s back", n.name)
 		n.mayExit.Store(true)
 		restart(n, s.older)
-		p := n.process.Load()
-		took, ok := s.until(stall, func() bool { return n.ready() || n.process.Load() == nil })
-		refusedFiles := n.process.Load() == nil && (p == nil || exitCode(p.Wait()) == exitUsage)
+		p := n.Process()
+		took, ok := s.until(stall, func() bool { return n.ready() || n.Process() == nil })
+		refusedFiles := n.Process() == nil && (p == nil || exitCode(p.Wait()) == exitUsage)
 		s.rec.check(upgradesLoseNothing, ok && (refusedFiles || n.ready()), took, "%s went back in %.1f s, or refused to (%t)", n.name, took.Seconds(), refusedFiles)
 		s.sleep(2 * time.Second)
 		restart(n, s.program(ark))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -17,8 +18,8 @@ import (
 func (l *load) startFollowers(stop <-chan struct{}) {
 	l.repeat(stop, time.Second, func() { l.pending.Go(l.askOverheard) })
 	for range 3 {
-		i := &includer{load: l, name: l.use(includerPrefix + secretName())}
-		l.keepApart(i.name)
+		i := &includer{load: l, name: l.names.Use(includerPrefix + users.SecretName())}
+		l.names.KeepApart(i.name)
 		l.repeat(stop, 100*time.Millisecond, i.appointAndAsk)
 	}
 	whole := &feed{got: map[string][][]byte{}}
@@ -28,7 +29,7 @@ func (l *load) startFollowers(stop <-chan struct{}) {
 		ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 		defer cancel()
 		if cursor, err := pick(l.clients).CursorNow(ctx); err == nil {
-			l.feeds = append(l.feeds, &feed{since: l.rec.now(), cursor: cursor, got: map[string][][]byte{}})
+			l.feeds = append(l.feeds, &feed{since: l.rec.Now(), cursor: cursor, got: map[string][][]byte{}})
 		}
 	})
 }
@@ -66,7 +67,7 @@ func (l *load) endFeeds(c *caller) {
 		if !l.rec.check(feedsOmitNothing, ok, took, "a feed took %.1f s to reach the end", took.Seconds()) || f.isLost {
 			continue
 		}
-		for _, name := range l.names() {
+		for _, name := range l.names.All() {
 			l.rec.add(event{Kind: kindFeed, Name: name, Start: f.since, Got: f.got[name]})
 		}
 	}
@@ -91,7 +92,7 @@ func (i *includer) appointAndAsk() {
 		if r.Free() {
 			return
 		}
-		next := record.Content{Name: i.name, Version: 1, Owner: record.Sole(i.keys[0].Public())}
+		next := record.Content{Name: i.name, Version: 1, Owner: record.Sole(i.owners.Keys[0].Public())}
 		if i.last != nil {
 			next = i.last.Next()
 		}

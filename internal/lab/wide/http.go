@@ -88,13 +88,13 @@ func (l *load) verifier(r *reply) (*cert.Verifier, error) {
 }
 
 func (l *load) httpLookup(n *node, kind kind, name string) bool {
-	e := event{Kind: kind, Via: viaHTTP, Name: name, Note: n.name, Start: l.rec.now(), Outcome: answered}
+	e := event{Kind: kind, Via: viaHTTP, Name: name, Note: n.name, Start: l.rec.Now(), Outcome: answered}
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
 	if kind == kindRead {
 		rand.Read(ask.Nonce[:])
 	}
 	status, body := fetch(fmt.Sprintf("%s/v1/names/%s?nonce=%x&stale=%t", n.web(), name, ask.Nonce, kind == kindStale), nil)
-	e.End = l.rec.now()
+	e.End = l.rec.Now()
 	var r reply
 	if status != http.StatusOK || json.Unmarshal(body, &r) != nil || r.Fresh != (kind == kindRead) {
 		e.fail(n, status, body)
@@ -102,7 +102,7 @@ func (l *load) httpLookup(n *node, kind kind, name string) bool {
 		e.Got = [][]byte{r.Record.Encoded}
 	}
 	if !r.AsOf.IsZero() {
-		e.AsOf = r.AsOf.Sub(l.rec.began)
+		e.AsOf = r.AsOf.Sub(l.rec.Began)
 	}
 	l.rec.add(e)
 	if e.Outcome == answered && kind == kindRead && intN(4) == 0 {
@@ -133,7 +133,7 @@ func (l *load) verifyAnswer(ask *cert.Ask, r *reply) error {
 var ruleOfStatus = map[int]kind{http.StatusForbidden: kindClosed, http.StatusPaymentRequired: kindRationed}
 
 func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
-	e := event{Kind: kindWrite, Via: viaHTTP, Call: "records", Name: rec.Name, Note: n.name, Sent: rec.Bytes(), Start: l.rec.now()}
+	e := event{Kind: kindWrite, Via: viaHTTP, Call: "records", Name: rec.Name, Note: n.name, Sent: rec.Bytes(), Start: l.rec.Now()}
 	post := map[string]any{"record": rec.Bytes()}
 	if claim {
 		envelope := seal.NewSealer(l.id, pick(l.clients).Verifier().Roster()).Seal(rec)
@@ -142,7 +142,7 @@ func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 		e.Call, post["seat"] = "records at one seat", n.seat
 	}
 	status, body := fetch(n.web()+"/v1/"+strings.Fields(e.Call)[0], post)
-	e.End = l.rec.now()
+	e.End = l.rec.Now()
 	var r reply
 	switch {
 	case (status == http.StatusOK || status == http.StatusConflict) && json.Unmarshal(body, &r) == nil && r.Record != nil:
@@ -158,7 +158,7 @@ func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 			e.Outcome = saved
 		}
 		if err == nil && e.Got != nil {
-			l.learn(won)
+			l.names.Learn(won)
 		}
 	case status == http.StatusUnprocessableEntity && e.Call == "records":
 		e.Outcome, e.Note = refused, fmt.Sprintf("%s: %.200s", n.name, body)
@@ -179,7 +179,7 @@ func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 var rdapDigest = regexp.MustCompile(`Version \d+, digest ([0-9a-f]+)`)
 
 func (l *load) rdapLookup(n *node, name string) bool {
-	e := event{Kind: kindRead, Via: viaRDAP, Name: name, Note: n.name, Start: l.rec.now(), Outcome: answered}
+	e := event{Kind: kindRead, Via: viaRDAP, Name: name, Note: n.name, Start: l.rec.Now(), Outcome: answered}
 	status, body := fetch(n.web()+"/rdap/domain/"+name, nil)
 	if found := rdapDigest.FindSubmatch(body); status == http.StatusOK && found != nil {
 		e.Digest = string(found[1])

@@ -140,7 +140,7 @@ func (j *judge) oneRecordPerSlot(events []*event) {
 }
 
 // finalHistory checks that the rightful owner signed each step of what the name was at the end. It returns nil if that is not known.
-func (j *judge) finalHistory(events []*event) *history {
+func (j *judge) finalHistory(events []*event) *timeline {
 	final := slices.IndexFunc(events, func(e *event) bool { return e.Kind == kindFinal })
 	if final < 0 {
 		j.require(nothingIsLost, false, "the history of %s could not be read at the end", events[0].Name)
@@ -156,11 +156,11 @@ func (j *judge) finalHistory(events []*event) *history {
 		j.require(p, err == nil, "%s version %d is certified, but %v", r.Name, r.Version, err)
 		prev = r
 	}
-	return newHistory(events[final].Got, events)
+	return newTimeline(events[final].Got, events)
 }
 
 // onlyWhatWasSent checks that each version of a name that was ours is one that we sent, and that no change is there twice.
-func (j *judge) onlyWhatWasSent(h *history) {
+func (j *judge) onlyWhatWasSent(h *timeline) {
 	for n := 1; n < len(h.versions); n++ {
 		v, before := h.versions[n], h.versions[n-1]
 		j.require(onlyOwnersChange, v.ours || before.unowned() || !before.ours, "%s version %d is certified, but its owner never sent it", v.Name, n)
@@ -177,7 +177,7 @@ func (j *judge) onlyWhatWasSent(h *history) {
 
 // wholeFeed checks that a feed has brought an unbroken run of a name's versions, which ends with the last and has every one that was
 // sent after the feed began. A liar may have added to the name since its history was read.
-func (j *judge) wholeFeed(h *history, feed *event) {
+func (j *judge) wholeFeed(h *timeline, feed *event) {
 	first := len(h.versions)
 	if len(feed.Got) > 0 {
 		first = min(first, int(get(record.Parse(feed.Got[0])).Version))
@@ -195,7 +195,7 @@ func (j *judge) wholeFeed(h *history, feed *event) {
 func (e *event) isNewClaim() bool { return e.Rerun && strings.HasPrefix(e.Call, "claim") }
 
 // answer checks that a lookup shows something that the name was, and nothing older than it has to.
-func (j *judge) answer(h *history, e *event) {
+func (j *judge) answer(h *timeline, e *event) {
 	authentic := noForgedAnswers
 	if e.Via == viaTransfer {
 		authentic = trueZone
@@ -222,7 +222,7 @@ func (j *judge) answer(h *history, e *event) {
 
 // zoneNeverGoesBack holds a transfer against those before it. A zone need not be fresh, but an older one, or an empty one, takes
 // from the secondaries what they had.
-func (j *judge) zoneNeverGoesBack(h *history, e *event) {
+func (j *judge) zoneNeverGoesBack(h *timeline, e *event) {
 	for _, earlier := range h.events {
 		if now, then := h.shown[e], h.shown[earlier]; earlier.Via == viaTransfer && earlier.End <= e.Start && len(now) > 0 && len(then) > 0 && slices.Max(now) < then[0] {
 			j.require(trueZone, false, "%v shows version %d, but version %d was shown by %v", e, slices.Max(now), then[0], earlier)
@@ -234,7 +234,7 @@ func (j *judge) zoneNeverGoesBack(h *history, e *event) {
 var freshnessBy = map[via]promise{viaDNS: freshDNS, viaCopy: freshCopies, viaIncluded: freshInclusions, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes}
 
 // noOlderThan holds an event against the newest version that anybody had been shown by some moment.
-func (j *judge) noOlderThan(p promise, h *history, e *event, moment time.Duration) {
+func (j *judge) noOlderThan(p promise, h *timeline, e *event, moment time.Duration) {
 	if shown, least := h.shown[e], h.newestBefore(moment); len(shown) > 0 {
 		newest := shown[len(shown)-1]
 		j.require(p, newest >= least.version, "%v shows version %d, but version %d was shown by %v", e, newest, least.version, least.event)
@@ -244,7 +244,7 @@ func (j *judge) noOlderThan(p promise, h *history, e *event, moment time.Duratio
 var outcomesBy = map[via]promise{viaHTTP: trueHTTPUpdates, viaCLI: trueExitCodes, viaUpdate: trueDynamicUpdates}
 
 // write holds the outcome of a write against what became of it.
-func (j *judge) write(h *history, e *event) {
+func (j *judge) write(h *timeline, e *event) {
 	landed, gateway := h.landed(e), outcomesBy[e.Via]
 	if e.Via == viaHTTP && e.Call == "claims" {
 		gateway = trueHTTPClaims
@@ -302,7 +302,7 @@ func (j *judge) certificate(e *event) error {
 }
 
 // duringWindow checks what a request is owed, or must not be given, because of the state that the registry was in.
-func (j *judge) duringWindow(h *history, e, w *event) {
+func (j *judge) duringWindow(h *timeline, e, w *event) {
 	if w.Kind == kindRescue {
 		if e.Outcome == saved && e.Start < w.End {
 			j.require(rescuesKeepOrList, h.landed(e) > 0, "%v is gone, and the rescue did not list it", e)

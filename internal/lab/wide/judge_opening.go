@@ -30,7 +30,7 @@ type purse struct {
 }
 
 // claimsWithin returns the versions that are claims, and were both first sent and shown to somebody during a window.
-func (h *history) claimsWithin(w *event) (claims []int) {
+func (h *timeline) claimsWithin(w *event) (claims []int) {
 	for n := 1; n <= h.newestBefore(w.End).version; n++ {
 		if v := h.versions[n]; h.versions[n-1].unowned() && v.ours && v.offered >= w.Start {
 			claims = append(claims, n)
@@ -47,7 +47,7 @@ func (j *judge) blamesARuleInForce(e *event) bool {
 }
 
 // underOpening holds one name against the rules of an opening that were in force during a window.
-func (j *judge) underOpening(h *history, w *event) {
+func (j *judge) underOpening(h *timeline, w *event) {
 	during := func(e *event) bool { return e.Start >= w.Start && e.Start <= w.End }
 	switch w.Kind {
 	case kindClosed:
@@ -75,7 +75,7 @@ func (j *judge) underOpening(h *history, w *event) {
 
 // lostByLot is for a claim that was made in good time for the draw that it lost. If it outranks the winner, that draw has left it out.
 // A loser who is shown a checkpoint has no lot to go by.
-func (j *judge) lostByLot(h *history, e *event) {
+func (j *judge) lostByLot(h *timeline, e *event) {
 	var winner cert.Certified
 	loser := h.offerOf(e)
 	if codec.Decode(e.Proof, &winner) != nil || loser == nil {

@@ -1,21 +1,18 @@
 package wide
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"maps"
 	mathrand "math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -33,7 +30,8 @@ type load struct {
 	ctx     context.Context
 	id      record.Digest
 	clients []*caller
-	keys    []record.PrivateKey
+	owners  *users.Owners
+	names   users.Names
 	signers []record.Signer
 	serial  atomic.Int64
 	rush    atomic.Int64 // plain claims a second, on top of the rest
@@ -46,12 +44,7 @@ type load struct {
 	observer    *caller
 	checkpoints sync.Map // the digest of each that a status has shown, by shard and number
 
-	mu     sync.Mutex
-	hot    [hotNames]string
-	warm   []string
-	newest map[string]*record.Record // of every name that is to be audited
-	apart  map[string]bool           // the names that only one episode writes to
-
+	mu           sync.Mutex
 	certificates map[string]map[uint64]*cert.Certified // that writes have brought, by name and version, if the plan has a rescue
 }
 
@@ -65,14 +58,13 @@ func intN(n int) int       { return mathrand.IntN(n) }
 func pick[T any](of []T) T { return of[intN(len(of))] }
 
 func newLoad(ctx context.Context, c *cluster) *load {
-	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), newest: map[string]*record.Record{}, apart: map[string]bool{}}
+	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), owners: users.NewOwners(c.genesis.ID(), intN)}
 	if c.hasRescue() {
 		l.certificates = map[string]map[uint64]*cert.Certified{}
 	}
 	l.observer = l.dial(viaGo)
-	for i := range 8 {
-		key := record.GenerateKey()
-		l.keys, l.signers = append(l.keys, key), append(l.signers, key)
+	for i, key := range l.owners.Keys {
+		l.signers = append(l.signers, key)
 		writeKey(c.path("owner-%d.key", i), key)
 	}
 	for range longLived {
@@ -95,7 +87,7 @@ func (l *load) newSource() int { return int(l.serial.Add(1) % 60000) }
 
 func (l *load) dialThrough(way via, mirrors []string, dial dialer) *caller {
 	config := client.Config{Genesis: l.genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
-		l.rec.add(event{Kind: kindOffer, Start: l.rec.now(), Name: r.Name, Sent: r.Bytes()})
+		l.rec.add(event{Kind: kindOffer, Start: l.rec.Now(), Name: r.Name, Sent: r.Bytes()})
 		return nil
 	}}
 	if changes := l.changes.Load(); changes != nil {
@@ -170,11 +162,11 @@ func (l *load) repeat(stop <-chan struct{}, pause time.Duration, do func()) {
 
 // rushOnce makes a claim whose owner does not insist. One in ten is recorded in full, and of the rest only the outcome.
 func (l *load) rushOnce() {
-	c, key := pick(l.crowd), pick(l.keys)
-	name := secretName()
+	c, key := pick(l.crowd), pick(l.owners.Keys)
+	name := users.SecretName()
 	r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: dataOf(l.token())}, nil)
 	if intN(10) == 0 {
-		l.use(name)
+		l.names.Use(name)
 		l.write(c, event{Call: "Submit", Note: "rush", Name: name, Sent: r.Bytes()}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Submit(ctx, r) })
 		return
 	}
@@ -199,9 +191,9 @@ func (l *load) act() {
 	case dice < 47:
 		l.httpLookup(pick(honest(l.mirrors)), kindStale, name)
 	case dice < 55:
-		l.claim(l.use(secretName()), nil)
+		l.claim(l.names.Use(users.SecretName()), nil)
 	case dice < 58:
-		l.race(l.use(secretName()), nil, 4)
+		l.race(l.names.Use(users.SecretName()), nil, 4)
 	case prev == nil || prev.Owner.IsNobody():
 		l.race(name, prev, 1+intN(3))
 	case dice < 86:
@@ -239,7 +231,7 @@ func (l *load) claim(name string, prev *record.Record) {
 	next, _ := client.DraftClaim(name, prev, owner, dataOf(token))
 	switch dice := intN(40); {
 	case dice == 0:
-		l.cliWrite("claim", name, token, "--key", l.path("owner-%d.key", intN(len(l.keys))))
+		l.cliWrite("claim", name, token, "--key", l.path("owner-%d.key", intN(len(l.owners.Keys))))
 	case dice < 7:
 		l.httpWrite(pick(honest(l.mirrors)), l.sign(next, prev), true)
 	case dice < 22:
@@ -270,7 +262,7 @@ func (l *load) edit(prev *record.Record) {
 	switch dice := intN(60); {
 	case dice == 0 && why == "set":
 		args := []string{"--from", fmt.Sprint(prev.Version)}
-		for i, key := range l.keys {
+		for i, key := range l.owners.Keys {
 			if slices.Contains(prev.Owner.Keys, key.Public()) {
 				args = append(args, "--key", l.path("owner-%d.key", i))
 			}
@@ -305,14 +297,12 @@ func (l *load) cheat(prev *record.Record) {
 		l.write(c, event{Call: "Save", Note: "replay", Name: prev.Name, Sent: prev.Bytes()}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Save(ctx, prev) })
 		return
 	case 1: // which may well be a key that owned the name before
-		thief := pick(l.keys)
+		thief := pick(l.owners.Keys)
 		if slices.Contains(prev.Owner.Keys, thief.Public()) {
 			return
 		}
-		next.Owner, wrong = record.Sole(thief.Public()), "signed by a key that does not own the name"
-		for i := range prev.Owner.Threshold {
-			shares = append(shares, record.Share{Key: i, Signature: thief.Sign(next.Message(l.id))})
-		}
+		next, shares = l.owners.Steal(next, prev, thief)
+		wrong = "signed by a key that does not own the name"
 	case 2:
 		if shares, wrong = l.sign(next, prev).Shares[1:], "short of one signature"; len(shares) == 0 {
 			return
@@ -344,29 +334,16 @@ func (l *load) save(c *caller, why string, prev, r *record.Record, limit time.Du
 func (l *load) write(c *caller, e event, limit time.Duration, call func(context.Context) (*client.Outcome, error)) outcome {
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
 	defer cancel()
-	e.Kind, e.Via, e.Limit, e.Known, e.Start = kindWrite, c.via, limit, c.Verifier().Roster().Version(), l.rec.now()
+	e.Kind, e.Via, e.Limit, e.Known, e.Start = kindWrite, c.via, limit, c.Verifier().Roster().Version(), l.rec.Now()
 	outcome, err := call(ctx)
-	e.End = l.rec.now()
+	e.End = l.rec.Now()
 	var certified *cert.Certified
-	_, isRefusal := errors.AsType[*client.RefusedError](err)
-	switch rival, _ := errors.AsType[*client.LostError](err); {
-	case err == nil:
-		e.Outcome, certified = saved, outcome.Certified
-	case rival != nil:
-		e.Outcome, certified = lost, rival.Certified
-	case errors.Is(err, client.ErrOutcomeUnknown):
-		e.Outcome = unknown
-	case isRefusal:
-		e.Outcome = refused
-	default:
-		e.Outcome = undocumented
-	}
-	if certified == nil {
+	if e.Outcome, certified = users.WriteOutcome(outcome, err); certified == nil {
 		e.Note += ": " + err.Error()
 	} else {
 		e.Got = [][]byte{certified.Record.Bytes()}
 		e.Proof, _ = certified.MarshalBinary() // The judge refuses a write with no proof.
-		l.learn(certified.Record)
+		l.names.Learn(certified.Record)
 		l.keepCertificate(e.Proof)
 	}
 	l.rec.add(e)
@@ -375,10 +352,7 @@ func (l *load) write(c *caller, e event, limit time.Duration, call func(context.
 
 // readAtOnce is when a stale answer is likeliest. A secret name is shown to nobody before it has an owner.
 func (l *load) readAtOnce(name string) {
-	l.mu.Lock()
-	known := l.newest[name] != nil
-	l.mu.Unlock()
-	if known {
+	if l.names.IsClaimed(name) {
 		l.pending.Go(func() { l.anyRead(name) })
 		l.anyRead(name)
 	}
@@ -408,22 +382,18 @@ func (l *load) anyRead(name string) {
 func (l *load) lookup(c *caller, kind kind, name string) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 	defer cancel()
-	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Roster().Version(), Start: l.rec.now(), Outcome: answered}, c.Lookup
+	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Roster().Version(), Start: l.rec.Now(), Outcome: answered}, c.Lookup
 	if kind == kindStale {
 		ask, e.Limit = c.LookupStale, 3*lookupLimit
 	}
 	result, err := ask(ctx, name)
-	_, isRefusal := errors.AsType[*client.RefusedError](err)
-	switch {
-	case isRefusal:
-		e.Outcome, e.Note = refused, err.Error()
+	switch e.endWith(err); {
 	case err != nil:
-		e.Outcome, e.Note = undocumented, err.Error()
 	case result.Fresh != (kind == kindRead):
 		e.Outcome, e.Note = undocumented, fmt.Sprint("Fresh is ", result.Fresh)
 	case result.Record != nil:
 		e.Got = [][]byte{result.Record.Bytes()}
-		l.learn(result.Record)
+		l.names.Learn(result.Record)
 	}
 	l.rec.add(e)
 	return e.Outcome == answered
@@ -437,7 +407,7 @@ func (l *load) readHistory() {
 	defer cancel()
 	name, _ := l.hotName()
 	l.someone(func(c *caller) {
-		e := event{Kind: kindRead, Via: c.via, Call: callHistory, Name: name, Limit: 3 * lookupLimit, Start: l.rec.now(), Outcome: answered}
+		e := event{Kind: kindRead, Via: c.via, Call: callHistory, Name: name, Limit: 3 * lookupLimit, Start: l.rec.Now(), Outcome: answered}
 		records, err := c.History(ctx, name)
 		e.endWith(err)
 		for _, r := range records {
@@ -448,106 +418,45 @@ func (l *load) readHistory() {
 }
 
 // A secret name is random, and is shown to nobody before it has an owner. A hot name is one that everybody is busy with.
-const secretPrefix, hotPrefix = "secret-", "hot-"
-
-func secretName() string { return secretPrefix + strings.ToLower(rand.Text()) + record.Suffix }
+const secretPrefix, hotPrefix = history.SecretPrefix, "hot-"
 
 func (l *load) token() string { return fmt.Sprint("token-", l.serial.Add(1)) }
 
 func lineOf(token string) string { return fmt.Sprintf("@ 3600 TXT %q", token) }
 func dataOf(token string) []byte { return []byte(lineOf(token) + "\n") }
 
-// use lists a name for the audit.
-func (l *load) use(name string) string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.newest[name] = nil
-	return name
-}
-
-func (l *load) names() []string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Sorted(maps.Keys(l.newest))
-}
-
-// keepApart keeps the rest of the load from a name.
-func (l *load) keepApart(name string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.apart[name] = true
-}
-
 // abandon leaves alone the names of which a rescue has given up a version, since what we know of them may be what was given up.
 func (l *load) abandon(names map[string]uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for name := range names {
-		if _, listed := l.newest[name]; listed {
-			l.newest[name], l.apart[name] = nil, true
-		}
+		l.names.Abandon(name)
 	}
-}
-
-// ours reports whether we can write the version after r.
-func (l *load) ours(r *record.Record) bool {
-	return r == nil || r.Owner.IsNobody() || slices.ContainsFunc(l.keys, func(k record.PrivateKey) bool { return k.Public() == r.Owner.Keys[0] })
 }
 
 // hotName returns one of the names that everyone is busy with. One that a liar has claimed, or that has grown old, makes way for another.
 func (l *load) hotName() (string, *record.Record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	i := intN(hotNames)
-	if r := l.newest[l.hot[i]]; l.hot[i] == "" || l.apart[l.hot[i]] || !l.ours(r) || r != nil && r.Version > 300 {
-		l.hot[i] = fmt.Sprint(hotPrefix, l.serial.Add(1), record.Suffix)
-		l.newest[l.hot[i]] = nil
-	}
-	return l.hot[i], l.newest[l.hot[i]]
+	usable := func(r *record.Record) bool { return l.owners.CanFollow(r) && r.Version <= 300 }
+	return l.names.Hot(intN(hotNames), usable, func() string { return fmt.Sprint(hotPrefix, l.serial.Add(1), record.Suffix) })
 }
 
 // warmName returns a name that was claimed earlier in the run, or "".
 func (l *load) warmName() (string, *record.Record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.warm) == 0 {
-		return "", nil
-	}
-	if r := l.newest[pick(l.warm)]; r != nil && l.ours(r) {
+	if r := l.names.Warm(intN); r != nil && l.owners.CanFollow(r) {
 		return r.Name, r
 	}
 	return "", nil
 }
 
-func (l *load) learn(r *record.Record) {
-	r, _ = record.Parse(bytes.Clone(r.Bytes())) // so as not to keep the whole answer alive
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	known, listed := l.newest[r.Name]
-	if known == nil && listed && !l.apart[r.Name] {
-		l.warm = append(l.warm, r.Name)
-	}
-	if listed && (known == nil || known.Version < r.Version) {
-		l.newest[r.Name] = r
-	}
-}
-
 // newOwner returns 1 of 1, 1 of 2, 2 of 3, 2 of 4 or 3 of 5 keys.
 func (l *load) newOwner(unlike record.Owner) record.Owner {
 	for {
-		first, count := intN(len(l.keys)), 1+intN(5)
-		owner := record.Owner{Threshold: (count + 1) / 2}
-		for i := range count {
-			owner.Keys = append(owner.Keys, l.keys[(first+i)%len(l.keys)].Public())
-		}
-		if !owner.Equal(unlike) {
+		if owner := l.owners.Draw(5); !owner.Equal(unlike) {
 			return owner
 		}
 	}
 }
 
 func (l *load) sign(next record.Content, prev *record.Record) *record.Record {
-	return get(next.Sign(l.id, prev, l.keys...))
+	return get(next.Sign(l.id, prev, l.owners.Keys...))
 }
 
 // nextVersion returns an update that differs from every other.

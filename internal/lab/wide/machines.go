@@ -25,7 +25,7 @@ type machine struct {
 func (c *cluster) memory(n *node) string { return filepath.Join(c.memories, n.name) }
 
 // intactFile is arklab's stand-in for that memory and for the administrator.
-func (c *cluster) intactFile(n *node) string { return c.path("%s.intact", n.data()) }
+func (c *cluster) intactFile(n *node) string { return c.disk(n).IntactPath() }
 
 // at has a command run on a node's machine.
 func (c *cluster) at(n *node, cmd *exec.Cmd) *exec.Cmd {
@@ -64,7 +64,7 @@ func (c *cluster) attend(life context.Context, n *node, p *child.Process, vouch 
 		proven, said = n.readiness()
 		n.machine.Lock()
 		switch m := &n.machine; {
-		case n.process.Load() != p:
+		case n.Process() != p:
 		case proven:
 			m.booted, m.rolledBack = false, false
 		case strings.Contains(said, "awaits vouch") && m.booted && !m.rolledBack:

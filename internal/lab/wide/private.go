@@ -3,13 +3,12 @@ package wide
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -26,7 +25,7 @@ const (
 func (l *load) readPrivately(c *caller, name string) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 	defer cancel()
-	e := event{Kind: kindRead, Via: c.via, Call: pick([]string{callPrivate, callAvailable}), Name: name, Limit: 3 * lookupLimit, Start: l.rec.now(), Outcome: answered}
+	e := event{Kind: kindRead, Via: c.via, Call: pick([]string{callPrivate, callAvailable}), Name: name, Limit: 3 * lookupLimit, Start: l.rec.Now(), Outcome: answered}
 	if e.Call == callAvailable {
 		free, errs := c.Available(ctx, []string{name})
 		e.Unowned, e.Owned = free[0], !free[0]
@@ -42,10 +41,8 @@ func (l *load) readPrivately(c *caller, name string) bool {
 
 // endWith notes the error of a read, if it has one.
 func (e *event) endWith(err error) {
-	if _, isRefusal := errors.AsType[*client.RefusedError](err); isRefusal {
-		e.Outcome, e.Note = refused, err.Error()
-	} else if err != nil {
-		e.Outcome, e.Note = undocumented, err.Error()
+	if err != nil {
+		e.Outcome, e.Note = users.ReadOutcome(err), err.Error()
 	}
 }
 
@@ -53,7 +50,7 @@ func (e *event) endWith(err error) {
 // lookup follows, which must be overheard, or the search would prove nothing.
 func (l *load) askOverheard() {
 	t := &tap{load: l, tcp: dialFrom(l.newSource())}
-	c, name := l.dialThrough(viaNew, nil, t.dial), l.use(secretName())
+	c, name := l.dialThrough(viaNew, nil, t.dial), l.names.Use(users.SecretName())
 	defer c.Close()
 	l.readPrivately(c, name)
 	l.readPrivately(c, name)
@@ -104,7 +101,7 @@ func (t *tap) pass(caller, server net.Conn, addr string) {
 	l, key := t.load, record.GenerateKey()
 	for seat, o := range l.genesis.Roster.Operators {
 		if slices.Contains(o.Addrs, addr) {
-			key = l.secrets.Key("@operator", uint64(seat))
+			key = l.secrets.OperatorKey(seat)
 		}
 	}
 	var shards []int

@@ -2,7 +2,6 @@ package wide
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/rig"
 )
 
 const (
@@ -57,32 +58,26 @@ func buildMissing(ctx context.Context, bin string, programs []string) error {
 		if _, err := os.Stat(path); err == nil {
 			continue
 		}
-		args, source := []string{"build", "-o", path}, program
+		var edits map[string]string
 		if program == arkWithWrongClock {
-			dir := get(os.MkdirTemp("", "arkcheck-clock-"))
-			defer os.RemoveAll(dir)
-			args, source = append(args, "-overlay", writeWrongClock(dir)), ark
+			program, edits = ark, wrongClock()
 		}
-		if out, err := exec.CommandContext(ctx, "go", append(args, "github.com/ark-registry/ark/cmd/"+source)...).CombinedOutput(); err != nil {
-			return fmt.Errorf("building %s (run this in the repository): %w: %s", program, err, out)
+		if err := rig.Build(ctx, program, path, edits); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// writeWrongClock writes the edited files of the package time, and returns the overlay that puts them in its place.
-func writeWrongClock(dir string) (overlay string) {
+// wrongClock returns the edited files of the package time.
+func wrongClock() map[string]string {
 	original := filepath.Join(strings.TrimSpace(string(get(exec.Command("go", "env", "GOROOT").Output()))), "src", "time")
 	source := string(get(os.ReadFile(filepath.Join(original, "time.go"))))
 	if !strings.Contains(source, readsTheClock) {
 		must(fmt.Errorf("this release of Go does not read the clock with %q", readsTheClock))
 	}
-	replace := map[string]string{}
-	for file, text := range map[string]string{"time.go": strings.Replace(source, readsTheClock, readsTheClock+jumps, 1), "wrong.go": readsWrongBy} {
-		replace[filepath.Join(original, file)] = filepath.Join(dir, file)
-		must(os.WriteFile(filepath.Join(dir, file), []byte(text), 0o644))
+	return map[string]string{
+		filepath.Join(original, "time.go"):  strings.Replace(source, readsTheClock, readsTheClock+jumps, 1),
+		filepath.Join(original, "wrong.go"): readsWrongBy,
 	}
-	overlay = filepath.Join(dir, "overlay.json")
-	must(os.WriteFile(overlay, get(json.Marshal(map[string]any{"Replace": replace})), 0o644))
-	return overlay
 }

@@ -3,12 +3,12 @@ package wide
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // An event is one line of a recording. Times come from one monotonic clock.
@@ -105,48 +105,36 @@ const (
 	viaTransfer via = "transfer"
 )
 
-type outcome string
+type outcome = history.Outcome
 
 const (
-	saved        outcome = "saved"
-	lost         outcome = "lost"
-	refused      outcome = "refused"
-	unknown      outcome = "unknown"
-	answered     outcome = "answered"
+	saved                = history.Saved
+	lost                 = history.Lost
+	refused              = history.Refused
+	unknown              = history.Unknown
+	answered             = history.Answered
 	unreachable  outcome = "unreachable" // a gateway itself gave no reply
-	undocumented outcome = "undocumented"
+	undocumented         = history.Undocumented
 	held         outcome = "held"
 	broken       outcome = "broken"
 )
 
-type recorder struct {
-	began time.Time
-	mu    sync.Mutex
-	out   *bufio.Writer
-	file  *os.File
-}
+type recorder struct{ *history.Tape }
 
-func newRecorder(path string) *recorder {
-	file := get(os.Create(path))
-	return &recorder{began: time.Now(), out: bufio.NewWriter(file), file: file}
-}
-
-func (r *recorder) now() time.Duration { return time.Since(r.began) }
+func newRecorder(path string) *recorder { return &recorder{get(history.NewTape(path))} }
 
 // add records an event that ends now, unless it has an end.
 func (r *recorder) add(e event) {
 	if e.End == 0 {
-		e.End = r.now()
+		e.End = r.Now()
 	}
 	line, _ := json.Marshal(e)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.out.Write(append(line, '\n')) // The writer keeps its error for close.
+	r.WriteLine(line)
 }
 
 // check records a verdict on something that took some time, and returns it.
 func (r *recorder) check(p promise, kept bool, took time.Duration, format string, args ...any) bool {
-	now := r.now()
+	now := r.Now()
 	e := event{Kind: kindCheck, Promise: p, Start: now - took, End: now, Outcome: held}
 	if !kept {
 		e.Outcome = broken
@@ -160,9 +148,7 @@ func (r *recorder) check(p promise, kept bool, took time.Duration, format string
 
 func (r *recorder) close() error {
 	r.add(event{Kind: kindEnd})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return errors.Join(r.out.Flush(), r.file.Close())
+	return r.Close()
 }
 
 // readRecording refuses a recording that was cut short, since what is missing might have broken a promise.

@@ -146,7 +146,7 @@ func (s *script) open() bool {
 	} else {
 		s.start(slices.Concat(s.allOperators(), s.mirrors)...)
 		for _, name := range s.dynamicNames {
-			s.claimApart(name, record.Sole(s.keys[0].Public()))
+			s.claimApart(name, record.Sole(s.owners.Keys[0].Public()))
 		}
 	}
 	if !s.recover() {
@@ -161,7 +161,7 @@ func (s *script) open() bool {
 func (s *script) note(format string, args ...any) {
 	s.latest = fmt.Sprintf(format, args...)
 	s.rec.add(event{Kind: kindFault, Note: s.latest})
-	fmt.Fprintf(s.out, "%6.1fs %s\n", s.rec.now().Seconds(), s.latest)
+	fmt.Fprintf(s.out, "%6.1fs %s\n", s.rec.Now().Seconds(), s.latest)
 }
 
 func (s *script) sleep(d time.Duration) {
@@ -209,7 +209,7 @@ func (s *script) recover() bool {
 
 // window records that what was last done held for as long as hold took.
 func (s *script) window(e event, hold func()) {
-	e.Start, e.Note = s.rec.now(), s.latest
+	e.Start, e.Note = s.rec.Now(), s.latest
 	hold()
 	s.rec.add(e)
 }

@@ -121,8 +121,8 @@ func (o options) record(ctx context.Context, out io.Writer, path string) {
 	defer c.close()
 	c.commands = c.program(ark)
 	c.found()
-	c.rec.add(event{Kind: kindRun, Genesis: get(os.ReadFile(c.path("genesis.json"))), Liars: c.liars, Note: c.rec.began.Format(time.RFC3339Nano)})
-	fmt.Fprintln(out, "The recording begins at", c.rec.began.Format("15:04:05.000"))
+	c.rec.add(event{Kind: kindRun, Genesis: get(os.ReadFile(c.path("genesis.json"))), Liars: c.liars, Note: c.rec.Began.Format(time.RFC3339Nano)})
+	fmt.Fprintln(out, "The recording begins at", c.rec.Began.Format("15:04:05.000"))
 	s := &script{load: newLoad(ctx, c), rng: rand.New(rand.NewPCG(o.seed, 0)), out: out, latest: "the start"}
 	s.play()
 }

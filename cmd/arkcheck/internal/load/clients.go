@@ -4,7 +4,6 @@ package load
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -15,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -38,15 +38,14 @@ type Load struct {
 	liars   []int
 	id      record.Digest
 	clients []*client.Client
-	keys    []record.PrivateKey
+	owners  *users.Owners
+	names   users.Names
 	rosters uint64 // how many changes of roster the recording had at the start
 	prefix  string // keeps this recording's names apart from any other's
 
 	mu      sync.Mutex
 	rng     *rand.Rand
 	serial  int
-	hot     [hotNames]string
-	newest  map[string]*record.Record        // of every name used; nil until it is known to be claimed
 	updates map[record.Digest]*record.Record // for each record that we have signed after one with an owner, that one
 }
 
@@ -57,16 +56,14 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		return nil, err
 	}
 	l := &Load{rec: rec, liars: h.Liars, id: genesis.ID(), prefix: fmt.Sprintf("check-%08x", rand.Uint32()),
-		rng: rand.New(rand.NewPCG(h.Seed, 1)), newest: map[string]*record.Record{}, updates: map[record.Digest]*record.Record{}}
-	for range 8 {
-		l.keys = append(l.keys, record.GenerateKey())
-	}
+		rng: rand.New(rand.NewPCG(h.Seed, 1)), updates: map[record.Digest]*record.Record{}}
+	l.owners = users.NewOwners(l.id, l.intN)
 	for _, e := range h.Events {
 		if e.Kind == history.Roster {
 			l.rosters++
 		}
 		if e.Name != "" {
-			l.newest[e.Name] = nil
+			l.names.Use(e.Name)
 		}
 	}
 	for i := range Clients + 1 {
@@ -124,20 +121,20 @@ func (l *Load) request(ctx context.Context, e history.Event, timeout time.Durati
 	}
 	l.rec.Add(e)
 	if len(got) > 0 {
-		l.learn(got[len(got)-1])
+		l.names.Learn(got[len(got)-1])
 	}
 	return err == nil
 }
 
 func failure(kind history.Kind, err error) history.Outcome {
-	var refused *client.RefusedError
-	switch {
-	case errors.As(err, &refused) || kind == history.Versions:
+	switch kind {
+	case history.Versions:
 		return history.Refused
-	case kind == history.Write && errors.Is(err, client.ErrOutcomeUnknown):
-		return history.Unknown
+	case history.Write:
+		outcome, _ := users.WriteOutcome(nil, err)
+		return outcome
 	}
-	return history.Undocumented
+	return users.ReadOutcome(err)
 }
 
 func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, timeout time.Duration) bool {
@@ -146,12 +143,7 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 		e.KnownRoster = l.clients[c].Verifier().Roster().Version()
 		outcome, err := l.send(ctx, l.clients[c], r)
 		var certified *cert.Certified
-		switch lost, _ := errors.AsType[*client.LostError](err); {
-		case err == nil:
-			e.Outcome, certified = history.Saved, outcome.Certified
-		case lost != nil:
-			e.Outcome, certified = history.Lost, lost.Certified
-		default:
+		if e.Outcome, certified = users.WriteOutcome(outcome, err); certified == nil {
 			return nil, err
 		}
 		e.Proof, err = certified.MarshalBinary()

@@ -3,15 +3,13 @@ package load
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/record"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -83,9 +81,7 @@ func (l *Load) Await(ctx context.Context, kind history.Kind, when string) bool {
 
 // Audit ends a recording: it reads every version of every name and of the roster, gathers the evidence, and compares the operators' roots.
 func (l *Load) Audit(ctx context.Context) {
-	l.mu.Lock()
-	names := slices.Sorted(maps.Keys(l.newest))
-	l.mu.Unlock()
+	names := l.names.All()
 	reading, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var readers sync.WaitGroup

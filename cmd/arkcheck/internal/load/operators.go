@@ -2,26 +2,17 @@ package load
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/internal/lab/users"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // Foremost returns the status of the honest operator that is in the latest epoch and view.
-func (l *Load) Foremost(ctx context.Context) (foremost client.Status) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	for _, s := range l.clients[Observer].Status(ctx) {
-		later := slices.Compare([]uint64{s.Epoch, s.View}, []uint64{foremost.Epoch, foremost.View}) >= 0
-		if later && s.State == "live" && !slices.Contains(l.liars, s.Seat) {
-			foremost = s
-		}
-	}
-	return foremost
+func (l *Load) Foremost(ctx context.Context) client.Status {
+	return users.Foremost(ctx, l.clients[Observer], 0, l.liars)
 }
 
 // Roster returns the newest roster that the observer knows.

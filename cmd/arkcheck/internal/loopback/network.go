@@ -1,4 +1,4 @@
-package rig
+package loopback
 
 import (
 	"context"
@@ -71,30 +71,30 @@ func (n *network) forward(src, dst net.Conn, from, to Party) {
 }
 
 // Dial connects a client to the operator that the genesis file puts at addr.
-func (r *Rig) Dial(ctx context.Context, client int, addr string) (net.Conn, error) {
-	seat := slices.IndexFunc(r.listeners, func(l net.Listener) bool { return l.Addr().String() == addr })
-	server, err := new(net.Dialer).DialContext(ctx, "tcp", r.backDoor(seat))
+func (c *Cluster) Dial(ctx context.Context, client int, addr string) (net.Conn, error) {
+	seat := slices.IndexFunc(c.listeners, func(l net.Listener) bool { return l.Addr().String() == addr })
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", c.backDoor(seat))
 	if err != nil {
 		return nil, err
 	}
 	near, far := net.Pipe()
-	r.relay(far, server, Client(client), seat)
+	c.relay(far, server, Client(client), seat)
 	return near, nil
 }
 
 // serve stands at a seat's address in the genesis file, where its peers call.
-func (r *Rig) serve(seat int, listener net.Listener) {
+func (c *Cluster) serve(seat int, listener net.Listener) {
 	for {
 		peer, err := listener.Accept()
 		if err != nil {
 			return
 		}
 		go func() {
-			server, err := net.Dial("tcp", r.backDoor(seat))
+			server, err := net.Dial("tcp", c.backDoor(seat))
 			if err != nil {
 				peer.Close()
 			} else if from, ok := caller(peer); ok {
-				r.relay(peer, server, from, seat)
+				c.relay(peer, server, from, seat)
 			} else {
 				peer.Close()
 				server.Close()

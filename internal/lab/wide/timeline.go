@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A history is what one name was at the end of a run, with each event of the run put in its place.
-type history struct {
+// A timeline is what one name was at the end of a run, with each event of the run put in its place.
+type timeline struct {
 	versions  []version // by number. The first stands for the name before it was claimed.
 	events    []*event
 	shown     map[*event][]int // the versions that an answer or a certificate may stand for, oldest first
@@ -45,8 +45,8 @@ func sameContent(a, b *record.Record) bool {
 	return a.Version == b.Version && a.Prev == b.Prev && a.Owner.Equal(b.Owner) && bytes.Equal(a.Data, b.Data)
 }
 
-func newHistory(records [][]byte, events []*event) *history {
-	h := &history{versions: []version{{}}, events: events, shown: map[*event][]int{}}
+func newTimeline(records [][]byte, events []*event) *timeline {
+	h := &timeline{versions: []version{{}}, events: events, shown: map[*event][]int{}}
 	for _, raw := range records {
 		r := get(record.Parse(raw))
 		h.versions = append(h.versions, version{Record: r, token: tokenOf(r)})
@@ -73,7 +73,7 @@ func newHistory(records [][]byte, events []*event) *history {
 }
 
 // place notes what an event shows, and returns the oldest version that the name must have reached by its end.
-func (h *history) place(e *event) int {
+func (h *timeline) place(e *event) int {
 	switch {
 	case e.Kind == kindFinal:
 	case e.Outcome == answered || e.Got != nil:
@@ -87,7 +87,7 @@ func (h *history) place(e *event) int {
 }
 
 // landed returns the version that a write became, or 0.
-func (h *history) landed(e *event) int {
+func (h *timeline) landed(e *event) int {
 	if e.Sent == nil {
 		return max(0, slices.IndexFunc(h.versions, func(v version) bool { return v.token == e.Token }))
 	}
@@ -98,7 +98,7 @@ func (h *history) landed(e *event) int {
 }
 
 // candidates returns the versions that an answer may stand for, oldest first. None can be shown before it was sent.
-func (h *history) candidates(e *event) (versions []int) {
+func (h *timeline) candidates(e *event) (versions []int) {
 	for n, v := range h.versions {
 		var fits bool
 		switch {
@@ -128,7 +128,7 @@ func (h *history) candidates(e *event) (versions []int) {
 }
 
 // includedToken returns what a line that names one version includes while another is the newest. A release ends the line for good.
-func (h *history) includedToken(named, newest int) string {
+func (h *timeline) includedToken(named, newest int) string {
 	if named > newest || slices.ContainsFunc(h.versions[named:newest+1], version.unowned) {
 		return ""
 	}
@@ -136,7 +136,7 @@ func (h *history) includedToken(named, newest int) string {
 }
 
 // offerOf returns the first record that a call of Claim has signed, or nil.
-func (h *history) offerOf(call *event) *record.Record {
+func (h *timeline) offerOf(call *event) *record.Record {
 	for _, e := range h.events {
 		if e.Kind == kindOffer && e.Start >= call.Start && e.Start <= call.End {
 			if r := get(record.Parse(e.Sent)); tokenOf(r) == call.Token {
@@ -148,12 +148,12 @@ func (h *history) offerOf(call *event) *record.Record {
 }
 
 // wasOvertaken reports whether the version after n had been sent by some moment. A liar's may have been sent at any time.
-func (h *history) wasOvertaken(n int, moment time.Duration) bool {
+func (h *timeline) wasOvertaken(n int, moment time.Duration) bool {
 	return n+1 < len(h.versions) && h.versions[n+1].offered <= moment
 }
 
 // newestBefore returns the sighting of the newest version that anybody had been shown by some moment.
-func (h *history) newestBefore(moment time.Duration) sighting {
+func (h *timeline) newestBefore(moment time.Duration) sighting {
 	if i, _ := slices.BinarySearchFunc(h.sightings, moment, func(s sighting, at time.Duration) int { return cmp.Compare(s.End, at) }); i > 0 {
 		return h.sightings[i-1]
 	}
