@@ -36,6 +36,30 @@ Some twenty predicates in the node and the ledger decided this, and most of them
 Seeds 1 to 40, with 25 changes of roster and 157 forged checkpoints, gave the same transcripts before and after, byte for byte. All 18 mutations whose text changed are caught by the tests that caught them before.
 Three of them first failed to compile, since they removed a file's only use of the package. That a mutation fits the text does not show this.
 
+## The client
+
+**The problem.** Package `client` had 8,000 lines. Its `shard`, `reads`, `writes` and `claim` all embedded `Client`, so any method could call any other, and one `server` had fields under three other objects' locks.
+
+**What was chosen.** The review proposed `conn`, `read` and `write`. Writing turned out to be two jobs with a narrow seam between them: `send` gets a certificate for a slot, whoever's it is, and `write` says what that means to the caller.
+`conn` reaches the two above it only through the interfaces `Reads` and `Writes`. A server's standing moved into `read`, and the outcomes that it owes into `send`, so each lock guards only its own package's fields.
+
+- The public types are aliases of the internal ones. Copies would have given better pages of documentation, but every error would then have had to be converted on its way out, and `errors.As` would fail silently for one that was missed. Each alias's comment lists the fields.
+- `Client` could have embedded its parts, and needed no methods of its own. Their documentation would then have been on internal pages, and all that the parts export for each other would have been public.
+- The choice of seats stays in `send`. It does no I/O, but a package of its own would have had to export most of its fields.
+
+A program moved the declarations, exported what crossed a boundary, and type-checked the result. The tests that use only the public calls did not change.
+
+## The labs
+
+**The problem.** The benchmark, the wide check and plain `arkcheck` each followed a process through its lives, wiped disks, derived the operators' keys and named the outcome of a call. The copies had drifted: one checker took an error that was both refused and unknown for the first, and the other for the second.
+
+**What was chosen.** `rig` founds a registry and runs its processes, `users` has the owners, names and outcomes, and `history.Tape` is the file and the clock of every recording.
+
+- The review wanted plain `arkcheck`'s faults to become episodes of the wide check. Its relays stall a connection's bytes and lose none, which dropped packets cannot imitate, and it needs no namespaces. A seed would also have drawn other faults than before. So each lab keeps its network and its schedule.
+- The three mixes of calls stay apart, since each is the workload of a fault test. The benchmark's has to reach tens of thousands of calls a second, and shares only the naming of outcomes.
+- The wide check keeps its own lines and its own judge. A line of `history` must have a version and a digest, and an answer from the DNS has neither. Two judges that share no code also check each other.
+- The benchmark keeps its own snapshots, which are copied in the background so that a large disk does not put off the next fault.
+
 ## The layout as a test
 
 `internal/layout` reads the table in ARCHITECTURE.md. A list in the test would have been simpler, but the table had already drifted: `cmd/arkcheck`
