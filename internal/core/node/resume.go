@@ -22,9 +22,9 @@ type resumption struct {
 	state      *fold.State     // the same, decoded, until a term begins from it
 	frames     []*signer.Frame // as they were found, until then
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
-	step       step
-	gathering  bool   // it has entered the first epoch of a roster, and only waits for its peers
-	waitedIn   uint64 // the last epoch of which it has logged that
+	step       step            // Only stepTo changes it.
+	gathering  bool            // it has entered the first epoch of a roster, and only waits for its peers
+	waitedIn   uint64          // the last epoch of which it has logged that
 
 	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
 	outrun           bool   // that leap was beyond the end of the signer's epoch, and no term has begun since
@@ -38,15 +38,6 @@ type resumption struct {
 	offer     *offer
 	waryUntil time.Duration // the pages of the last have not come
 }
-
-type step uint8
-
-const (
-	resting step = iota
-	leaping      // to the checkpoint of an offer
-	stale        // the frames must be read again
-	rereading
-)
 
 // An offer is a later checkpoint, whose pages are being fetched. Liars can complete a certificate for themselves alone, and serve
 // none of its pages. So the operator gives up nothing for an offer until it has them.
@@ -152,8 +143,8 @@ func (n *Node) peersHaveReached(epoch uint64) bool {
 func (n *Node) resume() {
 	w := n.world
 	n.gathering = false
-	if n.step == stale && n.signer.Reread(func(frames []*signer.Frame) { n.frames, n.step = frames, resting }) {
-		n.step = rereading
+	if n.step == stale && n.signer.Reread(n.takeFrames) {
+		n.stepTo(rereading)
 	}
 	if n.ledgerless && n.step == resting { // A damaged ledger comes back by itself once it is mended.
 		n.findState()
@@ -175,6 +166,11 @@ func (n *Node) resume() {
 		n.asked = w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() }))
 		w.Send(n.asked, &wire.WantSnapshot{})
 	}
+}
+
+func (n *Node) takeFrames(frames []*signer.Frame) {
+	n.frames = frames
+	n.stepTo(resting)
 }
 
 // leastUseful returns the number of the oldest checkpoint that is worth fetching. A liar could otherwise feed the operator one
@@ -249,10 +245,12 @@ func (n *Node) leap(o *offer) {
 		after = stale
 	}
 	n.end()
-	n.snapshot, n.state, n.step, note.Snapshot = nil, nil, leaping, o.Fold
+	n.stepTo(leaping)
+	n.snapshot, n.state, note.Snapshot = nil, nil, o.Fold
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
-			n.step, n.behindSince = after, 0
+			n.stepTo(after)
+			n.behindSince = 0
 			if now := w.Ledger.Checkpoint(); now == nil || now.Checkpoint != k.Checkpoint || n.worthless(k) {
 				return
 			}

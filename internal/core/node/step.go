@@ -1,0 +1,46 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A step is what a resumption is doing to the operator's ledger and frames. With diskTrust, it is the state of a recovery.
+type step uint8
+
+const (
+	// The ledger and the frames are as the operator knows them. It can have a term in no other step.
+	resting step = iota
+	// The ledger is being brought to the checkpoint of an offer.
+	leaping
+	// A term has been given up, so the frames must be read again before another begins.
+	stale
+	// The frames are being read.
+	rereading
+)
+
+func (s step) String() string { return [...]string{"resting", "leaping", "stale", "rereading"}[s] }
+
+// nextSteps lists the steps that may follow each.
+var nextSteps = [...][]step{
+	resting:   {leaping, stale},
+	leaping:   {resting, stale},
+	stale:     {rereading},
+	rereading: {resting},
+}
+
+// stepTo is the one way to change the step.
+func (n *Node) stepTo(next step) {
+	if !slices.Contains(nextSteps[n.step], next) {
+		n.world.Fail(fmt.Errorf("%w: a resumption that is %v cannot become %v", ErrInvariant, n.step, next))
+		return
+	}
+	n.step = next
+}
+
+// checkStep stops an operator that would vote without knowing all that it has stored. No input should be able to bring that about.
+func (n *Node) checkStep() {
+	if n.term != nil && n.step != resting {
+		n.world.Fail(fmt.Errorf("%w: an operator takes part in an epoch while its resumption is %v", ErrInvariant, n.step))
+	}
+}

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+)
+
+func TestARecoveryThatBreaksItsOwnRulesStopsTheOperator(t *testing.T) {
+	for name, fault := range map[string]func(*Node){
+		"stale frames are used without being read again": func(n *Node) { n.step = stale; n.stepTo(resting) },
+		"it votes during a leap":                         func(n *Node) { n.step, n.term = leaping, new(term); n.checkStep() },
+		"a proven disk goes straight to helping":         func(n *Node) { n.trust = proven; n.become(helping) },
+		"it votes while it only asks to rejoin":          func(n *Node) { n.trust, n.term = asking, new(term); n.checkTrust() },
+	} {
+		n, _ := atAHandover(t, slog.New(slog.DiscardHandler))
+		if fault(n); !errors.Is(n.world.Err(), ErrInvariant) {
+			t.Errorf("%s, and its error is %v", name, n.world.Err())
+		}
+	}
+}
