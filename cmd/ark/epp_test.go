@@ -35,7 +35,7 @@ func newParty(t testing.TB, genesis *roster.Genesis) party {
 }
 
 func (p party) command(args ...string) *exec.Cmd {
-	return exec.Command("ark", append(args, "--home", p.home, "--timeout", "1m")...)
+	return exec.Command("ark", append([]string{"--home", p.home, "--timeout", "1m"}, args...)...)
 }
 
 func (p party) ark(want exit.Code, args ...string) []byte {
@@ -55,8 +55,8 @@ func (p party) initGateway(id string) epptest.Gateway {
 }
 
 // startGateway runs "ark epp" until kill is called, or the test ends.
-func (p party) startGateway() (addr string, kill func()) {
-	cmd := p.command("epp", "--listen", "127.0.0.1:0", "--json")
+func (p party) startGateway(flags ...string) (addr string, kill func()) {
+	cmd := p.command(append([]string{"epp", "--listen", "127.0.0.1:0", "--json"}, flags...)...)
 	cmd.Stderr = p.Output()
 	stdout := clitest.Must(cmd.StdoutPipe())
 	clitest.Must(0, cmd.Start())

@@ -2,6 +2,9 @@ package owner
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
@@ -57,6 +60,27 @@ func (t *Turn) ForgetRequest(request string) error {
 		return err
 	}
 	return t.store.remove()
+}
+
+// ForgetRequestsBut drops the records of all requests but some, which are given by their names. It is for a caller that is alone in its
+// Store, has stored the outcomes of all its other requests, and has yet to take a Turn.
+func (w *Writer) ForgetRequestsBut(unfinished map[string]string) error {
+	found, err := w.Store.Scan("*.request")
+	if err != nil {
+		return err
+	}
+	for name, files := range found {
+		request, goesOn := unfinished[name]
+		if !goesOn { // Otherwise the pending record may be that request's.
+			files = append(files, pendingFile)
+		}
+		for _, file := range files {
+			if file != requestFile(request) {
+				err = errors.Join(err, w.Store.Stage(name, file, nil))
+			}
+		}
+	}
+	return errors.Join(err, w.Store.Commit(slices.Collect(maps.Keys(found))...))
 }
 
 // Unreported returns the names that Pending does, and those that have the record of a Change.Request.

@@ -223,7 +223,7 @@ func (c *command) createContact() (*reply, error) {
 
 func (c *command) updateContact() (*reply, error) {
 	id, change := c.object.one("id").contactID(), readDetails(c.object.maybe("chg"))
-	statuses := readStatusEdit(c.object.maybe("add"), c.object.maybe("rem"), contactStatuses)
+	statuses := c.readStatusEdit(contactStatuses)
 	if err := c.check(); err != nil {
 		return nil, err
 	}

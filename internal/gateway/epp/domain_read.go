@@ -64,20 +64,17 @@ func (c *command) checkDomains() (*reply, error) {
 func (c *command) showDomain() (*reply, error) {
 	named := c.object.one("name")
 	name, hosts := named.domainName(), named.choice("hosts", "all", "all", "del", "sub", "none")
-	code, hasCode := readAuthInfo(c.object)
+	code, hasCode := readCode(c.object, name)
 	if err := c.check(); err != nil {
 		return nil, err
 	}
 	if w, err := fetch[write](c.store, writes.of(name)); err != nil {
 		return nil, err
 	} else if w != nil && w.Change.Verb == owner.Claim {
-		return c.domainInfo(w.After, undated, c.account.ID, hosts, statusNode("pendingCreate", "")), nil
+		return c.domainInfo(w.After, undated, c.account.ID, hosts, w.domainStatus()), nil
 	}
-	v, err := c.look(c.ctx, name)
+	v, pending, err := c.query(name)
 	if err != nil {
-		if w, d := c.pendingOn(name); d != nil {
-			return c.domainInfo(d, undated, c.account.ID, hosts, statusNode(w.status(), "")), nil
-		}
 		return nil, err
 	} else if v.record().Free() {
 		return nil, v.refuseStranger()
@@ -96,9 +93,16 @@ func (c *command) showDomain() (*reply, error) {
 		records, err := c.includes.Records(c.ctx, v.record())
 		public := (&domain{Name: name}).clone()
 		public.learn(records)
-		return c.domainInfo(public, certified, idOf(v.record().Owner), hosts), err
+		return c.domainInfo(public, certified, idOf(v.record().Owner), hosts, pending.domainStatus()), err
 	}
-	return c.domainInfo(v.domain, certified, c.account.ID, hosts, v.serverStatuses()...), nil
+	if pending != nil && pending.After != nil && pending.Transfer == nil { // RFC 5731 forbids this status beside pendingUpdate.
+		if pending.After.has(clientUpdateProhibited) && v.domain.has(clientUpdateProhibited) {
+			pending = nil // The write is to one of its hosts.
+		} else {
+			delete(v.domain.Statuses, clientUpdateProhibited)
+		}
+	}
+	return c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(), pending.domainStatus())...), nil
 }
 
 // serverStatuses says what the registrar cannot do to a name of its customer's own.

@@ -176,7 +176,9 @@ func TestStatuses(t *testing.T) {
 	for _, verb := range []string{"update", "delete", "renew"} {
 		r.want(2304, domain(verb, "shop.ark", ""))
 	}
-	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))+rem(status("clientUpdateProhibited"))))
+	r.want(2304, domain("update", "shop.ark", add(servers("b.example.net"))+rem(status("clientUpdateProhibited"))))
+	r.want(1000, domain("update", "shop.ark", "<add/>"+rem(status("clientUpdateProhibited"))+"<chg/>"))
+	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))))
 	r.want(1000, domain("info", "shop.ark", ""), "status@s=clientDeleteProhibited clientHold clientRenewProhibited", "hostObj=ns.shop.ark b.example.net")
 	r.wantServed("shop.ark")
 	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))

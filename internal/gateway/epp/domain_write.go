@@ -107,7 +107,7 @@ func (w *write) removes(host string) bool {
 func (c *command) createDomain() (*reply, error) {
 	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"))
 	registrant := c.object.maybe("registrant").text(0, 16)
-	code, _ := readAuthInfo(c.object)
+	code, _ := readCode(c.object, name)
 	c.object.ignore("period")
 	if err := c.check(); err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (c *command) createDomain() (*reply, error) {
 func (c *command) updateDomain() (*reply, error) {
 	name, secDNS := c.object.one("name").domainName(), c.extension.maybeIn(secDNSSpace, "update")
 	add, rem, chg := c.object.maybe("add"), c.object.maybe("rem"), c.object.maybe("chg")
-	added, removed, statuses := readParts(add, secDNS.maybe("add")), readParts(rem, secDNS.maybe("rem")), readStatusEdit(add, rem, domainStatuses)
+	added, removed, statuses := readParts(add, secDNS.maybe("add")), readParts(rem, secDNS.maybe("rem")), c.readStatusEdit(domainStatuses)
 	readDS(secDNS.maybe("chg"))
 	allDS := secDNS.maybe("rem").maybe("all")
 	if allDS.present && !slices.Contains(booleans, allDS.token()) {
@@ -142,7 +142,7 @@ func (c *command) updateDomain() (*reply, error) {
 	}
 	registrant := chg.maybe("registrant")
 	newRegistrant := registrant.text(0, 16)
-	code, changesCode := readAuthInfo(chg)
+	code, changesCode := readCode(chg, name)
 	if err := c.check(); err != nil {
 		return nil, err
 	}
@@ -168,7 +168,7 @@ func (c *command) updateDomain() (*reply, error) {
 				return nil, err
 			}
 		}
-		change, err := c.changeFor(v, d)
+		change, err := c.changeFor(v, d, changesCode)
 		return &write{Change: change, After: d, Reply: done(nil), admit: d.references(added)}, err
 	})
 }

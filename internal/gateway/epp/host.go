@@ -115,18 +115,20 @@ func (c *command) showHost() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
+	var pending *write
 	if isInArk(name) { // The addresses are the ledger's.
-		if _, err := c.look(c.ctx, parentOf(name)); err != nil {
+		var err error
+		if _, pending, err = c.query(parentOf(name)); err != nil {
 			return nil, err
 		}
 	}
 	data := element("host:infData", leaf("name", name), roidNode(hosts.of(name)))
 	return done(data), c.store.do(func(t *tx) error {
-		h := t.host(name)
+		h, status := t.hostDuring(pending, name)
 		if h == nil {
 			return noSuchHost(name)
 		}
-		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "")...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
+		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
 }
@@ -147,7 +149,7 @@ func (c *command) createHost() (*reply, error) {
 func (c *command) updateHost() (*reply, error) {
 	name, newName := c.object.one("name").hostName(), c.object.maybe("chg").maybe("name").hostName()
 	add, rem := c.object.maybe("add"), c.object.maybe("rem")
-	added, removed, statuses := each(add.all("addr"), (*field).address), each(rem.all("addr"), (*field).address), readStatusEdit(add, rem, hostStatuses)
+	added, removed, statuses := each(add.all("addr"), (*field).address), each(rem.all("addr"), (*field).address), c.readStatusEdit(hostStatuses)
 	if err := c.check(); err != nil {
 		return nil, err
 	}
@@ -255,6 +257,6 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 	if ch.from != ch.to && slices.Contains(after.Servers, ch.from) { // The records would be refused, for a reason that is less clear.
 		return nil, c.store.do(ch.vacate)
 	}
-	change, err := c.changeFor(v, after)
+	change, err := c.changeFor(v, after, false)
 	return &write{Change: change, After: after, Reply: r, Host: cmp.Or(ch.from, ch.to), admit: ch.vacate}, err
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -27,9 +28,10 @@ var (
 
 // An object is what domains, hosts and contacts have in common. Its dates are those of commands at this gateway.
 type object struct {
-	Created  time.Time         `json:"created,omitzero"`
-	Updated  time.Time         `json:"updated,omitzero"`
-	Statuses map[string]string `json:"statuses,omitempty"` // with the client's reason for each
+	Created   time.Time         `json:"created,omitzero"`
+	Updated   time.Time         `json:"updated,omitzero"`
+	Statuses  map[string]string `json:"statuses,omitempty"`  // with the client's reason for each
+	Languages map[string]string `json:"languages,omitempty"` // of those reasons, where the client has named one
 }
 
 func (o *object) has(status string) bool {
@@ -49,7 +51,7 @@ func (o *object) unless(status string) error {
 func (o *object) statusNodes(isLinked bool, servers ...*node) []*node {
 	list := element("", servers...)
 	for _, status := range slices.Sorted(maps.Keys(o.Statuses)) {
-		list.add(statusNode(status, o.Statuses[status]))
+		list.add(statusNode(status, o.Statuses[status]).with("lang", o.Languages[status]))
 	}
 	if len(list.Children) == 0 {
 		list.add(statusNode("ok", ""))
@@ -85,31 +87,46 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 func roidNode(k key) *node { return leaf("roid", fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k)))) }
 
 // A statusEdit is the part of an update that every kind of object has.
-type statusEdit struct{ added, removed map[string]string }
-
-func readStatusEdit(add, rem *field, allowed []string) statusEdit {
-	read := func(parent *field) map[string]string {
-		statuses := map[string]string{}
-		for _, f := range parent.all("status") {
-			statuses[f.choice("s", "", allowed...)] = f.text(0, 255)
-		}
-		return statuses
-	}
-	return statusEdit{read(add), read(rem)}
+type statusEdit struct {
+	added   []status
+	removed []string
+	isAlone bool // the update does nothing but remove statuses
 }
 
-// update begins an update of the object, unless its status forbids that. It leaves the old map of statuses as it is.
+// A status is one that a command names.
+type status struct{ name, reason, language string }
+
+var languageTag = regexp.MustCompile(`^([A-Za-z]{1,8}(-[A-Za-z0-9]{1,8}){0,8})?$`)
+
+func (c *command) readStatusEdit(allowed []string) statusEdit {
+	read := func(f *field) status {
+		if !languageTag.MatchString(f.attr("lang")) {
+			f.reject(badValue, "needs the attribute lang to be a language, such as en-GB")
+		}
+		return status{f.choice("s", "", allowed...), f.text(0, 255), f.attr("lang")}
+	}
+	add, rem := c.object.maybe("add"), c.object.maybe("rem")
+	edit := statusEdit{added: each(add.all("status"), read), removed: each(rem.all("status"), func(f *field) string { return read(f).name })}
+	edit.isAlone = len(add.children)+len(rem.children)+len(c.object.maybe("chg").children)+len(c.extension.children) == len(edit.removed)
+	return edit
+}
+
+// update begins an update of the object, unless its status forbids that. It leaves the old maps as they are.
+//
+// An update that lifts clientUpdateProhibited may remove other statuses too, since that is how most software unlocks a domain.
 func (o *object) update(edit statusEdit, now time.Time) error {
-	statuses := map[string]string{}
-	for status, reason := range o.Statuses {
-		if _, goes := edit.removed[status]; !goes {
-			statuses[status] = reason
+	if o.has(clientUpdateProhibited) && !(edit.isAlone && slices.Contains(edit.removed, clientUpdateProhibited)) {
+		return refuse(statusProhibits, "remove the status %s first, in an update that only removes statuses", clientUpdateProhibited)
+	}
+	var kept []status
+	for _, name := range without(slices.Collect(maps.Keys(o.Statuses)), edit.removed) {
+		kept = append(kept, status{name, o.Statuses[name], o.Languages[name]})
+	}
+	o.Statuses, o.Languages, o.Updated = map[string]string{}, map[string]string{}, now
+	for _, s := range append(kept, edit.added...) {
+		if o.Statuses[s.name], o.Languages[s.name] = s.reason, s.language; s.language == "" {
+			delete(o.Languages, s.name)
 		}
 	}
-	o.Statuses, o.Updated = statuses, now
-	if err := o.unless(clientUpdateProhibited); err != nil {
-		return err
-	}
-	maps.Copy(statuses, edit.added)
 	return nil
 }

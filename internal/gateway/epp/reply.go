@@ -44,6 +44,7 @@ const (
 	badLogin               code = 2200
 	notAuthorized          code = 2201
 	badAuthInfo            code = 2202
+	pendingTransfer        code = 2300
 	notPendingTransfer     code = 2301
 	objectExists           code = 2302
 	noSuchObject           code = 2303
@@ -77,6 +78,7 @@ var codeTexts = map[code]string{
 	badLogin:               "Authentication error",
 	notAuthorized:          "Authorization error",
 	badAuthInfo:            "Invalid authorization information",
+	pendingTransfer:        "Object pending transfer",
 	notPendingTransfer:     "Object not pending transfer",
 	objectExists:           "Object exists",
 	noSuchObject:           "Object does not exist",

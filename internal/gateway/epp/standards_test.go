@@ -7,6 +7,9 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // Package xml accepts all of these, although they are not well-formed.
@@ -55,18 +58,79 @@ func TestQueriesShowWhatIsPending(t *testing.T) {
 	})
 	r.want(1000, domain("create", "shop.ark", servers("a.example.net")))
 	r.want(1000, domain("create", "blog.ark", servers("a.example.net")))
+	r.want(1000, domain("create", "wiki.ark", "<ns><hostAttr><hostName>ns.wiki.ark</hostName><hostAddr>192.0.2.1</hostAddr></hostAttr></ns>"))
 	r.stop()
 	r.cfg.Timeout = time.Second
 	r.start()
 	stalls.Store(true)
-	await := func(code int, frame string, values ...string) { // On a slow machine a lookup may take more than the timeout.
-		t.Helper()
-		var reply *epptest.Reply
-		dnstest.Eventually(t, "the reply has the code", func() bool { reply = must(r.session.Send(frame)); return reply.Code == code })
-		r.wantIn(reply, values...)
-	}
+	await := r.await
 	await(1001, domain("update", "shop.ark", add(servers("b.example.net"))))
 	await(1000, domain("info", "shop.ark", ""), "status@s=pendingUpdate", "hostObj=a.example.net")
 	await(1001, domain("delete", "blog.ark", ""))
 	await(1000, domain("info", "blog.ark", ""), "status@s=pendingDelete")
+	await(1001, host("update", "ns.wiki.ark", add("<addr>192.0.2.2</addr>")))
+	await(1000, host("info", "ns.wiki.ark", ""), "status@s=pendingUpdate linked", "addr=192.0.2.1")
+}
+
+// await is want for a gateway with a short timeout, which a lookup may exceed on a slow machine.
+func (r *registrar) await(code int, frame string, values ...string) {
+	r.Helper()
+	var reply *epptest.Reply
+	dnstest.Eventually(r.TB.(*testing.T), "the reply has the code", func() bool { reply = must(r.session.Send(frame)); return reply.Code == code })
+	r.wantIn(reply, values...)
+}
+
+// A writeDropper keeps clients' writes from a server, for as long as it is told to.
+type writeDropper struct {
+	transport.Conn
+	drops *atomic.Bool
+}
+
+func (c writeDropper) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if _, isWrite := m.(*wire.Submit); !isWrite || !c.drops.Load() {
+			return m, err
+		}
+	}
+}
+
+func TestQueriesShowAnIncomingTransferThatIsPending(t *testing.T) {
+	t.Parallel()
+	var dropsWrites atomic.Bool
+	cluster := inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return writeDropper{conn, &dropsWrites} }
+	}})
+	join(t, cluster, "acme").want(1000, domain("create", "shop.ark", servers("a.example.net")+withCode))
+	r := join(t, cluster, "zenith", func(r *registrar) { r.cfg.Timeout = time.Second })
+	dropsWrites.Store(true)
+	r.await(1001, domain(request, "shop.ark", withCode), "trStatus=pending")
+	r.await(1000, domain(`transfer op="query"`, "shop.ark", ""), "trStatus=pending", "reID=zenith")
+	r.await(1000, domain("info", "shop.ark", ""), "status@s=pendingTransfer", "hostObj=a.example.net")
+	r.want(2300, domain(request, "shop.ark", withCode))
+}
+
+func TestAStatusKeepsItsLanguage(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	r.want(2005, contact("update", "ada", add(`<status s="clientDeleteProhibited" lang="fr_FR"/>`)))
+	r.want(1000, contact("update", "ada", add(`<status s="clientDeleteProhibited" lang="fr">Impayé</status>`)))
+	r.want(1000, contact("update", "ada", add(status("clientUpdateProhibited"))))
+	r.want(1000, contact("info", "ada", ""), "status@lang=fr", "status=Impayé")
+	r.want(1000, contact("update", "ada", rem(status("clientDeleteProhibited")+status("clientUpdateProhibited"))))
+	r.want(1000, contact("update", "ada", add(status("clientDeleteProhibited"))))
+	r.want(1000, contact("info", "ada", ""), "status@lang=")
+}
+
+func TestAContactsPasswordIsNoTransferCode(t *testing.T) {
+	loser := newRegistrar(t)
+	winner := join(t, loser.cluster, "zenith")
+	of := func(roid string) string {
+		return `<authInfo><pw roid="` + roid + `">` + strongCode + "</pw></authInfo>"
+	}
+	loser.want(1000, domain("create", "shop.ark", withCode))
+	loser.want(2202, domain("update", "shop.ark", chg(of("ADA-ARK"))))
+	winner.want(2202, domain("info", "shop.ark", of("ADA-ARK")))
+	winner.want(2202, domain(request, "shop.ark", of("ADA-ARK")))
+	winner.want(1000, domain(request, "shop.ark", of(winner.want(1000, domain("info", "shop.ark", "")).Get("roid"))))
 }

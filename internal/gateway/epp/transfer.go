@@ -37,6 +37,15 @@ func readAuthInfo(parent *field) (code string, given bool) {
 	return strings.TrimSpace(string(f.maybe("pw").content)), f.present
 }
 
+// readCode is readAuthInfo for a domain. A password with another object's roid is a contact's, which cannot sign for a name.
+func readCode(parent *field, name string) (code string, given bool) {
+	pw := parent.maybe("authInfo").maybe("pw")
+	if roid := pw.attr("roid"); roid != "" && roid != roidNode(domains.of(name)).Text {
+		pw.reject(badAuthInfo, "is that of the object %s, and only the domain's own transfer code counts", roid)
+	}
+	return readAuthInfo(parent)
+}
+
 // setCode gives a domain a transfer code, or none if it is empty.
 func (c *command) setCode(d *domain, code string) error {
 	if d.Code = nil; code == "" {
@@ -65,7 +74,7 @@ func (c *command) codeKey(v *view, code string) (record.PrivateKey, error) {
 
 func (c *command) transferDomain() (*reply, error) {
 	op, name := c.verb.choice("op", "", "request", "query", "approve", "reject", "cancel"), c.object.one("name").domainName()
-	code, _ := readAuthInfo(c.object)
+	code, _ := readCode(c.object, name)
 	c.object.ignore("period")
 	switch err := c.check(); {
 	case err != nil:
@@ -75,11 +84,15 @@ func (c *command) transferDomain() (*reply, error) {
 	case op == "request":
 		return c.write(name, func(v *view) (*write, error) { return c.gain(v, code) })
 	}
-	v, err := c.look(c.ctx, name)
-	if err != nil {
+	switch v, pending, err := c.query(name); {
+	case err != nil:
 		return nil, err
-	} else if v.record().Free() {
+	case pending == nil && v.record().Free():
 		return nil, v.refuseStranger()
+	case pending != nil && pending.Transfer != nil && op == "query":
+		return done(pending.Transfer.nodeAs("pending")), nil
+	case pending != nil && pending.Transfer != nil:
+		return nil, refuse(statusProhibits, "the transfer waits only for the registry, and <poll> will bring its outcome")
 	}
 	last, err := fetch[transfer](c.store, transfers.of(name))
 	if err != nil {

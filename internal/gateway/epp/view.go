@@ -160,17 +160,18 @@ func (s *Server) announce(t *tx, before *domain, v *view) {
 func idOf(o record.Owner) string { return o.Keys[0].Checksummed()[:16] }
 
 // changeFor returns the change to the ledger that makes a domain of the gateway's into after, or nil if none is needed.
-func (c *command) changeFor(v *view, after *domain) (*change, error) {
+//
+// During a lock a transfer code is only in the store, so a backup could bring one back that has been withdrawn or replaced. This store may
+// not even know of that code, if it is itself from a backup. So a command that sets or withdraws a code always makes a version, even if
+// the owner stays the same, and learnOwner drops a code that is from before the newest version.
+func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, error) {
 	target := v.target()
 	data, err := c.dataFor(after, v.domain, target.Record.Data)
 	if err != nil {
 		return nil, err
 	}
 	newOwner := c.ownerFor(after)
-	// During a lock the code is only in the store, and a backup could bring it back after it had been withdrawn or replaced. So that makes
-	// a version too, although the owner stays the same. learnOwner drops a code that is from before the newest version.
-	endsCode := v.domain.Code != nil && (after.Code == nil || *after.Code != *v.domain.Code)
-	changesData, changesOwner := !bytes.Equal(data, target.Record.Data), after.Owned && (endsCode || !newOwner.Equal(v.record().Owner))
+	changesData, changesOwner := !bytes.Equal(data, target.Record.Data), after.Owned && (changesCode || !newOwner.Equal(v.record().Owner))
 	if changesData && v.plan != nil {
 		if changesOwner {
 			return nil, refuse(againstPolicy, "the records of %s are in %s, so change them and the transfer code in separate commands", v.name, target.Name)

@@ -75,6 +75,8 @@ func (c *command) write(name string, decide func(*view) (*write, error)) (*reply
 	if err != nil {
 		if w, _ := fetch[write](c.store, writes.of(name)); w != nil && !c.fingerprint.IsZero() && w.Fingerprint == c.fingerprint {
 			return w.pendingReply(), nil
+		} else if w != nil && w.Transfer != nil && c.verb.name.Local == "transfer" {
+			return nil, refuse(pendingTransfer, "<poll> will bring the outcome of the earlier request")
 		}
 		return nil, err
 	}
@@ -103,37 +105,6 @@ func (w *write) pendingReply() *reply {
 		r.Data = w.Transfer.nodeAs("pending")
 	}
 	return r
-}
-
-// status is the one that a domain has while the write is pending (RFC 5731, section 2.3).
-func (w *write) status() string {
-	switch {
-	case w.After == nil:
-		return "pendingDelete"
-	case w.Transfer != nil:
-		return "pendingTransfer"
-	}
-	return "pendingUpdate"
-}
-
-// pendingOn is for a query that could not have a name's turn. It returns the write that has it, and the domain as it was before, if a
-// fresh lookup shows that this is still true. Otherwise the domain is nil.
-func (s *Server) pendingOn(name string) (w *write, d *domain) {
-	err := s.store.do(func(t *tx) error {
-		w, d = get[write](t, writes.of(name)), get[domain](t, domains.of(name))
-		return nil
-	})
-	if err != nil || w == nil || d == nil {
-		return nil, nil
-	}
-	ctx, cancel := s.limit(s.life)
-	defer cancel()
-	for name, digest := range map[string]record.Digest{name: d.Digest, w.Change.Name: w.Change.FromDigest} {
-		if found, err := s.Lookup(ctx, name); err != nil || found.Record == nil || found.Record.Digest() != digest {
-			return nil, nil
-		}
-	}
-	return w, d
 }
 
 // begin decides on a write and stores it. One that has no Change is complete. Any other holds a place in s.writes.
@@ -195,6 +166,14 @@ func (s *Server) resumeWrites() error {
 		return nil
 	})
 	if err != nil {
+		return err
+	}
+	requests := map[string]string{}
+	for _, w := range unfinished {
+		requests[w.Change.Name] = w.ID.Server
+	}
+	// A kill between the storing of an outcome and ForgetRequest leaves a record that no write will ask for again.
+	if err := s.writer.ForgetRequestsBut(requests); err != nil {
 		return err
 	}
 	for _, w := range unfinished {
@@ -311,6 +290,9 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 		return nil, errTaken(w.Name)
 	case isStale || result.Status == owner.Lost:
 		return nil, refuse(failed, "nothing was changed, since somebody else wrote to %s first: send the command again", ch.Name)
+	case result.Status == owner.Duplicate && w.After != nil:
+		// The write is from a backup, and that version may be the withdrawal of its code. learnOwner finds a code that the record names.
+		w.After.Code = nil
 	}
 	return result.Certified.Record, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -187,5 +188,37 @@ func TestABackupDoesNotBringBackACodeThatWasChangedDuringALock(t *testing.T) {
 	for name := range changes {
 		r.want(1000, domain("update", name, rem(status("clientTransferProhibited"))))
 		thief.want(2202, domain(request, name, withCode))
+	}
+}
+
+func TestACodeStaysWithdrawnByAGatewayThatNeverKnewIt(t *testing.T) {
+	r, backup := newRegistrar(t), t.TempDir()
+	r.want(1000, domain("create", "shop.ark", withCode))
+	r.want(1000, domain("update", "shop.ark", add(status("clientTransferProhibited"))))
+	r.stop()
+	must(0, os.CopyFS(backup, os.DirFS(filepath.Join(r.Dir, "objects"))))
+	r.loseDisk()
+	r.start() // The registrar carries on while its backup is being fetched.
+	r.want(1000, domain("update", "shop.ark", chg("<authInfo><null/></authInfo>")))
+
+	r.stop()
+	r.loseDisk()
+	must(0, os.CopyFS(filepath.Join(r.Dir, "objects"), os.DirFS(backup)))
+	r.start()
+	r.want(1000, domain("update", "shop.ark", rem(status("clientTransferProhibited"))))
+	join(t, r.cluster, "thief").want(2202, domain(request, "shop.ark", withCode))
+}
+
+func TestARestartSweepsTheRecordsOfFinishedWrites(t *testing.T) {
+	r := newRegistrar(t)
+	r.stop()
+	records := namefiles.New(filepath.Join(r.Dir, "records"), namefiles.Packed)
+	defer records.Close()
+	for _, file := range []string{"0123.request", "pending"} { // A kill just after an outcome leaves these.
+		must(0, records.Write("shop.ark", file, []byte("{}")))
+	}
+	r.start()
+	if left := must(records.Scan("*")); len(left) > 0 {
+		t.Errorf("%v is left", left)
 	}
 }
