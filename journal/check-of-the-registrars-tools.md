@@ -9,7 +9,7 @@ A language model that had written none of them read [the tree's images](images-o
 - [`ark watch` passed over changes](bugs/watch-from-an-unread-home.md) if its home could not be read.
 - [A Go program forgot the rosters](bugs/go-program-forgets-rosters.md).
 - [Repeated XML declarations](bugs/repeated-xml-declaration.md), and [three mismatches with the RFCs](bugs/epp-against-its-rfcs.md). Only excerpts of the RFCs were at hand, so most of that reading was from memory of them.
-- [A suspended bulk command holds up its home](bugs/suspended-bulk-command.md). That one is open.
+- [A suspended bulk command holds up its home](bugs/suspended-bulk-command.md). That one was mended later.
 
 ## What held
 

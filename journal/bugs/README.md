@@ -17,7 +17,6 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
-| [suspended-bulk-command](suspended-bulk-command.md) | A suspended bulk command holds up the other commands of its home |
 
 ## Lost writes and wrong answers
 
@@ -373,7 +372,8 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [watch-from-an-unread-home](watch-from-an-unread-home.md) | `ark watch` passed over changes if its home could not be read |
 | [go-program-forgets-rosters](go-program-forgets-rosters.md) | A Go program trusted retired keys again after a restart |
 | [repeated-xml-declaration](repeated-xml-declaration.md) | A small EPP frame could fill the gateway's memory |
-| [epp-against-its-rfcs](epp-against-its-rfcs.md) | Three replies of the EPP gateway were not those of the RFCs |
+| [epp-against-its-rfcs](epp-against-its-rfcs.md) | Some replies of the EPP gateway were not those of the RFCs |
+| [suspended-bulk-command](suspended-bulk-command.md) | A suspended bulk command held up the other commands of its home |
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [gate-forgotten](gate-forgotten.md) | A restart could forget the gate, in a shard whose reports had had no clock |
