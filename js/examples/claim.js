@@ -14,7 +14,7 @@ const { record } = await client.claim(names[0], soleOwner(key.publicKey), Buffer
 await client.set(record, Buffer.from('@ A 192.0.2.2'), [key]);
 
 const free = await client.available(names);
-const records = await client.lookupAll(names); // This shows the names. For those that you may want, call lookupAllPrivately.
+const records = await client.lookupAll(names);
 records.forEach((found, i) => {
   const details = found ? [found.version, ...found.owner.keys.map(checksummed), new TextDecoder().decode(found.data)] : [];
   console.log([names[i], free[i] ? 'free' : 'taken', ...details].join(' ').trim());

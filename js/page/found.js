@@ -21,7 +21,7 @@ const TIMEOUT_MS = 10_000;
 /**
  * @typedef {object} Registry
  * @property {{id: string}} verifier
- * @property {(name: string) => Promise<Verified | null>} lookup
+ * @property {(name: string, options: {reveal: boolean}) => Promise<Verified | null>} lookup
  * @property {<T>(path: string, accept: (reply: any) => T, options: {limitMS: number}) => Promise<T>} read
  */
 
@@ -119,7 +119,7 @@ export class FoundNames {
   /** Returns how many names it has looked up. */
   async #proveSome() {
     const some = this.#waiting.slice(0, AT_ONCE);
-    const records = await Promise.all(some.map(({ name }) => this.client.lookup(name)));
+    const records = await Promise.all(some.map(({ name }) => this.client.lookup(name, { reveal: true })));
     this.#waiting = this.#waiting.slice(some.length);
     for (const [i, record] of records.entries()) {
       if (record && keysHeld(record, this.keys) > 0 && !this.#seen.has(record.name)) this.#add(record, some[i].given);

@@ -23,7 +23,7 @@ async function lookUp(t, verifier, changes, padding = '') {
     sent.push(news.length);
     return Response.json({ answer: '', roster_changes: news.map((change) => base64.encode(change)), padding });
   });
-  await new Client({ verifier, gateway: 'https://gateway' }).lookup('a.ark').catch((error) => assert.ok(verifier.forked, error.message));
+  await new Client({ verifier, gateway: 'https://gateway', memory: false }).lookup('a.ark', { reveal: true }).catch((error) => assert.ok(verifier.forked, error.message));
   return sent;
 }
 

@@ -108,7 +108,7 @@ test('a private list shows only branches, and takes no leaves from before the ho
 
 test('a bad list is refused before anything is sent', async (t) => {
   const fetch = t.mock.method(globalThis, 'fetch', () => assert.fail('it was sent'));
-  const client = new Client({ verifier: realVerifier, gateway: 'http://127.0.0.1' });
+  const client = new Client({ verifier: realVerifier, gateway: 'http://127.0.0.1', memory: false });
   for (const list of ['example', ['a', 'b c'], ['\u2603']]) await assert.rejects(client.available(list), RefusedError);
   assert.deepEqual([await client.lookupAll([]), await client.available([]), fetch.mock.callCount()], [[], [], 0]);
 });

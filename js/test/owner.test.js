@@ -81,7 +81,7 @@ function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine
     for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);
     return ended;
   }
-  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway' });
+  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway', memory: false });
   const claim = (key = owner) => finish(client.claim('coveted', me, utf8(''), [key]));
   const reclaim = (key = owner, options = {}) => finish(client.reclaim('coveted', release.version, me, utf8(''), [key], options));
   return { client, calls, finish, claim, reclaim };
@@ -361,7 +361,7 @@ test('a read turns to a seat’s mirror when the gateway hangs, and the next beg
 test('a claim does not wait again for a gateway that a lookup has found to hang', async (t) => {
   const { client, claim, calls, finish } = simulate(t, ({ host }) => (host === 'gateway' ? silence() : proof(mine)));
   client.learnMirrors(warrants);
-  await finish(client.lookup('coveted'));
+  await finish(client.lookup('coveted', { reveal: true }));
   await claim();
   assert.deepEqual(calls.map(({ host }) => host === 'gateway'), [true, false, false, false]);
 });
@@ -444,8 +444,8 @@ test('a lookup asks for the canonical name, however it is spelt', async (t) => {
     asked.push(url.match(/names.([^?]*)/)[1]);
     return proof(mine);
   });
-  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway/' });
-  for (const typed of ['coveted', 'Coveted.ark', 'coveted.ark.']) await client.lookup(typed);
+  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway/', memory: false });
+  for (const typed of ['coveted', 'Coveted.ark', 'coveted.ark.']) await client.lookup(typed, { reveal: true });
   await assert.rejects(client.lookup('not a name'), /not a canonical name/);
   assert.deepEqual(asked, Array(3).fill('coveted.ark'));
 });

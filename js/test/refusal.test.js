@@ -32,7 +32,7 @@ test('an honest mirror that could not read the request has not found fault with 
   const mine = await signRecord(ZERO, { name: 'shop.ark', owner: soleOwner(owner.publicKey), data: utf8('') }, null, [owner]);
 
   let ended;
-  new Client({ verifier, gateway: 'https://gateway' }).transfer(mine, soleOwner(buyer.publicKey), [owner]).catch((error) => (ended = error));
+  new Client({ verifier, gateway: 'https://gateway', memory: false }).transfer(mine, soleOwner(buyer.publicKey), [owner]).catch((error) => (ended = error));
   for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);
   assert.ok(ended instanceof UnknownError, `the transfer ended in ${ended.constructor.name}: ${ended.message}`);
 });

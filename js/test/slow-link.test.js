@@ -40,7 +40,7 @@ async function claimWithAPageOf(t, seconds) {
     return Response.json({ mirrors: [], answer: base64.encode(newest.bytes) });
   });
   const verifier = { id: ZERO, seats: 13, liars: 4, quorum: 9, shards: 1, roster: { version: 1, operators: [] }, answer: (_, bytes) => ({ record: parseRecord(bytes) }) };
-  const client = new Client({ verifier, gateway: 'https://gateway' });
+  const client = new Client({ verifier, gateway: 'https://gateway', memory: false });
   let ended;
   client.reclaim('shop.ark', 2, earlier.owner, earlier.data, [stranger], { earlier: [earlier.bytes] }).catch((error) => (ended = error));
   for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);

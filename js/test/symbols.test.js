@@ -10,7 +10,7 @@ const key = await readKeyFile((await newKeyFile()).text);
 const aboutToSend = new Error('the claim was about to be sent');
 
 function claim(name) {
-  const client = new Client({ verifier: { id: ZERO }, gateway: 'https://gateway' });
+  const client = new Client({ verifier: { id: ZERO }, gateway: 'https://gateway', memory: false });
   return client.claim(name, soleOwner(key.publicKey), new Uint8Array(), [key], { beforeSend: () => Promise.reject(aboutToSend) });
 }
 

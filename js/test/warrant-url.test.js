@@ -29,7 +29,7 @@ test('a seat cannot aim a visitor of a public gateway at its own machine, or at 
     return Response.json(url.endsWith('/mirrors') ? { mirrors } : { certified: JSON.parse(body).record });
   });
   const first = await signRecord(ZERO, { name: 'a.ark', owner: soleOwner(owner.publicKey), data: utf8('') }, null, [owner]);
-  await new Client({ verifier, gateway: 'https://gateway.example/' }).set(first, utf8('; new'), [owner]);
+  await new Client({ verifier, gateway: 'https://gateway.example/', memory: false }).set(first, utf8('; new'), [owner]);
   assert.deepEqual(fetched.filter((url) => !url.startsWith('https://gateway.example/')), []);
 });
 

@@ -33,18 +33,21 @@ export interface ClaimOptions extends WriteOptions {
 /** A list of names. A string is none, though it can be iterated. */
 export type Names = Iterable<string> & object;
 
+export interface LookupOptions {
+  /** Shows servers every name, which is quicker. Give it only for names that have been claimed. */
+  reveal?: boolean;
+}
+
 export class Client {
-  constructor(options: { verifier: Verifier; gateway: string; onChanges?(heard: Uint8Array[]): void });
+  /** Under Node, `memory` is the directory that keeps the changes of roster. The default is $ARK_HOME or ~/.ark, and false uses no file. */
+  constructor(options: { verifier: Verifier; gateway: string; memory?: string | false; onChanges?(heard: Uint8Array[]): void });
   readonly verifier: Verifier;
   readonly gateway: string;
-  /** Returns the newest record, proven fresh, or null if the name was never claimed. This shows the name. */
-  lookup(name: string): Promise<NameRecord | null>;
-  /** Is lookup for each of any number of names, in their order. This shows the names. */
-  lookupAll(names: Names): Promise<(NameRecord | null)[]>;
-  /** Shows the name only if it has been claimed, now or in the past. */
-  lookupPrivately(name: string): Promise<NameRecord | null>;
-  lookupAllPrivately(names: Names): Promise<(NameRecord | null)[]>;
-  /** Reports for each name whether it has no owner, as privately as lookupPrivately. */
+  /** Returns the newest record, proven fresh, or null if the name was never claimed. It shows the name only if that has been claimed. */
+  lookup(name: string, options?: LookupOptions): Promise<NameRecord | null>;
+  /** Is lookup for each of any number of names, in their order. */
+  lookupAll(names: Names, options?: LookupOptions): Promise<(NameRecord | null)[]>;
+  /** Reports for each name whether it has no owner, as privately as lookup. */
   available(names: Names): Promise<boolean[]>;
   claim(name: string, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
   /** Returns a moment after the registry has opened for claims. It shows the name to nobody. */

@@ -37,7 +37,7 @@ def check_owners(client: Client, blocks: list[tuple[str, Any]]) -> None:
     shown = [(block.record.name, block.record) for kind, block in blocks if kind == CERTIFICATE]
     shown += [(block.name, block.answer.items[0].record) for kind, block in blocks if kind == LOOKUP]
     try:
-        newest = dict(zip(dict(shown), client.lookup_all_privately(name.decode() for name in dict(shown))))
+        newest = dict(zip(dict(shown), client.lookup_all(name.decode() for name in dict(shown))))
     except ConnectionError as error:
         raise ConnectionError(f"only a lookup shows who owns a name now; to check what it once was, add --offline: {error}") from error
     for name, record in shown:
@@ -47,9 +47,7 @@ def check_owners(client: Client, blocks: list[tuple[str, Any]]) -> None:
 def main():
     parser = argparse.ArgumentParser(prog="arkverify", description=__doc__)
     parser.add_argument("genesis", type=Path)
-    # With --memory a later run does not trust keys that this one knew to have retired. It is off because the command otherwise writes
-    # no file. Give it wherever there is a disk. See journal/libraries.md.
-    parser.add_argument("--memory", type=Path, metavar="DIR", help="remember the changes of roster in this directory")
+    parser.add_argument("--memory", type=Path, metavar="DIR", help="where to remember the changes of roster (default: $ARK_HOME or ~/.ark)")
     commands = parser.add_subparsers(dest="command", required=True)
     lookup = commands.add_parser("lookup")
     for command in lookup, commands.add_parser("available"):
@@ -72,7 +70,7 @@ def main():
         if args.command == "lookup" and args.stale:
             results = [{"not_fresh": describe(name, client.lookup_stale(name))} for name in names]
         elif args.command == "lookup":
-            results = [{"fresh": describe(*found)} for found in zip(names, client.lookup_all_privately(names))]
+            results = [{"fresh": describe(*found)} for found in zip(names, client.lookup_all(names))]
         elif args.command == "available":
             results = [{"name": name, "available": free} for name, free in zip(names, client.available(names))]
         else:

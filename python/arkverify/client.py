@@ -4,19 +4,19 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, compress
 from os import PathLike
 from pathlib import Path
 from threading import RLock
 from types import SimpleNamespace as Struct
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from .batch import fetch_records
 from .files import check_file, hand_over, read
 from .genesis import read_genesis
 from .hashes import name_hash
 from .live import Connection, addresses, connect, look_up_stale
-from .memory import Memory
+from .memory import open_memory
 from .private import fetch_claimed
 from .registry import Registry
 from .spelling import canonical, checksummed, claimable
@@ -58,44 +58,43 @@ class Client:
     A call raises ValueError for a bad name, ConnectionError if no server proves an answer, and Rejected if the rosters have forked.
     """
 
-    def __init__(self, genesis: str | PathLike[str], *, memory: str | PathLike[str] | None = None, patience: float = 5) -> None:
+    def __init__(self, genesis: str | PathLike[str], *, memory: str | PathLike[str] | Literal[False] | None = None, patience: float = 5) -> None:
         """patience is how many seconds a server has for each step, before the next is asked.
 
-        With a directory as memory, a later Client does not trust keys that this one knew to have retired. There is none by default, since only
-        the caller knows where it may write. Give one wherever there is a disk. See journal/libraries.md.
+        memory is the directory that keeps the changes of roster, so that a later Client does not trust keys which this one knew to have
+        retired. The default is the ark command's home. False uses no file: give it only if the genesis file is kept up to date instead.
         """
         path = Path(genesis)
         self._registry: Registry = read_genesis(read(path, 64 << 20))
         handed = path.with_name(path.name.removesuffix(".json") + ".rosters")
         if handed.exists():
             hand_over(self._registry, read(handed).decode("latin-1"))
-        self._memory = None if memory is None else Memory(Path(memory), self._registry)
+        self._memory = None if memory is False else open_memory(memory, self._registry)
         self._patience, self._turn = patience, RLock()
         self._favourites: dict[int, list[str]] = {}  # By shard, the server that last answered.
 
-    def lookup(self, name: str) -> Record | None:
-        """Returns a name's newest record, proven fresh, or None if it was never claimed. This shows servers the name's hash."""
-        return self.lookup_all([name])[0]
+    def lookup(self, name: str, *, reveal: bool = False) -> Record | None:
+        """Returns a name's newest record, proven fresh, or None if it was never claimed. It is lookup_all for one name."""
+        return self.lookup_all([name], reveal=reveal)[0]
 
-    def lookup_all(self, names: Iterable[str]) -> list[Record | None]:
-        """Is lookup for each of any number of names, in their order. This shows servers the hash of each."""
-        with self._hearing():
-            return [record_of(found) for found in self._gather(spelled(names), fetch_records)]
+    def lookup_all(self, names: Iterable[str], *, reveal: bool = False) -> list[Record | None]:
+        """Returns the newest record of each name, in their order. Servers see a name's hash only if that has been claimed, now or in the past.
 
-    def lookup_all_privately(self, names: Iterable[str]) -> list[Record | None]:
-        """Is lookup_all for names that you may want. It shows a name's hash only if that has been claimed, now or in the past."""
+        reveal sends every hash at once, which spares up to 15 kB for each name. It is off because a server could then claim a free name first.
+        Give it for names that you know to have been claimed, such as your own. See journal/private-by-default.md.
+        """
         names = spelled(names)
         with self._hearing():
             while True:
-                claimed = [name for name, was in zip(names, self._gather(names, fetch_claimed), strict=True) if was]
+                shown = names if reveal else list(compress(names, self._gather(names, fetch_claimed)))
                 roster = self._registry.newest
-                records = dict(zip(claimed, self.lookup_all(claimed), strict=True))
-                if self._registry.newest is roster:  # Otherwise retired keys could have forged the absence of the others.
-                    return [records.get(name) for name in names]
+                records = dict(zip(shown, self._gather(shown, fetch_records), strict=True))
+                if reveal or self._registry.newest is roster:  # Otherwise retired keys could have forged the absence of the others.
+                    return [record_of(records.get(name)) for name in names]
 
     def available(self, names: Iterable[str]) -> list[bool]:
-        """Reports for each name whether it has no owner. It is as fresh and as private as lookup_all_privately."""
-        return [not (record and record.keys) for record in self.lookup_all_privately(spelled(names, claimable))]
+        """Reports for each name whether it has no owner. It is as fresh and as private as lookup_all."""
+        return [not (record and record.keys) for record in self.lookup_all(spelled(names, claimable))]
 
     def lookup_stale(self, name: str) -> Record | None:
         """Is lookup for an outage. The record is certified, but may be a former owner's. This shows every server the name's hash."""

@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+import warnings
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,21 +11,29 @@ from .hashes import sha256
 from .registry import Registry
 from .verdicts import Rejected
 
+CANNOT_REMEMBER = "the changes of roster cannot be remembered, so name a directory as memory"
+
 
 class Memory:
     """Each chain that was heard is a file, named by its hash. So programs can share the directory with no lock, and none undoes another."""
 
-    def __init__(self, directory: Path, registry: Registry) -> None:
-        """Teaches the registry all that the directory holds."""
+    def __init__(self, directory: Path, registry: Registry, is_named: bool) -> None:
+        """Teaches the registry all that the directory holds. One that the caller has named must be fit to write to."""
         self.directory, self.registry = directory / f"arkverify-{registry.id.hex()}", registry
         self.kept: dict[Path, bytes] = {}
         self.heard: tuple[object, bool] = registry.newest, False  # The newest roster and whether it had forked, when all was last stored.
-        self.directory.mkdir(parents=True, exist_ok=True)
+        self.is_named = is_named
+        if is_named:
+            self.make_directory()
         while unread := set(self.directory.glob("*.rosters")) - set(self.kept):
             for path in unread:
                 self.kept[path] = b""
                 with suppress(FileNotFoundError):  # Another program has just put a longer chain in its place.
                     self.recall(path)
+
+    def make_directory(self) -> None:
+        self.directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)  # The ark command may later keep a key there.
+        self.directory.mkdir(exist_ok=True)
 
     def path_of(self, chain: bytes) -> Path:
         return self.directory / f"{sha256(chain).hex()}.rosters"
@@ -45,10 +54,16 @@ class Memory:
         for rosters in self.registry.rosters, self.registry.disputed:
             chain = "".join(write_block(CHANGE, roster.change) + "\n" for roster in rosters[1:]).encode()
             if chain and self.path_of(chain) not in self.kept:
-                self.store(chain)
+                try:
+                    self.store(chain)
+                except OSError as error:
+                    if self.is_named:
+                        raise
+                    warnings.warn(f"{CANNOT_REMEMBER}: {error}", RuntimeWarning, stacklevel=1)
         self.heard = self.registry.newest, self.registry.forked
 
     def store(self, chain: bytes) -> None:
+        self.make_directory()
         with tempfile.NamedTemporaryFile(dir=self.directory, delete=False) as file:
             file.write(chain)
             file.flush()
@@ -64,3 +79,14 @@ class Memory:
             path.unlink(missing_ok=True)
             del self.kept[path]
         self.kept[self.path_of(chain)] = chain
+
+
+def open_memory(named: str | os.PathLike[str] | None, registry: Registry) -> Memory | None:
+    """Opens the directory that the caller has named, or else the home of the ark command. Returns None if this process has no home."""
+    if named is not None:
+        return Memory(Path(named), registry, is_named=True)
+    try:
+        return Memory(Path(os.environ.get("ARK_HOME") or Path.home() / ".ark"), registry, is_named=False)
+    except (PermissionError, RuntimeError) as error:
+        warnings.warn(f"{CANNOT_REMEMBER}: {error}", RuntimeWarning, stacklevel=1)
+        return None

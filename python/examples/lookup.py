@@ -5,10 +5,10 @@ import sys
 from arkverify import Client
 
 genesis, *names = sys.argv[1:]
-client = Client(genesis, memory="state")
+client = Client(genesis)
 
 free = client.available(names)
-records = client.lookup_all(names)  # This shows the names' hashes. For those that you may want, call lookup_all_privately.
+records = client.lookup_all(names)
 for name, is_free, record in zip(names, free, records, strict=True):
     details = [str(record.version), *record.owner, record.data.decode(errors="replace")] if record else []
     print(" ".join([name, "free" if is_free else "taken", *details]).strip())

@@ -1,6 +1,7 @@
 """Spelling, memory and the checks of a list's answers. Nothing here opens a connection."""
 
 import json
+import os
 import tempfile
 import unittest
 from contextlib import nullcontext, suppress
@@ -29,6 +30,7 @@ class Spelling(unittest.TestCase):
 class Offline(unittest.TestCase):
     def setUp(self) -> None:
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(patch.dict(os.environ, ARK_HOME=str(self.dir / "home")))
         self.genesis = self.dir / "genesis.json"
         self.genesis.write_text(json.dumps(FILE["genesis"]))
 
@@ -49,6 +51,21 @@ class Offline(unittest.TestCase):
             except Rejected as error:
                 verdict = error.verdict
             self.assertEqual(verdict, vector["verdict"], vector["name"])
+
+    def test_a_client_remembers_in_the_home_unless_it_is_told_not_to(self) -> None:
+        change = write_block(CHANGE, bytes.fromhex(FILE["changes"][0]))
+        Client(self.genesis, memory=False).check_file(change)
+        self.assertEqual((len(Client(self.genesis)._registry.rosters), (self.dir / "home").exists()), (1, False))
+        Client(self.genesis).check_file(change)
+        self.assertEqual([len(Client(self.genesis, memory=memory)._registry.rosters) for memory in (None, False)], [2, 1])
+
+    def test_a_home_that_cannot_be_written_to_is_no_reason_to_refuse_a_change(self) -> None:
+        (self.dir / "home").touch()
+        reader = Client(self.genesis)
+        with self.assertWarnsRegex(RuntimeWarning, "cannot be remembered"):
+            reader.check_file(write_block(CHANGE, bytes.fromhex(FILE["changes"][0])))
+        self.assertEqual(len(reader._registry.rosters), 2)
+        self.assertRaises(OSError, Client, self.genesis, memory=self.dir / "home")
 
     def test_a_longer_chain_replaces_a_shorter_and_damage_is_reported(self) -> None:
         for change in FILE["changes"][:2]:

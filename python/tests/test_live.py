@@ -84,9 +84,12 @@ class Live(unittest.TestCase):
 
         with patch.object(Connection, "send", autospec=True, side_effect=Connection.send) as send:
             self.assertEqual(until(lambda: from_a_liar(client.available)), [False] + [True] * len(free))
+            self.assertEqual([record and record.name for record in until(lambda: from_a_liar(client.lookup_all))], [name] + [None] * len(free))
+            self.assertEqual(until(lambda: from_a_liar(lambda names: [client.lookup(names[1])])), [None])
         sent = b"".join(call.args[2] for call in send.call_args_list)
         self.assertEqual([each for each in [name, *free] if name_hash(each.encode())[:8] in sent], [name])
-        self.assertEqual([record and record.name for record in until(lambda: from_a_liar(client.lookup_all))], [name] + [None] * len(free))
+        revealed = until(lambda: from_a_liar(lambda names: client.lookup_all(names, reveal=True)))
+        self.assertEqual([record and record.name for record in revealed], [name] + [None] * len(free))
 
     def test_a_stale_lookup_is_marked_as_not_fresh(self):
         until(lambda: [result["not_fresh"]["version"] for result in self.arkverify("lookup", "--stale", self.name)] == [2])
