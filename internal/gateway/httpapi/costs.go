@@ -26,8 +26,12 @@ const (
 // stays to read it. By default that allows ten pages a second.
 const pageCost = 3 * 256 << 10
 
-// subtreeCost is how many of a source's Bytes a request for leaves counts as: the largest reply that a server may send for it.
-const subtreeCost = 300 << 10
+// A request for leaves counts as so many of a source's Bytes: checkpointCost, and branchCost for each branch of the usual size. No request
+// counts as more than subtreeCost, the largest subtree. At that price for all, a library could look up only a dozen names a second.
+const checkpointCost, branchCost, subtreeCost = 2 << 10, 16 << 10, 300 << 10
+
+// crowdCost is how many of a source's Lookups it counts as if the mirror hides a name for it: what a server charges for 256 leaves.
+const crowdCost = 64
 
 func chargeForParsing(ctx context.Context, data, times int) {
 	sourceOf(ctx).Requests.Charge(times * data / parsedBytes)
@@ -37,7 +41,7 @@ func chargeForParsing(ctx context.Context, data, times int) {
 type parsedLookups struct{ client *client.Client }
 
 func (l parsedLookups) Lookup(ctx context.Context, name string) (*client.Result, error) {
-	result, err := l.client.Lookup(ctx, name)
+	result, err := lookUpPrivately(ctx, l.client, name)
 	if err == nil && result.Record != nil {
 		chargeForParsing(ctx, len(result.Record.Data), 1)
 	}

@@ -17,6 +17,10 @@ paths:
         A name that was never claimed is an answer too: status 200, no record, and a proof of absence. To verify, follow
         `roster_changes` from the genesis file, build the ask from *your* nonce and the hash of *your* name, and apply the
         reader's rule to `answer`.
+
+        This mirror sees the name, and could claim it first. Without a `nonce` it shows the operators only a name that has
+        been claimed, and the `answer` for any other has no statements. With a `nonce` or `stale` they see its hash. To find
+        out whether a name is free and show it to nobody, use `/v1/leaves` with `/v1/horizons`, as the libraries do.
       parameters:
         - $ref: "#/components/parameters/Name"
         - $ref: "#/components/parameters/Roster"

@@ -1,9 +1,14 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/hex"
 	"net/http"
+	"slices"
+	"sync/atomic"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/forwarding"
@@ -11,6 +16,15 @@ import (
 )
 
 // This file has the two requests with which a caller proves that a name is free, and tells nobody the name.
+
+// lookUpPrivately is for a caller that has told this mirror the name, and takes its word that the answer is fresh. The operators are shown
+// the name only if it has been claimed, since one of them could otherwise claim it first.
+func lookUpPrivately(ctx context.Context, c *client.Client, name string) (*client.Result, error) {
+	if paid := sourceOf(ctx).Lookups.Take(crowdCost); !paid {
+		return nil, errTooMany
+	}
+	return c.LookupPrivately(ctx, name)
+}
 
 type horizonView struct {
 	Answer        []byte   `json:"answer"`
@@ -41,7 +55,16 @@ type leavesView struct {
 	RosterChanges [][]byte `json:"roster_changes"`
 }
 
+// priceOf returns what a request for some branches pays beforehand, in a tree of which a checkpoint has been seen or else is nil.
+func priceOf(branches []crowd.Branch, seen *cert.CertifiedCheckpoint) int {
+	if slices.ContainsFunc(branches, func(b crowd.Branch) bool { return seen == nil || b.Depth < crowd.Depth(seen.Names) }) {
+		return subtreeCost
+	}
+	return min(checkpointCost+branchCost*len(branches), subtreeCost)
+}
+
 func (a *api) leavesOf(shard int) endpoint {
+	var seen atomic.Pointer[cert.CertifiedCheckpoint]
 	return func(r *http.Request) (any, error) {
 		ctx, query := r.Context(), r.URL.Query()
 		known, err := rosterKnown(r)
@@ -61,18 +84,24 @@ func (a *api) leavesOf(shard int) endpoint {
 				return nil, badRequest("branch must be an encoded Branch, in hexadecimal")
 			}
 		}
-		if err := sourceOf(ctx).Bytes.WaitFor(ctx, subtreeCost); err != nil {
+		paid := priceOf(branches, seen.Load())
+		if err := sourceOf(ctx).Bytes.WaitFor(ctx, paid); err != nil {
 			return nil, errTooMany
 		}
 		return inTurn(ctx, a.histories, func() (view leavesView, _ error) {
 			checkpoint, subtrees, err := forwarding.Through(a.client).Subtrees(ctx, shard, branches, floor)
-			if err != nil {
+			if err != nil { // The caller may have hung up on the largest of replies.
+				sourceOf(ctx).Bytes.Charge(subtreeCost - paid)
 				return view, err
 			}
+			seen.Store(checkpoint)
+			size := 0
 			view.Checkpoint, view.RosterChanges = codec.Append(nil, checkpoint), a.rosterChanges(known)
 			for i := range subtrees {
 				view.Subtrees = append(view.Subtrees, codec.Append(nil, &subtrees[i]))
+				size += len(view.Subtrees[i])
 			}
+			sourceOf(ctx).Bytes.Charge(min(size, subtreeCost) - paid) // Anybody can crowd one branch with names.
 			return view, nil
 		})
 	}

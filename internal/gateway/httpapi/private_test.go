@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
@@ -10,6 +12,8 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/packed"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -55,4 +59,58 @@ func TestAClaimThatWasJustSavedIsAmongTheLeavesAndInAPackedAnswer(t *testing.T) 
 		call(t, g, "GET /v1/leaves/2", "", 404, new(any))
 		call(t, g, "GET /v1/leaves/0?from=9223372036854775807", "", 503, new(any))
 	})
+}
+
+// A nosyConn notes the hashes that a server is asked for.
+type nosyConn struct {
+	transport.Conn
+	asked *sync.Map
+}
+
+func (c nosyConn) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	if ask, ok := m.(*wire.Ask); ok {
+		c.asked.Store(ask.Names[0], true)
+	}
+	return m, err
+}
+
+func TestAPlainRequestShowsNoOperatorAFreeName(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var asked sync.Map
+		cluster := inproc.StartSimulated(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn { return nosyConn{conn, &asked} }
+		}})
+		g := serve(t, New(cluster.Client(), nil), admit.Default())
+		isShown := func() bool { _, shown := asked.Load(record.HashName("wanted.ark")); return shown }
+		var view lookupView
+		if call(t, g, "GET /v1/names/wanted", "", 200, &view); view.State != "absent" || !view.Fresh || isShown() {
+			t.Fatalf("the name is %s, fresh: %v, and shown: %v", view.State, view.Fresh, isShown())
+		}
+		for path, status := range map[string]int{"v1/names/wanted/history": 200, "v1/names/wanted/records": 404, "rdap/domain/wanted.ark": 404} {
+			if call(t, g, "GET /"+path, "", status, new(any)); isShown() {
+				t.Fatalf("%s shows the name", path)
+			}
+		}
+		if call(t, g, fmt.Sprintf("GET /v1/names/wanted?nonce=%032d", 1), "", 200, &view); !isShown() {
+			t.Error("the test cannot see what servers are asked")
+		}
+	})
+}
+
+func TestLeavesArePricedByTheirSize(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		g, began := serve(t, New(inproc.StartSimulated(t, inproc.Options{}).Client(), nil), admit.Default()), time.Now()
+		for range 150 {
+			call(t, g, "GET /v1/leaves/0?branch=00", "", 200, new(any))
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("150 small branches take %v of simulated time", took)
+		}
+	})
+	var large cert.CertifiedCheckpoint
+	large.Names = 1 << 20
+	if price := priceOf([]crowd.Branch{{Depth: 3}}, &large); price != subtreeCost {
+		t.Errorf("an eighth of a million names costs %d", price)
+	}
 }
