@@ -19,7 +19,7 @@
 //	ID/NAME/X.request     the signed record of a row of "ark bulk", until the row has a result
 //	ID/NAME/X.row         that result
 //	ID/bulk/X             the word that ties the runs of "ark bulk" with one input together
-//	ID/packed/files.db    the files of ID/NAME that commands for many names have written; see package namefiles
+//	ID/packed/            the files of ID/NAME that commands for many names have written; see package namefiles
 //	ID/locks/             empty files, through which commands take turns at a name
 package home
 

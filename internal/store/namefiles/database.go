@@ -1,6 +1,7 @@
 package namefiles
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,12 @@ const (
 	// lease is how long a process keeps the database open. One that has it open for writing shuts all others out, and to open it
 	// for each read would cost a hundred times what the read does.
 	lease = 100 * time.Millisecond
-	// patience bounds the wait for a process that does not let go of the database, such as one that has been suspended.
+	// stalledAfter is how long a process may keep the database from another, before that one abandons the file. It is far more than
+	// a lease, since the copy of a large home takes seconds.
+	stalledAfter = 5 * time.Second
+	// patience bounds the wait of a process that cannot abandon the file, and the wait for another's copy.
 	patience     = 30 * time.Second
+	maxMoves     = 10 // to another generation, during one transaction
 	maxReaders   = 8
 	pollInterval = 2 * time.Millisecond
 )
@@ -30,7 +35,7 @@ var errBusy = errors.New("another program keeps it open, and may have been suspe
 
 // A database is a bbolt file that processes take turns at.
 type database struct {
-	path  string
+	dir   string
 	locks *locks
 
 	// readers bounds the transactions that are open. With thousands, they spend their time queueing for bbolt's own locks.
@@ -38,11 +43,13 @@ type database struct {
 	// changing is held to begin or end a lease. If all who found no lease queued for mu, each of them would wait out a commit.
 	changing sync.Mutex
 
-	mu       sync.RWMutex // each transaction holds it for reading
-	db       *bbolt.DB    // nil between leases
-	err      error        // why this lease has no db, so that a thousand callers do not each wait to learn that
-	writable bool         // there has been a write, so every lease is for writing
-	expiry   *time.Timer
+	mu           sync.RWMutex // each transaction holds it for reading
+	generation   generation   // of this lease, or of the last
+	db           *bbolt.DB    // nil between leases
+	err          error        // why this lease has no db, so that a thousand callers do not each wait to learn that
+	writable     bool         // there has been a write, so every lease is for writing
+	expiry       *time.Timer
+	queueIsStuck bool // the last wait for the lock of the queue was in vain
 }
 
 // transact runs do in a transaction. A read of a database that does not exist does nothing.
@@ -51,22 +58,31 @@ func (d *database) transact(write bool, do func(*bbolt.Tx) error) (err error) {
 		d.readers <- struct{}{}
 		defer func() { <-d.readers }()
 	}
-	if !d.enter(write) {
-		return nil
+	for range maxMoves {
+		if !d.enter(write) {
+			return nil
+		}
+		at := d.generation
+		err = d.attempt(write, do)
+		d.mu.RUnlock()
+		if err == nil {
+			return nil
+		} else if err != errAbandoned {
+			return fmt.Errorf("%s: %v", at.path(), err) // It is not wrapped, lest it pass for the absence of a name's file.
+		}
+		d.release()
 	}
-	defer d.mu.RUnlock()
-	switch {
-	case d.err != nil:
-		err = d.err
-	case write:
-		err = guard(func() error { return d.db.Update(do) })
-	default:
-		err = guard(func() error { return d.db.View(do) })
+	return fmt.Errorf("%s: %w", d.dir, err)
+}
+
+// attempt is transact within one lease. After errAbandoned a read has not begun, and a write has to be made again.
+func (d *database) attempt(write bool, do func(*bbolt.Tx) error) error {
+	if err := cmp.Or(d.generation.check(), d.err); err != nil {
+		return err
+	} else if !write {
+		return guard(func() error { return d.db.View(do) })
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %v", d.path, err) // It is not wrapped, lest it pass for the absence of a name's file.
-	}
-	return nil
+	return cmp.Or(guard(func() error { return d.db.Update(do) }), d.generation.check())
 }
 
 // enter joins a lease, or begins one, and leaves mu locked for reading. It returns false if there is no database to read.
@@ -74,7 +90,8 @@ func (d *database) enter(write bool) bool {
 	if d.join(write) {
 		return true
 	}
-	if _, err := os.Stat(d.path); !write && errors.Is(err, fs.ErrNotExist) {
+	first := generation{dir: d.dir}
+	if _, err := os.Stat(first.path()); !write && errors.Is(err, fs.ErrNotExist) && first.check() == nil {
 		return false
 	}
 	d.changing.Lock()
@@ -111,29 +128,57 @@ func guard(do func() error) (err error) {
 	return do()
 }
 
-func (d *database) open() (err error) {
-	if d.writable {
-		if err := files.CreateFrom(d.path, initialize, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+// The locks that are no name's.
+const queueLock, copyLock = "", "/"
+
+func (d *database) open() error {
+	// Whoever waits for the database holds this lock, so a busy process cannot take one lease after another. It is only for fairness.
+	// A reader of a directory that cannot be written goes without, and so does everybody while its holder is suspended.
+	wait := 10 * lease
+	if d.queueIsStuck {
+		wait = 0
+	}
+	leave, isHeld := d.locks.await(queueLock, wait)
+	defer leave()
+	d.queueIsStuck = !isHeld
+	for range patience / stalledAfter {
+		d.generation = generation{d.dir, d.generation.number}.current()
+		if err := d.create(); err != nil {
 			return err
 		}
+		if err := d.lock(); err != errBusy {
+			return err
+		}
+		_ = d.generation.abandon() // Whoever cannot write here goes on waiting.
 	}
-	// Whoever waits for the database holds this lock, so a busy process cannot take one lease after another. It is only for fairness,
-	// and a reader of a directory that cannot be written goes without.
-	var leave func()
-	deadline := time.Now().Add(patience)
-	for leave, err = d.locks.try(""); leave == nil && err == nil && time.Until(deadline) > patience-10*lease; leave, err = d.locks.try("") {
-		time.Sleep(pollInterval)
+	return errBusy
+}
+
+// create makes the generation's file if that is missing.
+func (d *database) create() error {
+	if _, err := os.Lstat(d.generation.path()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if d.generation.number == 0 {
+		return allowExisting(files.CreateFrom(d.generation.path(), initialize, 0o600))
 	}
-	if leave != nil {
-		defer leave()
-	}
+	leave, _ := d.locks.await(copyLock, patience) // Otherwise each process that has waited would make a copy.
+	defer leave()
+	return d.generation.inherit()
+}
+
+// lock opens the generation's file, or returns errBusy if another process has it for all of stalledAfter.
+func (d *database) lock() (err error) {
 	options := &bbolt.Options{ReadOnly: !d.writable, Timeout: time.Nanosecond, FreelistType: bbolt.FreelistMapType, NoStatistics: true, OpenFile: openExisting}
-	for ; time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if d.db, err = bbolt.Open(d.path, 0, options); err == nil {
+	// The tries are counted, and not the time, or a process that had itself been suspended here would blame the next holder.
+	for range stalledAfter / pollInterval {
+		if d.db, err = bbolt.Open(d.generation.path(), 0, options); err == nil {
 			return d.db.View(checkFormat)
 		} else if !errors.Is(err, bbolterrors.ErrTimeout) {
 			return err
+		} else if err := d.generation.check(); err != nil {
+			return err
 		}
+		time.Sleep(pollInterval)
 	}
 	return errBusy
 }

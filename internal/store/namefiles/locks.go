@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/ark-registry/ark/internal/store/files"
 )
@@ -66,6 +67,17 @@ func (l *locks) try(name string) (unlock func(), _ error) {
 		return nil, err
 	}
 	return func() { f.release(offset) }, nil
+}
+
+// await is try for a lock that its caller can do without. It waits for so long at most, and unlock may be called in any case.
+func (l *locks) await(name string, wait time.Duration) (unlock func(), isHeld bool) {
+	for deadline := time.Now().Add(wait); ; time.Sleep(pollInterval) {
+		if unlock, err := l.try(name); unlock != nil {
+			return unlock, true
+		} else if err != nil || !time.Now().Before(deadline) {
+			return func() {}, false
+		}
+	}
 }
 
 func (f *lockFile) take(path string, offset int64) (taken bool, err error) {

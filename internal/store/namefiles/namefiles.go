@@ -2,7 +2,7 @@
 // processes that share a directory.
 //
 // A file is either loose or packed, as an object of git is. A loose file is DIR/NAME/FILE, which a person can read and hand on, and which
-// costs two syncs and a block of the disk. Packed files are in one database, DIR/packed/files.db, where all the writes that wait
+// costs two syncs and a block of the disk. Packed files are in one database in DIR/packed, where all the writes that wait
 // at one moment share a commit. A Store writes in one form and reads both. A loose file hides a packed one, and so is removed after a
 // packed one has replaced it.
 package namefiles
@@ -47,7 +47,7 @@ type edits map[string][]byte
 // New returns the Store of a directory. It creates nothing until something is written or locked.
 func New(dir string, form Form) *Store {
 	s := &Store{dir: dir, form: form, staged: map[string]edits{}}
-	s.pack.path, s.pack.locks = filepath.Join(dir, "packed", "files.db"), &locks{dir: filepath.Join(dir, "locks")}
+	s.pack.dir, s.pack.locks = filepath.Join(dir, "packed"), &locks{dir: filepath.Join(dir, "locks")}
 	s.pack.readers = make(chan struct{}, maxReaders)
 	return s
 }

@@ -7,12 +7,10 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 )
 
 func TestAHomeCanBeReadWhileAWriterIsSuspended(t *testing.T) {
-	knownbug.Expect(t, "suspended-bulk-command", "another program keeps it open")
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		writer := open(t, dir, namefiles.Packed)
