@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/namefiles"
@@ -31,6 +32,7 @@ type row struct {
 	notes  strings.Builder // what a single command would have said beside its result
 
 	name    string         // canonical
+	place   uint64         // the start of the name's hash
 	sameAs  *row           // an earlier row that asks the same, and has the result
 	change  *own.Row       // nil for a lookup
 	current *record.Record // once the name has been looked up
@@ -55,6 +57,7 @@ func (s *sheet) distinct() []*row {
 
 func (a *App) read(path string, l layout) (*sheet, error) {
 	a.Form = namefiles.Packed
+	headroom.Tune()
 	s, err := readSheet(path, l)
 	if err == nil && s.note != "" {
 		a.say("%s", s.note)

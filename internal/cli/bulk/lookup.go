@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/record"
 )
 
 // lookupStep is how many names are looked up between two counts of progress.
@@ -34,12 +37,9 @@ func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private
 		if secret {
 			lookupAll = c.LookupAllPrivately
 		}
+		sortByHash(group)
 		for step := range slices.Chunk(group, lookupStep) {
-			names := make([]string, len(step))
-			for i, r := range step {
-				names[i] = r.name
-			}
-			records, errs := lookupAll(ctx, names, a.Timeout)
+			records, errs := lookupAll(ctx, namesOf(step), a.Timeout)
 			for i, r := range step {
 				if r.current, r.err = records[i], nil; errs[i] != nil {
 					r.err = exit.Errorf(exit.Unavailable, "no answer can be proven: %w", errs[i])
@@ -50,6 +50,23 @@ func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private
 			}
 		}
 	}
+}
+
+func namesOf(rows []*row) []string {
+	names := make([]string, len(rows))
+	for i, r := range rows {
+		names[i] = r.name
+	}
+	return names
+}
+
+// sortByHash puts neighbours in the tree of names into one step. Otherwise every step of a private lookup would fetch the whole tree.
+func sortByHash(rows []*row) {
+	parallel.For(len(rows), true, func(i int) {
+		hash := record.HashName(rows[i].name)
+		rows[i].place = binary.BigEndian.Uint64(hash[:])
+	})
+	slices.SortFunc(rows, func(a, b *row) int { return cmp.Compare(a.place, b.place) })
 }
 
 func (a *App) lookup(ctx context.Context, path string, private bool) error {
@@ -66,12 +83,13 @@ func (a *App) lookup(ctx context.Context, path string, private bool) error {
 	}
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		v, rows := c.Verifier(), s.distinct()
+		names := namesOf(rows)
+		defer a.PreloadNotes(v, names)()
 		a.lookUp(ctx, c, rows, private)
-		names := make([]string, len(rows))
 		var unread, free atomic.Int64
 		parallel.For(len(rows), true, func(i int) {
 			r := rows[i]
-			switch names[i] = r.name; {
+			switch {
 			case r.err != nil:
 				unread.Add(1)
 			case r.current.Free():

@@ -47,14 +47,13 @@ func (h *Home) NoteWanted(v *cert.Verifier, name string) {
 func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
 	key := cmp.Or(h.whole, h).defaultPublic.Load()
 	if key == nil {
-		read, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey()))
-		if err != nil {
-			return
+		key = new(record.PublicKey) // It stays zero if there is none, so that the file is not sought again for each name.
+		if read, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey())); err == nil {
+			*key = read
 		}
-		key = &read
 		cmp.Or(h.whole, h).defaultPublic.Store(key)
 	}
-	if slices.Contains(r.Owner.Keys, *key) {
+	if *key != (record.PublicKey{}) && slices.Contains(r.Owner.Keys, *key) {
 		h.NoteMine(v, r.Name, []record.PublicKey{*key})
 	}
 }

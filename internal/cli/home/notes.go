@@ -41,9 +41,17 @@ func WriteNote(path, format string, body []byte) error {
 	return files.Replace(path, append([]byte(format+"\n"), body...), 0o644)
 }
 
+// PreloadNotes makes LastSeen, KeysFor and the like quick for many names. See namefiles.Store.Preload.
+func (h *Home) PreloadNotes(v *cert.Verifier, names []string) (done func()) {
+	return h.Files(v).Preload(names, "keys", seenFile(v.LastRescue()))
+}
+
 // readNoteOn is ReadNote for a note on a name, which may be packed.
 func (h *Home) readNoteOn(v *cert.Verifier, name, file, format string) (string, error) {
 	text, err := h.Files(v).Read(name, file)
+	if body, isSound := strings.CutPrefix(string(text), format+"\n"); isSound && err == nil || err == os.ErrNotExist {
+		return body, nil // The path is only for an error, and costs more than a preloaded note does.
+	}
 	return noteBody(h.NamePath(v, name, file), format, text, err)
 }
 

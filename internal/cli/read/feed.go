@@ -24,6 +24,7 @@ type watcher struct {
 
 func (a *App) newWatcher(c *client.Client, names []string) (*watcher, error) {
 	w := &watcher{App: a, client: c, byName: map[string]*watched{}}
+	defer a.PreloadNotes(c.Verifier(), names)()
 	for _, name := range names {
 		if w.byName[name] != nil {
 			continue

@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
@@ -84,10 +85,12 @@ give a name to any key: those that your key has not signed for come last, as "gi
 }
 
 func (a *App) list(ctx context.Context, c *client.Client, sought []record.PublicKey, maxGiven int) error {
+	headroom.Tune()
 	found, failure := searchIndexes(ctx, c, sought, maxGiven)
 	v, keys := c.Verifier(), keySet{}
 	keys.add(sought)
 	names := a.MyNames(v)
+	defer a.PreloadNotes(v, names)()
 	keys.add(a.KeysFor(v, names...))
 	seen := make([]home.Sighting, len(names))
 	parallel.For(len(names), len(names) > 1, func(i int) { seen[i] = a.LastSeen(v, names[i]) })

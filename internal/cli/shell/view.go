@@ -63,7 +63,11 @@ func ViewRecord(r *record.Record) *RecordView {
 	if !r.Owner.IsNobody() {
 		view.Owner = &OwnerView{r.Owner}
 	}
-	if list, err := roster.Parse(r); err == nil {
+	var list *roster.Roster
+	if r.Name == record.RosterName { // Parse would hash any other record before it refused it.
+		list, _ = roster.Parse(r)
+	}
+	if list != nil {
 		view.Operators, view.Rules = list.Operators, &list.Rules
 	} else if utf8.Valid(r.Data) {
 		view.Data = string(r.Data)

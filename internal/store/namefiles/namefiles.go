@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/files"
@@ -39,6 +40,8 @@ type Store struct {
 
 	mu     sync.Mutex
 	staged map[string]edits // by name
+
+	preloaded atomic.Pointer[preload]
 }
 
 // edits are new contents for some of a name's files. Nil removes a file.
@@ -64,7 +67,7 @@ var deviceName = regexp.MustCompile(`^(con|prn|aux|nul|com[0-9]|lpt[0-9])\.`)
 // FileName returns how a name is spelt at the start of a file's name. That is _con.ark for con.ark on every system, so that a
 // directory can move between them.
 func FileName(name string) string {
-	if deviceName.MatchString(name) {
+	if strings.IndexByte(name, '.') <= len("com1") && deviceName.MatchString(name) {
 		return "_" + name
 	}
 	return name
@@ -76,9 +79,12 @@ func (s *Store) Path(name, file string) string { return filepath.Join(s.dir, Fil
 // Read returns a file, or an error that matches fs.ErrNotExist.
 func (s *Store) Read(name, file string) (data []byte, err error) {
 	s.mu.Lock()
-	data, isStaged := s.staged[name][file]
+	data, isKnown := s.staged[name][file]
 	s.mu.Unlock()
-	if !isStaged {
+	if !isKnown {
+		data, isKnown = s.preloaded.Load().find(name, file)
+	}
+	if !isKnown {
 		if data, err = files.Read(s.Path(name, file), files.MaxCertificates); !errors.Is(err, fs.ErrNotExist) {
 			return data, err
 		}
@@ -131,6 +137,17 @@ var removing = make(chan struct{}, 64)
 
 // Commit makes what has been staged for some names outlast a power cut. After an error nothing is staged for them any more.
 func (s *Store) Commit(names ...string) error {
+	var err error
+	for some := range slices.Chunk(names, maxCommitted) {
+		err = errors.Join(err, s.commit(some))
+	}
+	return err
+}
+
+// maxCommitted bounds the names of one transaction, which other processes would otherwise take for a stall.
+const maxCommitted = 100_000
+
+func (s *Store) commit(names []string) error {
 	changes := map[string]edits{}
 	for _, name := range names {
 		if staged := s.unstage(name); staged != nil {
@@ -143,9 +160,9 @@ func (s *Store) Commit(names ...string) error {
 	if err := s.pack.commit(changes); err != nil {
 		return err
 	}
-	errs := make([]error, len(names))
+	errs, mayBeLoose := make([]error, len(names)), s.mayBeLoose(len(names))
 	parallel.For(len(names), len(names) > 1, func(i int) {
-		if _, err := os.Stat(s.Path(names[i], "")); errors.Is(err, fs.ErrNotExist) {
+		if !mayBeLoose(names[i]) {
 			return
 		}
 		removing <- struct{}{}

@@ -155,3 +155,38 @@ func TestABusyProcessLetsOthersInAndLosesNothingToAKill(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreloadChangesNoAnswer(t *testing.T) {
+	dir := t.TempDir()
+	loose, s := open(t, dir, namefiles.Loose), open(t, dir, namefiles.Packed)
+	names := []string{"con.ark", "a.ark", "staged.ark", "absent.ark"}
+	for i := range 1500 {
+		names = append(names, fmt.Sprintf("n%d.ark", i))
+	}
+	for i, name := range names {
+		if name != "absent.ark" {
+			must(0, errors.Join(s.Stage(name, "note", bytes.Repeat([]byte(name), i%50)), s.Stage(name, "other", []byte(name))))
+		}
+	}
+	must(0, errors.Join(s.Commit(names...), loose.Write("con.ark", "note", []byte("loose")), loose.Write("a.ark", "none", []byte("loose"))))
+	must(0, s.Stage("staged.ark", "note", nil))
+	readAll := func() (all []string) {
+		for _, name := range names {
+			for _, file := range []string{"none", "note", "other"} {
+				data, err := s.Read(name, file)
+				all = append(all, fmt.Sprint(string(data), err))
+			}
+		}
+		return all
+	}
+	want := readAll()
+	for _, some := range [][]string{names[:5], names} { // A long list has its loose files found in another way.
+		done := s.Preload(some, "none", "note")
+		if !reflect.DeepEqual(readAll(), want) {
+			t.Errorf("a preload of %d names changes what is read", len(some))
+		}
+		done()
+	}
+	must(0, s.Write("absent.ark", "note", []byte("new")))
+	must(s.Read("absent.ark", "note"))
+}

@@ -40,19 +40,24 @@ type batch struct {
 
 // read returns nil if there is no such file.
 func (p *pack) read(name, file string) (data []byte, err error) {
-	err = p.transact(false, func(tx *bbolt.Tx) error {
-		switch value := tx.Bucket(indexBucket).Get([]byte(name + "/" + file)); {
-		case value == nil:
-		case value[0] == inline:
-			data = bytes.Clone(value[1:])
-		default:
-			if data = bytes.Clone(tx.Bucket(largeBucket).Get(value[1:])); data == nil {
-				return errors.New("it is damaged, and lacks " + name + "/" + file)
-			}
-		}
-		return nil
+	err = p.transact(false, func(tx *bbolt.Tx) (err error) {
+		data, err = get(tx.Bucket(indexBucket).Cursor(), name, file)
+		return err
 	})
 	return data, err
+}
+
+func get(index *bbolt.Cursor, name, file string) ([]byte, error) {
+	wanted := []byte(name + "/" + file)
+	key, value := index.Seek(wanted)
+	if !bytes.Equal(key, wanted) {
+		return nil, nil
+	} else if value[0] == inline {
+		return bytes.Clone(value[1:]), nil
+	} else if data := index.Bucket().Tx().Bucket(largeBucket).Get(value[1:]); data != nil {
+		return bytes.Clone(data), nil
+	}
+	return nil, errors.New("it is damaged, and lacks " + name + "/" + file)
 }
 
 func (p *pack) list(prefix string, visit func(name, file string)) error {
