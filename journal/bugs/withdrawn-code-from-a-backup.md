@@ -9,6 +9,9 @@
 **The fix.** To withdraw or replace a code always makes a version, even if that is the same as the one before. It costs one write, and the command fails while the registry cannot be reached.
 To have a lock withdraw the code would have been simpler, but a code that is set before the unlock must work after it.
 
+That fix made the version only if the store knew of a code. A gateway that had lost its disk, or ran from an older backup, knew of none, so it withdrew nothing, and the newer backup then published the code.
+So any update with an `authInfo` makes a version. A write that a backup had left unfinished also drops its unpublished code if it finds its version taken by the same change, which may be that withdrawal. That last case has no test.
+
 **What is left.** Name servers that are changed during a `clientHold` are only in the store too, so a restore brings the earlier ones back. `info` shows them before the hold is lifted.
 
-**The test.** `TestABackupDoesNotBringBackACodeThatWasChangedDuringALock`.
+**The tests.** `TestABackupDoesNotBringBackACodeThatWasChangedDuringALock` and `TestACodeStaysWithdrawnByAGatewayThatNeverKnewIt`.
