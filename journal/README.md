@@ -101,6 +101,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
 | [cost-of-a-lookup](cost-of-a-lookup.md) | what 300,000 lookups a second put on an operator's link: prefixes, upstream mirrors, and readers who strayed |
 | [private-lookups](private-lookups.md) | a fresh proof that a name is free which names nothing, and the feed of changes |
+| [private-by-default](private-by-default.md) | which lookups of the libraries and of HTTP hide a free name unasked, and which cannot |
 | [libraries](libraries.md) | packages and batches for JavaScript and Python, and the price of a batch over HTTP |
 | [packed-answers](packed-answers.md) | fewer bytes for a lookup, change by change |
 | [one-feed-for-a-city](one-feed-for-a-city.md) | how mirrors find an upstream by themselves |
