@@ -16,19 +16,28 @@ type codeword [roster.MaxSeats]Share
 func (c *codeword) extend(known roster.Set, size roster.Size) {
 	var sums [roster.MaxSeats]words
 	missing := size.All() &^ known
+	// The weight of from at to is the product of to−other over the other known seats, divided by that of from−other. Here each product
+	// is a sum of logarithms, to which a seat adds nothing for itself.
+	var products [roster.MaxSeats]uint
+	for other := range known.Seats() {
+		for seat := range int(size) {
+			products[seat] += uint(logarithms[seat^other])
+		}
+	}
 	for from := range known.Seats() {
-		var doubled [8]words // the share times 1, 2, 4 and so on, of which any multiple is a sum
-		doubled[0] = words{binary.LittleEndian.Uint64(c[from][:8]), binary.LittleEndian.Uint64(c[from][8:])}
-		for bit := 1; bit < len(doubled); bit++ {
-			doubled[bit] = words{double(doubled[bit-1].low), double(doubled[bit-1].high)}
+		// Any multiple of the share is the sum of one for the weight's lower four bits, and one for its upper four.
+		var multiples [2][16]words
+		power := words{binary.LittleEndian.Uint64(c[from][:8]), binary.LittleEndian.Uint64(c[from][8:])}
+		for half := range multiples {
+			for bit := 1; bit < 16; bit, power = 2*bit, (words{double(power.low), double(power.high)}) {
+				for below := range bit {
+					multiples[half][bit+below] = multiples[half][below].plus(power)
+				}
+			}
 		}
 		for to := range missing.Seats() {
-			sum, weight := sums[to], weight(known, from, to)
-			for bit := range doubled {
-				mask := -uint64(weight >> bit & 1)
-				sum = words{sum.low ^ doubled[bit].low&mask, sum.high ^ doubled[bit].high&mask}
-			}
-			sums[to] = sum
+			weight := powers[(255*roster.MaxSeats+products[to]-uint(logarithms[to^from])-products[from])%255]
+			sums[to] = sums[to].plus(multiples[0][weight%16]).plus(multiples[1][weight/16])
 		}
 	}
 	for to := range missing.Seats() {
@@ -40,19 +49,12 @@ func (c *codeword) extend(known roster.Set, size roster.Size) {
 // words holds a share as two machine words, so that eight elements of the field are worked on at once.
 type words struct{ low, high uint64 }
 
+func (a words) plus(b words) words { return words{a.low ^ b.low, a.high ^ b.high} }
+
 // double multiplies each of eight bytes by x, modulo x⁸ + x⁴ + x³ + x² + 1.
 func double(bytes uint64) uint64 {
 	carries := bytes & 0x8080808080808080
 	return (bytes^carries)<<1 ^ (carries>>7)*0x1d
-}
-
-// weight is the value at the seat to of the polynomial that is 1 at the seat from, and 0 at the other known seats.
-func weight(known roster.Set, from, to int) byte {
-	exponent := uint(0)
-	for other := range known.Without(from).Seats() {
-		exponent += 255 + uint(logarithms[to^other]) - uint(logarithms[from^other])
-	}
-	return powers[exponent%255]
 }
 
 // The powers of x are all the elements of the field but 0, so multiplying and dividing come down to adding exponents.

@@ -120,10 +120,13 @@ func leastLength(claim *record.Record) int {
 // id covers all of e but the wrapped shares, and says where e may be opened. The wrapping depends on it. Otherwise a liar
 // could put a claimant's wrapped shares into another envelope or another shard, have that ordered first, and learn the key.
 func (e Envelope) id(registry record.Digest, shard int, size roster.Size) record.Digest {
+	return e.idFrom(e.Identity(), registry, shard, size)
+}
+
+func (e Envelope) idFrom(identity, registry record.Digest, shard int, size roster.Size) record.Digest {
 	if e.form() == flat {
 		return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
 	}
-	identity := e.Identity()
 	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, identity[:])
 }
 

@@ -30,7 +30,10 @@ func NewOpener(registry record.Digest, r *roster.Roster, shard, seat int, key re
 // Share unwraps the operator's share, and reports whether it is good. A bad one is returned as zeros, since its bytes would
 // give away the pad that hides the true share in another copy of the envelope. So zeros are never good, even if the claimant has
 // chosen them. Nor has a malformed or bare envelope a good share.
-func (o *Opener) Share(e Envelope) (_ Share, good bool) {
+func (o *Opener) Share(e Envelope) (_ Share, good bool) { return o.ShareByIdentity(e, e.Identity()) }
+
+// ShareByIdentity is Share for a caller that has the envelope's Identity already. It must be that of these very bytes.
+func (o *Opener) ShareByIdentity(e Envelope, identity record.Digest) (_ Share, good bool) {
 	if e.CheckAnyForm(o.roster.Size()) != nil || e.form() == bare || e.Roster() != o.roster.Version() {
 		return Share{}, false
 	}
@@ -38,7 +41,7 @@ func (o *Opener) Share(e Envelope) (_ Share, good bool) {
 	if !ok {
 		return Share{}, false
 	}
-	id := e.id(o.registry, o.shard, o.roster.Size())
+	id := e.idFrom(identity, o.registry, o.shard, o.roster.Size())
 	share := wrap(e.wrapped(o.seat, o.roster.Size()), secret, &id, o.seat)
 	if !e.proves(o.seat, &share, e.slipPath(make(Path, 0, deepest))) {
 		return Share{}, false
