@@ -25,7 +25,7 @@ func (h *Hand) Shares(opener *seal.Opener) []seal.Share {
 		h.shares = make([]seal.Share, len(h.Envelopes))
 		for i, e := range h.Envelopes {
 			var good bool
-			if h.shares[i], good = opener.Share(e); good {
+			if h.shares[i], good = opener.ShareByIdentity(e, h.Digests()[i]); good {
 				h.good.Add(i)
 			}
 		}

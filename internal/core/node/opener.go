@@ -21,11 +21,11 @@ func (n *Node) openerFor(current *roster.Roster) *seal.Opener {
 
 // IsSpoilt reports whether the operator knows its own share of an envelope to be bad. Such an envelope costs its sender nothing, and a bundle
 // would have every operator make a key exchange for it. The exchange for a good one is remembered for its receipt. It is safe for concurrent use.
-func (n *Node) IsSpoilt(e seal.Envelope) bool {
+func (n *Node) IsSpoilt(e *seal.Hashed) bool {
 	o := n.opener.Load()
 	if o == nil || e.Roster() != o.roster.Version() || o.roster.Version() != n.world.Verifier.Roster().Version() {
 		return false // The desk has a better answer.
 	}
-	_, good := o.Share(e)
+	_, good := o.ShareByIdentity(e.Envelope, e.Identity())
 	return !good
 }
