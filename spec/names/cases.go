@@ -60,10 +60,10 @@ func Cases() []search.Case {
 		holds(rivalsAlone),
 		holds(forgery),
 		holds(release),
-		large(oustChain),
-		large(restartsChain),
-		vast(everything, ""),
-		vast(everythingWiped, ""),
+		holds(oustChain).AsLarge(),
+		holds(restartsChain).AsLarge(),
+		holds(everything).AsVast(),
+		holds(everythingWiped).AsVast(),
 
 		// This breaks with every rule in force. An operator that has spoken after a rollback is a liar until its key is replaced.
 		without(rollback, "", Lost),
@@ -122,25 +122,13 @@ func Cases() []search.Case {
 
 		// This rule is not needed, as README.md shows. It hides the need for two others, which together do its work.
 		without(rivals, secondCheck, search.Holds),
-		vast(everything, secondCheck),
+		without(everything, secondCheck, search.Holds).AsVast(),
 		without(rivals, secondCheck+search.And+"early: it has marked it good itself", TwoOwners),
 		without(rivals, secondCheck+search.And+"good: the slot is not settled", TwoOwners),
 	}
 }
 
 func holds(w world) search.Case { return without(w, "", search.Holds) }
-
-func large(w world) search.Case {
-	c := holds(w)
-	c.Large = true
-	return c
-}
-
-func vast(w world, rule string) search.Case {
-	c := without(w, rule, search.Holds)
-	c.Large, c.Vast = true, true
-	return c
-}
 
 func without(w world, rule string, want search.Verdict) search.Case {
 	return search.Case{World: w.name, Without: rule, Want: want, Run: func(budget search.Budget) search.Result {

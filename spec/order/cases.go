@@ -47,11 +47,11 @@ func Cases() []search.Case {
 		holds(world{views: 3, heights: 1}),
 		holds(short),
 		holds(calm),
-		large(wide),
-		large(world{views: 3, heights: 3, honestLeader: true}),
-		large(world{views: 4, heights: 2, noTwins: true}),
-		vast(world{views: 3, heights: 3}, ""),
-		vast(world{views: 4, heights: 2}, ""),
+		holds(wide).AsLarge(),
+		holds(world{views: 3, heights: 3, honestLeader: true}).AsLarge(),
+		holds(world{views: 4, heights: 2, noTwins: true}).AsLarge(),
+		holds(world{views: 3, heights: 3}).AsVast(),
+		holds(world{views: 4, heights: 2}).AsVast(),
 
 		without(short, "prepare: the block follows the last one prepared", Fork),
 		without(calm, "prepare: it may go on from a decided block", search.Stall),
@@ -81,18 +81,6 @@ func Cases() []search.Case {
 }
 
 func holds(w world) search.Case { return without(w, "", search.Holds) }
-
-func large(w world) search.Case {
-	c := holds(w)
-	c.Large = true
-	return c
-}
-
-func vast(w world, rule string) search.Case {
-	c := without(w, rule, search.Holds)
-	c.Large, c.Vast = true, true
-	return c
-}
 
 func without(w world, rule string, want search.Verdict) search.Case {
 	return search.Case{World: w.String(), Without: rule, Want: want, Run: func(budget search.Budget) search.Result {

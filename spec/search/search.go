@@ -66,6 +66,18 @@ type Case struct {
 	Run     func(Budget) Result
 }
 
+// AsLarge returns the case marked as Large.
+func (c Case) AsLarge() Case {
+	c.Large = true
+	return c
+}
+
+// AsVast returns the case marked as Vast.
+func (c Case) AsVast() Case {
+	c.Vast = true
+	return c.AsLarge()
+}
+
 // Run searches a model until a promise breaks. If none does, it checks that owed steps can lead from every state to a goal.
 func Run[S comparable](m Model[S], budget Budget) Result {
 	g := graph[S]{seed: maphash.MakeSeed(), slots: make([]id, 1024)}

@@ -32,13 +32,7 @@ func TestAttackByAMobOnNarrowWindows(t *testing.T) {
 	play(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)
-		w.network.drops = func(from, to *machine, m wire.Message) bool {
-			far := from.seat == 8 || to.seat == 8
-			if far {
-				to.turn(450*ms, func() { to.receive(from.seat, m, false) })
-			}
-			return far
-		}
+		w.putFarAway(8)
 		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
 		junk = append(junk, make([]byte, seal.MaxEnvelope-len(junk))...)
 		var pester func(m *machine, source mobster)
@@ -60,4 +54,15 @@ func TestAttackByAMobOnNarrowWindows(t *testing.T) {
 
 		w.inTime(15*time.Second, "twenty claims", func() { w.await(w.unanswered) })
 	})
+}
+
+// putFarAway has each message to or from a seat take 450 ms.
+func (w *world) putFarAway(seat int) {
+	w.network.drops = func(from, to *machine, m wire.Message) bool {
+		far := from.seat == seat || to.seat == seat
+		if far {
+			to.turn(450*ms, func() { to.receive(from.seat, m, false) })
+		}
+		return far
+	}
 }

@@ -23,13 +23,7 @@ func besiegeDesks(t *testing.T, s setting, mob mobster, size int, script func(w 
 	play(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)
-		w.network.drops = func(from, to *machine, m wire.Message) bool {
-			far := from.seat == 2 || to.seat == 2
-			if far {
-				to.turn(450*ms, func() { to.receive(from.seat, m, false) })
-			}
-			return far
-		}
+		w.putFarAway(2)
 		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
 		junk = append(junk, make([]byte, size-len(junk))...)
 		var pester func(m *machine, source mobster)

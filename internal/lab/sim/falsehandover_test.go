@@ -83,14 +83,7 @@ func TestLaggardsReturnFromAHandoverUnderARival(t *testing.T) {
 				for seat := range five.Seats() {
 					w.machines[seat].switchOff()
 				}
-				var laggards []*machine
-				for seat := range cutOff.Seats() {
-					laggards = append(laggards, w.bringOver(forged.at(seat)))
-				}
-				for _, m := range laggards {
-					w.until(func() bool { return m.node != nil })
-					must(0, m.verifier.Follow(w.at(0).verifier.Changes(0)...))
-				}
+				laggards := w.bringOverAndTell(forged, cutOff)
 				if c.restarts {
 					w.pass(2 * time.Second)
 					for _, m := range laggards {

@@ -132,14 +132,7 @@ func TestLaggardsReturnFromADroppedReplacementWhoseVersionWasSpent(t *testing.T)
 				for seat := range followers.With(outgoing).Seats() {
 					w.machines[seat].switchOff()
 				}
-				var laggards []*machine
-				for seat := range cutOff.Seats() {
-					laggards = append(laggards, w.bringOver(forged.at(seat)))
-				}
-				for _, m := range laggards {
-					w.until(func() bool { return m.node != nil })
-					must(0, m.verifier.Follow(w.at(0).verifier.Changes(0)...))
-				}
+				laggards := w.bringOverAndTell(forged, cutOff)
 				w.awaitReturn(laggards, saved)
 				w.claimed("b.ark")
 			})
@@ -242,4 +235,16 @@ var loneRivals = map[string]rivalMaker{
 		rules.ClaimBytes++
 		return must(must(first.Amend(rules)).Sign(w.cast.id, first.Record, w.cast.offline...))
 	},
+}
+
+// bringOverAndTell brings over the machines of some seats from a forged world, and shows each the true changes of roster.
+func (w *world) bringOverAndTell(forged *world, seats roster.Set) (laggards []*machine) {
+	for seat := range seats.Seats() {
+		laggards = append(laggards, w.bringOver(forged.at(seat)))
+	}
+	for _, m := range laggards {
+		w.until(func() bool { return m.node != nil })
+		must(0, m.verifier.Follow(w.at(0).verifier.Changes(0)...))
+	}
+	return laggards
 }

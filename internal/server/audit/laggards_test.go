@@ -119,12 +119,15 @@ func TestALedgerThatALaggardOnceSignedDeceivesNobody(t *testing.T) {
 		})
 	}
 	shown.Store(nil)
-	t.Run("a follower that was deceived, and has only heard of the change", func(t *testing.T) {
+	deceived := func() (*audit.Follower, *cert.Verifier) {
 		dir, v := faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis)
-		deceived := must(ledger.Open(dir, v, 0))
-		must(0, ledgertest.Copy(deceived, forged, forged.Checkpoint()))
-		must(0, deceived.Close())
-		f := must(audit.Follow(dir, v, 0))
+		copied := must(ledger.Open(dir, v, 0))
+		must(0, ledgertest.Copy(copied, forged, forged.Checkpoint()))
+		must(0, copied.Close())
+		return must(audit.Follow(dir, v, 0)), v
+	}
+	t.Run("a follower that was deceived, and has only heard of the change", func(t *testing.T) {
+		f, v := deceived()
 		defer f.Close()
 		if !f.Stands(forged.Checkpoint()) {
 			t.Fatal("before the change is known, the false ledger should pass")
@@ -134,11 +137,7 @@ func TestALedgerThatALaggardOnceSignedDeceivesNobody(t *testing.T) {
 		}
 	})
 	t.Run("a follower that was deceived, and now hears only the truth", func(t *testing.T) {
-		dir, v := faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis)
-		deceived := must(ledger.Open(dir, v, 0))
-		must(0, ledgertest.Copy(deceived, forged, forged.Checkpoint()))
-		must(0, deceived.Close())
-		f := must(audit.Follow(dir, v, 0))
+		f, _ := deceived()
 		defer f.Close()
 		must(0, f.AuditCopy(ctx))
 		owner(t, f)

@@ -10,16 +10,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -79,15 +79,14 @@ func NewLocal(cfg LocalConfig) *Local {
 // Run follows every shard until ctx ends. It returns an error if a ledger cannot be opened. If a disk fails after that, Run logs it, and
 // the lookups of that shard are refused from then on.
 func (l *Local) Run(ctx context.Context) error {
+	return l.mirror.withLedgers(func([]*ledger.Ledger) error {
+		l.followShards(ctx)
+		return nil
+	})
+}
+
+func (l *Local) followShards(ctx context.Context) {
 	m := l.mirror
-	for _, shard := range m.Shards {
-		f, err := m.open(shard)
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-		defer f.Ledger.Close()
-		m.followers[shard] = f
-	}
 	var running sync.WaitGroup
 	for shard, f := range m.followers {
 		running.Go(func() {
@@ -104,7 +103,6 @@ func (l *Local) Run(ctx context.Context) error {
 	}
 	running.Go(func() { m.seekOperators(ctx) })
 	running.Wait()
-	return nil
 }
 
 // Lookup calls done once, with a name's record, or with nil if the name has never been claimed. Unless there is an error, that is at
