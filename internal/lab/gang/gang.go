@@ -7,6 +7,7 @@
 //	lanes.go    what the gang bundles, and who gets it
 //	log.go      leading badly, and burdening the log
 //	steal.go    reading claims before their time, and entering races
+//	draws.go    keeping honest claims out of a draw, and running up sponsors' bills
 //	path.go     the network between a client and the honest
 //	reads.go    spoiling lookups
 //	mob.go      what anonymous addresses can do

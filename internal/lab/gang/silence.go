@@ -9,12 +9,14 @@ import (
 )
 
 // silence has the seat look well and help with nothing. It gives receipts for the gang's bundles alone, votes only for a leader
-// of the gang's, and joins in every complaint of an honest one. It sends no shares, endorsements or help.
+// of the gang's, and joins in every complaint of an honest one. It sends no shares, endorsements or help. One that plays scorn needs
+// the log to go on, and so votes and endorses after all.
 func silence(p *player) {
+	abets := Plays(p.cfg.Behaviours, "scorn")
 	p.Learn(liar.Trick{
 		Mute: func(e cert.Entry) bool {
 			vote := e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit
-			mute := !(vote && p.gangLeads())
+			mute := !abets && !(vote && p.gangLeads())
 			if mute {
 				p.lies.Add(1)
 			}
@@ -30,7 +32,7 @@ func silence(p *player) {
 				}
 			case *wire.Batch:
 				complaint := slices.IndexFunc(m.Entries, func(e cert.Entry) bool { return e.Kind == cert.KindComplaint })
-				if complaint >= 0 && !p.gangLeads() && !c.Fellow() {
+				if complaint >= 0 && !abets && !p.gangLeads() && !c.Fellow() {
 					p.Tell(p.others(), p.Say(m.Header, m.Entries[complaint]))
 				}
 			}

@@ -36,7 +36,8 @@ type play struct {
 	operators  int
 	liars      []int // If there are none, the mob attacks alone.
 	behaviours []string
-	teach      func(*Member) // may add a trick
+	teach      func(*Member)         // may add a trick
+	amend      func(*inproc.Options) // may change the cluster
 }
 
 // A stage is real operators under the default limits, the gang, and a witness of all that reaches the honest.
@@ -77,7 +78,11 @@ func newStage(t *testing.T, p play) *stage {
 		}
 		return func(conn transport.Conn) transport.Conn { return witness{conn, s} }
 	}
-	s.Cluster = inproc.StartSimulated(t, inproc.Options{Operators: p.operators, Limits: &limits, Rules: &rules, Wrap: wrap, Liars: p.liars})
+	options := inproc.Options{Operators: p.operators, Limits: &limits, Rules: &rules, Wrap: wrap, Liars: p.liars}
+	if p.amend != nil {
+		p.amend(&options)
+	}
+	s.Cluster = inproc.StartSimulated(t, options)
 	s.checker = check.New(check.Config{Registry: s.Genesis.ID()})
 	t.Cleanup(s.callOff)
 	return s
@@ -146,13 +151,14 @@ func (s *stage) isHonest(addr string) bool {
 
 // neighbour returns a client to which the liars are the nearest seats. If it is waylaid, its claims reach the honest 2 s late.
 func (s *stage) neighbour(waylaid bool) *client.Client {
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
-		if s.isHonest(addr) {
-			sleep(ctx, 100*time.Millisecond)
-		}
-		return s.Dial(ctx, addr)
+	return s.ClientWith(client.Config{Dial: Waylay(s.nearLiars, func(addr string) bool { return waylaid && s.isHonest(addr) })})
+}
+
+func (s *stage) nearLiars(ctx context.Context, addr string) (net.Conn, error) {
+	if s.isHonest(addr) {
+		sleep(ctx, 100*time.Millisecond)
 	}
-	return s.ClientWith(client.Config{Dial: Waylay(dial, func(addr string) bool { return waylaid && s.isHonest(addr) })})
+	return s.Dial(ctx, addr)
 }
 
 // A witness stands on an honest operator's connection.
