@@ -72,7 +72,7 @@ func (a *App) prepare(s *sheet, understand func(*row, *home.Home) error) {
 			r.err = understand(r, a.homeOf(r))
 		}
 	})
-	first := map[string]*row{}
+	first := make(map[string]*row, len(s.rows))
 	for _, r := range s.rows {
 		switch earlier := first[r.name]; {
 		case earlier == nil:

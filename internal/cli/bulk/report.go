@@ -78,8 +78,8 @@ func (v rowView) cells() []string {
 // report gives one result for each row, as CSV with the file's own separator, which is the one that the user's spreadsheet expects.
 func (a *App) report(s *sheet, withRecords bool) {
 	views, counts := make([]rowView, len(s.rows)), map[string]int{}
-	for i, r := range s.rows {
-		views[i] = s.view(r)
+	parallel.For(len(views), true, func(i int) { views[i] = s.view(s.rows[i]) })
+	for i := range views {
 		counts[views[i].Result]++
 	}
 	a.Report(struct {

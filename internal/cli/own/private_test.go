@@ -101,3 +101,21 @@ func TestOfTwoWritersWithOneKeyInAnAgentOnlyOneIsToldSaved(t *testing.T) {
 		t.Errorf("the data that was brought back is %q", data())
 	}
 }
+
+// Only zone data can hold a mark. Two runs that race with any other change sign the same bytes, so what each is told is true of its own record.
+func TestRacingRunsThatSignOneRecordMakeOneVersion(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	rival, seed := u.Elsewhere(), clitest.Must(keyfile.Read(u.File("owner.key"))).Seed()
+	for _, home := range []*clitest.User{u, rival} {
+		home.Opened = map[string]record.Signer{home.File("owner.key"): clitest.Must(record.NewSigner(ed25519.NewKeyFromSeed(seed[:])))}
+	}
+	change := []string{"set", "shop", "--raw", "bytes", "--from", "1"}
+	output := &clitest.TriggeredOutput{Text: "+ bytes", Act: func() { rival.Want(exit.OK, change...) }}
+	if err := u.Run(t.Context(), output, change...); err != nil || !strings.Contains(output.String(), "+ bytes") {
+		t.Errorf("the second run ends with %v:\n%s", err, output)
+	}
+	u.WantVersion(u.Cluster.Client(), 2)
+	u.Want(exit.Duplicate, change...) // A run that begins afterwards has signed nothing.
+	rival.Want(exit.Duplicate, change...)
+}

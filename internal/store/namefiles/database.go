@@ -169,10 +169,14 @@ func (d *database) create() error {
 // lock opens the generation's file, or returns errBusy if another process has it for all of stalledAfter.
 func (d *database) lock() (err error) {
 	options := &bbolt.Options{ReadOnly: !d.writable, Timeout: time.Nanosecond, FreelistType: bbolt.FreelistMapType, NoStatistics: true, OpenFile: openExisting}
+	options.InitialMmapSize = leastMapping
 	// The tries are counted, and not the time, or a process that had itself been suspended here would blame the next holder.
 	for range stalledAfter / pollInterval {
 		if d.db, err = bbolt.Open(d.generation.path(), 0, options); err == nil {
-			return d.db.View(checkFormat)
+			return d.db.View(func(tx *bbolt.Tx) error {
+				d.db.AllocSize = int(min(tx.Size(), int64(d.db.AllocSize))) // With a large mapping, even a small file would grow by 16 MiB.
+				return checkFormat(tx)
+			})
 		} else if !errors.Is(err, bbolterrors.ErrTimeout) {
 			return err
 		} else if err := d.generation.check(); err != nil {

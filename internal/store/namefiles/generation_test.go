@@ -26,7 +26,7 @@ func TestNoWriteIsLostWhenASuspendedWriterWakes(t *testing.T) {
 			})
 			err := sleeper.pack.transact(true, func(tx *bbolt.Tx) error {
 				suspend()
-				return (&batch{files: map[string][]byte{name + "/sleepers": {1}}}).write(tx)
+				return (&batch{files: []packedFile{{key: name + "/sleepers", data: []byte("x")}}}).write(tx)
 			})
 			found, readErr := sleeper.Files(name, "*")
 			if err := errors.Join(err, othersErr, readErr); err != nil || !slices.Equal(found, []string{"others", "sleepers"}) {

@@ -124,7 +124,7 @@ func (s *Store) Stage(name, file string, data []byte) error {
 	}
 	hidden, err := s.pack.read(name, file)
 	if hidden != nil {
-		err = s.pack.commit(map[string]edits{name: {file: nil}})
+		err = s.pack.commit(packedFile{key: name + "/" + file})
 	}
 	if err != nil {
 		return err
@@ -148,27 +148,24 @@ func (s *Store) Commit(names ...string) error {
 const maxCommitted = 100_000
 
 func (s *Store) commit(names []string) error {
-	changes := map[string]edits{}
+	changes := make([]packedFile, 0, len(names))
 	for _, name := range names {
-		if staged := s.unstage(name); staged != nil {
-			changes[name] = staged
+		for file, data := range s.unstage(name) {
+			changes = append(changes, packedFile{key: name + "/" + file, data: data})
 		}
 	}
 	if len(changes) == 0 {
 		return nil
 	}
-	if err := s.pack.commit(changes); err != nil {
+	if err := s.pack.commit(changes...); err != nil {
 		return err
 	}
-	errs, mayBeLoose := make([]error, len(names)), s.mayBeLoose(len(names))
-	parallel.For(len(names), len(names) > 1, func(i int) {
-		if !mayBeLoose(names[i]) {
-			return
-		}
-		removing <- struct{}{}
-		defer func() { <-removing }()
-		for file := range changes[names[i]] {
-			errs[i] = errors.Join(errs[i], files.Remove(s.Path(names[i], file)))
+	errs, mayBeLoose := make([]error, len(changes)), s.mayBeLoose(len(names))
+	parallel.For(len(changes), len(names) > 1, func(i int) {
+		if name, file, _ := strings.Cut(changes[i].key, "/"); mayBeLoose(name) {
+			removing <- struct{}{}
+			defer func() { <-removing }()
+			errs[i] = files.Remove(s.Path(name, file))
 		}
 	})
 	return errors.Join(errs...)

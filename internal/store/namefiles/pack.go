@@ -2,9 +2,9 @@ package namefiles
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -33,9 +33,16 @@ type pack struct {
 
 // A batch is the writes that share a transaction.
 type batch struct {
-	files map[string][]byte
+	files []packedFile
 	done  chan struct{}
 	err   error
+}
+
+// A packedFile is a key of the index with its new contents, which are nil for a removal.
+type packedFile struct {
+	key  string
+	data []byte
+	nth  int // in its batch, since the later of two writes to one file counts
 }
 
 // read returns nil if there is no such file.
@@ -73,17 +80,17 @@ func (p *pack) list(prefix string, visit func(name, file string)) error {
 
 // commit is a group commit. The first caller of a batch waits for the transaction before it, and then writes for all who have come
 // meanwhile. So a lone write waits for no timer, and a slow disk makes the batches larger.
-func (p *pack) commit(changes map[string]edits) error {
+func (p *pack) commit(changes ...packedFile) error {
 	p.gathering.Lock()
 	isFirst := p.next == nil
 	if isFirst {
-		p.next = &batch{files: map[string][]byte{}, done: make(chan struct{})}
+		p.next = &batch{done: make(chan struct{})}
 	}
 	b := p.next
-	for name, files := range changes {
-		for file, data := range files {
-			b.files[name+"/"+file] = data
-		}
+	b.files = slices.Grow(b.files, len(changes))
+	for _, f := range changes {
+		f.nth = len(b.files)
+		b.files = append(b.files, f)
 	}
 	p.gathering.Unlock()
 
@@ -104,8 +111,9 @@ func (p *pack) commit(changes map[string]edits) error {
 func (b *batch) write(tx *bbolt.Tx) error {
 	index, larges := tx.Bucket(indexBucket), tx.Bucket(largeBucket)
 	larges.FillPercent = 1
-	for _, key := range slices.Sorted(maps.Keys(b.files)) {
-		if err := put(index, larges, []byte(key), b.files[key]); err != nil {
+	slices.SortFunc(b.files, func(a, b packedFile) int { return cmp.Or(strings.Compare(a.key, b.key), a.nth-b.nth) })
+	for _, f := range b.files {
+		if err := put(index, larges, []byte(f.key), f.data); err != nil {
 			return err
 		}
 	}

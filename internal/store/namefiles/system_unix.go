@@ -9,6 +9,9 @@ import (
 	"syscall"
 )
 
+// leastMapping is how much of the database is mapped at once. Each time that bbolt doubles the mapping, it copies all that the transaction has changed.
+const leastMapping = 64 << 20
+
 // openExisting follows no link, since a gateway may run as root in a directory that is somebody else's.
 func openExisting(path string, flag int, _ os.FileMode) (*os.File, error) {
 	return os.OpenFile(path, flag&^os.O_CREATE|syscall.O_NOFOLLOW, 0)

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+// leastMapping leaves the size of the mapping to bbolt, since Windows makes the file as large as that.
+const leastMapping = 0
+
 func openExisting(path string, flag int, _ os.FileMode) (*os.File, error) {
 	return os.OpenFile(path, flag&^os.O_CREATE, 0)
 }
