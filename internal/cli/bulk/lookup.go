@@ -69,16 +69,22 @@ func sortByHash(rows []*row) {
 	slices.SortFunc(rows, func(a, b *row) int { return cmp.Compare(a.place, b.place) })
 }
 
-func (a *App) lookup(ctx context.Context, path string, private bool) error {
+// readNames reads a file of which only the names matter, and fails if any row is faulty.
+func (a *App) readNames(path string, canonical func(*home.Home, string) (string, error)) (*sheet, error) {
 	s, err := a.read(path, layout{ignoresRest: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	a.prepare(s, func(r *row, h *home.Home) (err error) {
-		r.name, err = h.NameToRead(s.cell(r, nameColumn))
+		r.name, err = canonical(h, s.cell(r, nameColumn))
 		return err
 	})
-	if err := a.refuseFaults(s, "nothing was looked up"); err != nil {
+	return s, a.refuseFaults(s, "nothing was looked up")
+}
+
+func (a *App) lookup(ctx context.Context, path string, private bool) error {
+	s, err := a.readNames(path, (*home.Home).NameToRead)
+	if err != nil {
 		return err
 	}
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {

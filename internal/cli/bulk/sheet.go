@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -225,6 +226,17 @@ func (s *sheet) readHeader(headings []string, l layout) error {
 	return nil
 }
 
+// A spreadsheet writes these by itself, and they are well spelt names, which a claim would register.
+var (
+	totalLabel = regexp.MustCompile(`(?i)^((sub)?total[est]?|totaal|sum|summ?[ae]|somme|gesamt|(gesamt)?ergebnis|итого?|合計|合计|总计|汇总|集計)$`)
+	shortDate  = regexp.MustCompile(`^(\d\d?-` + month + `(-\d\d)?|` + month + `-\d\d)$`)
+)
+
+const month = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+
+// amount matches a count or a sum of money.
+var amount = regexp.MustCompile(`^\D{0,4}\d[\d\pZ.,']*\D{0,4}$`)
+
 func (s *sheet) faultOf(r *row, headings []string) error {
 	for i, cell := range r.cells {
 		switch {
@@ -239,6 +251,10 @@ func (s *sheet) faultOf(r *row, headings []string) error {
 		return exit.Errorf(exit.Usage, "it has no name")
 	case columnOf(name) == nameColumn:
 		return exit.Errorf(exit.Usage, "it looks like a header, which must come before all names. If it is a name, write %s.ark.", name)
+	case r == s.rows[len(s.rows)-1] && totalLabel.MatchString(name) && slices.ContainsFunc(r.cells, amount.MatchString):
+		return exit.Errorf(exit.Usage, "it looks like a row of totals. Remove it or, if it is a name, write %s.ark.", name)
+	case shortDate.MatchString(name):
+		return exit.Errorf(exit.Usage, "a spreadsheet seems to have made a date of this name. Type it again, and end it in .ark.")
 	}
 	return nil
 }

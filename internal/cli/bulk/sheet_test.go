@@ -62,18 +62,23 @@ func TestASheetReadsAlikeHoweverItWasSaved(t *testing.T) {
 
 func TestASheetThatCouldBeMisreadNamesTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"\n,,\n":                             "has no names",
-		"name,data\n":                        "a header, and no names",
-		"PK\x03\x04\x00":                     "is not text",
-		"name,dtaa\na,b\n":                   `the columns ["dtaa"]`,
-		"name,data,records\na,b,c\n":         `two columns for "data"`,
-		"a,@ A 192.0.2.1\n":                  "1: column 2 has",
-		"name,data\n\na,\"1\n2\"\nb,x,y\n":   "4: column 3 has",
-		"name,data\n,@ A 192.0.2.1\n":        "2: it has no name",
-		"name,data\na,; caf\xe9\n":           "2: column 2 is not UTF-8",
-		"name,data\na,\"open\nb,x\n":         "2: a quotation mark",
-		"name,data\na,@ TXT \"x\"\nb,kept\n": "3: b=kept",
-		"apple\ndomain\nzebra\n":             "1: apple=|2: it looks like a header",
+		"\n,,\n":                                   "has no names",
+		"name,data\n":                              "a header, and no names",
+		"PK\x03\x04\x00":                           "is not text",
+		"name,dtaa\na,b\n":                         `the columns ["dtaa"]`,
+		"name,data,records\na,b,c\n":               `two columns for "data"`,
+		"a,@ A 192.0.2.1\n":                        "1: column 2 has",
+		"name,data\n\na,\"1\n2\"\nb,x,y\n":         "4: column 3 has",
+		"name,data\n,@ A 192.0.2.1\n":              "2: it has no name",
+		"name,data\na,; caf\xe9\n":                 "2: column 2 is not UTF-8",
+		"name,data\na,\"open\nb,x\n":               "2: a quotation mark",
+		"name,data\na,@ TXT \"x\"\nb,kept\n":       "3: b=kept",
+		"apple\ndomain\nzebra\n":                   "1: apple=|2: it looks like a header",
+		"name;customer\na;Ann\nTotal;1\n":          "2: a=|3: it looks like a row of totals",
+		"name;customer\na;Ann\nSumme;1.230,49 €\n": "3: it looks like a row of totals",
+		"name,data\nsum,7\ntotal,@ A 192.0.2.1\n":  "2: sum=7|3: total=@",
+		"4-may\n04-May\n":                          "1: 4-may=|2: a spreadsheet seems to have made a date",
+		"Mar-15.ark\nMar-15\n":                     "1: Mar-15.ark=|2: a spreadsheet seems to have made a date",
 	} {
 		if got := describe(t, text, true); !strings.Contains(got, want) {
 			t.Errorf("%q: %q", text, got)

@@ -40,13 +40,17 @@ func TestAvailableReadsAListAndGivesNoFreeNameAway(t *testing.T) {
 		t.Error(output)
 	}
 	u.Want(exit.OK, "available", "wanted")
+	clitest.Must(0, os.WriteFile(u.File("names"), []byte("Customer;Domain\r\nAnn;\"wanted\"\r\nBo;mine\r\n"), 0o600))
+	if output := u.Want(exit.Lost, "available", "--file", u.File("names")); !strings.HasPrefix(output, "free    wanted.ark\ntaken   mine.ark\n") {
+		t.Errorf("a spreadsheet's file gives:\n%s", output)
+	}
 	u.WatchOnce("wanted")
 	if _, told := u.Asked.Load(record.HashName("wanted.ark")); told {
 		t.Error("a server was told the free name")
 	}
 	u.Want(exit.Usage, "available")
 	clitest.Must(0, os.WriteFile(u.File("names"), []byte("good\n-bad-\n"), 0o600))
-	if output := u.Want(exit.Usage, "available", "--file", u.File("names")); !strings.Contains(output, "line 2") {
+	if output := u.Want(exit.Usage, "available", "--file", u.File("names")); !strings.Contains(output, "row 2") {
 		t.Error(output)
 	}
 }

@@ -1,21 +1,19 @@
-package read
+package bulk
 
 import (
 	"context"
-	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
-	"github.com/ark-registry/ark/internal/store/files"
 )
 
-const maxListBytes = 64 << 20
-
-func (a *App) AvailableCommand() *cobra.Command {
+// AvailableCommand returns "ark available".
+func AvailableCommand(h *home.Home) *cobra.Command {
+	a := &App{Home: h}
 	var path string
 	cmd := &cobra.Command{
 		Use:   "available [NAME...]",
@@ -31,7 +29,7 @@ claimed, or its hash. The exit code is 0 if all are free, 3 if any is taken, and
 			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.checkAvailable(ctx, c, names) })
 		},
 	}
-	cmd.Flags().StringVarP(&path, "file", "f", "", "also check the names in this `file`, one on each line")
+	cmd.Flags().StringVarP(&path, "file", "f", "", "also check the names in this `file`: a list, or CSV as \"ark bulk\" reads it")
 	return cmd
 }
 
@@ -44,20 +42,11 @@ func (a *App) namesToCheck(args []string, path string) (names []string, _ error)
 		names = append(names, name)
 	}
 	if path != "" {
-		text, err := files.ReadText(path, maxListBytes)
+		s, err := a.readNames(path, (*home.Home).OwnedName)
 		if err != nil {
 			return nil, err
 		}
-		for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
-			if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-				continue
-			}
-			name, err := a.OwnedName(line)
-			if err != nil {
-				return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
-			}
-			names = append(names, name)
-		}
+		names = append(names, namesOf(s.rows)...)
 	}
 	if len(names) == 0 {
 		return nil, exit.Errorf(exit.Usage, "there is no name to check; give some, or a --file with one on each line")
