@@ -235,7 +235,7 @@ var (
 const month = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 
 // amount matches a count or a sum of money.
-var amount = regexp.MustCompile(`^\D{0,4}\d[\d\pZ.,']*\D{0,4}$`)
+var amount = regexp.MustCompile(`^([A-Z]{3}|\p{Sc})?\pZ?\d[\d\pZ.,']*(\pL{0,3}|\p{Sc})$`)
 
 func (s *sheet) faultOf(r *row, headings []string) error {
 	for i, cell := range r.cells {
