@@ -44,6 +44,9 @@ func (a *absences) endWindow() {
 
 // extendWindow has the window count its checkpoints from the present one, if a seat is missed, as far as the two bounds allow.
 func (s *State) extendWindow(size roster.Size) {
+	if s.Epoch.Changes(size) { // No lookup is answered until the new roster has taken over.
+		return
+	}
 	g := &s.Gate
 	wanted, granted := min(s.Ended-g.Began, roster.MostExtension-g.extended), uint64(0)
 	for seat := range s.missed(size).Seats() {

@@ -48,7 +48,7 @@ func (l *log) live(t *testing.T, s spell) (drawn bool) {
 	if l.State, err = Restore(k, encoded, l.Verifier); err != nil {
 		t.Fatal(err)
 	}
-	return l.Gate.Began-l.Gate.extended != began-extended
+	return l.Gate.Phase != Drawing || l.Gate.Began-l.Gate.extended != began-extended
 }
 
 // window returns how many more checkpoints the present one lasts.
@@ -104,5 +104,15 @@ func TestALiarUsesUpOnlyTheWaitForItsOwnSeat(t *testing.T) {
 	}
 	if needed := l.window(t, spell{away: 1 << 8, lanes: 1, good: eight}); needed != usualWindow+roster.MostExtension {
 		t.Errorf("a window that needs an honest operator has lasted %d checkpoints", needed)
+	}
+}
+
+func TestAWindowWaitsForNobodyOnceTheRosterHasChanged(t *testing.T) {
+	l := newDraws(t)
+	for seat := range l.Size.OneHonest() {
+		l.decide(seat, wire.Report{Change: true})
+	}
+	if length := l.window(t, spell{away: 1 << 12, lanes: 1 << 11, good: eight}); length != usualWindow {
+		t.Errorf("liars have kept the new roster waiting for %d checkpoints", length)
 	}
 }

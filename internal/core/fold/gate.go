@@ -159,3 +159,15 @@ func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	}
 	return world.Take(&g.Waiting)
 }
+
+// A change of roster is taken while a window has this many checkpoints left. The least is what it takes to be certified and reported, and the
+// span covers the time after which a seat bundles it again.
+const leastLeftForChange, mostLeftForChange = 3, 5
+
+// PutsOffChanges reports whether a change of roster is to wait until the window is nearly over. No lookup or update is answered from when one
+// is certified until the epoch has ended, and no epoch ends in a window. See journal/bugs/change-in-a-window.md.
+func (f *Fold) PutsOffChanges() bool {
+	length := uint64(f.term.Roster.Rules.DrawCheckpoints)
+	left := f.state.Gate.Began + length - f.state.Ended
+	return f.Phase() == Drawing && length > mostLeftForChange && (left < leastLeftForChange || left > mostLeftForChange)
+}

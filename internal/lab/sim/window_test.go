@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ const hedgesGo = "desk/hedges.go"
 var fairness = []mutation{
 	{"a window that waits for nobody", gateGo, "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"s.extendWindow(current.Size()); ", ""}},
 	{"refusing a claim whose window waits for it", "desk/opening.go", "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"if d.drawing(it) {", "if false {"}},
+	{"a change of roster early in a window", "early/early.go", "^TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly$", []string{"&& ms.MidWindow", "&& false"}},
+	{"a change of roster at the very end of a window", gateGo, "^TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly$", []string{"left < leastLeftForChange || ", ""}},
 	{"a receipt for priced slips", "lanes/lanes.go", theAttack("ByCuttingAPricedBundle"), []string{" l.isCut(m) ||", ""}},
 	{"taking a bare copy of a priced bundle", "lanes/copies.go", theAttack("ByCuttingAPricedBundle"), []string{" && !l.isCut(m.Bundle)", ""}},
 	{"holders that give up on a liar together", hedgesGo, "^TestALuredClaimIsPaidForOnce$", []string{"d.world.Now < it.hedge.asked+wait", "wait < 0"}},
@@ -66,6 +69,25 @@ func TestAttackByCensoringThroughoutAShortWindow(t *testing.T) { censorAtTheBell
 
 func TestAWindowWaitsForAnOperatorThatHonestClaimsNeed(t *testing.T) {
 	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).pausedUntil = w.now + 10*time.Second })
+}
+
+// The change is handed in early in a window of 15 s, and at several moments near its end.
+func TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly(t *testing.T) {
+	for _, at := range []uint64{2, 24, 27, 29} {
+		t.Run(fmt.Sprint("at checkpoint ", at), func(t *testing.T) {
+			s := usual(4, 0)
+			s.rules.Opening = draws
+			play(t, s, func(w *world) {
+				w.await(w.absent)
+				w.until(func() bool { return w.at(0).checkpoint >= at })
+				w.changeRoster(1, true)
+				w.until(func() bool { return w.referee.roster().Version() == 2 })
+				w.inTime(5*time.Second, "the pause in lookups", func() {
+					w.until(func() bool { return w.at(0).status().Epoch > 0 && w.unreadable("a.ark") == "" })
+				})
+			})
+		})
+	}
 }
 
 // misdealWindow has the liar fill a window with misdealt envelopes, and plays a script from the window's end. Help is slowed so that proofs of their shares
