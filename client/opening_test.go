@@ -148,6 +148,20 @@ func (c signatureCounter) Send(m wire.Message) {
 	c.Conn.Send(m)
 }
 
+func TestAChangeOfRosterOutlastsAWindow(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{Rules: withDraws(0)})
+		c, began := cluster.Client(), time.Now()
+		first, signers := cluster.Genesis.Roster, cluster.OfflineKeys[:3]
+		change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
+		limited, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.Save(client.OutlastDraws(limited, t.Context()), change); err != nil || time.Since(began) < 3*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestATimeLimitCanAllowForADraw(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		save := func(d *desks, wholeLasts time.Duration) (time.Duration, error) {

@@ -380,6 +380,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [liars-window](liars-window.md) | Liars could have the window of a draw to themselves while one honest operator was away |
 | [misdealt-window](misdealt-window.md) | Misdealt envelopes held up a draw |
 | [lured-and-paid-again](lured-and-paid-again.md) | A liar could make several seats pay for one claim |
+| [change-in-a-window](change-in-a-window.md) | A change of roster stopped lookups for the rest of a window |
 | [update-behind-a-draw](update-behind-a-draw.md) | A client's claims for a draw could hold up its updates |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
 | [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |

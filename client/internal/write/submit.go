@@ -82,7 +82,7 @@ func isClaim(prev, r *record.Record) (claim, known bool) {
 }
 
 func (wr *Writer) submit(ctx context.Context, prev, r *record.Record, patient bool) (*Outcome, error) {
-	if claim, known := isClaim(prev, r); claim || !known {
+	if claim, known := isClaim(prev, r); claim || !known || r.Name == record.RosterName { // A change of roster waits for a window's end too.
 		var cancel context.CancelFunc
 		ctx, cancel = wr.sender.ThroughDraw(ctx, r.Slot().Name)
 		defer cancel()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/roster"
 )
 
 // inTime is how long before the outcomes of a window a race must begin, to count as lying within it. It allows two seconds for a claim
@@ -16,6 +17,14 @@ type draw struct {
 	began, heard time.Duration // the second is when the first of them had its outcome
 	won          bool          // by one of them
 	city         int           // of that one
+}
+
+// extension returns how much longer than other writers a claimant waits. The protocol has it outlast a window that waits for an operator.
+func (l *Load) extension() time.Duration {
+	if !l.Workload.HasDraws() {
+		return 0
+	}
+	return roster.LongestExtension
 }
 
 // noteDraw takes the outcome of a write, which may be a claim in a race.
