@@ -50,13 +50,14 @@ type parseKey struct {
 // An apex is the records of "ark." itself, and those that deny a name under it.
 type apex struct {
 	records                 zone.Records
-	soa, exists, noWildcard denial
+	soa, exists, noWildcard *denial
 }
 
 func newApex(top zone.Top, key dns.DNSKEY, ttl uint32) *apex {
 	key.Hdr.Ttl = ttl
 	a := &apex{records: append(top.Records(1, ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, ttl), Hash: dns.SHA1})}
-	a.soa.record, a.exists.record, a.noWildcard.record = a.records[0], matching(zone.Apex, a.records.Types(zone.Apex), ttl), covering("*."+zone.Apex, ttl)
+	a.soa, a.noWildcard = newDenial(a.records[0]), newDenial(covering("*."+zone.Apex, ttl))
+	a.exists = newDenial(matching(zone.Apex, a.records.Types(zone.Apex), ttl))
 	return a
 }
 
@@ -107,8 +108,8 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 	}
 	set := records.Set(source, rrtype)
 	if len(set) == 0 {
-		if s.deny(q, &s.apex.soa); q.wantsDNSSEC() {
-			s.deny(q, &denial{record: matching(q.name, types, s.ttl)})
+		if q.deny(s.apex.soa); q.wantsDNSSEC {
+			q.deny(newDenial(matching(q.name, types, s.ttl)))
 		}
 		return true
 	}
@@ -152,24 +153,17 @@ func (q *query) follow(target string) (done bool) {
 // noSuchName denies missing, whose parent exists in records and has no wildcard, and so all that is under it.
 func (s *server) noSuchName(q *query, records zone.Records, missing string) {
 	q.reply.Rcode = dns.RcodeNameError
-	if s.deny(q, &s.apex.soa); !q.wantsDNSSEC() {
+	if q.deny(s.apex.soa); !q.wantsDNSSEC {
 		return
 	}
-	encloser, exists, noWildcard := zone.Parent(missing), &s.apex.exists, &s.apex.noWildcard
+	encloser, exists, noWildcard := zone.Parent(missing), s.apex.exists, s.apex.noWildcard
 	if encloser != zone.Apex {
-		exists, noWildcard = &denial{record: matching(encloser, records.Types(encloser), s.ttl)}, &denial{record: covering("*."+encloser, s.ttl)}
+		exists, noWildcard = newDenial(matching(encloser, records.Types(encloser), s.ttl)), newDenial(covering("*."+encloser, s.ttl))
 	}
-	s.deny(q, exists)
-	s.deny(q, &denial{record: covering(missing, s.ttl)})
+	q.deny(exists)
+	q.deny(newDenial(covering(missing, s.ttl)))
 	if "*."+encloser != missing {
-		s.deny(q, noWildcard)
-	}
-}
-
-// deny adds one record of a denial to the reply.
-func (s *server) deny(q *query, part *denial) {
-	if q.reply.Ns = append(q.reply.Ns, part.record); q.wantsDNSSEC() {
-		q.reply.Ns = append(q.reply.Ns, s.signer.signDenial(part, time.Now()))
+		q.deny(noWildcard)
 	}
 }
 
@@ -181,14 +175,14 @@ func (s *server) refer(q *query, records zone.Records, cut string) {
 	for _, ns := range servers {
 		glue = append(glue, records.Addresses(ns.(*dns.NS).Ns)...)
 	}
-	if q.wantsDNSSEC() {
+	if q.wantsDNSSEC {
 		security = records.Set(cut, dns.TypeDS)
 	}
 	if !q.affordRecords(slices.Concat(servers, glue, security)) {
 		return
 	}
 	q.reply.Ns, q.reply.Extra = s.capped(servers), s.capped(glue)
-	if q.wantsDNSSEC() {
+	if q.wantsDNSSEC {
 		if security = s.capped(security); len(security) == 0 {
 			security = []dns.RR{matching(cut, []uint16{dns.TypeNS}, s.ttl)}
 		}
@@ -207,7 +201,7 @@ func (s *server) capped(set []dns.RR) []dns.RR {
 
 // signed adds its signature to an RRset, if the query wants one.
 func (s *server) signed(q *query, set ...dns.RR) []dns.RR {
-	if q.wantsDNSSEC() {
+	if q.wantsDNSSEC {
 		return append(set, s.signer.sign(set, time.Now()))
 	}
 	return set

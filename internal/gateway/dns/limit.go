@@ -1,7 +1,6 @@
 package dns
 
 import (
-	"encoding/hex"
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
@@ -226,15 +225,9 @@ func (q *query) affordRecords(records []dns.RR) bool {
 // askForProof replaces the reply with one that tells a real client to try again, with a cookie or over TCP.
 func (q *query) askForProof() {
 	q.clear()
-	if q.opt != nil {
-		q.opt.Option = nil
-	}
+	q.reason = nil
 	q.reply.Rcode, q.reply.Truncated = dns.RcodeSuccess, true
 	if q.cookie != nil {
 		q.reply.Rcode, q.reply.Truncated = dns.RcodeBadCookie, false
 	}
-}
-
-func cookieOption(cookie []byte) dns.EDNS0 {
-	return &dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(cookie)}
 }

@@ -48,7 +48,7 @@ func TestCookieIsForOneClientAndOneHour(t *testing.T) {
 }
 
 func withCookie(m *dns.Msg, cookie []byte) *dns.Msg {
-	m.IsEdns0().Option = []dns.EDNS0{cookieOption(cookie)}
+	m.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: hex.EncodeToString(cookie)}}
 	return m
 }
 

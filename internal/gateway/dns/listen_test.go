@@ -101,7 +101,7 @@ func TestAReplyThatCannotBeSentHoldsUpNoOther(t *testing.T) {
 	conn.SetDeadline(time.Now().Add(patience))
 	out, self := outbox{socket: newSocket(conn)}, conn.LocalAddr().(*net.UDPAddr)
 	for i, to := range []*net.UDPAddr{{IP: self.IP}, self, {IP: self.IP}, self} { // Nothing can be sent to port 0.
-		out.add([]byte{byte(i)}, returnPath{to: to})
+		out.add([]byte{byte(i)}, returnPath{peer: to.AddrPort()})
 	}
 	out.flush()
 	got := make([]byte, 2)

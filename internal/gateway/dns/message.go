@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"strings"
 	"time"
@@ -49,18 +50,23 @@ type query struct {
 	path    returnPath         // takes the place of send for a query from the UDP socket
 
 	reply    dns.Msg
-	opt      *dns.OPT // the reply's, if the request had one
-	room     int      // for the reply
-	cookie   []byte   // the request's, and then the reply's; nil if there is none
+	question [1]dns.Question // the room for the reply's
+	reason   []byte          // the data of the reply's extended error, or nil
+	room     int             // for the reply
+	cookie   []byte          // the request's, and then the reply's; nil if there is none
 	verdict  verdict
 	standing standing
 	parsed   int // bytes of data that had to be parsed for it
 	gathered int // bytes of owners' records that its answer has needed, if its source is unproven
 	made     int // bytes of its answer before compression, even if that did not fit in the reply
-	padded   bool
-	name     string // in lower case; it moves along a chain of CNAMEs
-	qtype    uint16
-	passed   []string // the CNAMEs followed
+
+	hasOPT, wantsDNSSEC, padded bool
+	// hasCapitals is set if the name that was asked for has any, as it does from resolvers that draw the case at random.
+	hasCapitals bool
+
+	name   string // in lower case; it moves along a chain of CNAMEs
+	qtype  uint16
+	passed []string // the CNAMEs followed
 	// unfinished is set when the rest of the answer lies with another server.
 	unfinished bool
 	complete   bool // the reply has only to be sent
@@ -69,9 +75,12 @@ type query struct {
 	included         []byte // the manager's data, if the line that includes it is in force
 	err              error
 
-	recalled  string // takes the place of the reply's records, if its answer was remembered
+	denials [maxDenials]*denial // follow the reply's records; those not in use are nil
+	term    term                // of the first of their signatures to be renewed
+
+	recalled  []byte // takes the place of the reply's records, if its answer was remembered
 	memorable bool   // its answer may be remembered, under key
-	key       answerKey
+	key       storeKey
 	firstHeld string // the registered name whose data the key stands for
 }
 
@@ -81,7 +90,7 @@ func isQuery(packet []byte) bool { return len(packet) >= headerSize && packet[2]
 // admit takes in the question, and fails the query if it is of a kind that the gateway does not answer.
 func (q *query) admit(question dns.Question) {
 	q.name, q.qtype = strings.ToLower(question.Name), question.Qtype
-	q.unfinished = !zone.Within(q.name, zone.Apex)
+	q.hasCapitals, q.unfinished = q.name != question.Name, !zone.Within(q.name, zone.Apex)
 	switch {
 	case q.qtype == dns.TypeOPT || q.qtype == dns.TypeTSIG:
 		q.reply.Rcode = dns.RcodeFormatError
@@ -100,16 +109,13 @@ func (q *query) admit(question dns.Question) {
 func (q *query) fail(rcode int, extended uint16, text string) {
 	q.clear()
 	q.reply.Rcode, q.reply.Authoritative = rcode, false
-	if q.opt != nil {
-		q.opt.Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: extended, ExtraText: strings.ToValidUTF8(text[:min(len(text), 200)], "")}}
-	}
+	q.reason = append(binary.BigEndian.AppendUint16(nil, extended), strings.ToValidUTF8(text[:min(len(text), 200)], "")...)
 }
 
 func (q *query) clear() {
-	q.reply.Answer, q.reply.Ns, q.reply.Extra, q.recalled, q.memorable = nil, nil, nil, "", false
+	q.reply.Answer, q.reply.Ns, q.reply.Extra, q.recalled, q.memorable = nil, nil, nil, nil, false
+	clear(q.denials[:])
 }
 
 // recursive reports whether the query both asks for recursion and may have it.
 func (q *query) recursive() bool { return q.reply.RecursionDesired && q.reply.RecursionAvailable }
-
-func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }

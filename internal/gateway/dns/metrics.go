@@ -16,6 +16,8 @@ import (
 type metrics struct {
 	queries *prometheus.CounterVec
 	seconds prometheus.Histogram
+	// usual are the counters of the commonest replies over UDP, by code. Finding one by its labels costs far more than counting.
+	usual [dns.RcodeNameError + 1]prometheus.Counter
 }
 
 // newMetrics registers with r, which may be nil.
@@ -32,13 +34,25 @@ func newMetrics(r prometheus.Registerer, pending, signatures func() float64) met
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
 		}),
 	}
-	m.queries.WithLabelValues(string(overUDP), "SERVFAIL") // so that an alert sees the first one as an increase
+	for rcode := range m.usual { // SERVFAIL is among them, so an alert sees the first one as an increase.
+		m.usual[rcode] = m.queries.WithLabelValues(string(overUDP), dns.RcodeToString[rcode])
+	}
 	return m
 }
 
-func (m metrics) count(q *query) {
+func (m *metrics) count(q *query) {
 	if q.from.transport == overNothing {
 		return
+	}
+	m.counterOf(q).Inc()
+	if q.verdict == answered {
+		m.seconds.Observe(time.Since(q.arrived).Seconds())
+	}
+}
+
+func (m *metrics) counterOf(q *query) prometheus.Counter {
+	if q.from.transport == overUDP && q.verdict == answered && q.reply.Rcode < len(m.usual) {
+		return m.usual[q.reply.Rcode]
 	}
 	outcome := dns.RcodeToString[q.reply.Rcode]
 	switch {
@@ -49,10 +63,7 @@ func (m metrics) count(q *query) {
 	case q.reply.Rcode == dns.RcodeBadVers:
 		outcome = "BADVERS" // the library gives this number its other name
 	}
-	m.queries.WithLabelValues(string(q.from.transport), outcome).Inc()
-	if q.verdict == answered {
-		m.seconds.Observe(time.Since(q.arrived).Seconds())
-	}
+	return m.queries.WithLabelValues(string(q.from.transport), outcome)
 }
 
 // Probe returns nil if a lookup in each of the registry's shards is proven fresh within timeout, which takes a quorum.

@@ -21,6 +21,9 @@ func (s *server) pack(q *query, buf []byte) []byte {
 	}
 	packet, err := q.encode(buf)
 	if err == nil {
+		if q.denials[0] != nil {
+			packet = s.appendDenials(packet, q)
+		}
 		s.remember(q, packet)
 		packet = q.address(packet)
 	}
@@ -39,21 +42,16 @@ func (s *server) pack(q *query, buf []byte) []byte {
 	return q.address(packet)
 }
 
-// hasCapitals reports whether the name that was asked for has any, as it does from resolvers that draw the case at random.
-func (q *query) hasCapitals() bool {
-	return len(q.reply.Question) > 0 && strings.ContainsFunc(q.reply.Question[0].Name, func(r rune) bool { return 'A' <= r && r <= 'Z' })
-}
-
 // encode returns the part of the reply that is the same for all who ask its question.
 func (q *query) encode(buf []byte) ([]byte, error) {
-	if q.recalled != "" {
+	if q.recalled != nil {
 		return append(buf[:0], q.recalled...), nil
 	}
 	shared := q.reply
-	if q.opt != nil {
+	if q.hasOPT {
 		shared.Rcode &= 0xf // The rest goes in the OPT record.
 	}
-	if q.memorable && q.hasCapitals() { // No record's name may be compressed to a part of the question that the next query has in another case.
+	if q.memorable && q.hasCapitals { // No record's name may be compressed to a part of the question that the next query has in another case.
 		shared.Question = slices.Clone(shared.Question)
 		shared.Question[0].Name = strings.ToUpper(shared.Question[0].Name)
 	}
@@ -63,25 +61,34 @@ func (q *query) encode(buf []byte) ([]byte, error) {
 // address gives an encoded reply what is q's own: its id, the case of its question, and its OPT record.
 func (q *query) address(packet []byte) []byte {
 	binary.BigEndian.PutUint16(packet, q.reply.Id)
-	if q.hasCapitals() {
+	if q.hasCapitals {
 		dns.PackDomainName(q.reply.Question[0].Name, packet, headerSize, nil, false)
 	}
-	if q.opt == nil {
+	if !q.hasOPT {
 		return packet
 	}
-	defer func(own []dns.EDNS0) { q.opt.Option = own }(q.opt.Option) // A reply may be packed twice.
-	q.opt.SetExtendedRcode(uint16(q.reply.Rcode))
-	if q.cookie != nil {
-		q.opt.Option = append(q.opt.Option, cookieOption(q.cookie))
+	const doBit, optionHead = 0x80, 4
+	var flags byte
+	if q.wantsDNSSEC {
+		flags = doBit
 	}
-	if size := len(packet) + dns.Len(q.opt); q.padded && size <= q.room-2*paddingBlock {
-		const optionHeader = 4
-		q.opt.Option = append(q.opt.Option, &dns.EDNS0_PADDING{Padding: make([]byte, paddingBlock-1-(size+optionHeader-1)%paddingBlock)})
-	}
+	// These are the owner, type, size, rest of the code, version, flags and length of RFC 6891, section 6.1.
+	packet = append(packet, 0, 0, byte(dns.TypeOPT), maxUDP>>8, maxUDP&0xff, byte(q.reply.Rcode>>4), 0, flags, 0, 0, 0)
 	start := len(packet)
-	packet = append(packet, make([]byte, dns.Len(q.opt))...)
-	dns.PackRR(q.opt, packet, start, nil, false)
-	additional := packet[headerSize-2:]
-	binary.BigEndian.PutUint16(additional, binary.BigEndian.Uint16(additional)+1)
+	add := func(code uint16, data []byte) {
+		if data != nil {
+			packet = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(packet, code), uint16(len(data))), data...)
+		}
+	}
+	add(dns.EDNS0EDE, q.reason)
+	add(dns.EDNS0COOKIE, q.cookie)
+	if q.padded && len(packet) <= q.room-2*paddingBlock {
+		add(dns.EDNS0PADDING, make([]byte, paddingBlock-1-(len(packet)+optionHead-1)%paddingBlock))
+	}
+	binary.BigEndian.PutUint16(packet[start-2:], uint16(len(packet)-start))
+	increment(packet[headerSize-2:])
 	return packet
 }
+
+// increment adds one to a count in a message's header.
+func increment(count []byte) { binary.BigEndian.PutUint16(count, binary.BigEndian.Uint16(count)+1) }

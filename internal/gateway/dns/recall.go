@@ -11,23 +11,14 @@ import (
 // Most queries repeat an earlier one, and their lookups show the same data. So the gateway remembers answers as they were encoded. It
 // finds one by a hash of all that it was made from, the freshly proven data included, so nothing ever has to be taken back.
 
-const (
-	// maxRemembered bounds the bytes of those answers, each of which counts as entryBytes more than its size. That is a million or so.
-	maxRemembered, entryBytes = 256 << 20, 96
-)
+// maxRemembered bounds the bytes of those answers. That is a million or two. Each is a reply without its OPT record, and then the term of
+// the signature that is the first to be renewed. Its id, and the case of its question, are for each query to fill in.
+const maxRemembered, termSize = 256 << 20, 4
 
-// An answerKey stands for a question, and for the data that answers it.
-type answerKey [sha256.Size]byte
-
-// An encoded is a reply without its OPT record. Its id, and the case of its question, are for each query to fill in.
-type encoded struct {
-	message string
-	term    term // of the signature that is the first to be renewed
-}
-
-func (q *query) answerKey() answerKey {
+// answerKey stands for a question, and for the data that answers it.
+func (q *query) answerKey() storeKey {
 	text := binary.BigEndian.AppendUint16(make([]byte, 0, 1024), q.qtype)
-	for _, flag := range []bool{q.wantsDNSSEC(), q.hasCapitals(), q.reply.RecursionDesired, q.reply.RecursionAvailable, q.reply.CheckingDisabled} {
+	for _, flag := range []bool{q.wantsDNSSEC, q.hasCapitals, q.reply.RecursionDesired, q.reply.RecursionAvailable, q.reply.CheckingDisabled} {
 		if text = append(text, 0); flag {
 			text[len(text)-1] = 1
 		}
@@ -46,12 +37,13 @@ func (s *server) recall(q *query, now time.Time) bool {
 		return false
 	}
 	q.key, q.firstHeld = q.answerKey(), q.holding.name
-	known, ok := s.answers.get(q.key)
-	if q.memorable = !ok || !known.term.includes(now); q.memorable {
+	known := s.answers.get(&q.key)
+	end := len(known) - termSize
+	if q.memorable = known == nil || !term(binary.BigEndian.Uint32(known[end:])).includes(now); q.memorable {
 		return false
 	}
 	const authoritativeBit, rcodeBits = 0x04, 0x0f
-	q.recalled, q.reply.Authoritative, q.reply.Rcode = known.message, known.message[2]&authoritativeBit != 0, int(known.message[3]&rcodeBits)
+	q.recalled, q.reply.Authoritative, q.reply.Rcode = known[:end], known[2]&authoritativeBit != 0, int(known[3]&rcodeBits)
 	return true
 }
 
@@ -60,13 +52,13 @@ func (s *server) remember(q *query, message []byte) {
 	if !q.memorable || q.made >= replyBytes {
 		return
 	}
-	answer := encoded{message: string(message)}
+	first := q.term
 	for _, section := range [][]dns.RR{q.reply.Answer, q.reply.Ns} {
 		for _, rr := range section {
-			if sig, ok := rr.(*dns.RRSIG); ok && (answer.term == 0 || termOf(sig) < answer.term) {
-				answer.term = termOf(sig)
+			if sig, ok := rr.(*dns.RRSIG); ok {
+				first = first.orSooner(termOf(sig))
 			}
 		}
 	}
-	s.answers.put(q.key, answer, entryBytes+len(message))
+	s.answers.put(&q.key, binary.BigEndian.AppendUint32(message, uint32(first)))
 }

@@ -46,7 +46,7 @@ func TestRememberingAnswersChangesNoReply(t *testing.T) {
 			}
 			from := origin{[]transport{overUDP, overTCP}[random.IntN(2)], local.addr}
 			packet := must(m.Pack())
-			forgetful.answers, forgetful.apex = newMemo[answerKey, encoded](0), newApex(forgetful.Top, cfg.Key.public, forgetful.ttl)
+			forgetful.answers, forgetful.apex = newStore(0), newApex(forgetful.Top, cfg.Key.public, forgetful.ttl)
 			replies := make(chan []byte, 1)
 			q := &query{from: from, arrived: time.Now(), send: func(reply []byte) { replies <- reply }}
 			if keen.takeIn(q, packet, nil) {

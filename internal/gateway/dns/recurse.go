@@ -36,7 +36,7 @@ func (s *server) recurse(ctx context.Context, q *query) {
 		}
 		question := resolve.Question{
 			Name: strings.ToLower(q.reply.Question[0].Name), Type: q.qtype,
-			DNSSEC: q.wantsDNSSEC(), CheckingDisabled: q.reply.CheckingDisabled,
+			DNSSEC: q.wantsDNSSEC, CheckingDisabled: q.reply.CheckingDisabled,
 		}
 		whole, err := s.resolver.Resolve(ctx, question, first)
 		if err != nil {

@@ -18,39 +18,42 @@ const (
 
 // open reads the request. If it returns false, the reply is already complete.
 func (q *query) open(packet []byte, offerRecursion bool) bool {
-	var request dns.Msg
-	request.Unpack(packet[:headerSize])
-	q.reply.SetReply(&request)
+	const recursionBit, checkingBit = 0x01, 0x10
+	h := &q.reply.MsgHdr
+	if h.Id, h.Response, h.Opcode = binary.BigEndian.Uint16(packet), true, int(packet[2]>>3&0xf); h.Opcode == dns.OpcodeQuery {
+		h.RecursionDesired, h.CheckingDisabled = packet[2]&recursionBit != 0, packet[3]&checkingBit != 0
+	}
 	q.reply.Compress, q.reply.RecursionAvailable, q.room = true, offerRecursion, dns.MinMsgSize
 	parts, wellFormed := split(packet)
 	if wellFormed {
-		q.reply.Question = parts.question
+		q.question[0], q.reply.Question = parts.question, q.question[:parts.questions]
 		wellFormed = parts.opts == 0 || q.readOPT(parts) && parts.opts == 1 && parts.opt.Hdr.Name == "."
 	}
 	if q.from.transport != overUDP {
 		q.room = dns.MaxMsgSize
 	}
 	switch {
-	case request.Opcode != dns.OpcodeQuery:
+	case h.Opcode != dns.OpcodeQuery:
 		q.reply.Rcode = dns.RcodeNotImplemented
-	case q.opt != nil && parts.opt.Version() != 0: // A later version may have other rules for its options.
+	case q.hasOPT && parts.opt.Version() != 0: // A later version may have other rules for its options.
 		q.reply.Rcode = dns.RcodeBadVers
-	case wellFormed && len(parts.question) == 0 && q.cookie != nil: // It asks only for a cookie (RFC 7873, section 5.4).
+	case wellFormed && parts.questions == 0 && q.cookie != nil: // It asks only for a cookie (RFC 7873, section 5.4).
 		return false
-	case !wellFormed || len(parts.question) == 0:
+	case !wellFormed || parts.questions == 0:
 		q.reply.Rcode = dns.RcodeFormatError
 	default:
-		q.admit(parts.question[0])
+		q.admit(parts.question)
 	}
 	return q.reply.Rcode == dns.RcodeSuccess
 }
 
 // requestParts are all that the gateway uses of a request, after its header.
 type requestParts struct {
-	question []dns.Question // one at most
-	opts     int            // how many OPT records it has
-	opt      dns.OPT        // the last of those, without its options
-	options  []byte
+	questions int // one at most
+	question  dns.Question
+	opts      int     // how many OPT records it has
+	opt       dns.OPT // the last of those, without its options
+	options   []byte
 }
 
 // split finds the parts of a request, and reports whether that is whole. It only measures any other record, such as a transfer's
@@ -67,7 +70,7 @@ func split(packet []byte) (parts requestParts, wellFormed bool) {
 		if next = at + questionTail; err != nil || next > len(packet) || number(at+2) == 0 {
 			return parts, false
 		}
-		parts.question = []dns.Question{{Name: name, Qtype: number(at), Qclass: number(at + 2)}}
+		parts.questions, parts.question = 1, dns.Question{Name: name, Qtype: number(at), Qclass: number(at + 2)}
 	}
 	for i := range authorities + additional {
 		name, at, err := dns.UnpackDomainName(packet, next)
@@ -89,8 +92,7 @@ func split(packet []byte) (parts requestParts, wellFormed bool) {
 
 // readOPT takes in a request's OPT record, and reports whether its options are well formed.
 func (q *query) readOPT(parts requestParts) bool {
-	q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
-	q.opt.SetDo(parts.opt.Do())
+	q.hasOPT, q.wantsDNSSEC = true, parts.opt.Do()
 	q.room = min(max(int(parts.opt.UDPSize()), dns.MinMsgSize), maxUDP)
 	used, wellFormed := edns.ReadOptions(parts.options)
 	if !wellFormed || used.Cookie != nil && !isCookie(used.Cookie) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/netip"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,20 +16,19 @@ import (
 
 const (
 	// batchSize is how many datagrams one system call reads or writes at most.
-	batchSize = 32
+	batchSize = 64
 	// maxBehind is how many queries may wait for each worker, before the readers of datagrams stop to help. Reading a query costs much less
 	// than answering it, so an overloaded gateway would otherwise take in a second's worth, and answer them all that late.
 	maxBehind = 4096
 
-	// Only Linux has calls for batches. On Windows and macOS a reply's source address cannot be chosen.
-	batching      = runtime.GOOS == "linux"
+	// On Windows and macOS a reply's source address cannot be chosen.
 	choosesSource = runtime.GOOS != "windows" && runtime.GOOS != "darwin"
 )
 
 // A socket reads and writes datagrams in batches, for any number of goroutines.
 type socket struct {
-	conn    *net.UDPConn
-	batches *ipv4.PacketConn // serves both families
+	conn *net.UDPConn
+	raw  syscall.RawConn
 }
 
 func newSocket(conn *net.UDPConn) *socket {
@@ -38,60 +39,36 @@ func newSocket(conn *net.UDPConn) *socket {
 		ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
 		ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	}
-	return &socket{conn, ipv4.NewPacketConn(sharedConn{conn})}
-}
-
-// A sharedConn lets every core send at once. Go lets one goroutine at a time write to a descriptor, which datagrams do not need, and
-// sending is a quarter of the gateway's work.
-type sharedConn struct{ *net.UDPConn }
-
-func (c sharedConn) SyscallConn() (syscall.RawConn, error) {
-	raw, err := c.UDPConn.SyscallConn()
-	return sharedDescriptor{raw}, err
-}
-
-type sharedDescriptor struct{ syscall.RawConn }
-
-// Write takes Go's lock only if it has to wait for room.
-func (d sharedDescriptor) Write(try func(fd uintptr) (done bool)) error {
-	done := false
-	if err := d.Control(func(fd uintptr) { done = try(fd) }); err != nil || done {
-		return err
-	}
-	return d.RawConn.Write(try)
-}
-
-// read waits for a datagram, and returns that and any others that have arrived.
-func (s *socket) read(batch []ipv4.Message) []ipv4.Message {
-	if batching {
-		n, _ := s.batches.ReadBatch(batch, 0)
-		return batch[:max(n, 0)]
-	}
-	var err error
-	m := &batch[0]
-	if m.N, m.NN, _, m.Addr, err = s.conn.ReadMsgUDP(m.Buffers[0], m.OOB); err != nil {
-		return nil
-	}
-	return batch[:1]
-}
-
-// write passes over any datagram that the system refuses, such as one to a forged address that has no route.
-func (s *socket) write(batch []ipv4.Message) {
-	for len(batch) > 0 {
-		n := 0
-		if batching {
-			n, _ = s.batches.WriteBatch(batch, 0)
-		} else {
-			s.conn.WriteMsgUDP(batch[0].Buffers[0], batch[0].OOB, batch[0].Addr.(*net.UDPAddr))
-		}
-		batch = batch[max(n, 1):]
-	}
+	raw, _ := conn.SyscallConn() // It fails only for a nil connection.
+	return &socket{conn, raw}
 }
 
 // A returnPath is how a reply gets back over UDP.
 type returnPath struct {
-	to     *net.UDPAddr
-	source []byte // a control message, or nil to leave the choice to the system
+	peer    netip.AddrPort
+	control []byte // a control message with our own address, or none to leave the choice to the system
+}
+
+type datagram struct {
+	packet []byte
+	returnPath
+}
+
+// A batch is one goroutine's room for the datagrams of a system call. The first n are in use.
+type batch struct {
+	n         int
+	datagrams [batchSize]datagram
+	headers
+}
+
+// newInbox returns a batch to read into.
+func newInbox() *batch {
+	b := new(batch)
+	for i := range b.datagrams {
+		b.datagrams[i].packet = make([]byte, maxQuery+1)
+		b.datagrams[i].control = append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)
+	}
+	return b
 }
 
 // sourceFor turns the control message that came with a query into one that sends from the address which was asked.
@@ -112,48 +89,46 @@ func sourceFor(control []byte) []byte {
 
 // An outbox gathers one goroutine's replies over UDP. The goroutine must flush it before it waits for anything.
 type outbox struct {
-	socket  *socket
-	n       int
-	batch   [batchSize]ipv4.Message
-	packets [batchSize][]byte
+	socket *socket
+	batch
 	scratch [4 * maxUDP]byte // in which a reply is encoded
 }
 
 // add copies the packet.
 func (o *outbox) add(packet []byte, path returnPath) {
-	o.packets[o.n] = append(o.packets[o.n][:0], packet...)
-	o.batch[o.n] = ipv4.Message{Buffers: o.packets[o.n : o.n+1], OOB: path.source, Addr: path.to}
+	d := &o.datagrams[o.n]
+	d.packet, d.returnPath = append(d.packet[:0], packet...), path
 	if o.n++; o.n == batchSize {
 		o.flush()
 	}
 }
 
 func (o *outbox) flush() {
-	o.socket.write(o.batch[:o.n])
+	if o.n > 0 {
+		o.socket.write(&o.batch)
+	}
 	o.n = 0
 }
 
+// spareQueries are blank. A query would otherwise be most of what an answer allocates.
+var spareQueries = sync.Pool{New: func() any { return new(query) }}
+
 // readUDP runs once for each core. The readers take turns at the socket, and each takes its own batch as far as the lookups.
 func (s *server) readUDP(ctx context.Context) {
-	batch, out := make([]ipv4.Message, batchSize), s.newOutbox()
-	for i := range batch {
-		batch[i].Buffers = [][]byte{make([]byte, maxQuery+1)}
-		batch[i].OOB = append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)
-	}
+	in, out := newInbox(), s.newOutbox()
 	var control, source []byte
 	for ctx.Err() == nil {
-		arrivals, now := s.udp.read(batch), time.Now()
-		for i := range arrivals {
-			m := &arrivals[i]
-			from, ok := m.Addr.(*net.UDPAddr)
-			if !ok || !isQuery(m.Buffers[0][:m.N]) {
+		arrivals, now := s.udp.read(in), time.Now()
+		for _, d := range arrivals {
+			if !isQuery(d.packet) {
 				continue
 			}
-			if !bytes.Equal(control, m.OOB[:m.NN]) {
-				control, source = bytes.Clone(m.OOB[:m.NN]), sourceFor(m.OOB[:m.NN])
+			if !bytes.Equal(control, d.control) {
+				control, source = bytes.Clone(d.control), sourceFor(d.control)
 			}
-			q := &query{from: origin{overUDP, from.AddrPort().Addr().Unmap().WithZone("")}, arrived: now, path: returnPath{from, source}}
-			if s.takeIn(q, m.Buffers[0][:m.N], out) {
+			q := spareQueries.Get().(*query)
+			q.from, q.arrived, q.path = origin{overUDP, d.peer.Addr().Unmap().WithZone("")}, now, returnPath{d.peer, source}
+			if s.takeIn(q, d.packet, out) {
 				s.step(ctx, q, out)
 			}
 		}
