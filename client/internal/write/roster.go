@@ -27,6 +27,8 @@ func (wr *Writer) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome,
 }
 
 func (wr *Writer) saveRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
+	ctx, cancel := wr.sender.ThroughDraw(ctx, r.Slot().Name)
+	defer cancel()
 	if err := wr.permit(r); err != nil {
 		return nil, err
 	}
