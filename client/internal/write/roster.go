@@ -27,8 +27,6 @@ func (wr *Writer) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome,
 }
 
 func (wr *Writer) saveRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
-	ctx, cancel := wr.sender.ThroughDraw(ctx, r.Slot().Name)
-	defer cancel()
 	if err := wr.permit(r); err != nil {
 		return nil, err
 	}
@@ -45,6 +43,8 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, 
 	if err := wr.awaitShards(ctx, r); err != nil {
 		return nil, err
 	}
+	ctx, cancel := wr.sender.ThroughDraw(ctx, r.Slot().Name)
+	defer cancel()
 	shown, err := wr.decide(ctx, nil, r, patient)
 	if err != nil {
 		return nil, err
