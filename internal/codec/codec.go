@@ -23,6 +23,7 @@ type Codec struct {
 	buf     []byte
 	reading bool
 	err     error
+	memo    *Memo // nil unless Memo.Of is in use
 }
 
 // Append appends the encoding of v to buf. It is for values that are known to be within their limits, and it panics if
@@ -103,6 +104,14 @@ func (c *Codec) take(n int) []byte {
 
 // Fixed codes exactly len(b) bytes.
 func (c *Codec) Fixed(b []byte) {
+	if c.memo != nil && len(b)%wordBytes == 0 {
+		c.memo.code(c, b)
+	} else {
+		c.verbatim(b)
+	}
+}
+
+func (c *Codec) verbatim(b []byte) {
 	if c.reading {
 		copy(b, c.take(len(b)))
 	} else {

@@ -45,6 +45,8 @@ func fill(v reflect.Value) {
 			part.Bundle.Count, part.Good, part.First = 70, All(70), Selection{1, 1 << 5}
 		case *Endorsement:
 			part.Bundle.Count, part.Items = 70, Selection{3, 1 << 5}
+		case *Piece:
+			part.Size, part.Parts = 3, 2
 		case *Bundle:
 			part.Updates = nil // it has envelopes instead
 		}

@@ -1,0 +1,155 @@
+// Package braid keeps one lost packet between two operators from delaying any claim.
+//
+// TCP sends a lost packet again a round trip later, and holds up all that follows it on that connection. A claim waits for seven messages
+// in a row, and beside four silent liars it waits for every honest operator's. So at a loss of one packet in a thousand, over a tenth of all
+// claims would meet such a stall. Two operators have several connections, and two of those seldom stall together. This package adds
+// forward error correction across them:
+//
+//   - pieces.go cuts a bundle of claims into parts, adds their XOR, and sends each on another connection.
+//   - spares.go sends votes and blocks a second time, in the packets of bundles and shares.
+//
+// turnout.go says when each is worth its bytes, and briefs.go shortens votes and blocks at all times.
+// Those who use the connections send and receive only whole messages. journal/lost-packets.md has the measurements.
+package braid
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Braid is all the connections between this operator and one seat. It is safe for concurrent use.
+type Braid struct {
+	seat     int
+	turnout  *turnout // which all of an operator's braids share
+	spares   spares
+	assembly assembly
+
+	mu      sync.Mutex
+	strands []transport.Conn // the connections for claims, with the one that has been idle longest first
+}
+
+// New returns an operator's braids, by seat.
+func New(size roster.Size, self int) (braids []*Braid) {
+	shared := &turnout{size: size, self: self}
+	for seat := range int(size) {
+		braids = append(braids, &Braid{seat: seat, turnout: shared, spares: spares{budget: rate.NewLimiter(spareRate, spareBurst)}})
+	}
+	return braids
+}
+
+// Out takes a connection that the operator has dialled for a channel, and returns what to use in its place.
+func (b *Braid) Out(channel wire.Channel, conn transport.Conn) transport.Conn {
+	switch channel {
+	case wire.Votes, wire.Proposals:
+		return &speaker{Conn: conn, braid: b}
+	case wire.Unsealing:
+		return &carrier{conn, &b.spares}
+	case wire.Claims:
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.strands = append(b.strands, conn)
+		return &strand{conn, b}
+	}
+	return conn
+}
+
+// In takes a connection that the seat has dialled, and returns what to use in its place.
+func (b *Braid) In(conn transport.Conn) transport.Conn { return &incoming{Conn: conn, braid: b} }
+
+// A carrier is a connection for shares. It takes the spares along while this seat sends no bundles. Otherwise it leaves them to the
+// strands, each of which has fewer packets and so stalls less often.
+type carrier struct {
+	transport.Conn
+	spares *spares
+}
+
+func (c *carrier) Send(m wire.Message) { sendTogether(c.Conn, m, c.spares.take(bundleGap)) }
+
+// sendTogether is given spares that are encoded already, so that they follow in time to leave in the same write.
+func sendTogether(conn transport.Conn, m wire.Message, spares []*wire.Spare) {
+	conn.Send(m)
+	for _, spare := range spares {
+		conn.Send(spare)
+	}
+}
+
+// A strand is a connection that shares its bundles out among all the strands.
+type strand struct {
+	transport.Conn
+	braid *Braid
+}
+
+func (c *strand) Send(m wire.Message) {
+	if bundle, ok := m.(*wire.Bundle); ok && len(bundle.Envelopes) > 0 && c.braid.turnout.needsPieces() {
+		c.sendInPieces(bundle)
+	} else {
+		sendTogether(c.Conn, m, c.braid.spares.take(0))
+	}
+}
+
+func (c *strand) sendInPieces(bundle *wire.Bundle) {
+	encoded, err := wire.Append(make([]byte, 0, bundle.Cost()), bundle)
+	conns := c.takeTurns(len(encoded))
+	if err != nil || len(conns) < 2 { // The connection reports a message that cannot be encoded.
+		c.Conn.Send(bundle)
+		return
+	}
+	for i, piece := range cut(encoded, len(conns)-1) {
+		sendTogether(conns[i], piece, c.braid.spares.take(0))
+	}
+}
+
+// takeTurns returns a connection for each piece of a bundle of some size. While a seat changes hands, some strands lead to the other key.
+func (c *strand) takeTurns(size int) []transport.Conn {
+	b := c.braid
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	conns := slices.DeleteFunc(slices.Clone(b.strands), func(other transport.Conn) bool { return other.Remote().Key != c.Remote().Key })
+	if len(conns) < 2 {
+		return nil
+	}
+	conns = conns[:1+partsFor(size, len(conns)-1)]
+	b.strands = append(slices.DeleteFunc(b.strands, func(other transport.Conn) bool { return slices.Contains(conns, other) }), conns...)
+	return conns
+}
+
+func (c *strand) Close() error {
+	b := c.braid
+	b.mu.Lock()
+	b.strands = slices.DeleteFunc(b.strands, func(other transport.Conn) bool { return other == c.Conn })
+	b.mu.Unlock()
+	return c.Conn.Close()
+}
+
+type incoming struct {
+	transport.Conn
+	braid *Braid
+	memo  lazyMemo
+}
+
+// Recv returns Padding for a piece or a spare that yields no message, so that it counts against its sender's budget all the same.
+func (c *incoming) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	switch sent := m.(type) {
+	case *wire.Piece:
+		m, err = c.braid.assembly.add(sent)
+	case *wire.Spare:
+		m, err = c.braid.spares.open(sent)
+	case *wire.Brief:
+		m, err = sent.Expand(c.memo.get())
+		c.braid.spares.hear(m)
+		if batch, ok := m.(*wire.Batch); ok {
+			c.braid.turnout.hear(c.braid.seat, batch)
+		}
+	}
+	if m == nil && err == nil {
+		return new(wire.Padding), nil
+	}
+	return m, err
+}
