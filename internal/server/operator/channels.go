@@ -15,8 +15,8 @@ import (
 // A channelPlan says how one class of messages travels between two operators. Every connection carries messages one way, from
 // the operator that dialled it.
 type channelPlan struct {
-	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection, so they
-	// take turns. Votes must keep their order, and have one. journal/third-core.md says why they are not sent twice.
+	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection, so package
+	// braid spreads a bundle of claims over many, and can do without any one. Votes must keep their order, and have one.
 	connections int
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
@@ -43,7 +43,7 @@ var channelPlans = [wire.Channels]channelPlan{
 	wire.Votes:     {connections: 1, queue: allotment{16 * mib, 0}, warm: 1_000_000, messages: 10_000, bytes: allotment{8 * mib, 0}},
 	wire.Proposals: {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_500_000, messages: 1_000, bytes: allotment{8 * mib, 0}},
 	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Claims:    {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Claims:    {connections: 9, queue: allotment{2 * mib, 1}, warm: 700_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
 }
