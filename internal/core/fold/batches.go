@@ -4,45 +4,81 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // One forgery has every signature of its batch checked again alone, which more than doubles their cost. So a lane that has lately carried a forgery
-// has batches of its own, and cannot spoil those of the others. That changes the work done, and never a verdict.
+// has batches of its own, and cannot spoil those of the others. While its forgeries keep coming, no batch is tried for it at all. That changes the work done, and never a verdict.
 
 const (
 	// verifiedTogether is about how many claims make one batch. A larger one saves little more.
 	verifiedTogether = 128
 	// apartFor is for how many blocks a forgery is held against its lane. That is a quarter of a minute in a rush.
 	apartFor = 1000
+	// singlyFor is for how many of those its claims are verified one by one.
+	singlyFor = 16
 )
 
-// forgers holds, for each lane, the height below which its claims are verified apart. It is safe for concurrent use.
+// forgers holds, for each lane, the height of the last block in which it has had a forgery, or 0. It is safe for concurrent use.
 type forgers [roster.MaxSeats]atomic.Uint64
 
-func (f *forgers) note(j *job, claim int) { f[j.laneOf(claim)].Store(j.height + apartFor) }
+func (f *forgers) note(j *job, claim int) { f[j.laneOf(claim)].Store(j.height) }
+
+// lately reports whether a lane has had a forgery within so many blocks of a job.
+func (f *forgers) lately(j *job, lane int, blocks uint64) bool {
+	last := f[lane].Load()
+	return last != 0 && j.height < last+blocks
+}
+
+// A batch is some claims of a job, for one core to verify.
+type batch struct {
+	claims []int
+	singly bool
+}
+
+// verify returns the verdict on the signatures of each claim.
+func (b batch) verify(registry record.Digest, j *job) (errs []error) {
+	claims := make([]*record.Record, len(b.claims))
+	for i, claim := range b.claims {
+		claims[i] = j.claims[claim]
+	}
+	if !b.singly {
+		return record.VerifyClaims(registry, claims)
+	}
+	for _, r := range claims {
+		errs = append(errs, r.VerifyClaim(registry))
+	}
+	return errs
+}
 
 // batches divides some of a job's claims into those that are to be verified together.
-func (f *forgers) batches(j *job, claims []int) (all [][]int) {
+func (f *forgers) batches(j *job, claims []int) (all []batch) {
 	var byLane [roster.MaxSeats][]int
 	for _, claim := range claims {
 		byLane[j.laneOf(claim)] = append(byLane[j.laneOf(claim)], claim)
 	}
 	var pooled []int // lane by lane, so that in a large block even a lane's first forgeries spoil little but its own claims
 	for lane, own := range byLane {
-		if j.height < f[lane].Load() {
-			all = appendEvenly(all, own)
-		} else {
+		switch {
+		case f.lately(j, lane, singlyFor):
+			all = appendEvenly(all, own, true)
+		case f.lately(j, lane, apartFor):
+			all = appendEvenly(all, own, false)
+		default:
 			pooled = append(pooled, own...)
 		}
 	}
-	return appendEvenly(all, pooled)
+	return appendEvenly(all, pooled, false)
 }
 
 // appendEvenly cuts some claims into batches of about the same size. A small one left over would cost more for each signature.
-func appendEvenly(batches [][]int, claims []int) [][]int {
+func appendEvenly(batches []batch, claims []int, singly bool) []batch {
 	count := max((len(claims)+verifiedTogether/2)/verifiedTogether, 1)
-	return slices.AppendSeq(batches, slices.Chunk(claims, len(claims)/count+1))
+	for some := range slices.Chunk(claims, len(claims)/count+1) {
+		batches = append(batches, batch{some, singly})
+	}
+	return batches
 }
 
 func (j *job) laneOf(claim int) int { return j.envelopes[claim].Bundle.Seat }

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func inLane(seat int) lanes.Item {
@@ -22,22 +24,36 @@ func TestALaneWithAForgeryIsVerifiedApartForAWhile(t *testing.T) {
 	if err != nil || f.nominate(first) != nil {
 		t.Fatal("the first block cannot be opened")
 	}
-	for height, wantApart := range map[uint64][]int{2: {liar}, 1 + apartFor: nil} {
+	for _, singly := range []bool{false, true} {
+		if errs := (batch{[]int{0, 1}, singly}).verify(l.Verifier.ID(), first); !slices.Equal(errs, []error{nil, record.ErrBadSignature}) {
+			t.Errorf("the verdicts are %v, when singly is %t", errs, singly)
+		}
+	}
+	type treatment struct{ apart, singly roster.Set }
+	only := world.One(liar)
+	for height, want := range map[uint64]treatment{2: {only, only}, 1 + singlyFor: {only, 0}, 1 + apartFor: {}} {
 		j := &job{height: height}
-		var claims, apart []int
+		var claims, batched []int
 		for i := range 500 {
 			j.envelopes, claims = append(j.envelopes, inLane(i%int(l.Size))), append(claims, i)
 		}
-		batches := f.forgers.batches(j, claims)
-		for _, batch := range batches {
-			if lane := j.laneOf(batch[0]); !slices.ContainsFunc(batch, func(claim int) bool { return j.laneOf(claim) != lane }) {
-				apart = append(apart, lane)
+		var got treatment
+		for _, b := range f.forgers.batches(j, claims) {
+			var from roster.Set
+			for _, claim := range b.claims {
+				from, batched = from.With(j.laneOf(claim)), append(batched, claim)
+			}
+			if from.Len() == 1 {
+				got.apart |= from
+			}
+			if b.singly {
+				got.singly |= from
 			}
 		}
-		if !slices.Equal(apart, wantApart) {
-			t.Errorf("at height %d the lanes %v have batches of their own, want %v", height, apart, wantApart)
+		if got != want {
+			t.Errorf("at height %d the lanes are verified %+v, want %+v", height, got, want)
 		}
-		if !slices.Equal(slices.Sorted(slices.Values(slices.Concat(batches...))), claims) {
+		if slices.Sort(batched); !slices.Equal(batched, claims) {
 			t.Errorf("at height %d the batches do not have each claim once", height)
 		}
 	}

@@ -105,12 +105,8 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 	}
 	batches := f.forgers.batches(j, picked)
 	parallel.InTurn(j.height, len(batches), true, func(at int) {
-		claims := make([]*record.Record, len(batches[at]))
-		for i, claim := range batches[at] {
-			claims[i] = j.claims[claim]
-		}
-		errs := record.VerifyClaims(f.term.Verifier.ID(), claims)
-		for i, claim := range batches[at] {
+		errs := batches[at].verify(f.term.Verifier.ID(), j)
+		for i, claim := range batches[at].claims {
 			if errs[i] != nil {
 				j.dockets[claim].forged = errs[i]
 				f.forgers.note(j, claim)

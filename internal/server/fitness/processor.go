@@ -25,8 +25,8 @@ type Work struct {
 	Signatures float64 `json:"signatures"` // good ones, checked in batches
 	Openings   float64 `json:"openings"`   // of small claims from one claimant, without their signatures
 
-	// These are the hostile kinds. Each claim has a new point, and so takes a key exchange. Each batch of signatures has a forgery, and
-	// so is checked again one by one.
+	// These are the hostile kinds. Each claim has a new point, and so takes a key exchange. Each lane has forgeries, and so
+	// its signatures are checked one by one.
 	Strangers float64 `json:"strangers"` // the smallest claims
 	Misdealt  float64 `json:"misdealt"`  // those whose shares need a round of proofs. Their fine is left out, since a lane can owe only so much
 	Largest   float64 `json:"largest"`   // those with the most keys and data

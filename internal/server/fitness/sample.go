@@ -179,9 +179,13 @@ func (r result) judged(errs []error) result {
 	return r
 }
 
+// take verifies the claims one by one, as the fold does those of a lane whose forgeries keep coming.
 func (s *sample) take(envelopes []dealt) result {
 	r := s.open(s.newOpener(), envelopes, false)
-	return r.judged(record.VerifyClaims(s.registry, r.claims))
+	for _, claim := range r.claims {
+		r = r.judged([]error{claim.VerifyClaim(s.registry)})
+	}
+	return r
 }
 
 func (s *sample) takeStrangers() result { return s.take(s.strangers) }
