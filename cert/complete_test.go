@@ -39,6 +39,7 @@ func TestAnEditedRecordDoesNotVerify(t *testing.T) {
 			"History":        v.History([]*record.Record{claim}),
 			"Verify":         claim.Verify(w.id(), nil),
 			"Verify, after":  w.chain[1].Verify(w.id(), claim),
+			"VerifyClaim":    claim.VerifyClaim(w.id()),
 			"VerifyClaims":   record.VerifyClaims(w.id(), []*record.Record{claim})[0],
 			"VerifyAll, too": record.VerifyAll(w.id(), w.chain[1:2], []*record.Record{claim})[0],
 		} {

@@ -160,6 +160,9 @@ var checks = map[string]check{
 		if isClaim && (alone == nil) != (record.VerifyClaims(v.ID(), []*record.Record{r})[0] == nil) {
 			panic("the two ways to verify a claim disagree")
 		}
+		if isClaim && (alone == nil) != (r.VerifyClaim(v.ID()) == nil) {
+			panic("a claim has another verdict outside a batch")
+		}
 		return r.Version, alone
 	},
 	"genesis": func(_ *Verifier, vec *vector) (uint64, error) {

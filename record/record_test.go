@@ -91,6 +91,9 @@ func TestVerifyClaimsBlamesOnlyTheBad(t *testing.T) {
 			if !errors.Is(err, want[claims[i]]) {
 				t.Errorf("claim %d of %d: %v", i, len(claims), err)
 			}
+			if alone := claims[i].VerifyClaim(registry); !errors.Is(alone, want[claims[i]]) {
+				t.Errorf("claim %d of %d, alone: %v", i, len(claims), alone)
+			}
 		}
 	}
 }

@@ -80,12 +80,23 @@ func VerifyAll(registry Digest, records, prevs []*Record) []error {
 // VerifyClaims is VerifyAll for claims, each of which is signed by the owner that it names. Whether a claim follows a release,
 // or nothing, is left to the caller.
 func VerifyClaims(registry Digest, claims []*Record) []error {
-	return verifyTogether(registry, claims, func(i int) (Owner, error) {
-		if err := claims[i].Intact(); err != nil {
-			return Owner{}, err
-		}
-		return claims[i].Owner, claims[i].checkShares(claims[i].Owner)
-	})
+	return verifyTogether(registry, claims, func(i int) (Owner, error) { return claims[i].Owner, claims[i].checkClaim() })
+}
+
+// VerifyClaim is VerifyClaims for one claim. It is quicker wherever a batch would hold a forgery.
+func (r *Record) VerifyClaim(registry Digest) error {
+	if err := r.checkClaim(); err != nil {
+		return err
+	}
+	return cmp.Or(r.checkNewName(), r.signedBy(registry, r.Owner))
+}
+
+// checkClaim checks that r has the right number of signatures for the owner that it names.
+func (r *Record) checkClaim() error {
+	if err := r.Intact(); err != nil {
+		return err
+	}
+	return r.checkShares(r.Owner)
 }
 
 func verifyTogether(registry Digest, records []*Record, signerOf func(i int) (Owner, error)) []error {
