@@ -100,8 +100,10 @@ func (f *volatileFile) sync() error {
 func (f *volatileFile) Truncate(size int64) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
-	if err := f.sync(); err != nil {
-		return err
+	if _, held := f.view(); len(held) > 0 {
+		if err := f.sync(); err != nil {
+			return err
+		}
 	}
 	return f.File.Truncate(size)
 }
