@@ -32,7 +32,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	defer stop()
 	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
 	workers.Go(func() { Tend(ctx, f.ledger) })
-	workers.Go(func() { checkPages(ctx, f.ledger) })
+	workers.Go(func() { checkSkipped(ctx, f.ledger) })
 	for ctx.Err() == nil {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time

@@ -20,8 +20,11 @@ func Tend(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
-// checkPages checks the pages that the start did not read. Votes need the same disk, so it rests for three quarters of the time.
-func checkPages(ctx context.Context, l *ledger.Ledger) {
+// checkSkipped checks the entries and then the pages that the start has skipped. Votes need the same disk as the pages, so it then rests for
+// three quarters of the time.
+func checkSkipped(ctx context.Context, l *ledger.Ledger) {
+	for ctx.Err() == nil && l.Confirm() {
+	}
 	for began := time.Now(); l.CheckPages(); began = time.Now() {
 		select {
 		case <-time.After(3 * time.Since(began)):

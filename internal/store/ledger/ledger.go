@@ -71,6 +71,8 @@ type Ledger struct {
 	writing sync.Mutex
 	proving sync.RWMutex
 	finding sync.RWMutex
+	// confirming is held by Confirm, which reads the tree for milliseconds. A writer takes it before those two, and so holds up no reader meanwhile.
+	confirming sync.Mutex
 	// paging is held by whoever reads whole pages, so that a rescue does not cut them off meanwhile.
 	paging sync.RWMutex
 
@@ -236,6 +238,8 @@ func (l *Ledger) Close() error {
 
 // exclusively runs change while nobody reads the tree.
 func (l *Ledger) exclusively(change func()) {
+	l.confirming.Lock()
+	defer l.confirming.Unlock()
 	l.proving.Lock()
 	defer l.proving.Unlock()
 	l.finding.Lock()

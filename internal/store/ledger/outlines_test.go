@@ -113,6 +113,10 @@ func TestOutlinesDoNotRaceWithReadersOrWriters(t *testing.T) {
 	var all sync.WaitGroup
 	all.Go(func() { tend(l) })
 	all.Go(func() {
+		for l.Confirm() {
+		}
+	})
+	all.Go(func() {
 		for range 200 {
 			if !uses["Newest"](l) || !uses["Prove"](l) {
 				t.Error("a wrong answer")

@@ -172,6 +172,7 @@ func BenchmarkSizeRush(b *testing.B) {
 		})
 	}
 	repeat(func() { l.Tend() })
+	repeat(func() { l.Confirm() })
 	repeat(func() {
 		name, began := record.HashName(ledgertest.Name(rand.IntN(*benchNames))), time.Now()
 		if l.Newest(name).Slot.Version != 1 {
@@ -187,6 +188,7 @@ func BenchmarkSizeRush(b *testing.B) {
 	}
 	close(done)
 	others.Wait()
+	b.Log("checkpoints took", checkpoints)
 	b.ReportMetric((own("io", "wchar")-written)/float64(rate**sizeSeconds), "written-B/name")
 	for what, times := range map[string][]time.Duration{"checkpoint": checkpoints, "lookup": lookups} {
 		slices.Sort(times)

@@ -17,14 +17,15 @@ func (l *Ledger) wake() {
 // Tend does one piece of work on the tree of names, and reports whether there was any. One goroutine at a time may call it. A failure costs
 // only memory or time, so it is logged and not returned.
 func (l *Ledger) Tend() bool {
-	return l.indexAhead() || l.writeImage() || l.confirm() || l.writeOutline()
+	return l.indexAhead() || l.writeImage() || l.Confirm() || l.writeOutline()
 }
 
-// confirm hashes some of the entries that the start did not. Checkpoints wait for that, for some milliseconds.
-func (l *Ledger) confirm() bool {
-	l.writing.Lock()
-	more, err := l.tree.Confirm(l.exclusively)
-	l.writing.Unlock()
+// Confirm hashes some of the entries that the start did not, and reports whether there were any. Reads are several times slower until all have
+// been. Tend does this too, but in a rush it spends its time on images, so a server also calls Confirm from another goroutine.
+func (l *Ledger) Confirm() bool {
+	l.confirming.Lock()
+	more, err := l.tree.Confirm()
+	l.confirming.Unlock()
 	if err != nil {
 		_, err = l.heal(err) // If a page is damaged too, the next checkpoint or reader tries again.
 		return err == nil

@@ -3,6 +3,7 @@ package tree
 import (
 	"cmp"
 	"sort"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/parallel"
@@ -130,9 +131,10 @@ func (p *part) rehash(c Config, b branch) error {
 	}
 	h := rehasher{part: p, with: readers.Get().(*reader), most: p.bucketSize()}
 	defer readers.Put(h.with)
-	if p.unproven, h.outline = 0, p.readOutline(c.FS, h.with); h.outline != nil {
+	if p.unproven, h.outline = nil, p.readOutline(c.FS, h.with); h.outline != nil {
 		p.root, p.hash = h.recall(p.root, b)
-		p.names, p.unproven = p.outline.Names+p.sinceOutline.names, pieces
+		p.names, p.unproven = p.outline.Names+p.sinceOutline.names, new(atomic.Int32)
+		p.unproven.Store(pieces)
 		return h.err
 	}
 	p.outline = outlineHead{}

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -29,7 +30,7 @@ type part struct {
 
 	outline      outlineHead // of the one on disk, or zeros
 	sinceOutline growth
-	unproven     int // so many of its first pieces are
+	unproven     *atomic.Int32 // see unprovenPieces
 }
 
 // A ref is n for the nth fork, -n for the bucket that starts at the nth leaf, and 0 for a bucket with no later entries.
@@ -86,7 +87,7 @@ func (p *part) bucket(with *reader, r ref, b *branch) ([]Entry, error) {
 }
 
 func (p *part) get(name *record.NameHash) (Entry, error) {
-	if p.unproven > 0 {
+	if p.unprovenPieces() > 0 {
 		return p.getUnproven(name)
 	}
 	if p.taken.mayHave(name) {

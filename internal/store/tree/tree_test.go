@@ -126,7 +126,7 @@ func TestAgreesWithTheDefinition(t *testing.T) {
 			},
 			"confirm": func(t *rapid.T) {
 				for range rapid.IntRange(1, pieces).Draw(t, "pieces") {
-					must(tree.Confirm(unshared))
+					must(tree.Confirm())
 				}
 			},
 			"list a branch": func(t *rapid.T) {

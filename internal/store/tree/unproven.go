@@ -21,7 +21,13 @@ const (
 
 func pieceOf(name *record.NameHash) int { return int(keyOf(name) >> (32 - pieceBits)) }
 
-func (p *part) isUnproven(name *record.NameHash) bool { return pieceOf(name) < p.unproven }
+// unprovenPieces returns how many of the part's first pieces have yet to be proven.
+func (p *part) unprovenPieces() int {
+	if p.unproven == nil {
+		return 0
+	}
+	return int(p.unproven.Load())
+}
 
 // hashOf returns the hash of the bucket that holds a name.
 func (p *part) hashOf(name *record.NameHash) record.Digest {
@@ -34,7 +40,7 @@ func (p *part) hashOf(name *record.NameHash) record.Digest {
 
 // prove checks all the entries of a bucket against the trie, if that has yet to be done. A bucket is of the piece in which it begins.
 func (p *part) prove(entries []Entry, b *branch) error {
-	if p.isUnproven(&b.first) && hashEntries(entries, b.depth) != p.hashOf(&b.first) {
+	if pieceOf(&b.first) < p.unprovenPieces() && hashEntries(entries, b.depth) != p.hashOf(&b.first) {
 		return p.image.fail(errors.New("its entries are not the certified ones"))
 	}
 	return nil
@@ -54,12 +60,11 @@ func (p *part) getUnproven(name *record.NameHash) (Entry, error) {
 	return Entry{}, err
 }
 
-// Confirm proves a few more pieces, and reports whether there were any. Others may be reading the tree, but not changing it. It calls
-// exclusively for the moment in which it notes its progress.
-func (t *Tree) Confirm(exclusively func(func())) (bool, error) {
+// Confirm proves a few more pieces, and reports whether there were any. Others may be reading the tree, but not changing or confirming it.
+func (t *Tree) Confirm() (bool, error) {
 	var next []*part
 	for i := 0; i < parts && len(next) < confirmedTogether; i++ {
-		if t.parts[i].unproven > 0 {
+		if t.parts[i].unprovenPieces() > 0 {
 			next = append(next, &t.parts[i])
 		}
 	}
@@ -70,17 +75,11 @@ func (t *Tree) Confirm(exclusively func(func())) (bool, error) {
 	parallel.Modestly(len(next), true, func(i int) {
 		p, with := next[i], readers.Get().(*reader)
 		defer readers.Put(with)
-		errs[i] = p.provePiece(with, p.root, wholePart(p.image.part), p.unproven-1)
-	})
-	if err := cmp.Or(errs...); err != nil {
-		return false, err
-	}
-	exclusively(func() {
-		for _, p := range next {
-			p.unproven--
+		if errs[i] = p.provePiece(with, p.root, wholePart(p.image.part), p.unprovenPieces()-1); errs[i] == nil {
+			p.unproven.Add(-1)
 		}
 	})
-	return true, nil
+	return true, cmp.Or(errs...)
 }
 
 // provePiece reads the buckets of one piece in a subtree.
@@ -97,5 +96,5 @@ func (p *part) provePiece(with *reader, r ref, b branch, piece int) (err error) 
 
 // Unproven reports whether Confirm has anything left to do.
 func (t *Tree) Unproven() bool {
-	return t.any(func(im *image) bool { return t.parts[im.part].unproven > 0 })
+	return t.any(func(im *image) bool { return t.parts[im.part].unprovenPieces() > 0 })
 }
