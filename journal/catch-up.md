@@ -64,6 +64,17 @@ It downloaded 1.001 times the state, and 4.5 s were left after the last page. Th
 The download stays within the goal of 1.5 times. **The rejoin does not**: writes that are sent in the two or three seconds before the operator votes again take up to a second longer.
 The epoch ends then, and the operator also hashes its tree on the cores that all share. These runs do not tell those two causes apart. Three earlier runs with 2.4 million names stayed within 1.3 times, but their load ended before the rejoin.
 
+To tell them apart, the same load ran with 50,000 names, where there is next to nothing to fetch or hash, and again with 2 million. Each size ran twice.
+
+| p99 in ms, by the time of sending | Claims, 50,000 | Updates, 50,000 | Claims, 2 million | Updates, 2 million |
+|---|---|---|---|---|
+| The 10 s before the kill | 891, 992 | 481, 530 | 1,150, 885 | 672, 486 |
+| The worst second of the download | | | 1,059, 991 | 665, 554 |
+| The worst 10 s of the return | 1,352, 1,399 | **974, 1,046** | 1,566, 1,349 | **1,213, 1,014** |
+
+**The cause is [the end of the epoch](cheap-epochs.md)**, since the small ledger pays nearly as much. For half a second updates go through the log, and take 710 ms where they took 370. Then for 0.7 s every write waits for the next epoch.
+The final hashing on shared cores added about 0.2 s to the slowest claims in one run, and nothing in the other. Claims are at about 1.5 times, and updates at twice. To mend that, two epochs would have to overlap.
+
 ## What failed
 
 The first version rested a late peer for four times its delay, and let every window grow. On the narrow link all peers

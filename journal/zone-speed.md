@@ -33,3 +33,15 @@ With all of them a first export, which has no note, took 5.4 s in one run. With 
 - **A wrong guess.** Signatures were most of the export's processor time, so skipping them should have cut its time likewise. It gained a tenth. The replay put one entry at a time into its tree, on one core, for 4.2 s, and the signatures had been hiding behind that. On 32 cores the export still took 5 s until the replay was mended.
 - **The parser's profile was flat**: a third checks, a fifth the library's lexer, and allocation throughout. So the five usual types got a path of their own, which a test and a fuzzer hold to the general one. For one name, an address fell from 4.5 to 1.6 µs, two NS records from 12.9 to 3.6, and five records with a TXT from 26.8 to 10.7. A zone of richer names is slower in that proportion.
 - **Not built.** Keeping the zone's messages in memory would make a second transfer free, but the primary's memory would grow with the registry. Leaving the signatures out of a first export would meet the goal by no longer being an audit. Keeping the ledger between exports would save the download, at the price of a copy of it in every home: whoever exports often can run the primary.
+
+## Work that was done twice
+
+A later export still took 9.3 s of processor time. The figures for each change are from its profiles.
+
+| Change | Before | After |
+|---|--:|--:|
+| The ledger has built a tree and compared its root, so the audit builds none. It skips the pages of its note, and looks in them only for the names that newer pages have | 2.9 s | none without newer pages |
+| The ledger queues its entries, and indexes pages while they come | 0.8 s | 0.3 s |
+| The index of inclusions parses only records whose bytes have a `$I` | 0.9 s | under 0.3 s |
+
+On six cores, under the usual limits for a source, and in turn with the old code, later exports took 1.6 and 1.7 s against 2.9 and 3.3. A first one took 22 s of processor time against 27, of which 17 are the owners' signatures, and 6.1 s on the clock for both, in one run each. `GOGC=300` did not help the later ones.
