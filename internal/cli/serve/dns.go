@@ -23,6 +23,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
+// busyHeap is about what the heap of a busy gateway grows to. Every query reads it in several random places.
+const busyHeap = 1 << 30
+
 type dnsFlags struct {
 	dns.Config
 	key, anchor, admin string
@@ -133,8 +136,8 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return err
 		}
 		defer dirs.close()
+		headroom.PreferHugePages(busyHeap)
 	}
-	headroom.Tune()
 	var listening atomic.Bool
 	f.Ready = func(addr string) {
 		a.Report(map[string]any{"dns": addr, "anchor": f.Key.Anchor()}, func() {
@@ -144,6 +147,7 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
 		f.Client, f.Roster, f.Log, f.Metrics = c, standingRoster(c.Verifier()), s.log, s.metrics
+		s.tasks.Go(func() error { headroom.KeepTuned(s.ctx); return nil })
 		if dirs != nil {
 			local := mirror.NewLocal(mirror.LocalConfig{Verifier: c.Verifier(), FS: dirs.of, Log: s.log, Metrics: s.metrics})
 			s.tasks.Go(func() error { return local.Run(s.ctx) })
