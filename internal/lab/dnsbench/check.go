@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,9 @@ type checker struct {
 	server           *server
 	key              *dns.DNSKEY
 	checked, updates atomic.Int64 // right answers, and those of them that followed an update at once
+
+	mu    sync.Mutex
+	waits []time.Duration // for each of its queries, those with no answer too
 }
 
 var errNoAnswer = errors.New("no answer")
@@ -116,8 +120,11 @@ func (c *checker) update(ctx context.Context, name string) error {
 
 // expect asks for a name's address, which is "" if the name is absent.
 func (c *checker) expect(ctx context.Context, name, address string) error {
-	signed := rand.N(2) == 0
+	signed, began := rand.N(2) == 0, time.Now()
 	reply, err := c.server.ask(ctx, name, dns.TypeA, signed)
+	c.mu.Lock()
+	c.waits = append(c.waits, time.Since(began))
+	c.mu.Unlock()
 	if err != nil {
 		return err
 	}
@@ -126,6 +133,14 @@ func (c *checker) expect(ctx context.Context, name, address string) error {
 	}
 	c.checked.Add(1)
 	return nil
+}
+
+// slowWait returns the 99th percentile of the waits, once run has returned. dnsperf gives only their mean.
+func (c *checker) slowWait() time.Duration {
+	if slices.Sort(c.waits); len(c.waits) == 0 {
+		return 0
+	}
+	return c.waits[len(c.waits)*99/100]
 }
 
 // judge returns what is wrong with a reply. Each RRset in the lab's zone has one record.

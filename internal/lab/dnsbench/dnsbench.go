@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) (err error) {
 		}
 		servers = append(servers, s)
 	}
-	fmt.Fprintln(out, "answers/s  lost%  failed%  mean-ms  server-µs  operator-µs  signatures%  memory-MB  checked  updates  server")
+	fmt.Fprintln(out, "answers/s  lost%  failed%  mean-ms  p99-ms  server-µs  operator-µs  signatures%  memory-MB  checked  updates  server")
 	for range cfg.Rounds {
 		for _, s := range servers {
 			if err := b.turn(ctx, s, out); err != nil {
@@ -119,9 +119,9 @@ func (b *bench) turn(ctx context.Context, s *server, out io.Writer) error {
 		return err
 	}
 	answers := total.answered + float64(check.checked.Load())
-	fmt.Fprintf(out, "%9.0f  %5.2f  %7.2f  %7.1f  %9.1f  %11.2f  %11.1f  %9.0f  %7d  %7d  %s\n",
+	fmt.Fprintf(out, "%9.0f  %5.2f  %7.2f  %7.1f  %6.1f  %9.1f  %11.2f  %11.1f  %9.0f  %7d  %7d  %s\n",
 		total.perSecond, 100*(total.sent-total.replied)/total.sent, 100*(total.replied-total.answered)/total.sent, 1e3*total.waited/total.replied,
-		1e6*(after.seconds-before.seconds)/answers, 1e6*(after.operatorSeconds-before.operatorSeconds)/answers,
+		1e3*check.slowWait().Seconds(), 1e6*(after.seconds-before.seconds)/answers, 1e6*(after.operatorSeconds-before.operatorSeconds)/answers,
 		100*(after.signatures-before.signatures)/answers, after.residentBytes/1e6, check.checked.Load(), check.updates.Load(), s.command)
 	if check.checked.Load() == 0 {
 		return errors.New("it gave no answer that could be checked")
