@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -23,11 +24,15 @@ type holding struct {
 	owned  bool // not absent, and not released
 	data   []byte
 	record *record.Record // nil if the registry has none
+	// unread is set if the record is proven to be the basis of the query's remembered answer, and so has not been read.
+	unread bool
 }
 
 // proven turns the end of a lookup into a holding, or into an error unless the lookup is proven fresh.
 func proven(name string, result *client.Result, err error) (holding, error) {
 	switch {
+	case err == mirror.ErrUnchanged:
+		return holding{name: name, owned: true, unread: true}, nil
 	case err != nil:
 		return holding{}, err
 	case !result.Fresh:
@@ -35,7 +40,7 @@ func proven(name string, result *client.Result, err error) (holding, error) {
 	case result.Record == nil:
 		return holding{name: name}, nil
 	}
-	return holding{name, result.Record.Held(), result.Record.Data, result.Record}, nil
+	return holding{name, result.Record.Held(), result.Record.Data, result.Record, false}, nil
 }
 
 // detached returns a holding that does not keep the rest of the mirror's message in memory.
@@ -84,17 +89,23 @@ func (s *server) hold(q *query, name string, h *holding) bool {
 			return true
 		}
 	}
-	if len(q.passed) > 0 || h == &q.manager {
+	isFirst := len(q.passed) == 0 && h != &q.manager
+	if !isFirst {
 		s.charge(q, 1)
 	}
-	s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), func(result *client.Result, err error) {
+	done := func(result *client.Result, err error) {
 		*h, q.err = proven(name, result, err)
 		if q.err == nil && entry != nil {
 			entry.holding = h.detached()
 			s.cache.put(name, *entry, 1)
 		}
 		s.work <- q
-	})
+	}
+	if c, ok := s.Client.(confirmer); ok && q.known != nil && isFirst && entry == nil {
+		c.lookupChanged(name, q.known.basis(), q.arrived.Add(s.Timeout), done)
+	} else {
+		s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), done)
+	}
 	return false
 }
 

@@ -24,11 +24,27 @@ type watched struct {
 	Registry
 	lookups  atomic.Int64
 	planless atomic.Bool
+
+	unchanged atomic.Int64  // lookups that have not read their records
+	delay     time.Duration // of those
 }
 
 func (w *watched) LookupAsync(name string, deadline time.Time, done func(*client.Result, error)) {
+	w.lookupChanged(name, record.Digest{}, deadline, done)
+}
+
+func (w *watched) lookupChanged(name string, known record.Digest, deadline time.Time, done func(*client.Result, error)) {
 	if w.lookups.Add(1); name == "plan.ark" && w.planless.Load() {
 		done(nil, client.ErrUnavailable)
+	} else if c, ok := w.Registry.(confirmer); ok {
+		c.lookupChanged(name, known, deadline, func(result *client.Result, err error) {
+			if err != mirror.ErrUnchanged {
+				done(result, err)
+				return
+			}
+			w.unchanged.Add(1)
+			time.AfterFunc(w.delay, func() { done(result, err) })
+		})
 	} else {
 		w.Registry.LookupAsync(name, deadline, done)
 	}
@@ -97,6 +113,49 @@ func (r *liveRig) expect(name, want string) {
 func (r *liveRig) expectAddress(name, address string) {
 	r.Helper()
 	r.expect(name, "NOERROR aa | "+name+" 60 A "+address)
+}
+
+func TestARememberedAnswerIsConfirmedWithoutItsRecordUntilThatChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newLiveRig(t)
+		r.followLedger()
+		for _, step := range []struct {
+			name, data, address string
+			confirmed           bool
+		}{
+			{"shop.ark", "www A 192.0.2.1", "192.0.2.1", true},
+			{"shop.ark", "www A 192.0.2.2", "192.0.2.2", true},
+			{"shop.ark", "$INCLUDE plan.ark 1", "", false},
+			{"plan.ark", "www A 192.0.2.3", "192.0.2.3", false},
+			{"plan.ark", "www A 192.0.2.4", "192.0.2.4", false},
+			{"shop.ark", "", "", true},
+		} {
+			r.write(step.name, step.data)
+			r.all.unchanged.Store(0)
+			for _, wait := range []time.Duration{0, 3 * time.Second} { // before the write is in the ledger, and after
+				if time.Sleep(wait); step.address == "" {
+					r.expect("www.shop.ark.", noSuchName)
+				} else {
+					r.expectAddress("www.shop.ark.", step.address)
+				}
+			}
+			if count := r.all.unchanged.Load(); count > 0 != step.confirmed {
+				t.Errorf("after %v, %d lookups did not read the record", step, count)
+			}
+		}
+
+		// The signatures' period ends while the second query waits.
+		r.write("shop.ark", "@ A 192.0.2.5")
+		time.Sleep(3 * time.Second)
+		r.all.delay, r.server.Timeout = 3*signingPeriod, time.Hour
+		for range 2 {
+			reply := must(r.server.askSelf(t.Context(), request("shop.ark.", dns.TypeA).SetEdns0(maxUDP, true)))
+			must(0, reply.Unpack(must(reply.Pack())))
+			if len(reply.Answer) != 2 || !reply.Answer[1].(*dns.RRSIG).ValidityPeriod(time.Now()) {
+				t.Errorf("at %v the reply is %v", time.Now(), reply)
+			}
+		}
+	})
 }
 
 const noSuchName = "NXDOMAIN aa | | SOA"

@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/record"
 )
 
 // A Ledger makes fresh lookups in a copy of the names that this process holds. It is a *mirror.Local.
 type Ledger interface {
-	Lookup(name record.NameHash, deadline time.Time, done func(*record.Record, error))
+	Lookup(name record.NameHash, known record.Digest, deadline time.Time, done func(*record.Record, error))
 }
 
 // WithLedger returns a Registry that looks names up in ledger. Whatever that refuses goes to remote, so a gateway answers while its copy
@@ -22,11 +23,21 @@ type ledgerFirst struct {
 }
 
 func (r *ledgerFirst) LookupAsync(name string, deadline time.Time, done func(*client.Result, error)) {
-	r.ledger.Lookup(record.HashName(name), deadline, func(found *record.Record, err error) {
+	r.lookupChanged(name, record.Digest{}, deadline, done)
+}
+
+// A confirmer is a Registry that can prove a record fresh without reading it.
+type confirmer interface {
+	// lookupChanged is LookupAsync, but may end with mirror.ErrUnchanged if the fresh record has the digest known.
+	lookupChanged(name string, known record.Digest, deadline time.Time, done func(*client.Result, error))
+}
+
+func (r *ledgerFirst) lookupChanged(name string, known record.Digest, deadline time.Time, done func(*client.Result, error)) {
+	r.ledger.Lookup(record.HashName(name), known, deadline, func(found *record.Record, err error) {
 		switch {
 		case err == nil:
 			done(&client.Result{Name: name, Record: found, Fresh: true}, nil)
-		case time.Now().Before(deadline):
+		case err != mirror.ErrUnchanged && time.Now().Before(deadline):
 			r.Registry.LookupAsync(name, deadline, done)
 		default:
 			done(nil, err)

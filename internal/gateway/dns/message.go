@@ -10,6 +10,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/edns"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -78,10 +79,12 @@ type query struct {
 	denials [maxDenials]*denial // follow the reply's records; those not in use are nil
 	term    term                // of the first of their signatures to be renewed
 
-	recalled  []byte // takes the place of the reply's records, if its answer was remembered
-	memorable bool   // its answer may be remembered, under key
+	known     remembered // an earlier answer to the question, which may be out of date; or nil
+	recalled  []byte     // takes the place of the reply's records, if its answer was remembered
+	memorable bool       // its answer may be remembered, under key and with basis
 	key       storeKey
-	firstHeld string // the registered name whose data the key stands for
+	basis     record.Digest
+	firstHeld string // the registered name whose data the basis stands for
 }
 
 // isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.
