@@ -5,12 +5,14 @@
 package headroom
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -63,8 +65,28 @@ func heap() (live, traced int64) {
 
 // adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
+	debug.SetGCPercent(percent())
+	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
+}
+
+func percent() int {
 	live, traced := heap()
 	room := max(leastBytes, perTraced*traced, floor.Load()-live)
-	debug.SetGCPercent(max(leastPercent, int(100*room/max(live, smallestHeap))))
-	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
+	return max(leastPercent, int(100*room/max(live, smallestHeap)))
+}
+
+// KeepTuned is Tune for a process that may never be idle, and returns when ctx ends. Tune hears of a collection only once the heap has been
+// swept, which such a process puts off until the next is due. A heap that has grown meanwhile would keep the percentage of a small one.
+func KeepTuned(ctx context.Context) {
+	Tune()
+	for last := 0; os.Getenv("GOGC") == "" && ctx.Err() == nil; {
+		if next := percent(); next != last {
+			last = next
+			debug.SetGCPercent(next)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"runtime/metrics"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -39,4 +40,20 @@ func TestTuningAllocatesLittle(t *testing.T) {
 	if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; allocated > 16 {
 		t.Errorf("it has allocated %d MiB", allocated)
 	}
+}
+
+func TestKeepTunedNeedsNoWordOfACollection(t *testing.T) {
+	t.Setenv("GOGC", "")
+	Tune()
+	defer floor.Store(0)
+	synctest.Test(t, func(t *testing.T) {
+		go KeepTuned(t.Context())
+		synctest.Wait()
+		floor.Store(1 << 40)
+		time.Sleep(2 * time.Second)
+		set := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		if metrics.Read(set); set[0].Value.Uint64() < 10_000 {
+			t.Errorf("the target is still %d%%", set[0].Value.Uint64())
+		}
+	})
 }

@@ -23,6 +23,9 @@ import (
 )
 
 var (
+	// ErrUnchanged ends a lookup whose fresh record is the one that its caller knows.
+	ErrUnchanged = errors.New("the record is unchanged")
+
 	errNotCurrent = errors.New("the copy of the ledger is catching up, or too few operators can be reached")
 	errTooLate    = fmt.Errorf("%w: too few operators have vouched in time", cert.ErrNotFresh)
 )
@@ -59,6 +62,7 @@ type localShard struct {
 // A waiter is one call of Lookup.
 type waiter struct {
 	name     record.NameHash
+	known    record.Digest
 	deadline time.Time
 	done     func(*record.Record, error) // nil once it has been called
 	position int                         // of the name in the ask
@@ -107,7 +111,9 @@ func (l *Local) followShards(ctx context.Context) {
 
 // Lookup calls done once, with a name's record, or with nil if the name has never been claimed. Unless there is an error, that is at
 // least as new as any write that was saved before Lookup was called. Lookup does not block, and done must not.
-func (l *Local) Lookup(name record.NameHash, deadline time.Time, done func(*record.Record, error)) {
+//
+// If that record has the digest known, the lookup may end with ErrUnchanged instead, which saves reading it. That is just as fresh.
+func (l *Local) Lookup(name record.NameHash, known record.Digest, deadline time.Time, done func(*record.Record, error)) {
 	sh := l.shards[name.Shard(len(l.shards))]
 	sh.mu.Lock()
 	if !sh.running {
@@ -115,7 +121,7 @@ func (l *Local) Lookup(name record.NameHash, deadline time.Time, done func(*reco
 		done(nil, errNotCurrent)
 		return
 	}
-	sh.gathered = append(sh.gathered, waiter{name: name, deadline: deadline, done: done})
+	sh.gathered = append(sh.gathered, waiter{name: name, known: known, deadline: deadline, done: done})
 	sh.mu.Unlock()
 	sh.loop.Wake()
 }
@@ -151,7 +157,8 @@ func (sh *localShard) run(ctx context.Context, f *follower) {
 // A round is the lookups that share one ask. It takes the place of a reader's connection, of which a question uses only Send.
 type round struct {
 	transport.Conn
-	ask cert.Ask
+	ask   cert.Ask
+	known []record.Digest // for each name, that which all who wait for it know, or else zero
 
 	mu      sync.Mutex
 	waiters []waiter
@@ -163,12 +170,16 @@ type round struct {
 func (r *round) run(ctx context.Context, s *Service, source *admit.Source) {
 	positions := make(map[record.NameHash]int, len(r.waiters))
 	r.ask.Names = make([]record.NameHash, 0, len(r.waiters))
+	r.known = make([]record.Digest, 0, len(r.waiters))
 	for i := range r.waiters {
 		w := &r.waiters[i]
 		position, asked := positions[w.name]
 		if !asked {
 			position = len(r.ask.Names)
 			positions[w.name], r.ask.Names = position, append(r.ask.Names, w.name)
+			r.known = append(r.known, w.known)
+		} else if r.known[position] != w.known {
+			r.known[position] = record.Digest{}
 		}
 		w.position = position
 	}
@@ -234,15 +245,20 @@ func (r *round) expire() {
 	}
 }
 
-// read is Ledger.Prove, but leaves out the paths if the question is a round's.
-func (q *question) read(names []record.NameHash) (*cert.CertifiedCheckpoint, []cert.Item, error) {
-	if _, local := q.asks[0].conn.(*round); !local {
+// read is Ledger.Prove. If the question is a round's it leaves out the paths, and the records that are known.
+func (q *question) read(names []record.NameHash, lookups []*lookup) (*cert.CertifiedCheckpoint, []cert.Item, error) {
+	r, local := q.asks[0].conn.(*round)
+	if !local {
 		return q.Ledger.Prove(names)
 	}
-	checkpoint, records, err := q.Ledger.Records(names)
+	checkpoint, entries, records, err := q.Ledger.Entries(names, func(i int, digest record.Digest) bool {
+		return digest != r.known[lookups[i].item.Position]
+	})
 	items := make([]cert.Item, len(records))
-	for i, r := range records {
-		items[i].Record = r
+	for i, found := range records {
+		if items[i].Record, lookups[i].unread = found, 0; found == nil {
+			lookups[i].unread = entries[i].Slot.Version
+		}
 	}
 	return checkpoint, items, err
 }
@@ -257,15 +273,20 @@ func (r *round) deliver(q *question, part []*lookup) {
 	}
 	fresh, quorum := make([]*lookup, len(r.ask.Names)), q.Verifier.Size().Quorum()
 	for _, e := range part {
-		if answer.Vouchers(e.item.Position, e.item.Version()).Len() >= quorum {
+		if answer.Vouchers(e.item.Position, e.version()).Len() >= quorum {
 			fresh[e.item.Position] = e
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range r.waiters {
-		if w := &r.waiters[i]; fresh[w.position] != nil {
-			w.end(fresh[w.position].item.Record, nil)
+		w := &r.waiters[i]
+		switch e := fresh[w.position]; {
+		case e == nil:
+		case e.item.Record == nil && e.unread > 0:
+			w.end(nil, ErrUnchanged)
+		default:
+			w.end(e.item.Record, nil)
 		}
 	}
 }

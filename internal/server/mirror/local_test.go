@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -56,8 +57,12 @@ func (r *localRig) write(name, text string) {
 
 // begin starts a lookup, and returns a function that waits for the name's data, or for "absent".
 func (r *localRig) begin(name string) func() (string, error) {
+	return r.beginKnowing(name, record.Digest{})
+}
+
+func (r *localRig) beginKnowing(name string, known record.Digest) func() (string, error) {
 	data, ended := "absent", make(chan error, 1)
-	r.Lookup(record.HashName(name), time.Now().Add(time.Second), func(found *record.Record, err error) {
+	r.Lookup(record.HashName(name), known, time.Now().Add(time.Second), func(found *record.Record, err error) {
 		if found != nil {
 			data = string(found.Data)
 		}
@@ -121,6 +126,33 @@ func TestALocalThatCannotGetTheNewestRecordRefusesByTheDeadline(t *testing.T) {
 		r.expect("b.ark", "absent")
 		if data, err := held(); !errors.Is(err, cert.ErrNotFresh) || time.Since(began) > 1100*time.Millisecond {
 			t.Errorf("after %v the lookup gives %q, %v", time.Since(began), data, err)
+		}
+	})
+}
+
+func TestARecordIsUnchangedOnlyIfItIsFreshAndOnlyForWhoKnowsIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var starved atomic.Bool
+		r := startLocal(t, inproc.Options{}, func(m wire.Message) wire.Message {
+			if starved.Load() {
+				return withoutPages(m)
+			}
+			return m
+		})
+		r.write("a.ark", "old")
+		time.Sleep(3 * time.Second)
+		known := must(r.cluster.Client().Lookup(t.Context(), "a.ark")).Record.Digest()
+		if data, err := r.beginKnowing("a.ark", known)(); err != mirror.ErrUnchanged {
+			t.Errorf("a record that is known gives %q, %v", data, err)
+		}
+		r.begin("b.ark")
+		synctest.Wait() // The next two lookups share the round that follows this one's.
+		r.beginKnowing("a.ark", known)
+		r.expect("a.ark", "old")
+		starved.Store(true) // The ledger keeps the old record.
+		r.write("a.ark", "new")
+		if data, err := r.beginKnowing("a.ark", known)(); data != "new" || err != nil {
+			t.Errorf("after an update the lookup gives %q, %v", data, err)
 		}
 	})
 }

@@ -48,9 +48,12 @@ type lookup struct {
 	ask        int
 	checkpoint *cert.CertifiedCheckpoint
 	item       cert.Item
+	unread     uint64                   // the version of a record that is left out of the item, because a Local's caller has it; or 0
 	demands    *[roster.MaxSeats]uint64 // each operator's exception; nil if none has one
 	vouchers   roster.Set
 }
+
+func (e *lookup) version() uint64 { return cmp.Or(e.item.Version(), e.unread) }
 
 func (e *lookup) isHorizon() bool { return crowd.IsHorizon(cert.PrefixOf(e.name)) }
 
@@ -59,12 +62,12 @@ func (e *lookup) shown() uint64 {
 	if e.isHorizon() {
 		return e.checkpoint.Number
 	}
-	return e.item.Version()
+	return e.version()
 }
 
 // upgrade shows newer instead, if it is newer. It may be nil.
 func (e *lookup) upgrade(newer *cert.Certified) {
-	if newer == nil || newer.Record.Version <= e.item.Version() {
+	if newer == nil || newer.Record.Version <= e.version() {
 		return
 	}
 	e.item.Record, e.item.Certificate = newer.Record, newer.Certificate
@@ -291,7 +294,7 @@ func (q *question) prove(lookups []*lookup) error {
 	for i, e := range lookups {
 		names[i] = e.name
 	}
-	checkpoint, items, err := q.read(names)
+	checkpoint, items, err := q.read(names, lookups)
 	if err != nil {
 		if !errors.Is(err, ledger.ErrNotReady) {
 			q.Log.Error("cannot read the ledger", "err", err)
@@ -347,7 +350,7 @@ func (q *question) hear(r reply) {
 			e.demands = new([roster.MaxSeats]uint64)
 		}
 		e.demands[s.Seat] = x.Version
-		if !e.isHorizon() && x.Version > max(e.item.Version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
+		if !e.isHorizon() && x.Version > max(e.version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
 			lacking = append(lacking, lack{record.Slot{Name: e.name, Version: x.Version}, q.asks[x.Ask].source})
 		}
 	}
@@ -391,7 +394,7 @@ func (q *question) seek(helpers int) {
 			continue
 		}
 		for seat, version := range e.demands {
-			if version > e.item.Version() && !slices.Contains(e.demands[:seat], version) {
+			if version > e.version() && !slices.Contains(e.demands[:seat], version) {
 				slots = append(slots, record.Slot{Name: e.name, Version: version})
 			}
 		}

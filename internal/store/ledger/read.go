@@ -105,25 +105,29 @@ func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []ce
 
 // Records is Prove without the paths, so it hashes nothing in the tree. A name that has no record gets nil.
 func (l *Ledger) Records(names []record.NameHash) (*cert.CertifiedCheckpoint, []*record.Record, error) {
+	k, _, records, err := l.Entries(names, func(int, record.Digest) bool { return true })
+	return k, records, err
+}
+
+// Entries returns the names' entries at the newest checkpoint, and those of their records that are wanted. It reads no others. An entry
+// is zero for a name that has no record.
+func (l *Ledger) Entries(
+	names []record.NameHash, wanted func(index int, digest record.Digest) bool,
+) (*cert.CertifiedCheckpoint, []tree.Entry, []*record.Record, error) {
 	records, entries := make([]*record.Record, len(names)), make([]tree.Entry, len(names))
-	k, err := l.answer(func() (err error) {
-		for i := 0; i < len(names) && err == nil; i++ {
-			entries[i], err = l.tree.Get(names[i])
-		}
-		return err
-	}, func(now *state) (err error) {
+	k, err := l.answer(func() error { return l.tree.GetAll(entries, names) }, func(now *state) (err error) {
 		clear(records)
 		for i := 0; i < len(names) && err == nil; i++ {
-			if entries[i].Place != 0 {
+			if entries[i].Place != 0 && wanted(i, entries[i].Digest) {
 				records[i], err = l.read(now, &entries[i])
 			}
 		}
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	return k, records, nil
+	return k, entries, records, nil
 }
 
 // answer calls look while the tree stays at one checkpoint, which it returns. It then calls read, if there is one, which may wait for the

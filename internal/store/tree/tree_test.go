@@ -73,7 +73,13 @@ func (m model) check(t rapid.TB, tree *Tree, others []record.NameHash) {
 	if root, names := tree.Root(); root != want || names != uint64(len(m)) {
 		t.Fatalf("root %v of %d names, want %v of %d", root, names, want, len(m))
 	}
-	for _, name := range slices.AppendSeq(others, maps.Keys(m)) {
+	all := slices.AppendSeq(others, maps.Keys(m))
+	entries := make([]Entry, len(all))
+	must(0, tree.GetAll(entries, all))
+	for i, name := range all {
+		if entries[i] != m[name] {
+			t.Fatalf("%x: among many, got %v, want %v", name, entries[i], m[name])
+		}
 		siblings, end, err := tree.Path(nil, name)
 		got := must(tree.Get(must(name, err)))
 		path := cert.Path{Siblings: siblings}
