@@ -15,8 +15,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// lookupStep is how many names are looked up between two counts of progress.
-const lookupStep = 25_000
+// lookupStep is how many names are looked up between two counts of progress. Each step waits for its last answer, and a private one
+// also for a horizon, so smaller ones would leave a distant registry idle for much of the time.
+const lookupStep = 100_000
 
 // lookUp gives each row its name's newest record, or an error. If it is private, a name that was never claimed is shown to nobody.
 func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private bool) {
