@@ -120,7 +120,7 @@ func (wr *Writer) decideAgain(ctx context.Context, prev, r *record.Record) (*cer
 // or an *UnknownError. All the rules for writing are built on decide, and on nothing below it.
 func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bool) (*cert.Certified, error) {
 	if claim, known := isClaim(prev, r); known {
-		return wr.sender.Deliver(ctx, r, claim, patient)
+		return wr.deliver(ctx, r, claim, patient)
 	}
 	lookup := wr.reader.Lookup
 	if patient {
@@ -137,7 +137,31 @@ func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bo
 	case now.Record.Digest() != r.Prev:
 		return nil, &fault.RefusedError{Reason: record.ErrWrongParent}
 	}
-	return wr.sender.Deliver(ctx, r, now.Record.Free(), patient)
+	return wr.deliver(ctx, r, now.Record.Free(), patient)
+}
+
+// deliver sends a record. A quorum of seats may say that they know no version before it although one is certified: they are asked one after
+// another, and each may just have restarted, and be folding its log again. So a patient caller gives up only if a fresh lookup agrees.
+func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
+	for attempt := 0; ; attempt++ {
+		shown, err := wr.sender.Deliver(ctx, r, isClaim, patient)
+		if _, refused := errors.AsType[*fault.RefusedError](err); refused && attempt > 0 {
+			return nil, fault.Undetermined("it has been sent once, and could not be sent again", err)
+		}
+		unknown, isUnknown := errors.AsType[*fault.UnknownError](err)
+		// A lookup for a first version would give its name away, and a change of roster waits until the one before is in force.
+		if !patient || !isUnknown || unknown.Reasons[0] != fault.ErrFutureVersion || r.Version == 1 || r.Name == record.RosterName {
+			return shown, err
+		}
+		switch now, unread := wr.reader.LookupPatiently(ctx, r.Name); {
+		case unread != nil || now.Record == nil:
+			return nil, err
+		case now.Record.Version >= r.Version:
+			return now.Certified(), nil
+		case now.Record.Digest() != r.Prev || !wr.PauseAfter(ctx, attempt, err):
+			return nil, err
+		}
+	}
 }
 
 // judge says whether r was saved, given what decide has shown. If that is a later version, judge first follows the hash
