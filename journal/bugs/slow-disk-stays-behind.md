@@ -8,4 +8,13 @@
 
 **What was tried.** The operator now asks to be let back in from any state, so a shard that needs it gets it. To have the others wait for it before then would let one liar with a feigned slow disk slow the whole shard.
 
+To store a checkpoint took eleven syncs, of which six served nothing, so it takes five. One operator of 13 real ones was then wiped under load, with a delay added to each of its syncs, in one run each:
+
+| A sync takes | With eleven | With five |
+|---|---|---|
+| 100 ms | It was back after 7.8 s, but fell behind again every 6 s | It was back after 7.2 s, leapt once more, and stayed |
+| 300 ms | It was back only after the load had ended | It was back after 9.6 s, but fell behind again every 4 to 8 s |
+
+An operator that needs longer to store a checkpoint than the shard needs to make one cannot keep up, however it gets there. It would have to store only every few.
+
 **The test.** `TestAWipedOperatorWithASlowDiskReturnsToABusyShard` in the simulator is expected to fail. Each leap there takes 5 s, and it passes with an ordinary disk.
