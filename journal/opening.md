@@ -34,10 +34,16 @@ Each run had 1,620 races of 13 claimants, one from each city and one of them the
 | lead, and are deposed | 1,184 | 728 | 753 ± 17 | 7 | 263 of 436 | 16.2 s | 6.3 s |
 | follow, after [a cure in the client](bugs/update-behind-a-draw.md) | 1,126 | 716 | 717 ± 16 | 12 | 299 of 494 | 13.1 s | 2.4 s |
 | lead, after that cure | 1,222 | 729 | 778 ± 17 | 16 | 233 of 398 | 16.1 s | 6.1 s |
+| follow, once windows [wait for an operator](bugs/liars-window.md) | 1,097 | 724 | 698 ± 16 | 16 | 230 of 523 | 13.0 s | 2.2 s |
+| lead, likewise | 1,206 | 725 | 767 ± 17 | 15 | 197 of 414 | 15.5 s | 3.4 s |
+| mark honest claims bad, and a fifth operator is paused for 14 s | 1,312 | 815 | 835 ± 17 | 13 | 163 of 308 | 31.3 s | 5.8 s |
+| the same, with that rule taken out | 1,231 | **869** | 783 ± 17 | 15 | 269 of 389 | 27.4 s | 4.8 s |
+
+The last two rows are `checks/draws-absence.json`. With the rule, its first window took 31 s. In a first run 456 claimants gave up at the lab's 30 s, so clients and the lab now wait out an extension. In the run above 36 ended as overloaded during the pause, which only the friend's kind of call does.
 
 With 13 equal cities χ² is 12 on average, and over 21 in one run of twenty. The share counts the claims that the liars meant to enter. Those that became due were not counted, and may have been fewer. Nothing was stolen. With no rules of an opening, the friend of liars who led won 1,030 of the 1,620, where 125 would have been fair.
 
-In `checks/draws-hoarders.json` four liars with 500 claims each filled their lanes for 30 s, and ended three epochs. The log certified 1,256 records in all, against their 2,000. A quarter of what they send is spoilt.
+In `checks/draws-hoarders.json` four liars with 500 claims each filled their lanes for 30 s, and ended three epochs. The log certified 1,256 records in all, against their 2,000, and 1,368 in a later run. A quarter of what they send is spoilt.
 
 `opening.json` has no liars. At a scale of 0.02, which is 400 claims a second, a window took about 9.7 s. Every claim had its outcome, the slowest in 11.7 s. The p99 of lookups was 346 ms before the rush and 416 ms in it, and that of updates 424 and 520 ms. After the rush they were 614 and 741 ms.
 The cores were short even so, and 1.1% of the load was sent late. At 0.05 that was 30%, and updates took 4.6 s. So these runs do not show that the p99 is kept, and say nothing of 20,000 claims a second.
@@ -45,6 +51,8 @@ The cores were short even so, and 1.1% of the load was sent late. At 0.05 that w
 ## What gave
 
 A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three more took new rules: [liars could have a window to themselves](bugs/liars-window.md), [misdealt envelopes held up a draw](bugs/misdealt-window.md), and [several seats could pay for one claim](bugs/lured-and-paid-again.md).
+
+`checks/draws-faults.json` has restarts, a lost disk, a new key and three deaths in mid-window. All 21,060 claims had their outcomes, in each of two runs. But the first showed that [a change of roster stopped lookups](bugs/change-in-a-window.md) for 10 s, which was 4.8 s after the cure.
 
 Two things were seen only by reading. A bundle pays when its first item is due, so liars can pay in one window for claims that fall in the next, and a window can hold more than 400,000. And an epoch ends only between windows, so an operator that has rebooted waits up to a window longer to answer readers.
 
