@@ -3,7 +3,7 @@
 #
 #     workloads/registrar.sh NAMES JOBS [flags of "arklab up"]
 #
-# JOBS is a pattern, such as 'writes|reads|go|libraries|epp'. For world-wide delays, run it as root with --wan wan.json --network packets.
+# JOBS is a pattern, such as 'writes|reads|manager|go|libraries|epp'. For world-wide delays, run it as root with --wan wan.json --network packets.
 # It needs `make build`, and for the libraries `npm ci` in js.
 set -euo pipefail
 

@@ -20,6 +20,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -31,6 +32,7 @@ func BenchmarkRegistrar(b *testing.B) {
 	}
 	b.Run("writes", func(b *testing.B) { timeWrites(newPortfolio(b)) })
 	b.Run("reads", func(b *testing.B) { timeReads(newPortfolio(b)) })
+	b.Run("manager", func(b *testing.B) { timeManager(newPortfolio(b)) })
 	b.Run("go", func(b *testing.B) { timeLibrary(b, newNames(*size)) })
 	b.Run("libraries", func(b *testing.B) { timeOtherLibraries(newPortfolio(b)) })
 }
@@ -103,6 +105,15 @@ func (p portfolio) time(step, program string, args ...string) {
 func timeWrites(p portfolio) {
 	p.time("set", "ark", "bulk", "set", "second.csv")
 	p.time("transfer", "ark", "bulk", "transfer", "names", "--to", "next.pub", "--yes")
+}
+
+// timeManager gives every name the same manager.
+func timeManager(p portfolio) {
+	plan := newNames(1)[0]
+	clitest.Must(0, p.command("ark", "claim", plan, firstServers).Run())
+	cell := "," + string(zone.WithInclude(nil, zone.Include{Name: plan, Since: 1}))
+	clitest.Must(0, os.WriteFile(filepath.Join(p.home, "managed.csv"), []byte("name,data\n"+strings.Join(p.names, cell)+cell), 0o600))
+	timeStep(p.B, "include", p.command("ark", "bulk", "set", "managed.csv").Run)
 }
 
 // timeReads takes each job three times in turn, since these are short enough to vary. It needs a mirror with an index of keys in $OWN_MIRROR.
