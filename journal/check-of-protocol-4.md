@@ -4,7 +4,7 @@ A language model that had written none of the code listed what the mission and t
 
 ## What was promised, and not judged
 
-The mission's promises are P1 to P7 and P14 of [the list](../docs/testing.md#the-numbered-promises): a saved update is never lost, a version has one certified record, its previous owner has signed it, and a read is fresh or refused. Their judges were read again and left as they were. These promises were new.
+The mission's promises are P1 to P7 and P14 of [the list](../cmd/arkcheck/promises.md): a saved update is never lost, a version has one certified record, its previous owner has signed it, and a read is fresh or refused. Their judges were read again and left as they were. These promises were new.
 
 | Promise | What judged it | What judges it since |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The check of the opening, and of the new ways to read
 
 A language model that had written none of the code listed what the documents had come to promise since [the check of protocol 4](check-of-protocol-4.md), added judges for most of it, and ran [the wide check](../cmd/arkcheck/README.md).
-The new promises are P77 to P90 of [the list](../docs/testing.md#the-numbered-promises). The plans `followers`, `opening` and `draws` judge P77 to P85.
+The new promises are P77 to P90 of [the list](../cmd/arkcheck/promises.md). The plans `followers`, `opening` and `draws` judge P77 to P85.
 
 ## Choices
 

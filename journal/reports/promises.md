@@ -1,6 +1,6 @@
 # The last whole check of protocol 3
 
-These are the counts that stood beside [the promises](../../docs/testing.md#the-numbered-promises) in the release db7e27c. A language model had listed those promises at d98578b, each at the full strength of its source.
+These are the counts that stood beside [the promises](../../cmd/arkcheck/promises.md) in the release db7e27c. A language model had listed those promises at d98578b, each at the full strength of its source.
 P11, P24, P27, P43, P47, P54, P55 and P66 to P68 have since been reworded to say what the product does, and their former words are given here.
 
 The results below are of commit 5f34022, with seed 10301: 126,726 writes, 252,753 fresh reads and 55,115 stale ones in the plans of the wide check. All 30 parts passed, though the workloads [refused much](../wide-check.md#a-run-after-the-undoing), which no judge has a limit on.

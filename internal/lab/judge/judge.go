@@ -1,4 +1,4 @@
-// Package judge checks a history against the promises listed in docs/testing.md.
+// Package judge checks a history against the promises listed in cmd/arkcheck/promises.md.
 package judge
 
 import (
@@ -16,7 +16,7 @@ import (
 // A Promise names one check.
 type Promise string
 
-// The promises, by the names that docs/testing.md uses.
+// The promises, by the names that cmd/arkcheck/README.md uses.
 const (
 	Certified    Promise = "certified"
 	Durable      Promise = "durable"

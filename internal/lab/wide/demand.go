@@ -16,7 +16,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// stall is where slow becomes stalled. It is the limit that docs/testing.md gives.
+// stall is where slow becomes stalled. It is the limit that cmd/arkcheck/README.md gives.
 const stall = time.Minute
 
 // prompt is the limit where the documents speak of seconds.

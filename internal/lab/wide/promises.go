@@ -2,7 +2,7 @@ package wide
 
 import "fmt"
 
-// A promise is known by its number in docs/testing.md.
+// A promise is known by its number in cmd/arkcheck/promises.md.
 type promise int
 
 // These are the promises that a run can find broken. The document says how the others follow from them, or what else checks them.

@@ -73,10 +73,10 @@ func TestEveryEpisodeIsInAPlan(t *testing.T) {
 }
 
 func TestTheDocumentListsEveryPromise(t *testing.T) {
-	document := string(get(os.ReadFile("../../../docs/testing.md")))
+	document := string(get(os.ReadFile("../../../cmd/arkcheck/promises.md")))
 	for p := promise(1); p <= slices.Max(slices.Collect(maps.Keys(titles))); p++ {
 		if !strings.Contains(document, fmt.Sprintf("| %v |", p)) {
-			t.Errorf("docs/testing.md has no row for %v", p)
+			t.Errorf("cmd/arkcheck/promises.md has no row for %v", p)
 		}
 	}
 }
