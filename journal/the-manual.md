@@ -1,0 +1,25 @@
+# Making the manual shorter
+
+**The problem.** The manual had 34,400 words beside the protocol, and the aim was about 25,000. It had been shortened before by compressing sentences, and many no longer named their subject.
+
+**What was done**, with the words that each step took out of docs/:
+
+| Step | Words |
+|---|--:|
+| The 90 numbered promises restate the other pages for the wide check, and are read when it fails. They moved whole to [its directory](../cmd/arkcheck/promises.md). That is a move, and no saving. | 2,600 |
+| `ark`'s help has 11,900 words, and its refusals name their remedies. The manual had repeated much of both, such as a table of the rescue plan's refusals. Other facts stood on two or three pages. Each now stands once. | about 5,500 |
+| Three tables of a registrar's timings became one. | about 500 |
+
+A script listed every flag, metric and identifier that a page had lost, and each was put back unless the help, `/metrics` or a linked file has it. The same script looked for names that the code lacks, and found one call in the changelog.
+
+**What was not done.** The recipes for name servers and the limits in the page on security are the longest parts left. Tests run the recipes, and a limit that is left out misleads, so both stay.
+
+## A newcomer's reading
+
+A model that had not seen the code was given README.md, ARCHITECTURE.md and CONTRIBUTING.md, and three changes to place. It then mended those documents.
+
+| The change | What misled it |
+|---|---|
+| A client tries its third seat sooner | Two places said that every timer is in the core's `limits`. The client's are elsewhere, and are called hedges, which the glossary lacked. |
+| A rule in the roster caps a record's data | Nothing said where rules are. The row for refusals led to package `record`, which cannot see the roster. Nothing warned that a new rule must be encoded last, or that three other verifiers decode it. |
+| The dashboard counts refused EPP commands | Nothing mentioned metrics. The counter exists, as `ark_epp_replies_total`, but a panel would fail the dashboard's test unless that also ran the gateway. |
