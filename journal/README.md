@@ -85,6 +85,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [operator-check](operator-check.md) | measuring a stranger's machine and links, beside a live registry |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
 | [one-package-for-each-job](one-package-for-each-job.md) | how the command line is split, the test of the layout, and a quick check |
+| [the-manual](the-manual.md) | a shorter manual, and what misled a newcomer |
 
 ## Bugs
 
