@@ -10,7 +10,7 @@
 | `ark`'s help has 11,900 words, and its refusals name their remedies. The manual had repeated much of both, such as a table of the rescue plan's refusals. Other facts stood on two or three pages. Each now stands once. | about 5,500 |
 | Three tables of a registrar's timings became one. | about 500 |
 
-A script listed every flag, metric and identifier that a page had lost, and each was put back unless the help, `/metrics` or a linked file has it. The same script looked for names that the code lacks, and found one call in the changelog.
+A script listed every flag, metric and identifier that a page had lost, and that the help lacks. Three were put back. The rest are in `/metrics` or a linked file, or were only examples. The same script looked for names that the code lacks, and found one call in the changelog.
 
 **What was not done.** The recipes for name servers and the limits in the page on security are the longest parts left. Tests run the recipes, and a limit that is left out misleads, so both stay.
 
