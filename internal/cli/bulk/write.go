@@ -98,6 +98,7 @@ func (a *App) check(ctx context.Context, c *client.Client, verb owner.Verb, rows
 			settled = append(settled, r)
 		}
 	}
+	defer a.PreloadNotes(c.Verifier(), namesOf(settled))()
 	a.lookUp(ctx, c, settled, true)
 	readable := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.err != nil })
 	a.each(ctx, "Checked", readable, func(r *row) error {
