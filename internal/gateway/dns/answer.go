@@ -1,7 +1,6 @@
 package dns
 
 import (
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -19,14 +19,11 @@ const (
 	maxParsed = 1 << 13
 )
 
-// parse returns the records that q holds, unless its source cannot afford them. Other queries share them. They are found by the data
-// itself, so they are never out of date.
+// parse returns the records that q holds, unless its source cannot afford them. Other queries share them. They are found by a hash
+// of the data, so they are never out of date.
 func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 	h := q.holding
-	key := parseKey{name: h.name, data: sha256.Sum256(h.data)}
-	if len(q.included) > 0 {
-		key.included = sha256.Sum256(q.included)
-	}
+	key := parseKey{h.name, q.basisOfAnswer()}
 	if records, known := s.parsed.get(key); known {
 		return records, true
 	}
@@ -43,8 +40,8 @@ func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 }
 
 type parseKey struct {
-	name           string
-	data, included [sha256.Size]byte
+	name  string
+	basis record.Digest
 }
 
 // An apex is the records of "ark." itself, and those that deny a name under it.
