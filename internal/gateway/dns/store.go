@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 	"sync"
 )
 
@@ -70,6 +71,9 @@ func (s *store) put(key *storeKey, value []byte) {
 	}
 	if 4*g.entries >= 3*len(g.index) {
 		g.grow()
+	}
+	if len(g.data)+entryHead+len(value) > cap(g.data) { // Append would add only a quarter, and so copy each entry four times.
+		g.data = slices.Grow(g.data, max(0, min(len(g.data), s.half-len(g.data))))
 	}
 	g.data = binary.BigEndian.AppendUint16(append(g.data, key[:]...), uint16(len(value)))
 	*g.find(key, hash) = slot{hash, uint32(len(g.data))}
