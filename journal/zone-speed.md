@@ -44,4 +44,4 @@ A later export still took 9.3 s of processor time. The figures for each change a
 | The ledger queues its entries, and indexes pages while they come | 0.8 s | 0.3 s |
 | The index of inclusions parses only records whose bytes have a `$I` | 0.9 s | under 0.3 s |
 
-On six cores, under the usual limits for a source, and in turn with the old code, later exports took 1.6 and 1.7 s against 2.9 and 3.3. A first one took 22 s of processor time against 27, of which 17 are the owners' signatures, and 6.1 s on the clock for both, in one run each. `GOGC=300` did not help the later ones.
+On six cores, under the usual limits for a source, and in turn with the old code, later exports took 1.6 and 1.7 s against 2.9 and 3.3. A first one took 22 s of processor time against 27, of which 17 are the owners' signatures, and 4.5, 4.6, 5.9 and 6.1 s on the clock against 5.4 to 6.1. **So a first export still misses the goal.** `GOGC=300` made no clear difference.
