@@ -6,6 +6,8 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A hedge is what a seat knows of the others that hold the same claim for a draw.
@@ -64,4 +66,42 @@ func (d *Desk) leavesToOthers(it *item) bool {
 		wait += d.world.Patience
 	}
 	return d.world.Now < it.hedge.asked+wait
+}
+
+// echoes are the outcomes of a draw's claims that another seat has bundled, and has most likely answered. They are four in five of a window's,
+// and if they left at once an update's outcome would wait behind them. They are made before they wait, since the fold soon forgets its
+// certificates, and the ledger's proofs are larger and state no lot.
+type echoes struct {
+	waiting []echo // oldest first
+	pace    world.Pace
+}
+
+type echo struct {
+	to      Client
+	outcome *wire.Outcome
+}
+
+// echoSpeed is how many echoes leave in the time that a small claim takes of a lane. That is more than the whole road brings, so they cannot
+// pile up, and under half of what strangers may draw of the link.
+const echoSpeed = 12
+
+// deliver sends a ticket's outcome, or queues it if it is an echo.
+func (d *Desk) deliver(t *ticket, m *wire.Outcome) {
+	if m.Bundled || t.unpaid() || t.item.hedge == nil || t.item.hedge.asked == 0 {
+		t.client.Send(m)
+	} else {
+		d.echoes.waiting = append(d.echoes.waiting, echo{t.client, m})
+	}
+}
+
+func (d *Desk) sendEchoes() {
+	for e := &d.echoes; len(e.waiting) > 0 && d.world.Reached(e.pace.Next(0)); {
+		some := e.waiting[:min(len(e.waiting), shownAtOnce)]
+		for _, one := range some {
+			one.to.Send(one.outcome)
+		}
+		clear(some)
+		e.waiting = e.waiting[len(some):]
+		e.pace.Spend(d.world.Now, world.TimeFor(len(some)*seal.SignatureCost/echoSpeed, d.rules().ClaimBytes))
+	}
 }

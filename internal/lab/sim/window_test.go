@@ -176,3 +176,38 @@ func TestALuredClaimIsPaidForOnce(t *testing.T) {
 		}
 	})
 }
+
+// Seat 0 bundles the claims, and seat 1 is handed each a moment later. Only the first may fill its clients' connections with their outcomes.
+func TestASeatSpreadsOutTheOutcomesThatAnotherHasGiven(t *testing.T) {
+	const count = 1100
+	s := usual(4, 0)
+	s.rules.Opening, s.rules.ClaimBytes = draws, 400_000
+	s.rules.ClaimsBurst, s.rules.DrawCheckpoints = count, 16
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		var entrants [2][]*entrant
+		for range count {
+			envelopes := []seal.Envelope{w.seal(w.sign("a.ark", nil))}
+			for seat := range entrants {
+				e, m := new(entrant), w.at(seat)
+				entrants[seat] = append(entrants[seat], e)
+				m.turn(time.Duration(seat)*250*ms, func() { m.node.Submit(e, envelopes, nil) })
+			}
+			w.pass(5 * ms)
+		}
+		var spread [2]time.Duration // from each seat's first outcome to its last
+		w.until(func() (done bool) {
+			done = true
+			for seat := range entrants {
+				waits := slices.ContainsFunc(entrants[seat], func(e *entrant) bool { return e.outcome == nil })
+				if done = done && !waits; waits && slices.ContainsFunc(entrants[seat], func(e *entrant) bool { return e.outcome != nil }) {
+					spread[seat] += ms
+				}
+			}
+			return done
+		})
+		if spread[0] > 10*ms || spread[1] < 100*ms || spread[1] > 500*ms {
+			w.violate("the seats have taken %v over their outcomes, of which the second has bundled %d", spread, w.at(1).node.Stats().Bundled)
+		}
+	})
+}
