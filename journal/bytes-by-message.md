@@ -18,7 +18,7 @@ So [a patch](../experiments/lost-packets) counted what 13 real operators send ea
 | **kB for a write** | **9.9** | **9.6** | **9.3** | **4.8** | **4.7** |
 | Packets for a write, without acknowledgements | 8.0 | 7.9 | 6.8 | 4.0 | 4.0 |
 
-**An update meets its goal, and did so before. A claim misses it by 1% at 20,000 a second, and meets it at the higher rate.** While voters lag, [spares and pieces](lost-packets.md) add up to 18%.
+**An update meets its goal, and did so before. A claim misses it by 1% at 20,000 a second, and meets it at the higher rate.** While voters lag, [spares and pieces](lost-packets.md) add about a sixth.
 The median claim took 545 ms with briefs and without, and the median update 274. Such short runs say nothing of a p99: it was 602 and 635 ms for claims without, and 684 with.
 
 ## The least possible
@@ -37,6 +37,18 @@ A claim's floor is 4.4 kB: 3.0 for the record, 0.6 for a point and a wrapped sha
 
 Two thirds of a report are the ids of bundles, and the leader's blocks name each bundle 13 times. A report also repeats the header of its batch, and a commit the digest of its prepare. A brief depends on nothing but its own connection, so no third party can delay it. A liar who fills its reports with new hashes takes away only the saving.
 DEFLATE would find the same repeats. It was not tried, since it would cost the leader a compressor for each peer, over bytes that are otherwise random.
+
+## A lookup
+
+The goal was 850 bytes at a light client among a million names, for which [packed answers](packed-answers.md) had only been calculated. One run of `arklab bench --wan wan.json --mirrors 8` had a million names, and 26 clients with 3,900 lookups a second among them. A patch counted the Answers and Bases that they received, without TLS.
+
+| Claims a second | Bytes a lookup, in each 5 s |
+|--:|--:|
+| 0 | 693 to 728 |
+| 200 | 922 to 947 |
+| 2,000 | 920 to 935 |
+
+**The goal is met without writes, and missed by a tenth with them.** Each checkpoint that adds names changes the top of the tree, which the reader must then be sent again.
 
 ## Judged on paper, and not built
 

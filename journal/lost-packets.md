@@ -5,6 +5,7 @@
 It was loss. TCP sends a lost packet again a round trip later, and holds up all that follows it. At one packet in a thousand, a connection with 125 votes a second and 250 ms of round trip is stalled 3% of the time. With all 13 voting, the quorum does without that voter. With nine, every stall on a long link delays everyone.
 
 **The cure** is forward error correction across the connections that two operators already have, in [package braid](../internal/net/braid/braid.go). The core, and all that is signed, are unchanged.
+Over real TCP on one machine it took the p99 from 1.26 to 0.98 s beside four silent seats, and from 0.95 to 0.88 beside careless liars. It has not run on separate machines.
 
 ## Each way alone
 
@@ -46,6 +47,20 @@ We first built both to be always on. Real operators then ran on a simulated cloc
 
 So an operator counts the peers whose prepares trail a quorum's by more than six blocks. It sends spares while two do, and pieces while four do. A day without faults pays nothing.
 Liars can turn both on by falling silent, which also spares the links their own shares. They can turn both off by sending prompt prepares and nothing else, and a stall then costs what it did before.
+
+## As built
+
+The code before the change (78ca2cee) and after it (a60f9f1c) ran in turn, three times each, on 32 quiet cores of an AMD EPYC, with `arklab bench --wan wan.json --network packets --loss 0.1`. There were 1,200 claims of 4 kB a second, from 104 connected clients. The careless liars of `claims.json` ran for 18 s of that, and were then killed for 24. No claim was refused, and no promise broken.
+
+| ms | Before: p50 | p99 | After: p50 | p99 |
+|---|---|---|---|---|
+| Beside careless liars | 705, 700, 696 | 967, 954, 922 | 688, 684, 688 | **901, 836, 885** |
+| With those four dead | 950, 922, 926 | 1,286, 1,229, 1,262 | 856, 848, 848 | **983, 983, 967** |
+| The same on a simulated clock, at 2,000 a second | 889, 897, 905 | 1,204, 1,229, 1,204 | 840, 840, 836 | 983, 975, 991 |
+
+**It has a price.** Over a whole run the operators together took 10.0 to 10.8 cores against 8.8 to 9.5, and the network carried 7.4 to 7.6 million packets against 5.8 to 6.5. On the simulated clock, the bytes between operators rose by 17%, and by 30% at 300 claims a second, where bundles have fewer parts.
+
+So it may not pay where processors or packets are the limit. Nine operators and the network on only six cores, at 500 claims a second, had a p99 of 1,262, 1,335 and 1,270 ms before, and 1,270, **2,572** and 1,098 after. The forwarder was 130 to 240 ms late in those runs, which voids them as times, but they are a warning.
 
 ## Waits and hops that stay
 
