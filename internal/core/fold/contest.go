@@ -3,7 +3,9 @@ package fold
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
@@ -14,8 +16,29 @@ type contest struct {
 	entries []int // indexes into the job's claims
 	winner  *record.Record
 	isNext  bool   // they follow the ledger's leaf
-	stored  uint64 // the version of that
+	lost    bool   // their slot has a winner already
 	first   [1]int // has room for the entries of nearly every contest
+}
+
+// decidedRaces holds some of the slots that a claim has lately lost. The claims of a race fall due in many blocks, and each block would
+// otherwise have its favourite's signatures checked until the winner had reached the ledger. A slot may be displaced by any other, which
+// costs only that work. It is safe for concurrent use.
+type decidedRaces [1 << 12]atomic.Pointer[record.Slot]
+
+func (d *decidedRaces) place(slot record.Slot) *atomic.Pointer[record.Slot] {
+	return &d[int(binary.BigEndian.Uint16(slot.Name[:]))%len(d)]
+}
+
+// add takes a slot that has a winner.
+func (d *decidedRaces) add(slot record.Slot) {
+	if !d.has(slot) {
+		d.place(slot).Store(new(slot))
+	}
+}
+
+func (d *decidedRaces) has(slot record.Slot) bool {
+	held := d.place(slot).Load()
+	return held != nil && *held == slot
 }
 
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
@@ -45,8 +68,8 @@ func (f *Fold) nominate(j *job) error {
 	return nil
 }
 
-// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of slots that the
-// ledger already has, which would lose in any case.
+// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of slots that are
+// known to have a winner, which would lose in any case.
 func (f *Fold) contests(j *job) (contests []*contest) {
 	type subject struct {
 		slot record.Slot
@@ -65,13 +88,13 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 		c := bySubject[s]
 		if c == nil {
 			leaf := f.term.Ledger.Newest(s.slot.Name)
-			c = &contest{isNext: isNext(r, leaf), stored: leaf.Slot.Version}
+			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot)}
 			c.entries = c.first[:0]
-			if bySubject[s] = c; leaf.Slot.Version < r.Version {
+			if bySubject[s] = c; !c.lost {
 				contests = append(contests, c)
 			}
 		}
-		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, stored: c.stored}
+		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost}
 	}
 	ranks := make([]record.Digest, len(j.claims))
 	for _, c := range contests {

@@ -9,7 +9,7 @@ import (
 // A docket is what the verdict on a claim needs. It is made beside the core, so that a turn seldom has to read the claim or the ledger.
 type docket struct {
 	slot   record.Slot // zero if the envelope is void
-	stored uint64      // the ledger's version of the name, as of the job's ledgerAt
+	lost   bool        // its slot was known to have a winner, in the ledger or among the decided races
 	forged error       // nil unless the signatures have been checked, and are bad
 }
 
@@ -22,8 +22,12 @@ func (f *Fold) judgeClaims(j *job, until int) {
 		d, via := &j.dockets[j.judged], j.envelopes[j.judged]
 		v := Verdict{Item: via.Digest(), Via: via, Slot: d.slot}
 		switch recent := f.newest.Get(d.slot.Name); {
-		case d.slot.Version != 0 && (d.stored >= d.slot.Version || recent != nil && recent.leaf.Slot.Version >= d.slot.Version):
-		case d.forged != nil && j.ledgerAt >= f.certified: // Any winner that the docket lacks would still be among the newest.
+		case d.lost:
+		case d.slot.Version != 0 && recent != nil && recent.leaf.Slot.Version >= d.slot.Version:
+			if recent.Record != j.claims[j.judged] {
+				f.decidedRaces.add(d.slot)
+			}
+		case d.forged != nil && j.ledgerAt >= f.certified: // Any winner that the ledger lacked would still be among the newest.
 			v.Err = d.forged
 		default:
 			v = f.verdict(via, j.claims[j.judged], d.forged)

@@ -44,3 +44,21 @@ func TestAForgeryLosesToAWinnerWheneverThatHasLanded(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLaterClaimsOfADecidedRaceAreNotVerified(t *testing.T) {
+	l := newLog(t)
+	f := New(l.Term, l.Signer, nil, l.State)
+	for height, wantCandidates := range []int{1, 0} {
+		claims := []*record.Record{l.Claim("example"), l.Claim("example")}
+		via := lanes.Item{Bundle: &lanes.Bundle{Bundle: &wire.Bundle{Updates: claims}}}
+		j := &job{height: uint64(1 + height), items: 2, opening: opening{claims: claims, envelopes: []lanes.Item{via, via}}}
+		if err := f.nominate(j); err != nil || len(j.candidates) != wantCandidates {
+			t.Fatalf("block %d has %d candidates, and the error %v", j.height, len(j.candidates), err)
+		}
+		f.draw(j)
+		next := record.Slot{Name: claims[0].Slot().Name, Version: 2}
+		if v := f.Verdicts[2*height+1]; v.Err != nil || v.Slot != claims[0].Slot() || f.decidedRaces.has(next) {
+			t.Errorf("in block %d a loser's verdict is %v, or the name's next slot passes for decided", j.height, v)
+		}
+	}
+}
