@@ -18,6 +18,8 @@ func Modestly(n int, large bool, do func(i int)) { InTurn(0, n, large, do) }
 
 // InTurn is Modestly for jobs whose results are used in the order of their ranks. If a backlog of those shared the cores evenly, none
 // would be finished until nearly all were. So a core that becomes free goes to the lowest rank.
+//
+// A job must wait for nothing while it has a core, and so must not read a ledger. That may wait for a writer, who is waiting for a core.
 func InTurn(rank uint64, n int, large bool, do func(i int)) {
 	spread(ModestCores(runtime.GOMAXPROCS(0)), n, large, func(i int) {
 		modest.enter(rank)

@@ -44,8 +44,7 @@ func (d *decidedRaces) has(slot record.Slot) bool {
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
 // that checking signatures, which is most of the fold's work, is spread over all cores.
 func (f *Fold) nominate(j *job) error {
-	var contests []*contest
-	parallel.InTurn(j.height, 1, false, func(int) { contests = f.contests(j) })
+	contests := f.contests(j) // It reads the ledger, and so must not take a turn.
 	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
 	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
 	for from := 0; from < len(j.claims); from = 8*from + 1 {
