@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -81,13 +82,13 @@ type echo struct {
 	outcome *wire.Outcome
 }
 
-// echoSpeed is how many echoes leave in the time that a small claim takes of a lane. That is more than the whole road brings, so they cannot
-// pile up, and under half of what strangers may draw of the link.
-const echoSpeed = 12
+// echoSpeed is how many echoes leave in the time that a small claim takes of a lane. A window's shares have just filled the link, so
+// strangers are down to the least that they may draw of it, and the echoes must fit in that.
+const echoSpeed = 4
 
 // deliver sends a ticket's outcome, or queues it if it is an echo.
 func (d *Desk) deliver(t *ticket, m *wire.Outcome) {
-	if m.Bundled || t.unpaid() || t.item.hedge == nil || t.item.hedge.asked == 0 {
+	if m.Bundled || t.unpaid() || t.item.hedge == nil || t.item.hedge.asked == 0 || len(d.echoes.waiting) >= fold.MostWaiting/2 {
 		t.client.Send(m)
 	} else {
 		d.echoes.waiting = append(d.echoes.waiting, echo{t.client, m})

@@ -181,7 +181,7 @@ func TestALuredClaimIsPaidForOnce(t *testing.T) {
 func TestASeatSpreadsOutTheOutcomesThatAnotherHasGiven(t *testing.T) {
 	const count = 1100
 	s := usual(4, 0)
-	s.rules.Opening, s.rules.ClaimBytes = draws, 400_000
+	s.rules.Opening, s.rules.ClaimBytes = draws, 1_200_000
 	s.rules.ClaimsBurst, s.rules.DrawCheckpoints = count, 16
 	play(t, s, func(w *world) {
 		w.await(w.absent)
