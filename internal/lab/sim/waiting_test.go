@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// No epoch ends in a window, so the operator cannot rejoin. It gives its receipts only because its administrator vouches for its disk.
+func TestAWindowWaitsForAnOperatorThatBootsAndIsVouchedFor(t *testing.T) {
+	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
+}
+
+// One liar is away, and the other's bundle would be due with its receipt. That is stuck after the change has been marked good, and before the
+// log has heard of its certificate.
+func TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster(t *testing.T) {
+	knownbug.Expect(t, "change-in-a-window", "the pause in lookups")
+	s := usual(7, setOf(3, 6))
+	s.rules.Opening = draws
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		w.until(func() bool { return w.at(0).checkpoint >= 23 })
+		w.tell(w.honest(5), 3, &wire.Bundle{Seat: 3, Priced: true, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}})
+		w.until(func() bool { return w.at(0).checkpoint >= 25 })
+		w.pass(100 * ms)
+		w.amendRules()
+		w.until(func() bool { return w.referee.roster().Version() == 2 })
+		w.inTime(5*time.Second, "the pause in lookups", func() {
+			w.until(func() bool { return w.at(0).status().Epoch > 0 && w.unreadable("a.ark") == "" })
+		})
+	})
+}
