@@ -15,6 +15,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
+| [change-in-a-window](change-in-a-window.md) | During draws, a change of roster can stop lookups for one window |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
 
@@ -381,7 +382,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [liars-window](liars-window.md) | Liars could have the window of a draw to themselves while one honest operator was away |
 | [misdealt-window](misdealt-window.md) | Misdealt envelopes held up a draw |
 | [lured-and-paid-again](lured-and-paid-again.md) | A liar could make several seats pay for one claim |
-| [change-in-a-window](change-in-a-window.md) | A change of roster stopped lookups for the rest of a window |
+| [lookup-holds-a-core](lookup-holds-a-core.md) | A damaged image could stop an operator's fold for good |
 | [update-behind-a-draw](update-behind-a-draw.md) | A client's claims for a draw could hold up its updates |
 | [stalled-change](stalled-change.md) | Liars could keep a replaced roster's checkpoints recent, so that newcomers sealed for it |
 | [own-grant-forgotten](own-grant-forgotten.md) | Liars could make a restart look like a spare machine, so that the registry waited for a person |

@@ -1,6 +1,6 @@
 # A change of roster stopped lookups for the rest of a window
 
-**It is fixed** for a registry of one shard, but for a few seconds. No release had it.
+**It is open** beside liars, and with several shards. Otherwise it is fixed, but for a few seconds. No release had it.
 
 **How it showed.** In `checks/draws-faults.json` a key was replaced just as a window began. No lookup or update was answered for 10 s, and one lookup was refused. The simulator's test of a change in mid-window had looked only at the claims.
 
@@ -17,4 +17,7 @@ With fewer than three left, the change is reported only after the next window ha
 
 **What is left.** The windows of other shards do not end with those of the shard that holds the roster, so each of those pauses for up to one plain window. So does that shard, if liars who were handed the change keep their good bits back until the next window.
 
-**The tests.** `TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly`, `TestAWindowWaitsForNobodyOnceTheRosterHasChanged` and `TestAChangeOfRosterOutlastsAWindow`.
+Liars need not even hold the change. Some hundreds of milliseconds pass between its good bits and the five reports that tell the log of it, and a [feigned absence](liars-window.md) at a checkpoint in between has the window begin again. In the simulator that worked at four of six moments, and stopped lookups for 19 s under a window of 30 checkpoints.
+Two cures were weighed: to grant no wait in a window's last five checkpoints, and to take all waits back once the roster has changed. Each can keep honest claims out of a draw, which is for good, to save some seconds of lookups. Neither was taken.
+
+**The tests.** `TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster` is expected to fail. The others are `TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly`, `TestAWindowWaitsForNobodyOnceTheRosterHasChanged` and `TestAChangeOfRosterOutlastsAWindow`.
