@@ -93,7 +93,7 @@ func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
 			t.Fatal(err)
 		}
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		wantSeats(t, offers, 0, 1, 4, 2, 3)
 		wantPauses(t, offers, 500*ms, 1000*ms, 2000*ms)
 	})
 }

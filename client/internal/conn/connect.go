@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -69,6 +70,7 @@ type attempt struct {
 	redial    time.Duration
 	notBefore time.Time
 	missed    bool // its last connection, or attempt at one, failed
+	near      bool // it has only just lost a race, so it is a neighbour of the winners, and may be coerced with them
 	shunned   time.Time
 	route     route // changes only while there is no connection
 }
@@ -155,7 +157,10 @@ func (c *Connector) race(u Use, now time.Time) {
 		dials = c.writersDials(now)
 	}
 	order := rand.Perm(len(operators))
-	slices.SortStableFunc(order, func(i, j int) int { return FalseFirst(operators[i].attempt.missed, operators[j].attempt.missed) })
+	slices.SortStableFunc(order, func(i, j int) int {
+		a, b := &operators[i].attempt, &operators[j].attempt
+		return cmp.Or(FalseFirst(a.missed, b.missed), FalseFirst(a.near, b.near))
+	})
 	for _, i := range order {
 		if s := operators[i]; dials > 0 && c.enter(s, handicap+s.Handicap, now) {
 			dials--
@@ -414,6 +419,7 @@ func (c *Connector) keepRacer(s *Server, roundTrip time.Duration) bool {
 	defer c.mu.Unlock()
 	now := time.Now()
 	if !c.needs(s, c.shortfalls(now)) {
+		s.attempt.near = true
 		return false
 	}
 	s.attempt.phase, s.attempt.stallsAt = handshaking, now.Add(2*min(roundTrip, longestTrip)+handshakeSlack)

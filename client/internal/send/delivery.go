@@ -30,6 +30,9 @@ type delivery struct {
 	askedAt time.Time // when a seat was last asked; zero until the write has left this process
 	nextAt  time.Time // when another is to be asked
 
+	trial
+	failing roster.Set // as of when a seat was last asked. Those are given no time.
+
 	cameRound   bool                  // some seats have had a second turn
 	refusedOnce bool                  // in this try
 	tries       int                   // that have ended
@@ -58,19 +61,26 @@ func (d *delivery) due(now time.Time) bool {
 // ask notes that the write has been sent to a seat. If no other holds it, that seat has it to itself for the time alone.
 func (d *delivery) ask(seat int, alone time.Duration, now time.Time) {
 	d.ahead[seat], d.askedAt = d.holders, now
+	if d.holders == 0 {
+		d.first, d.sentAt = roster.Set(0).With(seat), now
+	}
+	if d.holders.Len() == 1 {
+		d.hedgedAt = now
+	}
 	d.holders, d.asked = d.holders.With(seat), d.asked.With(seat)
-	if d.nextAt = now.Add(d.pause()); d.holders.Len() == 1 && !d.isEntering() {
+	isOnlyHope := d.holders&^d.failing == roster.Set(0).With(seat) && d.holders.Len() < d.size.OneHonest()
+	if d.nextAt = now.Add(d.pause()); isOnlyHope && !d.isEntering() {
 		d.nextAt = now.Add(alone)
 	}
 }
 
 // pause is how long the present holders are given before another is added.
 func (d *delivery) pause() time.Duration {
-	switch holders := d.holders.Len(); {
+	switch holders := (d.holders &^ d.failing).Len(); {
+	case d.holders.Len() >= d.size.OneHonest():
+		return limits.HoldLimit + d.drawWait
 	case holders == 0:
 		return 0
-	case holders >= d.size.OneHonest():
-		return limits.HoldLimit + d.drawWait
 	case d.isEntering():
 		return limits.HedgeAfter
 	case holders > 1 && d.isClaim:

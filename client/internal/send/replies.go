@@ -55,6 +55,9 @@ func (ws *writes) Outcome(s *conn.Server, m *wire.Outcome) error {
 	}
 	ws.locked(func(then *async.Callbacks) {
 		for _, w := range slices.Clone(ws.bySlot[m.Slot]) {
+			if awaited && !w.ended {
+				ws.seatsFor(w).judge(&w.delivery, time.Now())
+			}
 			if m.Bundled && w.holders.Has(s.Seat) {
 				ws.bundledBy(s.Seat, w)
 			}
@@ -106,7 +109,7 @@ func (ws *writes) verify(s *conn.Server, m *wire.Outcome) error {
 
 // bundledBy takes a seat's word that it bundled a write.
 func (ws *writes) bundledBy(seat int, w *write) {
-	ws.hurry(ws.seatsFor(w).bundled(seat, w.ahead[seat], time.Now()))
+	ws.hurry(ws.seatsFor(w).bundled(seat, w.ahead[seat]&^w.cleared, time.Now()))
 }
 
 // blameOvertaken suspects the seats that have kept a write's outcome to themselves for all of limits.WitnessWait, since another sent it. A seat
@@ -176,7 +179,8 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 		ws.end(w, nil, &fault.RefusedError{Reason: m.Reason.Err()}, then)
 	case quorum && m.Reason == wire.FutureVersion: // fewer may just be behind
 		ws.giveUp(w, fault.ErrFutureVersion, then)
-	case !w.patient && m.Reason == wire.Overloaded && (quorum || oneHonest && w.holders == 0):
+	case !w.patient && m.Reason == wire.Overloaded && (quorum || oneHonest && w.holders == 0 && ws.seatsFor(w).proven == 0):
+		// Four of five may lie, so a Client that has been served before goes on to nine.
 		ws.giveUp(w, fault.ErrOverloaded, then)
 	case !w.patient && m.Reason == wire.NotReady && quorum:
 		ws.giveUp(w, fault.ErrUnavailable, then)

@@ -14,7 +14,7 @@ import (
 // The best seat is the nearest that has bundled for this Client, unless it has lately refused a write or is suspected of sitting on
 // them. A seat that drops writes can still be the quickest to pass on their outcomes, and can say that it bundled them. What gives
 // it away is the word of a seat that was asked later, and had to bundle the write itself. That witness may be the liar, so suspicion
-// only changes the order, and passes with time.
+// only changes the order, and passes with time. What the Client has timed for itself counts for more: see trackRecord.
 type seats struct {
 	all        []seat
 	sponsoring roster.Set // those that keep a quota for this kind of write
@@ -23,6 +23,8 @@ type seats struct {
 	order     []int // the best first
 	connected roster.Set
 	refusers  roster.Set
+
+	trackRecord
 
 	suspects roster.Set
 	proven   roster.Set // those that have said that they bundled a write, since they were last suspected
@@ -56,7 +58,7 @@ func (r *room) closedFor(now time.Time) time.Duration {
 }
 
 func newSeats(size roster.Size) seats {
-	return seats{all: make([]seat, size), order: slices.Collect(size.All().Seats()), unchecked: limits.CheckEvery}
+	return seats{trackRecord: trackRecord{size: size}, all: make([]seat, size), order: slices.Collect(size.All().Seats()), unchecked: limits.CheckEvery}
 }
 
 // rank puts the seats in order. It calls distance to learn how each one's connection stands.
@@ -79,7 +81,8 @@ func (ss *seats) rank(now time.Time, distance func(seat int) (roundTrip time.Dur
 	ss.connected, ss.refusers, ss.suspects, ss.proven = connected, refusers, suspects, ss.proven&^pardoned
 	slices.SortFunc(ss.order, func(a, b int) int {
 		return cmp.Or(
-			membersLast(suspects, a, b), membersLast(refusers, a, b), membersLast(^ss.proven, a, b),
+			membersLast(ss.failing, a, b), membersLast(suspects, a, b), cmp.Compare(ss.grade(a), ss.grade(b)),
+			membersLast(refusers, a, b), membersLast(^ss.proven, a, b),
 			cmp.Compare(ss.disrepute(a), ss.disrepute(b)), cmp.Compare(ss.all[a].roundTrip, ss.all[b].roundTrip), a-b,
 		)
 	})
@@ -133,11 +136,11 @@ func (ss *seats) choose(asked roster.Set, now time.Time) (number int, alone time
 
 // farthest returns the farthest seat that a write could go to, of those whose standing is no worse than that of the best.
 //
-// Operators that are coerced together are often neighbours. So once the nearest two have sat on a claim, it goes far away. To work
+// Operators that are coerced together are often neighbours. So once the nearest two have sat on a write, it goes far away. To work
 // outwards through four liars would take it five seconds.
 func (ss *seats) farthest(best int, asked roster.Set, now time.Time) int {
 	open := ss.connected &^ asked &^ ss.full(now)
-	for _, worse := range []roster.Set{ss.suspects, ss.refusers} {
+	for _, worse := range []roster.Set{ss.failing, ss.suspects, ss.refusers} {
 		if !worse.Has(best) {
 			open &^= worse
 		}

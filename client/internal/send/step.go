@@ -106,7 +106,7 @@ func (ws *writes) look(w *write, now time.Time, then *async.Callbacks) {
 // since it would have no outcome until its window ended.
 func (ws *writes) putOff(w *write, now time.Time) bool {
 	waits := func(w *write) bool {
-		return !w.ended && !w.probe && w.drawWait == 0 && w.holders != 0 && w.serial >= ws.answered && now.Sub(w.askedAt) >= limits.ClaimHedgeAfter
+		return !w.ended && !w.probe && w.drawWait == 0 && w.holders&^w.failing != 0 && w.serial >= ws.answered && now.Sub(w.askedAt) >= limits.ClaimHedgeAfter
 	}
 	if waits(w) && !now.Before(ws.nextProbe) {
 		newest := w
@@ -158,7 +158,7 @@ func (ws *writes) askAnother(w *write, now time.Time, then *async.Callbacks) {
 		ws.stuck(w, now, then)
 		return
 	}
-	if w.isClaim && w.holders.Len() == limits.ReadySeats && !ss.sponsoring.Has(seat) {
+	if w.holders.Len() == limits.ReadySeats && !ss.sponsoring.Has(seat) {
 		seat = ss.farthest(seat, w.asked, now)
 	}
 	// A near seat could hold its checkpoint back, and then have a new Client's claim to itself on top of that wait. An honest one has
@@ -167,6 +167,7 @@ func (ws *writes) askAnother(w *write, now time.Time, then *async.Callbacks) {
 		late := max(now.Sub(w.began)-2*ss.all[seat].roundTrip, 0)
 		alone = max(alone-late, time.Millisecond)
 	}
+	w.failing = ss.failing
 	if w.ask(seat, alone, now); !ss.sponsoring.Has(seat) {
 		w.returnToSponsoring(ss.sponsoring)
 	}
