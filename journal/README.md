@@ -115,6 +115,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [protocol-4-on-separate-machines](protocol-4-on-separate-machines.md) | claims at the full rate beside the previous release, and a collapse beside four determined liars |
 | [the-collapse](the-collapse.md) | why four bad leaders had most of a rush refused at the full rate, and what cured it |
 | [at-the-full-rate](at-the-full-rate.md) | every workload on separate machines: readers who were blamed for the ledger's feed, what one shard carries, and what four bad leaders still do |
+| [beside-determined-liars](beside-determined-liars.md) | why four bad leaders had a landrush refused on idle processors, the eleven causes, and the siege that remains |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
 | [overload-and-the-road](overload-and-the-road.md) | why the third core collapsed under overload, a dead leader and the crowd, what cured most of that, and what is still wrong |
 | [forty-million-names](forty-million-names.md) | what the target's names take at rest |

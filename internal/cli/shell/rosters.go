@@ -95,6 +95,6 @@ func CheckUnicode(version string) error {
 
 // DescribeRules puts a roster's rules into words.
 func DescribeRules(r roster.Rules) string {
-	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nin a busy registry a seat's third rejoin in a day waits for %s; names are judged by Unicode %s",
+	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nin a busy registry a shard's third rejoin in a day waits for %s; names are judged by Unicode %s",
 		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode)) + describeOpening(r.Opening)
 }

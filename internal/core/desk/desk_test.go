@@ -216,7 +216,7 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 	r.lanes.Complete(&report)
 	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}}, 0)
 	r.Pass(r.BackupAfter)
-	if r.bundled(); len(owner.refusals) > 0 || len(greedy.refusals) != 2 {
+	if r.bundled(); len(owner.refusals) > 0 || len(greedy.refusals) != 3 { // Its last filler has made room.
 		t.Fatalf("the owner was refused for %v, and the greedy source for %v", owner.refusals, greedy.refusals)
 	}
 }

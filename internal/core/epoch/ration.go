@@ -10,8 +10,8 @@ import (
 // A Ration is how often one seat has lately had an epoch ended for it.
 //
 // The end of an epoch holds up everybody's writes for a moment, and a liar can always say that it has lost its memory. An honest
-// operator needs a rejoin only after a reboot or a lost disk, which is rare. So a seat's first two requests are granted at once, its
-// third when the epoch has had the rules' RejoinCheckpoints, and each later one when it has had twice as many.
+// operator needs a rejoin only after a reboot or a lost disk, which is rare. So the first two requests of all seats together are granted at once.
+// Later ones wait until the epoch has had the rules' RejoinCheckpoints, and from a seat's fourth until it has had twice as many.
 type Ration struct {
 	Used uint8  // rejoins since the seat last had a quiet day
 	Last uint64 // the agreed time of the last of those
@@ -42,20 +42,23 @@ func (r Ration) usedBy(now Moment) uint8 {
 	return r.Used
 }
 
-// wait returns how many checkpoints an epoch must have had, before it ends for a seat with this ration.
-func (r Ration) wait(now Moment, rules roster.Rules) uint64 {
-	used := r.usedBy(now)
-	if used < rejoinsAtOnce {
+// wait returns how many checkpoints an epoch must have had, before it ends for a seat.
+func (e *Epoch) wait(seat int, now Moment, rules roster.Rules) uint64 {
+	var byAll uint8
+	for _, r := range e.Rations {
+		byAll += r.usedBy(now)
+	}
+	if byAll < rejoinsAtOnce {
 		return 0
 	}
-	return uint64(rules.RejoinCheckpoints) << (used - rejoinsAtOnce)
+	return uint64(rules.RejoinCheckpoints) << (max(e.Rations[seat].usedBy(now), rejoinsAtOnce) - rejoinsAtOnce)
 }
 
 // isDue reports whether the epoch should end for the seats that are rejoining. All are let in together, so it takes only one whose wait
 // is over. Nobody waits while the end would hold no write up, or when five seats ask, since one of those is honest.
 func (e *Epoch) isDue(now Moment, current *roster.Roster, size roster.Size) bool {
 	for seat := range e.Rejoining.Seats() {
-		if !now.Timed || now.Idle || now.Checkpoints >= e.Number+e.Rations[seat].wait(now, current.Rules) {
+		if !now.Timed || now.Idle || now.Checkpoints >= e.Number+e.wait(seat, now, current.Rules) {
 			return true
 		}
 	}

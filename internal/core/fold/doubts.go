@@ -15,7 +15,7 @@ import (
 // first case, and to wait for other shares would never end in the second. So the operator asks each peer that has sent a share of it for the
 // path of that share, and any five shares with paths settle it.
 //
-// A peer that turns out to have lied is not believed again in that term, and a claimant's lane pays for the round. See journal/own-share.md.
+// A peer that turns out to have lied is not believed again, and a claimant's lane pays for the round. See journal/own-share.md.
 
 // doubts are those of one job.
 type doubts struct {
@@ -26,7 +26,9 @@ type doubts struct {
 	replies  []reply              // that have yet to be tried
 	without  roster.Set           // the liars whose columns were left out when the openings began
 
+	misdeals   int  // how many envelopes have turned out to be misdealt
 	short      bool // some envelopes have too few shares to be tried
+	doubtedAll bool // those have been put in doubt: see needsLiars
 	releasedAt time.Duration
 }
 
@@ -46,6 +48,10 @@ type reply struct {
 	shares []wire.ProvenShare
 }
 
+// One false column puts every envelope in doubt, and the paths of any one show who has sent it. Those of all would fill the links for seconds,
+// ahead of the shares of later blocks. So only firstPaths are asked for at once, and more for each envelope that really was misdealt.
+const firstPaths, pathsForAMisdeal = 32, 32
+
 // provenShareBytes is about what one takes in a message.
 const provenShareBytes = 150
 
@@ -59,9 +65,13 @@ func (f *Fold) askForPaths(j *job) {
 	if t.Now >= j.askAgain {
 		j.asked, j.askAgain = map[int]roster.Set{}, t.Now+t.Patience
 	}
+	most := min(firstPaths+pathsForAMisdeal*j.misdeals, wire.MaxPaths)
+	if j.doubtedAll { // No sample could settle the others.
+		most = wire.MaxPaths
+	}
 	for _, c := range f.columns[j.height] {
 		m := &wire.WantPaths{Epoch: t.Epoch, Height: j.height}
-		for _, i := range j.doubtful[:min(len(j.doubtful), wire.MaxPaths)] {
+		for _, i := range j.doubtful[:min(len(j.doubtful), most)] {
 			needed := j.fits(c) && c.share(i) != seal.Share{} && !j.openings[i].HasProven(c.seat)
 			if needed && !j.asked[i].Has(c.seat) {
 				m.Envelopes, j.asked[i] = append(m.Envelopes, i), j.asked[i].With(c.seat)
@@ -82,7 +92,7 @@ func (f *Fold) askForPaths(j *job) {
 func (f *Fold) WantPaths(peer int, m *wire.WantPaths) {
 	if t := f.term; m.Epoch == t.Epoch && t.MayProve(peer) {
 		paths := f.pathsFor(m)
-		t.Help(peer, paths, provenShareBytes*(1+len(paths.Shares)))
+		t.Prove(peer, paths, provenShareBytes*(1+len(paths.Shares)))
 	}
 }
 
@@ -119,3 +129,6 @@ func prove(openings []seal.Opening, replies []reply) {
 		}
 	}
 }
+
+// Inherit takes over who has been caught in an earlier epoch under the same roster.
+func (f *Fold) Inherit(old *Fold) { f.caught = old.caught }

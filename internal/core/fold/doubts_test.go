@@ -67,7 +67,7 @@ func TestAFalseColumnCostsOneRequestHoweverLargeItsBlock(t *testing.T) {
 	if j.stage != opened || slices.Contains(j.claims, nil) || f.caught != roster.Set(0).With(liar) {
 		t.Fatalf("the block is at stage %d, and the seats %b are caught", j.stage, f.caught)
 	}
-	if asked[2] != wire.MaxPaths {
+	if asked[2] != firstPaths {
 		t.Errorf("an honest peer was asked for the paths of %d of %d envelopes", asked[2], j.items)
 	}
 }

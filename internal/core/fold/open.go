@@ -21,7 +21,7 @@ import (
 type shares struct {
 	columns map[uint64][]column // by the height of their block
 	sent    []released          // oldest first
-	caught  roster.Set          // the peers that have sent a false share in this term
+	caught  roster.Set          // the peers that have sent a false share
 	// caughtSoFar is the same, for the background. In a backlog many jobs wait for a core with a column that is meanwhile found to be false.
 	caughtSoFar atomic.Uint32
 }
@@ -185,7 +185,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
 	j.stage, j.tried, j.ledgerAt = working, len(columns), f.certified
 	replies, afresh, doubtAll := world.Take(&j.replies), j.without != f.caught, f.needsLiars(j)
-	if afresh {
+	if j.doubtedAll = j.doubtedAll || doubtAll; afresh {
 		news, j.without, j.askAgain = all, f.caught, 0
 	}
 	var found findings
@@ -202,6 +202,7 @@ func (f *Fold) unseal(j *job, columns []column) {
 	}, func() {
 		f.caught, f.Misdealt = f.caught|found.liars, append(f.Misdealt, found.misdealt...)
 		f.caughtSoFar.Store(uint32(f.caught))
+		j.misdeals = found.misdeals
 		if j.stage, j.doubtful, j.short = awaitingShares, found.doubtful, found.short; found.complete {
 			j.stage = opened
 		} else if len(j.doubtful) > 0 && !f.mayDispel(j) {
@@ -217,6 +218,7 @@ type findings struct {
 	doubtful []int // the places of those that are in doubt
 	liars    roster.Set
 	misdealt []lanes.Item
+	misdeals int // how many there are, even before the block is complete
 }
 
 func (f *Fold) offer(j *job, columns []column, replies []reply, doubtAll bool) (found findings) {
@@ -272,6 +274,9 @@ func (f *Fold) read(j *job) {
 // judge finds out who has cheated. A claimant counts only once every envelope has enough shares, so that no lane is fined twice.
 func (found *findings) judge(j *job, columns []column) {
 	for i := range j.openings {
+		if j.openings[i].Misdealt() {
+			found.misdeals++
+		}
 		if found.complete && j.openings[i].Misdealt() {
 			found.misdealt = append(found.misdealt, j.envelopes[i])
 		}

@@ -15,7 +15,7 @@ import (
 // is asked again without cause, nobody is asked while it owes many copies, and a request waits in a queue until it can be answered.
 type copies struct {
 	missing []*Bundle                         // oldest first
-	failed  [roster.MaxSeats]int              // how often each peer has lately been asked for a copy in vain
+	failed  [roster.MaxSeats]int              // how often each peer has been asked in vain; each copy that it delivers halves that
 	owed    [roster.MaxSeats][]wire.BundleKey // what each peer has been asked for, and has not answered
 	wanted  [roster.MaxSeats][]wire.BundleKey // what each peer has asked for
 }
@@ -50,8 +50,8 @@ func (l *Lanes) seek(b *Bundle, holders roster.Set) {
 	}
 }
 
-// fetch asks one holder for each missing bundle, and after each pause one more. It prefers those who owe few copies and have not
-// failed it lately, so a liar that answers late, wrongly or never is soon left alone.
+// fetch asks one holder for each missing bundle, and after each pause one more. It prefers those who are near, owe few copies and have not
+// failed it, so a liar that answers late, wrongly or never is soon left alone.
 func (l *Lanes) fetch() {
 	t := l.term
 	l.missing = slices.DeleteFunc(l.missing, func(b *Bundle) bool { return b.search == nil })
@@ -90,23 +90,21 @@ func (l *Lanes) fetch() {
 	}
 }
 
+// likeliest counts each copy that a peer owes as half a bundle's turn, and each failure as more than it can owe.
 func (l *Lanes) likeliest(among roster.Set) int {
-	peers := slices.Collect(among.Seats())
-	l.term.Dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	doubt := func(peer int) int { return len(l.owed[peer]) + l.term.Owed*l.failed[peer] }
-	return slices.MinFunc(peers, func(a, b int) int { return doubt(a) - doubt(b) })
-}
-
-// forgive halves what is held against each peer.
-func (c *copies) forgive() {
-	for peer := range c.failed {
-		c.failed[peer] /= 2
+	t, peers := l.term, slices.Collect(among.Seats())
+	t.Dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	doubt := func(peer int) int {
+		distance := min(l.gauge.peers[peer].least, t.FetchAfter) / (t.BundleEvery / 2)
+		return len(l.owed[peer]) + int(distance) + 2*t.Owed*l.failed[peer]
 	}
+	return slices.MinFunc(peers, func(a, b int) int { return doubt(a) - doubt(b) })
 }
 
 // Copy takes a peer's reply. A copy gets no receipt.
 func (l *Lanes) Copy(from int, m *wire.Copy) {
 	if at := slices.Index(l.owed[from], m.Key); at >= 0 && m.Bundle != nil && m.Bundle.Key() == m.Key {
+		l.failed[from] /= 2
 		l.excuse(from, l.owed[from][at+1:], world.TimeFor(m.Bundle.Cost(), l.term.HelpBytes))
 	}
 	l.owed[from] = slices.DeleteFunc(l.owed[from], func(key wire.BundleKey) bool { return key == m.Key })
@@ -155,10 +153,22 @@ func (l *Lanes) serveCopies() {
 		for len(l.wanted[peer]) > 0 && l.term.MayHelp(peer) {
 			reply, bytes := &wire.Copy{Key: l.wanted[peer][0]}, len(wire.BundleKey{}.ID)
 			if b := l.bundles[reply.Key]; b != nil && b.Bundle != nil {
-				reply.Bundle, bytes = b.Hand.CopyFor(peer), b.Cost()
+				reply.Bundle = b.Hand.CopyFor(peer)
+				bytes += lengthOf(reply.Bundle)
 			}
 			l.wanted[peer] = l.wanted[peer][1:]
 			l.term.Help(peer, reply, bytes)
 		}
 	}
+}
+
+// lengthOf returns about how many bytes a bundle takes on a link. For small writes that is under half of its cost.
+func lengthOf(m *wire.Bundle) (bytes int) {
+	for _, e := range m.Envelopes {
+		bytes += len(e)
+	}
+	for _, r := range m.Updates {
+		bytes += len(r.Bytes())
+	}
+	return bytes
 }

@@ -10,14 +10,14 @@ import "github.com/ark-registry/ark/internal/net/wire"
 // network holds too, and so does what each lane has used of its rate. See journal/cheap-epochs.md.
 func (l *Lanes) Inherit(old *Lanes) {
 	t := l.term
-	if old == nil || old.term.Epoch >= t.Epoch || old.term.Roster != t.Roster {
-		return
-	}
 	l.Window, l.accepted, l.gauge = old.Window.emptied(), old.accepted.emptied(), old.gauge
+	l.failed = old.failed
+	l.movedAt = t.Now + t.FetchAfter // Some peers have yet to begin the epoch.
 	for class := range Classes {
 		l.roads[class].pace = old.roads[class].pace
 		for seat := range int(t.Size) {
-			l.roads[class].lanes[seat].pace = old.roads[class].lanes[seat].pace
+			lane, was := &l.roads[class].lanes[seat], &old.roads[class].lanes[seat]
+			lane.pace, lane.flow = was.pace, was.flow
 		}
 	}
 	for _, was := range old.all {

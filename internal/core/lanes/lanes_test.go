@@ -135,7 +135,7 @@ func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
 		}
 		return len(world.Take(&r.Sent))
 	}
-	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/b.Cost()
+	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/(wire.MaxBundle*len(b.CopyFor(9).Envelopes[0]))
 	if greedy, modest := drawn(9, 1000), drawn(2, 1); greedy > allowed || modest != 1 {
 		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
 	}

@@ -58,10 +58,11 @@ type World struct {
 	// Filing counts the pieces of work on the ledger that are running. No catch-up may start meanwhile.
 	Filing int
 
-	env  Env
-	wake time.Duration
-	help [roster.MaxSeats]Pace
-	err  error
+	env    Env
+	wake   time.Duration
+	help   [roster.MaxSeats]Pace
+	proofs [roster.MaxSeats]Pace
+	err    error
 }
 
 // Counters say what an operator has done since it started.
@@ -150,8 +151,15 @@ func One(seat int) roster.Set { return roster.Set(0).With(seat) }
 // MayHelp reports whether a peer can be sent more of what it has missed. Liars can always claim to have missed something.
 func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
 
-// MayProve is MayHelp for the paths of shares. The peer's fold waits for those, so they go on for longer than copies do.
-func (w *World) MayProve(seat int) bool { return w.Reached(w.help[seat].Next(2 * w.FetchAfter)) }
+// MayProve is MayHelp for blocks and for the paths of shares. The peer's fold waits for those, and must ask again if it is not answered. So
+// they have a budget of their own, which copies and recaps cannot use up.
+func (w *World) MayProve(seat int) bool { return w.Reached(w.proofs[seat].Next(2 * w.FetchAfter)) }
+
+// Prove is Help for those.
+func (w *World) Prove(seat int, m wire.Message, bytes int) {
+	w.proofs[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
+	w.Send(One(seat), m)
+}
 
 // MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
 // help there is. So it waits for longer than the blocks and checkpoints do, without which the peer would stay behind for good.

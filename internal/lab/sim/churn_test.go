@@ -9,9 +9,11 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Four liars who give no help spend their free rejoins one after another, during a landrush.
+// Four liars who give no help end one epoch after another during a landrush, under rules that hardly ration that.
 func TestRushBesideLiarsWhoEndEpochs(t *testing.T) {
-	playRush(t, followers, func(r *rush) {
+	s := usual(13, followers)
+	s.rules.RejoinCheckpoints = 1
+	playRushIn(t, s, (*adversary).silence, func(r *rush) {
 		asked := map[uint64]bool{}
 		var churn func()
 		churn = func() {

@@ -20,7 +20,9 @@ func TestANoteSparesOnlyTheVeryPagesThatWereChecked(t *testing.T) {
 func tryNotes(t *testing.T, once bool) {
 	g, path := ledgertest.New(t, 1), filepath.Join(t.TempDir(), "note")
 	sound, other := g.Open(faultfs.NewMemory()), g.Open(faultfs.NewMemory())
-	follow := func(l *ledger.Ledger) *Follower { return &Follower{verifier: g.Verifier, ledger: l, notePath: path, once: once} }
+	follow := func(l *ledger.Ledger) *Follower {
+		return &Follower{verifier: g.Verifier, ledger: l, notePath: path, once: once}
+	}
 	expect := func(what string, l *ledger.Ledger, want error) {
 		t.Helper()
 		if _, err := follow(l).audit(t.Context(), nil); !errors.Is(err, want) {

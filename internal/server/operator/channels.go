@@ -21,8 +21,9 @@ type channelPlan struct {
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
 	queue allotment
-	// warm is the bytes a second that each connection is kept ready for, which is about three times what it carries at 20,000
-	// writes a second, under the default rules. The kernel spreads a message over the time that it takes at that rate.
+	// warm is the bytes a second that each connection is kept ready for, which is at least three times what it carries at 20,000
+	// writes a second, under the default rules, and more where a backlog must cross it at once.
+	// The kernel spreads a message over the time that it takes at that rate.
 	warm int
 	// messages and bytes are what one peer may send in a second, on all its connections together, before it is read more slowly.
 	// They are several times what an honest peer needs, even while liars make it pass on all that they may.
@@ -42,10 +43,10 @@ const mib = 1 << 20
 var channelPlans = [wire.Channels]channelPlan{
 	wire.Votes:     {connections: 1, queue: allotment{16 * mib, 0}, warm: 1_000_000, messages: 10_000, bytes: allotment{8 * mib, 0}},
 	wire.Proposals: {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_500_000, messages: 1_000, bytes: allotment{8 * mib, 0}},
-	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Claims:    {connections: 9, queue: allotment{2 * mib, 1}, warm: 700_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
+	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 3_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 2_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
 }
 
 const (

@@ -1,0 +1,128 @@
+package desk
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A liar is the claimant's first seat, and passes the envelope to a mob, which hands it to this seat before the claimant does.
+func TestAClaimIsNotPushedOutForTheGreedOfASourceThatCopiedIt(t *testing.T) {
+	r, mob, owner := newRig(t), new(client), new(client)
+	junk, e := r.Claim("junk"), r.sealer.Seal(r.Claim("example"))
+	for range 100 {
+		r.submit(mob, r.sealer.Seal(junk))
+	}
+	r.submit(mob, e)
+	r.submit(owner, e)
+	for len(mob.refusals) == 0 {
+		other := new(client)
+		if r.submit(other, r.sealer.Seal(junk)); len(other.refusals) > 0 {
+			break
+		}
+	}
+	if len(owner.refusals) > 0 {
+		t.Errorf("a client that holds nothing was refused as %v", owner.refusals)
+	}
+}
+
+// Every bundle of this seat's has nine receipts after 0.64 s, as beside a slow disk. A liar's, which it has shown to this seat alone, never does.
+func TestALiarsBundleIsNotReliedOnForAsLongAsReceiptsAreSlow(t *testing.T) {
+	const turns, luredAt, receiptsAfter = 50, 10, 8
+	r, updates := newRig(t), make([]*record.Record, turns+1)
+	for i := range updates {
+		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+	}
+	r.vouchFor(updates)
+	var sent []wire.BundleKey
+	for turn := range turns {
+		if lured := updates[turns:]; turn == luredAt {
+			r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: lured})
+		} else if turn == luredAt+1 {
+			r.desk.Submit(new(client), nil, lured, true)
+		}
+		r.desk.Submit(new(client), nil, updates[turn:turn+1], true)
+		r.desk.check()
+		if r.Work(); r.bundled() > uint64(turn+1) {
+			return
+		}
+		sent = append(sent, world.Take(&r.Sent)[0].Message.(*wire.Bundle).Key())
+		for seat := 0; turn >= receiptsAfter && seat < r.Size.Quorum(); seat++ {
+			r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: sent[turn-receiptsAfter]}}}))
+		}
+	}
+	t.Error("the seat still waits for the liar after 3 s, although its own later bundles have had their receipts")
+}
+
+// A liar shows its bundles to a few, and makes up nine receipts with its fellows' empty ones.
+func TestASeatThatHasLetAClaimDownIsNotWaitedForAgainForAMinute(t *testing.T) {
+	r := newRig(t)
+	show := func(number uint64) *wire.Bundle {
+		b := &wire.Bundle{Seat: 5, Number: number, Envelopes: []seal.Envelope{r.sealer.Seal(r.Claim("example"))}}
+		r.lanes.Receive(5, b)
+		r.bundled()
+		r.submit(new(client), b.Envelopes[0])
+		return b
+	}
+	spoilt := show(0)
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: spoilt.Key(), Good: wire.All(min(8-seat, 1))}}}))
+	}
+	r.bundled()
+	r.Pass(r.BackupAfter)
+	before := r.bundled()
+	if show(1); before != 1 || r.bundled() != 2 {
+		t.Fatal("the seat has waited for the same peer again")
+	}
+	for _, sent := range world.Take(&r.Sent) {
+		if b, isBundle := sent.Message.(*wire.Bundle); isBundle {
+			for seat := range r.Size.Quorum() {
+				r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: b.Key(), Good: wire.All(1)}}}))
+			}
+		}
+	}
+	r.Pass(distrustFor)
+	if show(2); r.bundled() != 2 {
+		t.Error("the peer was not forgiven")
+	}
+}
+
+func TestNoPeersWriteIsBundledAgainWhileTheSeatsOwnBundlesAreLate(t *testing.T) {
+	r := newRig(t)
+	r.submit(new(client), r.sealer.Seal(r.Claim("own")))
+	r.bundled()
+	own, e := r.Sent[0].Message.(*wire.Bundle).Key(), r.sealer.Seal(r.Claim("example"))
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}})
+	r.bundled()
+	r.submit(new(client), e)
+	if r.Pass(3 * r.BackupAfter); r.bundled() != 1 {
+		t.Fatal("the seat has added to the queue")
+	}
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: own, Good: wire.All(1)}}}))
+	}
+	if r.bundled(); r.bundled() != 2 {
+		t.Error("the seat did not step in once the queue had gone")
+	}
+}
+
+func TestALightSourceTakesTheRoomOfAHeavyOne(t *testing.T) {
+	r, heavy := newRig(t), new(client)
+	claim := r.Claim("example")
+	for len(heavy.refusals) == 0 {
+		r.submit(heavy, r.sealer.Seal(claim))
+	}
+	r.Pass(r.Room) // The queue has not moved, so the room shrinks to far less than it holds.
+	light, queued := new(client), len(r.desk.queues[lanes.Claims])
+	for len(light.refusals) == 0 {
+		r.submit(light, r.sealer.Seal(claim))
+	}
+	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || len(r.desk.queues[lanes.Claims]) != queued {
+		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, len(r.desk.queues[lanes.Claims]))
+	}
+}

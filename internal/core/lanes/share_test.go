@@ -1,0 +1,44 @@
+package lanes
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Four liars keep their lanes full.
+func TestWhileASeatHoldsBackNoLaneGetsMoreThanTheFifthBusiest(t *testing.T) {
+	const perTurn = 8
+	for name, c := range map[string]struct {
+		easy        bool
+		fifth, want int // in a turn
+	}{"all is well": {true, 5, perTurn}, "it holds back": {false, 5, 5}, "nobody else sends": {false, 0, perTurn / 2}} {
+		r := newRig(t)
+		r.Roster.Rules.ClaimBytes = perTurn * r.envelope.Cost() * int(time.Second/r.BundleEvery)
+		r.Window.easy = c.easy
+		const warmUp, turns = 300, 100
+		served := 0
+		for turn := range warmUp + turns {
+			for seat, count := range []int{0, perTurn, perTurn, perTurn, perTurn, c.fifth} {
+				if count > 0 {
+					r.Receive(seat, &wire.Bundle{Seat: seat, Number: uint64(turn), Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, count)})
+				}
+			}
+			r.Pass(r.BundleEvery)
+			r.Tick(0)
+			r.Work()
+			for _, receipt := range world.Take(&r.receipts) {
+				if turn >= warmUp && receipt.Bundle.Seat == 1 {
+					served += receipt.Bundle.Count
+				}
+			}
+		}
+		if served < (turns-5)*c.want || served > (turns+5)*c.want {
+			t.Errorf("%s: a liar's lane had %d claims in %d turns, and should have had %d in each", name, served, turns, c.want)
+		}
+	}
+}
