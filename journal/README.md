@@ -142,6 +142,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
 | [attack-on-restarts-and-the-race](attack-on-restarts-and-the-race.md) | an independent attack on restarts, the upgrade, handovers and the judging of leaders |
+| [attack-on-windows-outlines-and-turns](attack-on-windows-outlines-and-turns.md) | an independent attack on draws, the braid, outlines, the work beside the loop and admission: four cures, and two open bugs |
 | [attack-on-admission-and-sealing](attack-on-admission-and-sealing.md) | an independent attack on sealing at once, admission and the index of keys |
 | [check-of-protocol-4](check-of-protocol-4.md) | an independent check of every promise on real processes, after the changes of protocol 4 |
 | [check-of-the-registrars-tools](check-of-the-registrars-tools.md) | an independent check of the images, the gateways and the bulk commands, and of the tests that changed with them |
