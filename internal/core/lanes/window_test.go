@@ -51,6 +51,9 @@ func TestNothingIsExcusedWhileTheLogIsBeingFinished(t *testing.T) {
 func TestABundleThatNineHaveNotStoredIsNeverExcused(t *testing.T) {
 	w := newWindow(1000, fair)
 	w.take(time.Second, 0, 500)
+	if w.advance(1500*ms, 0, fair); w.Free() != 500 {
+		t.Errorf("before its receipts are late, %d is free", w.Free())
+	}
 	if w.advance(2*time.Second, 0, fair); w.Free() != 0 {
 		t.Errorf("%d is free", w.Free())
 	}

@@ -20,8 +20,9 @@ type draw struct {
 }
 
 // extension returns how much longer than other writers a claimant waits. The protocol has it outlast a window that waits for an operator.
+// Where no operator is harmed, a claim that takes so long is counted as unresolved.
 func (l *Load) extension() time.Duration {
-	if !l.Workload.HasDraws() {
+	if !l.Workload.HasDraws() || len(l.Workload.Faults) == 0 {
 		return 0
 	}
 	return roster.LongestExtension
