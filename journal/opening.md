@@ -48,6 +48,23 @@ In `checks/draws-hoarders.json` four liars with 500 claims each filled their lan
 `opening.json` has no liars. At a scale of 0.02, which is 400 claims a second, a window took about 9.7 s. Every claim had its outcome, the slowest in 11.7 s. The p99 of lookups was 346 ms before the rush and 416 ms in it, and that of updates 424 and 520 ms. After the rush they were 614 and 741 ms.
 The cores were short even so, and 1.1% of the load was sent late. At 0.05 that was 30%, and updates took 4.6 s. So these runs do not show that the p99 is kept, and say nothing of 20,000 claims a second.
 
+## Updates at the end of a window
+
+On separate machines the p99 of updates rose from 0.37 to 0.95 s in `opening.json`. We first suspected the loop and the shares. But the loop's longest turn in `BenchmarkTheEndOfAWindow` was 4 ms, and shares have a connection of their own.
+
+`checks/draws-outcomes.json` shows the same on one machine of 32 cores, with `--wan wan.json --network packets --loss 0.1`. It has 5,000 claims a second, from so few clients that the busiest is as busy as in `opening.json`.
+There the desks answered updates with a p99 of 0.32 to 0.42 s, while their clients measured over 2 s. So the time went after the desk. Each claim is answered by five seats with some 2 kB, a window's outcomes all leave at once, and an update's waits behind them on the same connection.
+
+| Outcomes are | Updates' p99 in three runs, against 0.33 to 0.37 s before the rush | Lookups', against 0.29 s | Updates' in one run on six cores, at 600 claims a second with `--lanes 0.1`, against 0.3 s |
+|---|---|---|--:|
+| whole | 2.39, 2.06, 1.70 | 1.15, 1.04, 0.77 | 0.71 |
+| abridged for clients, as they were for relays | 1.64, 1.30, 1.18 | 0.99, 0.48, 0.53 | 0.58 |
+| also sent at 12 times the lane's rate, if another seat has bundled the claim | 1.22, 1.34, 1.47 | 0.68, 0.57, 0.63 | 0.39 |
+
+That pace is about 29 MB/s, and strangers may be down to 19 once the shares have filled the link. So it is 4 times the lane's rate. That last step is from arithmetic, and has not been timed.
+
+A first draft put the tickets off, and not the finished outcomes. The checkpoint then overtook them, and they went out as proofs from the ledger, which are larger and state no lot.
+
 ## What gave
 
 A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three more took new rules: [liars could have a window to themselves](bugs/liars-window.md), [misdealt envelopes held up a draw](bugs/misdealt-window.md), and [several seats could pay for one claim](bugs/lured-and-paid-again.md).
