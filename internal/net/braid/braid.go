@@ -34,8 +34,11 @@ type Braid struct {
 	strands []transport.Conn // the connections for claims, with the one that has been idle longest first
 }
 
-// New returns an operator's braids, by seat.
-func New(size roster.Size, self int) (braids []*Braid) {
+// A Set is an operator's braids, by seat.
+type Set []*Braid
+
+// New returns braids that have no connections yet.
+func New(size roster.Size, self int) (braids Set) {
 	shared := &turnout{size: size, self: self}
 	for seat := range int(size) {
 		braids = append(braids, &Braid{seat: seat, turnout: shared, spares: spares{budget: rate.NewLimiter(spareRate, spareBurst)}})
@@ -43,13 +46,20 @@ func New(size roster.Size, self int) (braids []*Braid) {
 	return braids
 }
 
+// Needed reports whether claims have flowed while voters were few, since the last call. The caller should then watch its link.
+func (s Set) Needed() bool { return s[0].turnout.needed.Swap(false) }
+
+// BackOff stops pieces and spares for a while. It is for an operator whose link or processors are full, where they would lengthen the queue
+// for every claim in order to save a few from a stall.
+func (s Set) BackOff() { s[0].turnout.backOff() }
+
 // Out takes a connection that the operator has dialled for a channel, and returns what to use in its place.
 func (b *Braid) Out(channel wire.Channel, conn transport.Conn) transport.Conn {
 	switch channel {
 	case wire.Votes, wire.Proposals:
 		return &speaker{Conn: conn, braid: b}
 	case wire.Unsealing:
-		return &carrier{conn, &b.spares}
+		return &carrier{conn, b}
 	case wire.Claims:
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -66,10 +76,13 @@ func (b *Braid) In(conn transport.Conn) transport.Conn { return &incoming{Conn: 
 // strands, each of which has fewer packets and so stalls less often.
 type carrier struct {
 	transport.Conn
-	spares *spares
+	braid *Braid
 }
 
-func (c *carrier) Send(m wire.Message) { sendTogether(c.Conn, m, c.spares.take(bundleGap)) }
+func (c *carrier) Send(m wire.Message) {
+	c.braid.turnout.noteClaims()
+	sendTogether(c.Conn, m, c.braid.spares.take(bundleGap))
+}
 
 // sendTogether is given spares that are encoded already, so that they follow in time to leave in the same write.
 func sendTogether(conn transport.Conn, m wire.Message, spares []*wire.Spare) {

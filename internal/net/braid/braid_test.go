@@ -218,6 +218,32 @@ func TestSparesAndThenPiecesAreSentOnlyWhileVotersLag(t *testing.T) {
 	}
 }
 
+func TestNothingIsSentTwiceForAWhileAfterBackingOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from := needy()
+		votes, claims := connect(from, needy(), wire.Votes, 1)[0], connect(from, needy(), wire.Claims, 2)
+		unsealing := connect(from, needy(), wire.Unsealing, 1)[0]
+		batch, _ := speech(1)
+		braids := Set{from}
+		braids.BackOff()
+		for _, messages := range []int{1, 1, 3} {
+			votes.out.Send(batch)
+			claims[0].out.Send(bundleOf(1))
+			if sent := len(claims[0].queue) + len(claims[1].queue); sent != messages {
+				t.Fatalf("a bundle went as %d messages, want %d", sent, messages)
+			}
+			if braids.Needed() {
+				t.Fatal("the link is to be watched although no claim has been opened")
+			}
+			if unsealing.out.Send(new(wire.Shares)); !braids.Needed() {
+				t.Fatal("the link is not watched, so it may be full when the time is up")
+			}
+			drain(t, claims...)
+			time.Sleep(backOffFor / 2)
+		}
+	})
+}
+
 func TestLargeBlocksAreNotAllSentTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, to := needy(), needy()

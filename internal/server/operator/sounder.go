@@ -113,11 +113,12 @@ func (s *sounder) queueing(now time.Time) (delay time.Duration, known bool) {
 
 // ownQueue returns the delay on this operator's own link, given those to its peers. A queue there lengthens the round trip to every
 // peer, and one at a peer or on the way lengthens only some. So it takes the fifth least. Liars can make theirs anything, but honest
-// ones lie on both sides of that.
+// ones lie on both sides of that. While peers are missing it takes no more than the median, or in a small registry one stalled connection
+// would pass for a full link.
 func ownQueue(delays []time.Duration, size roster.Size) (time.Duration, bool) {
 	if len(delays) < size.Quorum()-1 {
 		return 0, false
 	}
 	slices.Sort(delays)
-	return delays[min(size.Liars(), len(delays)-1)], true
+	return delays[min(size.Liars(), (len(delays)-1)/2)], true
 }
