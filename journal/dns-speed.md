@@ -3,7 +3,7 @@
 **The problem.** Real lookups arrive by DNS. One core of a gateway gave about 20,000 fresh answers a second, half of them signed, where Knot gave 130,000 from a zone that it had signed beforehand. One TCP connection gave 222 a second across real distances.
 The goal was 80,000 a core, and 300,000 from one gateway of 8 cores, with every answer still vouched for by nine operators after its query arrived.
 
-**Both goals were missed.** One core gives 37,400 to 39,600, and 8 cores 215,000 to 239,000.
+**The first round missed both goals.** One core gave 37,400 to 39,600, and 8 cores 215,000 to 239,000. [The second](#a-second-round) brought one core to 52,700 to 55,200, which still misses, and 8 cores to over 330,000 in two runs of three.
 
 ## Method
 
@@ -75,3 +75,82 @@ Batches and the ledger clearly gain. The last three rows average 6 to 11% below 
 | A statement about all names at once | No bytes for each name, and no limit of 100,000 a second | It would list every recent write, 13 times for each round, which is worse in a landrush. Not built. |
 
 On 8 cores the profile is as flat as on one, with no lock of Go's among its first 25 entries, and the cores are 10 to 12% idle. By that cost, 300,000 takes 11 cores. That was not run.
+
+## A second round
+
+The first roofline said that 70,000 was the most, but it took two of its rows as given: Go's way of making a system call, and the library's way of signing. This round changed both, and then found that most of the rest was waiting for memory.
+
+| Answers a second, alternating, on the 32 cores of the first round | Warm-up and run | Three runs | Lost |
+|---|---|---|---|
+| 58663fea, one core | 30 s, 8 s | 29,455; 37,794; 39,559 | none |
+| ef4d89de, one core | 30 s, 8 s | 53,535; 55,218; 52,686 | none |
+| 58663fea, 8 cores, `--trusted` | 10 s, 8 s | 187,475; 231,324; 220,123 | 0.5 to 0.7% |
+| ef4d89de, 8 cores, `--trusted` | 10 s, 8 s | 206,414; 333,945; 348,394 | 1.5 to 2.7% |
+
+In the first run of each row the virtual cores waited 13 to 20 s in all for the host's, and in the others under 0.5 s. No run had a wrong answer or a SERVFAIL. I did not find where the 8 cores' datagrams were lost, and did not run them below saturation.
+
+I expected 70,000 from one core here, since the busy machine below had gone from 30,000 to 57,000. That was wrong, and I do not know why the gain is smaller here. A longer warm-up is not the answer: after three minutes on the busy machine, 18% of the answers still needed a signature, and its last five quarter-minutes gave 53,900 to 63,900.
+
+### Where the time goes
+
+These are from Go's profiler, with a million names, on six cores of a machine whose other 26 were overloaded. All that follows was measured there unless it says otherwise. One program's rate varied by a fifth from run to run.
+
+| µs for each answer | Before | After | What is left |
+|---|--:|--:|---|
+| Sending and receiving | 8.7 | 5.2 | The kernel. Knot's whole cost on the same core was 6.0 to 8.1. |
+| New signatures, for a fifth of the answers | 9.1 | 3.8 | 2.4 is the curve itself. |
+| The tree of names | 1.6 | 0.9 | Misses of the cache. |
+| Reading records | 2.2 | 0.7 | Only for new answers. |
+| Rounds and statements | 1.0 | 1.4 | It now also pays for the first touch of each query. |
+| Finding a remembered answer | 2.3 | 0.9 | A hash, and two misses. |
+| Parsing and encoding | 3.2 | 1.4 | Only for new answers. |
+| All else | 4.8 | 2.5 | No function has 1.5%. |
+| The whole | 32.9 | 16.8 | The kernel and the curve, 7.6, are the floor. |
+
+With 10,000 names the kernel is 49% and signing 18%, of 11.4 µs.
+
+### Each change
+
+Each row adds to those above it.
+
+| Change | Answers a second | |
+|---|---|---|
+| none | 32,519; 28,832 | |
+| raw system calls, 64 datagrams to each | 34,654 | |
+| cheaper signatures | 43,958 | |
+| flat tables for answers and signatures | 40,117 | lost in the noise; the profile shows 1.4 µs |
+| encoded denials, reused queries, the OPT record and the counters by hand | 44,347; 41,946 | |
+| huge pages | 54,559; 53,177 | in the same two sessions as the row above |
+| no record read for a remembered answer | 55,539; 45,298 | see below |
+| names sought abreast, and the heap's target kept right | 57,578 | the tree's share fell from 8.1% to 5.3% |
+
+- **Signatures.** The library took 28.6 µs, of which the multiple of the base point and its coordinate are 13.3. `crypto/ecdh` gives just those, in 13.9. The nonce is inverted by `math/big` in 3.0 µs, after it has been multiplied by a secret factor, and the other arithmetic is `bigmod`'s, in constant time.
+  The nonce is still that of RFC 6979, although one HMAC would save a microsecond, because a test can then demand the library's very bytes. That answers the first round's fear of a slip. It does not test for leaks through timing.
+- **Huge pages** were the surprise: a quarter more, for one call. The system gave them only on request. They are asked for only with `--data`, since the request maps a gigabyte, which a small machine that forbids overcommitting would refuse.
+- **Confirming by digest.** A remembered answer notes its record's digest. If the tree has that digest, the operators' statements are held against the tree's version, and the record is not read. An answer with an `$INCLUDE` line is never confirmed so.
+  The two runs above showed nothing, so I alternated it with its absence 16 times, with 300,000 names: it won 14, and the medians were 61,100 and 53,500. Reading records lazily in the workers would have been simpler, but a slow disk would then stop all answers.
+- **The unexplained memory** of the first round's raw calls came back, as 1.7 GB. The heap's target is adjusted by a cleanup, which runs only after a sweep, and Go sweeps slowly on a core that is never idle. Looking once a second as well brought it to 0.7 GB.
+- **One path, not two.** I had planned a second path from the query's bytes to the reply's. But reading a request came to 2% once it allocated less, and a remembered answer or a denial is only copied. So every query still takes the same code.
+  The old and new packages gave the same decoded replies to 100,000 fuzzed requests over three transports.
+
+### Other loads
+
+| One core, three alternating runs | Before | After | Knot |
+|---|---|---|---|
+| 10,000 names, answers a second | 52,185; 73,785; 51,737 | 58,393; 94,813; 72,728 | 126,306; 162,525; 119,780 |
+| 100,000 names at 2,000 a second, mean and 99th percentile in ms | 18 and 61; 18 and 37; 18 and 45 | 19 and 48; 18 and 41; 17 and 40 | 0.2 and 1.5 at most |
+| the same at 30,000 a second | 98 and 193; 26 and 50; 24 and 46 | 32 and 84; 23 and 75; 22 and 35 | 0.1 and 2.1 at most |
+
+Below saturation the wait is the round's, of up to 25 ms, and nothing here changed it. Two TCP connections gave 81,976 and 90,257 with 100,000 names.
+
+In one run of 30 s at 30,000 a second, four operators were paused, then four others, then a fifth for 4 s, and at last three were killed. None of 7,012 checked answers was wrong or stale, 402 of them straight after an update, and 0.9% of all were SERVFAIL.
+
+### Not taken
+
+| Option | Gain | Why not |
+|---|---|---|
+| Sending several replies as one segmented datagram | Not measured; it could save much of the kernel's share under dnsperf | It needs replies of one size to one port. Real resolvers draw a port for each query, so it would speed up only the benchmark. |
+| Inverting nonces in batches | 3%, by the profile | Replies would wait with holes for their signatures. |
+| Larger tables of the base point's multiples | up to 6%, by the profile | A table must be read whole, or the nonce leaks, and I expect that to cost more than it saves. Not built. |
+| The curve in AVX-512, eight signatures at once | up to 14%, by the profile | It is our own assembly under the key. Not built. |
+| Seeking remembered answers abreast | up to 3%, by the profile | The tables would have to be read without their locks. |
