@@ -30,8 +30,10 @@ type delivery struct {
 	askedAt time.Time // when a seat was last asked; zero until the write has left this process
 	nextAt  time.Time // when another is to be asked
 
-	trial
-	failing roster.Set // as of when a seat was last asked. Those are given no time.
+	leftAt     time.Time                      // when the first seat was asked
+	givenAfter [roster.MaxSeats]time.Duration // and how much later each was last
+	cleared    roster.Set                     // see trackRecord.judge
+	failing    roster.Set                     // as of when a seat was last asked. Those are given no time.
 
 	cameRound   bool                  // some seats have had a second turn
 	refusedOnce bool                  // in this try
@@ -61,12 +63,10 @@ func (d *delivery) due(now time.Time) bool {
 // ask notes that the write has been sent to a seat. If no other holds it, that seat has it to itself for the time alone.
 func (d *delivery) ask(seat int, alone time.Duration, now time.Time) {
 	d.ahead[seat], d.askedAt = d.holders, now
-	if d.holders == 0 {
-		d.first, d.sentAt = roster.Set(0).With(seat), now
+	if d.leftAt.IsZero() {
+		d.leftAt = now
 	}
-	if d.holders.Len() == 1 {
-		d.hedgedAt = now
-	}
+	d.givenAfter[seat] = now.Sub(d.leftAt)
 	d.holders, d.asked = d.holders.With(seat), d.asked.With(seat)
 	isOnlyHope := d.holders&^d.failing == roster.Set(0).With(seat) && d.holders.Len() < d.size.OneHonest()
 	if d.nextAt = now.Add(d.pause()); isOnlyHope && !d.isEntering() {

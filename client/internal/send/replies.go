@@ -56,7 +56,7 @@ func (ws *writes) Outcome(s *conn.Server, m *wire.Outcome) error {
 	ws.locked(func(then *async.Callbacks) {
 		for _, w := range slices.Clone(ws.bySlot[m.Slot]) {
 			if awaited && !w.ended {
-				ws.seatsFor(w).judge(&w.delivery, time.Now())
+				w.cleared = ws.seatsFor(w).judge(&w.delivery, time.Now())
 			}
 			if m.Bundled && w.holders.Has(s.Seat) {
 				ws.bundledBy(s.Seat, w)

@@ -1,13 +1,14 @@
 package send
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/roster"
 )
 
-// A trackRecord is what a Client has timed for itself of the seats that it has asked first. It rests on nobody's word.
+// A trackRecord is what a Client has timed for itself of its seats. It rests on nobody's word.
 //
 // Liars accuse every honest seat that they are asked after, and in a stall honest seats accuse each other. A Client that went by
 // witnesses alone would soon suspect all the seats, and go back to the nearest, which may be the liars. See journal/beside-determined-liars.md.
@@ -26,35 +27,32 @@ const (
 	remembered = 8
 	// failingShare takes three misses in a row.
 	failingShare = 0.3
-	// missedBy is how much longer than usual a write takes if its first seat has dropped it.
+	// missedBy is how much longer than usual a write takes if a seat has dropped it.
 	missedBy = limits.ProvenHedgeAfter / 2
 )
 
-// A trial is how one write has tested the seat that had it first.
-type trial struct {
-	first            roster.Set // that seat
-	sentAt, hedgedAt time.Time
-	cleared          roster.Set // the holders against which no witness is believed, since the outcome came in the usual time
-}
-
-// judge takes a write that has just had its outcome.
-func (r *trackRecord) judge(d *delivery, now time.Time) {
-	took := now.Sub(d.sentAt)
-	switch late := took - r.usual; {
-	case d.holders&d.first == 0:
-	case d.holders == d.first:
-		r.usual, r.timedAt = took, now
-		r.score(d.first, 0)
-	case d.hedgedAt.Sub(d.sentAt) < missedBy: // An early hedge that is quicker than usual shows that the first seat delays its writes.
-		if r.usual != 0 && late > -limits.HedgeAfter && late < limits.HedgeAfter*3/4 {
-			d.cleared = d.first
+// judge takes a write that has just had its outcome. It returns the holders against which no witness is to be believed, since the outcome
+// has come in the usual time.
+func (r *trackRecord) judge(d *delivery, now time.Time) (cleared roster.Set) {
+	hopes := cmp.Or(d.holders&^r.failing, d.holders)
+	for seat := range d.holders.Seats() {
+		took, one := now.Sub(d.leftAt)-d.givenAfter[seat], roster.Set(0).With(seat)
+		switch late, hedged := took-r.usual, took-now.Sub(d.askedAt); {
+		case hopes == one && (hedged == 0 || late <= missedBy):
+			r.usual, r.timedAt, cleared = took, now, cleared|one
+			r.score(one, 0)
+		case hedged < missedBy: // An early hedge that is quicker than usual shows that the seat delays its writes.
+			if r.usual != 0 && late > -limits.HedgeAfter && late < limits.HedgeAfter*3/4 {
+				cleared |= one
+			}
+		case late > missedBy || now.Sub(r.timedAt) > took: // A seat that drops everything leaves no newer time to go by.
+			r.score(one, 1)
+		case d.ahead[seat]&hopes == 0:
+			cleared |= hopes
+			r.score(one, 0)
 		}
-	case late > missedBy || now.Sub(r.timedAt) > took: // A seat that drops everything leaves no newer time to go by.
-		r.score(d.first, 1)
-	default:
-		d.cleared = d.holders
-		r.score(d.first, 0)
 	}
+	return cleared
 }
 
 func (r *trackRecord) score(some roster.Set, miss float64) {

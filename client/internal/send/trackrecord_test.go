@@ -20,7 +20,7 @@ func (b *bench) write(seat int, took time.Duration) *delivery {
 	if d.ask(seat, limits.ProvenHedgeAfter, sent); took > limits.ProvenHedgeAfter {
 		d.ask(12, 0, sent.Add(limits.ProvenHedgeAfter))
 	}
-	b.judge(d, b.now)
+	d.cleared = b.judge(d, b.now)
 	return d
 }
 
