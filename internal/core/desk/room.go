@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/seal"
 )
 
 // roomFor returns the cost of the writes that may be waiting for nine receipts. For claims it shrinks with the seat's
@@ -49,19 +50,30 @@ func (d *Desk) findRoom(it *item) bool {
 			it.room = room.hold(source, cost)
 			return true
 		}
+		if d.maySpare(source, class, cost) {
+			it.room = d.spare.hold(source, cost)
+			return true
+		}
 		d.turnAway(it.tickets[0], d.overload(shortage, 1))
 	}
 	return false
 }
 
 func (d *Desk) hasRoom(source Source, class lanes.Class, cost int) bool {
-	return d.roomOf(source, class).allows(source, d.roomFor(class)) || d.heavier(source, class, cost) >= 0
+	return d.roomOf(source, class).allows(source, d.roomFor(class)) || d.heavier(source, class, cost) >= 0 || d.maySpare(source, class, cost)
+}
+
+// maySpare reports whether a write may have spare room. A narrow window holds so few of the largest envelopes that a small mob could
+// keep it full. So there is half as much again, for one small claim of each source that holds nothing, if there is a queue to overtake.
+func (d *Desk) maySpare(source Source, class lanes.Class, cost int) bool {
+	return class == lanes.Claims && cost < 2*seal.SignatureCost && len(d.queues[class]) > 0 &&
+		d.roomOf(source, class).held[source] == 0 && d.spare.held[source] == 0 && d.spare.allows(source, d.roomFor(class)/2)
 }
 
 // probes is at how many places a queue is searched for a claim to push out. A source that holds much of it is found so.
 const probes = 8
 
-// heavier returns the place in the queue of a claim whose room a new one may have, or -1. Its source would still hold more. A mob offers claims
+// heavier returns the place in the queue of a claim whose room a new one may have, or -1. Its source would still hold as much. A mob offers claims
 // all the time, and takes any room the moment that it is free. So a client that waits as it is told to would be refused again and again,
 // however little it held.
 func (d *Desk) heavier(source Source, class lanes.Class, cost int) int {
@@ -70,7 +82,7 @@ func (d *Desk) heavier(source Source, class lanes.Class, cost int) int {
 		return -1
 	}
 	for at, most := len(queue)-1, room.held[source]+cost; at >= 0; at -= 1 + len(queue)/probes {
-		if h := queue[at].room; h.pool == room && cost < 2*h.amount && h.share() > most {
+		if h := queue[at].room; h.pool == room && cost < 2*h.amount && h.share()-h.amount >= most {
 			found, most = at, h.share()
 		}
 	}

@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
 )
 
 // The liars hide a slow operator's queue with their receipts. One also stops the fold for a round of proofs now and then, which the windows
-// take for a standstill.
+// must not take for a standstill.
 func TestRushBesideASlowOperatorAndFlatterersWhoMisdeal(t *testing.T) {
-	knownbug.Expect(t, "feigned-standstill", "changes of view")
 	for _, period := range []time.Duration{time.Second, 2 * time.Second} {
 		t.Run(period.String(), func(t *testing.T) {
 			playRush(t, followers, func(r *rush) {
