@@ -6,6 +6,7 @@ Each was written before its machines were started. One machine offers 0.06 of th
 
 1. **With the full rate and real processors, which of the liars' junk, the duplicates and the clients' retries keeps the backlog of `bad-leader.json` from draining, and what does each cure gain alone?**
    That takes 13 operators and 13 machines for the load, with few newcomers and large packets.
+2. **With those cures, what do the workloads themselves do, with all their newcomers, ordinary packets and the guide's relays? Do the braids, and an earlier third seat, help or harm there?** That takes 13 operators, 39 relays and 39 machines for the load.
 
 ## The setting
 

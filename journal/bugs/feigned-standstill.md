@@ -1,6 +1,6 @@
 # Beside a slow link, liars can have an honest leader deposed
 
-**It is open.** It costs only time.
+**It is fixed**, and no release had it.
 
 **How it showed.** In the simulator's landrush one honest operator has half of its link for 12 s. Four liars give every receipt at once, which hides its queue. That alone costs no view. If one of them also sends a misdealt envelope now and then, honest leaders fall.
 
@@ -18,6 +18,6 @@
 
 The claims of those 12 s fared much the same in every row: 49 to 55% were refused, and the rest had a p99 of 3.9 to 4.8 s. The harm is that a liar comes to lead sooner.
 
-**Not cured**, since each of those rules was made for a gain on separate machines, and one passing run of a case so near its limit shows little.
+**The cure.** While blocks are being decided a standstill takes 600 ms, and the second window counts the wait for the leader. With 600 ms at all times, a leader with one darling had claims refused, and 450 ms lost a view here. Each of these ran once, and the case stays near its limit.
 
-**The test.** `TestRushBesideASlowOperatorAndFlatterersWhoMisdeal` is expected to fail.
+**The test** is `TestRushBesideASlowOperatorAndFlatterersWhoMisdeal`.
