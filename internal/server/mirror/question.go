@@ -28,6 +28,9 @@ const (
 	// firstHelpers is how many of the quickest operators are asked for a certificate that holds a name up. After
 	// retryEvery it is enough of them to include an honest one.
 	firstHelpers = 2
+	// After everyoneAfter all are asked. An operator drops the endorsements that come before their bundle, so liars who send a bundle late to
+	// one part of the world leave all the operators there without its certificates.
+	everyoneAfter = 4 * retryEvery
 	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
 	maxItems = 512
 	// maxReadAhead bounds the bytes of the records that wait for statements. As many again may wait for a write to be decided.
@@ -184,7 +187,9 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 				return wire.NotReady
 			}
 			q.send()
-			if quorum {
+			if quorum && now.Sub(q.began) >= everyoneAfter {
+				helpers = int(size)
+			} else if quorum {
 				helpers = size.OneHonest()
 			}
 		case <-ctx.Done():
@@ -393,15 +398,26 @@ func (q *question) seek(helpers int) {
 		if e.demands == nil || e.isHorizon() {
 			continue
 		}
+		enough := q.enough(e)
 		for seat, version := range e.demands {
-			if version > e.version() && !slices.Contains(e.demands[:seat], version) {
+			if version > e.version() && version <= enough && !slices.Contains(e.demands[:seat], version) {
 				slots = append(slots, record.Slot{Name: e.name, Version: version})
 			}
 		}
 	}
-	for _, s := range q.statements[:helpers] {
+	for _, s := range q.statements[:min(helpers, len(q.statements))] {
 		q.watch(s.Seat, q.recent.widen(s.Seat, slots))
 	}
+}
+
+// enough returns the least version that a quorum's exceptions allow. Higher ones need not be sought, and may be liars' inventions.
+func (q *question) enough(e *lookup) uint64 {
+	versions := make([]uint64, 0, roster.MaxSeats)
+	for _, s := range q.statements {
+		versions = append(versions, e.demands[s.Seat])
+	}
+	slices.Sort(versions)
+	return versions[q.Verifier.Size().Quorum()-1]
 }
 
 // satisfied applies the reader's rule, cert.Answer.Vouchers, and notes who vouches.

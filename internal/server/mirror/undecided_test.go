@@ -66,3 +66,37 @@ func TestOneOwnersUndecidedUpdatesDoNotKeepAnotherNameFromBeingRead(t *testing.T
 		}
 	})
 }
+
+// Only the operator that is slowest with its statements has the certificate, and the log decides nothing.
+func TestACertificateIsSoughtFromEveryOperatorInTheEnd(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const slowest = 3
+		var stalled, withheld atomic.Bool
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			switch m.(type) {
+			case *wire.Proposal:
+				if stalled.Load() {
+					return nil
+				}
+			case *wire.Statement:
+				if s.Seat == slowest {
+					time.Sleep(10 * time.Millisecond)
+				}
+			case *wire.Outcome:
+				if withheld.Load() && s.Seat != slowest {
+					return nil
+				}
+			}
+			return m
+		})})
+		writer, key := r.cluster.Client(), record.GenerateKey()
+		claim := must(writer.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key)).Certified.Record
+		time.Sleep(2 * time.Second)
+		stalled.Store(true)
+		must(writer.Set(t.Context(), claim, []byte("new"), key))
+		withheld.Store(true)
+		if answers, refusal := r.ask("a.ark"); refusal != nil || answers[0].Items[0].Version() != 2 {
+			t.Fatalf("%+v, %+v", answers, refusal)
+		}
+	})
+}
