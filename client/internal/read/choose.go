@@ -27,6 +27,8 @@ const (
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
 	firstPatience = 500 * time.Millisecond
+	// promptAnswer is about how long an honest server takes beyond its round trip, to gather statements from across the world.
+	promptAnswer = 200 * time.Millisecond
 	// quietLimit is how long a server may say nothing before the next ask comes with a probe. It is also how long, beyond a
 	// round trip, the server may take to reply to the probe before others are asked too. That is far less than the wait for an
 	// answer.
@@ -158,16 +160,24 @@ func promoteBest(list []candidate) {
 	promote(list, best)
 }
 
-// promoteChallenger moves to the front the mirror that has waited longest to be asked, of those that are not banned. Otherwise
-// the nearest would take every race, however badly it did.
-func promoteChallenger(list []candidate, now time.Time) {
+// promoteChallenger moves to the front the candidate that has waited longest to be asked, of those that might replace the favourite.
+// A server's record changes only in races. If the nearest took every race, three slow liars nearby would keep for good any reader whom
+// a farther server had failed once.
+func promoteChallenger(list []candidate, favourite candidate, now time.Time) {
 	best := -1
 	for i, c := range list {
-		if c.Seat == conn.NoSeat && !now.Before(c.standing.bannedUntil) && (best < 0 || c.standing.asked.Before(list[best].standing.asked)) {
+		if c.mightReplace(favourite, now) && (best < 0 || c.standing.asked.Before(list[best].standing.asked)) {
 			best = i
 		}
 	}
 	promote(list, best)
+}
+
+// mightReplace reports whether c is a mirror that could spare an operator, or would be quicker than the favourite if it answered promptly.
+func (c candidate) mightReplace(favourite candidate, now time.Time) bool {
+	spares := c.Seat == conn.NoSeat && favourite.Seat != conn.NoSeat
+	quicker := c.roundTrip+promptAnswer+c.handicap < favourite.standing.raced+favourite.handicap
+	return (spares || quicker) && !now.Before(c.standing.bannedUntil)
 }
 
 // promote moves the candidate at an index to the front, and keeps the others in order.

@@ -39,8 +39,8 @@ func (r *reads) dispatch(now time.Time, then *async.Callbacks) {
 	promoteBest(list[1:])
 	r.usual = list[0].standing.usual
 	r.onOperator = list[0].Seat != conn.NoSeat && list[0].standing.raced > 0
-	if r.onOperator && len(list) > limits.Racers {
-		promoteChallenger(list[limits.Racers-1:], now)
+	if list[0].standing.raced > 0 && len(list) > limits.Racers {
+		promoteChallenger(list[limits.Racers-1:], list[0], now)
 	}
 	if len(list) > 1 { // the runner-up's stripes must be there before they are needed
 		list[1].Widen(r.stripesFor(list[1]), now)

@@ -297,3 +297,22 @@ func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T)
 		t.Fatalf("the nearest server is still passed over, until %v after the siege", r.standing(nearest).bannedUntil.Sub(end))
 	}
 }
+
+// The four nearest servers hold every answer back, and the fifth was outrun once.
+func TestSlowServersNearbyCannotKeepAFartherOneOutOfTheRaces(t *testing.T) {
+	r := newRig(t, 5)
+	for _, s := range r.Servers[:4] {
+		r.standings[s] = &standing{raced: 620 * time.Millisecond, usual: 620 * time.Millisecond}
+	}
+	r.standing(r.Servers[4]).strike(r.now, firstBan)
+	for range firstBan/raceEvery + 3 {
+		r.now = r.now.Add(raceEvery + time.Millisecond)
+		r.arrived = append(r.arrived, new(lookup))
+		r.makeQueries(r.now)
+		r.dispatch(r.now, nil)
+		r.speak(0, 1, 2, 3, 4)
+	}
+	if r.sinks[4].names == 0 {
+		t.Fatalf("the servers were asked %+v", r.sinks)
+	}
+}
