@@ -74,6 +74,9 @@ func (t *Table[K, V]) Get(key K) V {
 
 // Lookup is Get, and also reports whether the key has a value.
 func (t *Table[K, V]) Lookup(key K) (none V, found bool) {
+	if t.count == 0 { // It may have no seed yet, and a lookup must write nothing, since several goroutines may make one at once.
+		return none, false
+	}
 	hash := t.hash(key)
 	p := &t.parts[hash%tableParts]
 	if p.count == 0 {
