@@ -26,7 +26,7 @@ type Witness struct {
 	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
 	// endorsed is kept by prefix, since that is all that a question tells of a name. A list nearly always has one name.
-	endorsed map[cert.Prefix][]endorsed
+	endorsed world.Table[cert.Prefix, []endorsed]
 
 	// horizon is the checkpoint, perhaps still to come, that the last first version which the fold has endorsed goes into.
 	horizon uint64
@@ -59,7 +59,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
-	w.endorsed, w.landings = map[cert.Prefix][]endorsed{}, nil
+	w.endorsed, w.landings = world.Table[cert.Prefix, []endorsed]{}, nil
 	w.horizon, w.unplaced = 0, map[record.NameHash]struct{}{}
 }
 
@@ -124,14 +124,14 @@ func (w *Witness) note(slot record.Slot) {
 	prefix, fresh := cert.PrefixOf(slot.Name), endorsed{name: slot.Name, version: slot.Version}
 	switch e := w.find(slot.Name); {
 	case e == nil:
-		w.endorsed[prefix] = append(w.endorsed[prefix], fresh)
+		w.endorsed.Set(prefix, append(w.endorsed.Get(prefix), fresh))
 	case slot.Version > e.version:
 		*e = fresh
 	}
 }
 
 func (w *Witness) find(name record.NameHash) *endorsed {
-	sharing := w.endorsed[cert.PrefixOf(name)]
+	sharing := w.endorsed.Get(cert.PrefixOf(name))
 	if i := slices.IndexFunc(sharing, func(e endorsed) bool { return e.name == name }); i >= 0 {
 		return &sharing[i]
 	}
@@ -160,10 +160,10 @@ func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered i
 	w.mu.Unlock()
 	w.inSteps(oldest.records, func(slot record.Slot) {
 		prefix := cert.PrefixOf(slot.Name)
-		if rest := slices.DeleteFunc(w.endorsed[prefix], func(e endorsed) bool { return e.landed == oldest.checkpoint }); len(rest) > 0 {
-			w.endorsed[prefix] = rest
+		if rest := slices.DeleteFunc(w.endorsed.Get(prefix), func(e endorsed) bool { return e.landed == oldest.checkpoint }); len(rest) > 0 {
+			w.endorsed.Set(prefix, rest)
 		} else {
-			delete(w.endorsed, prefix)
+			w.endorsed.Delete(prefix)
 		}
 	})
 }
@@ -173,6 +173,7 @@ func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered i
 func (w *Witness) inSteps(records []*record.Record, change func(record.Slot)) {
 	for some := range slices.Chunk(records, cert.MaxWinners) {
 		w.mu.Lock()
+		w.endorsed.Warm(len(some), func(i int) cert.Prefix { return cert.PrefixOf(some[i].Slot().Name) })
 		for _, r := range some {
 			change(r.Slot())
 		}
@@ -202,7 +203,7 @@ func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64)
 	if crowd.IsHorizon(prefix) {
 		return w.horizonBeyond(checkpoint)
 	}
-	for _, e := range w.endorsed[prefix] {
+	for _, e := range w.endorsed.Get(prefix) {
 		if e.landed == 0 || e.landed > checkpoint {
 			version = max(version, e.version)
 		}
@@ -234,7 +235,7 @@ func (w *Witness) NamesBehind(s *cert.Statement, q *cert.Question) (names []reco
 	for _, x := range s.Exceptions {
 		if prefix := q.Asks[x.Ask].Names[x.Position]; !listed[prefix] {
 			listed[prefix] = true
-			for _, e := range w.endorsed[prefix] {
+			for _, e := range w.endorsed.Get(prefix) {
 				names = append(names, e.name)
 			}
 		}

@@ -92,7 +92,7 @@ func (l *Load) Memory() (bytes int) {
 		oneShots = max(oneShots, writes*p.OneShotWriteShare+p.Lookups*p.OneShotLookupShare)
 	}
 	garbage := seconds * (oneShots*eachOneShot + float64(max(0, l.Workload.Clients-len(l.places)))*eachResident) / float64(l.Part.Count)
-	return l.Workload.Memory(50<<10, 4<<10)/l.Part.Count + int(min(garbage, report.MemoryMiB()*(1<<20)/8))
+	return min(l.Workload.Memory(50<<10, 4<<10), workload.SharedMemory)/l.Part.Count + int(min(garbage, report.MemoryMiB()*(1<<20)/8))
 }
 
 // newHost returns the dialer of an address in a city that no other client has had, in this part or another.
