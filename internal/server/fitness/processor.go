@@ -41,6 +41,8 @@ const (
 
 	// baseCores is for the votes and the kernel, which do not grow with the writes. A usableShare of the processor may be in use.
 	baseCores, usableShare = 1, 0.8
+	// baseLoop is the part of the one goroutine's time that the votes take.
+	baseLoop = 0.15
 )
 
 // each returns the seconds of one core that a write takes, if all cores together do so many in a second.
@@ -64,7 +66,7 @@ func cores(n Needs, claim, update float64) float64 {
 
 // loopShareFor returns the part of its time for which the core's one goroutine would be at work.
 func (p Processor) loopShareFor(n Needs) float64 {
-	return (n.Claims*loopOfClaim + n.Updates*loopOfRival) * p.each(p.Work.Signatures)
+	return baseLoop + (n.Claims*loopOfClaim+n.Updates*loopOfRival)*p.each(p.Work.Signatures)
 }
 
 // MeasureProcessor runs an operator's own code on writes that it makes up, for a roster of some size.

@@ -9,7 +9,7 @@ import (
 )
 
 // guidesCore is one core of the machine that docs/sizing.md describes.
-var guidesCore = Processor{1, Work{Signatures: 1e6 / 30.5, Openings: 1e6 / 16.5, Strangers: 1e6 / 165, Misdealt: 1e6 / 91, Largest: 1e6 / 134, Rivals: 1e6 / 97}}
+var guidesCore = Processor{1, Work{Signatures: 1e6 / 21.6, Openings: 1e6 / 11.5, Strangers: 1e6 / 98, Misdealt: 1e6 / 65, Largest: 1e6 / 58, Rivals: 1e6 / 53}}
 
 func TestTheSizingGuideAgreesWithTheCheck(t *testing.T) {
 	guide, err := os.ReadFile("../../../docs/sizing.md")
