@@ -19,16 +19,20 @@ func TestNoDataIsFarCostlierThanOrdinaryRecords(t *testing.T) {
 		return text
 	}
 	deep := func(labels int) string { return strings.Repeat("a.", labels-1) + "a" }
-	quickest := func(data string) time.Duration {
-		least := time.Hour
-		for range 50 {
-			began := time.Now()
-			Parse("a.ark", []byte(data))
-			least = min(least, time.Since(began))
-		}
-		return least
+	usual := lines(maxEntries, func(i int) string { return fmt.Sprintf("host%d MX 10 mail%[1]d.example.org.", i) })
+	timed := func(data string) time.Duration {
+		began := time.Now()
+		Parse("a.ark", []byte(data))
+		return time.Since(began)
 	}
-	ordinary := quickest(lines(maxEntries, func(i int) string { return fmt.Sprintf("host%d MX 10 mail%[1]d.example.org.", i) }))
+	// The two take turns, since a shared machine's speed can halve from one moment to the next.
+	quickest := func(data string) (took, ordinary time.Duration) {
+		took, ordinary = time.Hour, time.Hour
+		for range 50 {
+			took, ordinary = min(took, timed(data)), min(ordinary, timed(usual))
+		}
+		return took, ordinary
+	}
 	for what, data := range map[string]string{
 		"an origin that is quoted in every error": "$ORIGIN " + strings.Repeat("\x7f", 3800) + "\n" + strings.Repeat("a\n", 99),
 		"one large set, of long names":            "$ORIGIN " + deep(110) + "\n" + lines(99, func(i int) string { return fmt.Sprintf("@ SRV 1 1 %d @", i) }),
@@ -38,7 +42,7 @@ func TestNoDataIsFarCostlierThanOrdinaryRecords(t *testing.T) {
 		if len(data) > record.MaxData {
 			t.Fatalf("%s: that is too much data", what)
 		}
-		if took := quickest(data); took > 15*ordinary {
+		if took, ordinary := quickest(data); took > 15*ordinary {
 			t.Errorf("%s takes %v, and ordinary records take %v", what, took, ordinary)
 		}
 		if err := Check("a.ark", []byte(data)); err != nil && len(err.Error()) > 128<<10 {

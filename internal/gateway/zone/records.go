@@ -107,6 +107,7 @@ func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
 	encoded := func(rr dns.RR) []byte {
 		data := rdata[rr]
 		if data == nil {
+			defer hideOwner(rr)()
 			data = Rdata(rr)
 			rdata[rr] = data
 		}
@@ -149,8 +150,14 @@ func Rdata(rr dns.RR) []byte {
 func (rs Records) visible() (kept, loneDS Records, problems []error) {
 	all := rs
 	rs = nil
+	var redirects Records // those that count; seeking their delegations again for each record would take the cube of the records' number
 	for _, rr := range all {
-		if h, d := rr.Header(), all.Redirect(rr.Header().Name); d != nil {
+		if h := rr.Header(); h.Rrtype == dns.TypeDNAME && all.Cut(h.Name) == "" {
+			redirects = append(redirects, rr)
+		}
+	}
+	for _, rr := range all {
+		if h, d := rr.Header(), redirects.Redirect(rr.Header().Name); d != nil {
 			problems = append(problems, fmt.Errorf("the %v record of %s is hidden by the DNAME record of %s", dns.Type(h.Rrtype), h.Name, d.Hdr.Name))
 		} else {
 			rs = append(rs, rr)

@@ -155,6 +155,7 @@ func throughWire(rr dns.RR) bool {
 		data, err := hex.DecodeString(raw.Rdata)
 		return err == nil && FromRdata(raw.Hdr, data) != nil
 	}
+	defer hideOwner(rr)()
 	wire := make([]byte, dns.Len(rr)+1)
 	n, err := dns.PackRR(rr, wire, 0, nil, false)
 	if err != nil || rr.Header().Rdlength == 0 && !mayBeEmpty {
@@ -162,6 +163,15 @@ func throughWire(rr dns.RR) bool {
 	}
 	again, _, err := dns.UnpackRR(wire[:n], 0)
 	return err == nil && bytes.Equal(Rdata(again), wire[n-int(rr.Header().Rdlength):n])
+}
+
+// hideOwner gives a record the root for its owner until restore is called, so no other goroutine may have the record. The library cannot
+// encode data without its owner, which may cost as much again.
+func hideOwner(rr dns.RR) (restore func()) {
+	h := rr.Header()
+	owner := h.Name
+	h.Name = "."
+	return func() { h.Name = owner }
 }
 
 // lawfulParameters checks the rules of RFC 9460 that concern more than one part of the record.
