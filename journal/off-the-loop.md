@@ -112,7 +112,7 @@ One operator's own costs are steadier than that. Between 25,000 writes a second 
 
 What stops it now:
 
-- **The slowest machine is full.** In run 2 seven honest operators had their loops 54 to 73% busy. The other two had 88 and 93%, and less than one core idle. Tunnels and the host took two or three of the eight. Beside four liars who help with nothing, those two set the pace.
+- **The slowest machine is full.** In run 2 seven honest operators had their loops 54 to 73% busy. The other two had 88 and 93%, and less than one core idle. Tunnels and the host took about two of the eight. Beside four liars who help with nothing, those two set the pace.
 - **Receipts stop when 167,000 writes wait for a checkpoint**, which is two seconds of that load. One late checkpoint did it after 6 s, and there was too little to spare to work off the retries. Wider lanes raise that bound, and run 5 was worse.
 - **An operator that resumes stops for seconds.** In run 5 the slowest did so four times, and looked up every record of its write-ahead log on the loop.
 
