@@ -69,3 +69,26 @@ func TestAnAskThatIsOutrunStandsForItsOtherNames(t *testing.T) {
 		t.Fatal("the slower server should be banned, and its answer for the second name awaited")
 	}
 }
+
+// Whoever gave the nonce verifies the answer against an ask of that one name, so a repeated name spoils the proof.
+func TestALookupThatIsPutBackTwiceInAnOutageIsAskedForOnce(t *testing.T) {
+	r := newRig(t, 4)
+	r.arrived, r.pending = []*lookup{{nonce: new([16]byte)}}, 1
+	r.step(0, 0, 1)
+	r.turnFrom(r.Servers[0])
+	r.now = r.now.Add(limits.LookupTimeout/2 + time.Millisecond)
+	r.bypass(r.now)
+	for _, s := range r.Servers {
+		r.turnFrom(s)
+	}
+	r.speak(0, 1, 2, 3)
+	before := len(r.asks)
+	if r.dispatch(r.now, nil); len(r.asks) == before {
+		t.Fatal("it has not been asked for again")
+	}
+	for _, a := range r.asks {
+		if len(a.Names) != 1 {
+			t.Errorf("seat %d is asked for %d names", a.to.Seat, len(a.Names))
+		}
+	}
+}

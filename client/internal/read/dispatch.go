@@ -60,8 +60,8 @@ func (r *reads) dispatch(now time.Time, then *async.Callbacks) {
 		if i < 0 || q.wentTo(list[i].Server) {
 			short = limits.Standby
 		}
-		switch {
-		case i < 0:
+		switch q.queued = i < 0; {
+		case q.queued:
 			r.waiting = append(r.waiting, q)
 		case q.first.nonce != nil:
 			p := party{i, q.first.nonce}

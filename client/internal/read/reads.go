@@ -60,6 +60,8 @@ type query struct {
 	answeredBy *ask
 	asked      []*ask
 	refusers   roster.Set // the seats that have said that they are overloaded
+	// queued is set while it is in reads.waiting. If it were there twice, an ask would repeat its name, and its caller could not verify the answer.
+	queued bool
 }
 
 func (q *query) waiting() bool {
@@ -245,7 +247,7 @@ func (r *reads) makeQueries(now time.Time) {
 			l.next, q.first = q.first, l
 			continue
 		}
-		queries = append(queries, query{first: l})
+		queries = append(queries, query{first: l, queued: true})
 		q := &queries[len(queries)-1]
 		c.queries = append(c.queries, q)
 		if l.nonce == nil {

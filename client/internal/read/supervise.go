@@ -122,8 +122,8 @@ func (r *reads) backUp(a *ask) (n int) {
 	a.backedUp = true
 	for _, q := range a.queries {
 		// A query that a later ask has taken over is that one's to look after.
-		if q != nil && q.waiting() && q.asked[len(q.asked)-1] == a {
-			r.waiting = append(r.waiting, q)
+		if q != nil && q.waiting() && !q.queued && q.asked[len(q.asked)-1] == a {
+			r.waiting, q.queued = append(r.waiting, q), true
 			n++
 		}
 	}
