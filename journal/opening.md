@@ -61,7 +61,15 @@ There the desks answered updates with a p99 of 0.32 to 0.42 s, while their clien
 | abridged for clients, as they were for relays | 1.64, 1.30, 1.18 | 0.99, 0.48, 0.53 | 0.58 |
 | also sent at 12 times the lane's rate, if another seat has bundled the claim | 1.22, 1.34, 1.47 | 0.68, 0.57, 0.63 | 0.39 |
 
-That pace is about 29 MB/s, and strangers may be down to 19 once the shares have filled the link. So it is 4 times the lane's rate. That last step is from arithmetic, and has not been timed.
+That pace is about 29 MB/s, and strangers may be down to 19 once the shares have filled the link. So it is 4 times the lane's rate. That guess did not explain the rest. These are the updates' p99 in single runs:
+
+| | Abridged only | And paced at 4 times |
+|---|--:|--:|
+| as above | 1.75, with no limit on strangers at all | 1.79 |
+| the same from 500 clients | 3.83 | 2.16 |
+| without `--network packets`, which frees about five cores | 0.77 | 0.56 |
+
+So the p99 is not kept on one machine, and the strangers' share is not why. Thirteen operators and all the clients meet a window's end on the same cores there, and the load sent up to 5,300 operations late. It has not been run again on separate machines.
 
 A first draft put the tickets off, and not the finished outcomes. The checkpoint then overtook them, and they went out as proofs from the ledger, which are larger and state no lot.
 
