@@ -134,8 +134,7 @@ func (s *script) bell() {
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	for range 10 {
-		name := s.nameIn(intN(s.shards))
-		s.names.KeepApart(name)
+		name := s.nameApart()
 		for range 3 {
 			waiting.Go(func() {
 				c := s.dial(viaNew)
@@ -176,19 +175,22 @@ func (l *load) enterDraw(c *caller, name string) {
 	l.rec.check(drawsLoseNoClaim, outcome == saved || outcome == lost, time.Since(began), "a claim of %s in a draw was %s", name, outcome)
 }
 
+func (s *script) adoptDraws() bool {
+	rules := roster.Opening{DrawUntil: time.Now().Add(time.Hour).Unix(), DrawCheckpoints: drawCheckpoints, ClaimsPerDay: ample, ClaimsBurst: ample}
+	return s.adopt(rules, "claims are settled by draws")
+}
+
 // draws has rivals enter window after window, each of which is harmed in another way.
 func (s *script) draws() {
 	defer s.liftRules()
-	rules := roster.Opening{DrawUntil: time.Now().Add(time.Hour).Unix(), DrawCheckpoints: drawCheckpoints, ClaimsPerDay: ample, ClaimsBurst: ample}
-	if !s.adopt(rules, "claims are settled by draws") {
+	if !s.adoptDraws() {
 		return
 	}
 	var rivals sync.WaitGroup
 	defer rivals.Wait()
 	enter := func(d time.Duration) {
 		for began := time.Now(); time.Since(began) < d; s.sleep(250 * time.Millisecond) {
-			name := s.nameIn(intN(s.shards))
-			s.names.KeepApart(name)
+			name := s.nameApart()
 			for i := range 1 + intN(4) {
 				rivals.Go(func() {
 					time.Sleep(time.Duration(i) * 300 * time.Millisecond)
@@ -198,10 +200,7 @@ func (s *script) draws() {
 		}
 	}
 	few := s.leaders(s.spare())
-	for _, harm := range []struct {
-		what string
-		do   func()
-	}{
+	for _, harm := range []harm{
 		{fmt.Sprint("kill ", few), func() { s.kill(s.ofSeats(few...)...) }},
 		{"kill all operators", func() { s.kill(s.allOperators()...) }},
 		{"pause five", func() { s.pause(s.ofSeats(s.honestSeats(tolerated + 1)...)...) }},
@@ -217,6 +216,42 @@ func (s *script) draws() {
 		s.demandLive(forgetfulOperatorsReturn, "after: "+s.latest, s.allOperators()...)
 		enter(6 * time.Second)
 	}
+}
+
+// drawAbsence keeps one honest operator away for longer than a window. Beside four liars who help only their own bundles, no other claim
+// can enter meanwhile. Each name has one rival who reaches only the liars, and one who reaches only the honest.
+func (s *script) drawAbsence() {
+	defer s.liftRules()
+	if !s.adoptDraws() {
+		return
+	}
+	var sides []*caller
+	for _, side := range [][]int{s.liars, allBut(s.liars...)} {
+		var addrs []string
+		for _, n := range append(s.ofSeats(side...), honest(s.mirrors)...) {
+			addrs = append(addrs, n.addr())
+		}
+		c := s.dialThrough(viaNew, nil, dialAmong(addrs, s.newSource()))
+		defer c.Close()
+		s.until(stall, func() bool { return s.lookup(c, kindRead, s.dynamicNames[0]) }) // It learns the roster while it can.
+		sides = append(sides, c)
+	}
+	var rivals sync.WaitGroup
+	defer rivals.Wait()
+	absent := s.ofSeats(s.honestSeats(1)...)
+	s.pause(absent...)
+	defer s.start(absent...)
+	s.note("  pause %s for 40 s, in a draw", seatsOf(absent))
+	s.window(event{Kind: kindDrawing}, func() {
+		for range 40 {
+			name := s.nameApart()
+			for _, c := range sides {
+				rivals.Go(func() { s.enterDraw(c, name) })
+			}
+			s.sleep(250 * time.Millisecond)
+		}
+		s.sleep(30 * time.Second)
+	})
 }
 
 // rations gives each seat a small allowance, and far more claims than that. No restart and no loss of a disk may fill it again.

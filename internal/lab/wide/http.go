@@ -88,15 +88,28 @@ func (l *load) verifier(r *reply) (*cert.Verifier, error) {
 }
 
 func (l *load) httpLookup(n *node, kind kind, name string) bool {
-	e := event{Kind: kind, Via: viaHTTP, Name: name, Note: n.name, Start: l.rec.Now(), Outcome: answered}
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
 	if kind == kindRead {
 		rand.Read(ask.Nonce[:])
 	}
-	status, body := fetch(fmt.Sprintf("%s/v1/names/%s?nonce=%x&stale=%t", n.web(), name, ask.Nonce, kind == kindStale), nil)
+	r, ok := l.httpRead(n, event{Kind: kind, Name: name}, fmt.Sprintf("?nonce=%x&stale=%t", ask.Nonce, kind == kindStale))
+	if ok && kind == kindRead && intN(4) == 0 {
+		err := l.verifyAnswer(ask, &r)
+		l.rec.check(freshHTTP, err == nil, 0, "%s's proof for %s: %v", n.name, name, err)
+	}
+	return ok
+}
+
+// httpLookupPrivately gives no nonce, so the mirror keeps a name that has never been claimed from the operators.
+func (l *load) httpLookupPrivately(n *node, name string) {
+	l.httpRead(n, event{Kind: kindRead, Call: callPrivate, Name: name}, "")
+}
+
+func (l *load) httpRead(n *node, e event, query string) (r reply, ok bool) {
+	e.Via, e.Note, e.Start, e.Outcome = viaHTTP, n.name, l.rec.Now(), answered
+	status, body := fetch(n.web()+"/v1/names/"+e.Name+query, nil)
 	e.End = l.rec.Now()
-	var r reply
-	if status != http.StatusOK || json.Unmarshal(body, &r) != nil || r.Fresh != (kind == kindRead) {
+	if status != http.StatusOK || json.Unmarshal(body, &r) != nil || r.Fresh != (e.Kind == kindRead) {
 		e.fail(n, status, body)
 	} else if r.Record != nil {
 		e.Got = [][]byte{r.Record.Encoded}
@@ -105,11 +118,7 @@ func (l *load) httpLookup(n *node, kind kind, name string) bool {
 		e.AsOf = r.AsOf.Sub(l.rec.Began)
 	}
 	l.rec.add(e)
-	if e.Outcome == answered && kind == kindRead && intN(4) == 0 {
-		err := l.verifyAnswer(ask, &r)
-		l.rec.check(freshHTTP, err == nil, 0, "%s's proof for %s: %v", n.name, name, err)
-	}
-	return e.Outcome == answered
+	return r, e.Outcome == answered
 }
 
 func (l *load) verifyAnswer(ask *cert.Ask, r *reply) error {

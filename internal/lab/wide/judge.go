@@ -201,6 +201,10 @@ func (j *judge) answer(h *timeline, e *event) {
 		authentic = trueZone
 	}
 	j.require(authentic, len(h.shown[e]) > 0, "%v shows what the name never was, or was not yet", e)
+	if shown := h.shown[e]; e.Key != "" && len(shown) > 0 {
+		v := h.versions[shown[0]]
+		j.require(trueLists, !v.unowned() && slices.ContainsFunc(v.Owner.Keys, func(k record.PublicKey) bool { return k.Checksummed() == e.Key }), "%v is not a name of %s", e, e.Key)
+	}
 	switch {
 	case e.Via == viaTransfer:
 		j.zoneNeverGoesBack(h, e)
@@ -231,7 +235,7 @@ func (j *judge) zoneNeverGoesBack(h *timeline, e *event) {
 	}
 }
 
-var freshnessBy = map[via]promise{viaDNS: freshDNS, viaCopy: freshCopies, viaIncluded: freshInclusions, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes}
+var freshnessBy = map[via]promise{viaDNS: freshDNS, viaCopy: freshCopies, viaIncluded: freshInclusions, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes, viaList: trueLists}
 
 // noOlderThan holds an event against the newest version that anybody had been shown by some moment.
 func (j *judge) noOlderThan(p promise, h *timeline, e *event, moment time.Duration) {
@@ -241,7 +245,7 @@ func (j *judge) noOlderThan(p promise, h *timeline, e *event, moment time.Durati
 	}
 }
 
-var outcomesBy = map[via]promise{viaHTTP: trueHTTPUpdates, viaCLI: trueExitCodes, viaUpdate: trueDynamicUpdates}
+var outcomesBy = map[via]promise{viaHTTP: trueHTTPUpdates, viaCLI: trueExitCodes, viaUpdate: trueDynamicUpdates, viaBulk: bulkJobsResume, viaEPP: trueEPP}
 
 // write holds the outcome of a write against what became of it.
 func (j *judge) write(h *timeline, e *event) {
@@ -258,12 +262,15 @@ func (j *judge) write(h *timeline, e *event) {
 			j.require(trueExitCodes, e.Rerun, "%v names another run, though it is the first", e)
 		}
 		j.require(cmp.Or(gateway, nothingIsLost), landed > 0, "%v is not in the final history", e)
+		if e.Version > 0 {
+			j.require(gateway, landed == e.Version, "%v is version %d, and not %d as it says", e, landed, e.Version)
+		}
 	case lost:
 		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.isNewClaim() && h.wasOvertaken(landed, e.End), "%v is version %d all the same", e, landed)
 	case refused:
 		j.require(cmp.Or(gateway, refusedIsRefused), landed == 0 || h.versions[landed].mayLand, "%v is version %d all the same", e, landed)
 	}
-	if (e.Outcome == saved || e.Outcome == lost) && e.Via != viaCLI && e.Via != viaUpdate {
+	if (e.Outcome == saved || e.Outcome == lost) && !slices.Contains([]via{viaCLI, viaUpdate, viaBulk, viaEPP}, e.Via) {
 		err := j.certificate(e)
 		j.require(certifiedOutcomes, err == nil, "%v: %v", e, err)
 	}

@@ -32,6 +32,7 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a release has ended an inclusion":                           asked(120, event{Via: viaIncluded, IncludedFrom: 2}),
 		"a claim that was sent before the opening is saved after it": during(event{Kind: kindClosed, Start: seconds(5), End: seconds(10) + 1}),
 		"a claim is within the allowance":                            during(event{Kind: kindRationed, End: seconds(200), Shards: 1, Allowance: 1}),
+		"a list has its key's name":                                  listedFor(alice),
 		"a loser has the higher rank":                                drawn(1),
 	} {
 		s := newStory()
@@ -54,6 +55,14 @@ func promises(list ...promise) []promise { return list }
 // outdated has one way of reading give version 1, long after version 2 was saved.
 func outdated(way via) func(*story) {
 	return func(s *story) { s.events["outdated"] = s.read(45, way, 1) }
+}
+
+// listedFor has the list of some key's names show Alice's version 2.
+func listedFor(key record.PrivateKey) func(*story) {
+	return func(s *story) {
+		s.events["list"] = s.read(40, viaList, 2)
+		s.events["list"].Key = key.Public().Checksummed()
+	}
 }
 
 // claimLoses has a call of Claim, at some second, be shown a version as the winner.
@@ -264,6 +273,12 @@ var lies = []lie{
 	{"an edit that is run again is called lost", promises(trueExitCodes), savedAndCalledLost(event{Via: viaCLI, Call: "set", Rerun: true})},
 	{"Claim loses to its own record", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["claim again"].Token = "token-2" }},
 	{"a command exits with 0 to no effect", promises(trueExitCodes), withoutEffect(viaCLI)},
+	{"a bulk row is saved to no effect", promises(bulkJobsResume), withoutEffect(viaBulk)},
+	{"a bulk row names another version", promises(bulkJobsResume), func(s *story) { s.events["update"].Via, s.events["update"].Version = viaBulk, 2 }},
+	{"EPP says 1000 to no effect", promises(trueEPP), withoutEffect(viaEPP)},
+	{"EPP refuses what it has saved", promises(trueEPP), func(s *story) { s.events["update"].Via, s.events["update"].Outcome = viaEPP, refused }},
+	{"a list shows an old version", promises(trueLists), outdated(viaList)},
+	{"a list has a stranger's name", promises(trueLists), listedFor(bob)},
 	{"a dynamic update is saved to no effect", promises(trueDynamicUpdates), withoutEffect(viaUpdate)},
 	{"a dynamic update goes beyond its grant", promises(trueDynamicUpdates), func(s *story) { s.events["update"].Wrong = "beyond its grant" }},
 	{"a failure is of no documented kind", promises(documentedFailures), func(s *story) { s.events["refused"].Outcome = undocumented }},

@@ -361,6 +361,7 @@ func (l *load) readAtOnce(name string) {
 func (l *load) anyRead(name string) {
 	if l.followers && intN(3) == 0 {
 		l.pending.Go(func() { l.dnsLookup(l.copyHolder, name) })
+		l.pending.Go(func() { l.httpLookupPrivately(pick(honest(l.mirrors)), name) })
 		l.pending.Go(func() { l.someone(func(c *caller) { l.readPrivately(c, name) }) })
 	}
 	switch dice := intN(200); {

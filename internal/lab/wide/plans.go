@@ -75,6 +75,8 @@ var suite = []namedPlan{
 	{"followers", "--followers --falsify --rate 60 --shards 2 --liars 3,8 --episodes calm,copy-old,mirrors-old,gateways-paused,outage,rekey,chaos"},
 	{"opening", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes bell,rations"},
 	{"draws", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes draws"},
+	{"absence", "--rate 20 --mirrors 2 --relays none --liars 1,4,7,10 --lies corner --episodes draw-absence"},
+	{"registrars", "--rate 20 --shards 2 --liars 3,8 --episodes key-lists,bulk-jobs,epp,managers,sponsors"},
 	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
 }
 

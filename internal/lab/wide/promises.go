@@ -82,6 +82,11 @@ const (
 	drawsLoseNoClaim           promise = 83
 	drawsAreByLot              promise = 84
 	allowancesHold             promise = 85
+	ownersOutrankManagers      promise = 86
+	trueLists                  promise = 87
+	quotasAreKept              promise = 88
+	bulkJobsResume             promise = 89
+	trueEPP                    promise = 90
 )
 
 var titles = map[promise]string{
@@ -160,6 +165,11 @@ var titles = map[promise]string{
 	drawsLoseNoClaim:           "each claim in a draw has its outcome",
 	drawsAreByLot:              "the lowest rank wins a draw",
 	allowancesHold:             "no seat exceeds its allowance",
+	ownersOutrankManagers:      "a manager displaces nothing of the owner's",
+	trueLists:                  "a key's list has only its names",
+	quotasAreKept:              "a sponsor's quota and bill are its own",
+	bulkJobsResume:             "a resumed bulk job tells the truth",
+	trueEPP:                    "EPP's replies and messages are true",
 }
 
 func (p promise) String() string { return fmt.Sprintf("P%d", int(p)) }

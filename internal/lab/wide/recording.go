@@ -40,6 +40,10 @@ type event struct {
 	Unowned bool     `json:",omitempty"` // all that the answer says is that the name has no owner
 	Owned   bool     `json:",omitempty"` // all that it says is that the name has one
 
+	// Version is what a write that came with no record says that it has become.
+	Version int `json:",omitempty"`
+	// Key is one that the answer counts among the name's owner's.
+	Key string `json:",omitempty"`
 	// IncludedFrom is the version that an $INCLUDE line names, if the answer came by way of one.
 	IncludedFrom int `json:",omitempty"`
 	// Allowance is the most that one seat could pay for in one of the Shards, during a window.
@@ -83,7 +87,7 @@ const (
 	kindAlone    kind = "alone"     // the same, but they can reach no operator
 	kindRescue   kind = "rescue"    // from the loss of the disks until the plan has been applied
 	kindClosed   kind = "closed"    // the opening time has not come
-	kindDrawing  kind = "drawing"   // claims are settled by draws, and no operator is harmed
+	kindDrawing  kind = "drawing"   // claims are settled by draws, and each that is made in good time must enter
 	kindRationed kind = "rationed"  // each seat has an allowance
 )
 
@@ -103,6 +107,9 @@ const (
 	viaIncluded via = "included" // a DNS query for another name, which includes this one
 	viaUpdate   via = "update"   // a dynamic update
 	viaTransfer via = "transfer"
+	viaList     via = "list" // a line of "ark list --key"
+	viaBulk     via = "bulk" // a row of "ark bulk"
+	viaEPP      via = "epp"
 )
 
 type outcome = history.Outcome

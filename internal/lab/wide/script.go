@@ -23,6 +23,12 @@ type script struct {
 	afterwards func() // what is left of an episode once everything has recovered
 }
 
+// A harm is one step of an episode that has several.
+type harm struct {
+	what string
+	do   func()
+}
+
 var episodes = map[string]func(*script){
 	"calm": (*script).calm,
 
@@ -99,9 +105,16 @@ var episodes = map[string]func(*script){
 	"handover-waits":   (*script).handoverWaits,
 	"retired-keys":     (*script).retiredKeys,
 
-	"bell":    (*script).bell,
-	"draws":   (*script).draws,
-	"rations": (*script).rations,
+	"bell":         (*script).bell,
+	"draws":        (*script).draws,
+	"rations":      (*script).rations,
+	"draw-absence": (*script).drawAbsence,
+	"sponsors":     (*script).sponsors,
+
+	"bulk-jobs": (*script).bulkJobs,
+	"epp":       (*script).epp,
+	"key-lists": (*script).keyLists,
+	"managers":  (*script).managers,
 
 	"files":             (*script).files,
 	"repeated-commands": (*script).repeatedCommands,

@@ -134,7 +134,7 @@ func (s *story) read(second int, way via, version int) *event {
 	case r == nil:
 	case way == viaDNS || way == viaCached:
 		e.Token = tokenOf(r)
-	case way == viaRDAP || way == viaCLI:
+	case way == viaRDAP || way == viaCLI || way == viaList:
 		digest := r.Digest()
 		e.Digest = fmt.Sprintf("%x", digest[:])
 	default:
