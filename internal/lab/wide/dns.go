@@ -243,11 +243,11 @@ func (s *secondary) apply(records []dns.RR) (err error) {
 		maps.Copy(tokens, s.tokens)
 	}
 	for _, rr := range records[1 : len(records)-1] {
-		switch rr := rr.(type) {
+		switch rr.(type) {
 		case *dns.SOA:
 			adding = !adding
-		case *dns.TXT:
-			name, token := strings.TrimSuffix(rr.Hdr.Name, "."), tokenIn.FindString(rr.Txt[0])
+		case *dns.TXT, *dns.NS:
+			name, token := strings.TrimSuffix(rr.Header().Name, "."), tokenIn.FindString(dns.Field(rr, 1))
 			switch {
 			case token == "":
 			case adding && tokens[name] == "":

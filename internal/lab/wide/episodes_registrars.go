@@ -55,13 +55,14 @@ func (l *load) nameApart() string {
 // bulkJobs claims files of names, of which rivals have a few, and then changes the names that were won.
 func (s *script) bulkJobs() {
 	s.harass("bulk jobs are killed and resumed", 1, func() {
-		home, names := s.newHome(), []string{s.ownedName(0).Name, s.ownedName(s.shards - 1).Name}
-		defer os.RemoveAll(home)
-		for len(names) < 200 {
-			names = append(names, s.nameApart())
+		names := make([]string, 200)
+		for i := range names {
+			if names[i] = s.nameApart(); i%100 == 0 {
+				s.claimApart(names[i], record.Sole(s.owners.Keys[0].Public()))
+			}
 		}
-		if won := s.finishJob(home, "claim", names); won != nil {
-			s.finishJob(home, "set", won)
+		if won := s.finishJob("claim", names); won != nil {
+			s.finishJob("set", won)
 		}
 	})
 }
@@ -70,7 +71,9 @@ var outcomeOfRow = map[string]outcome{"saved": saved, "lost": lost}
 
 // finishJob runs one bulk command until it has a result for each name, records those, and returns the names that were saved.
 // The first runs are killed, and after each the owner changes some of the names that are done, so that a row which is applied again shows.
-func (l *load) finishJob(home, verb string, names []string) (done []string) {
+func (l *load) finishJob(verb string, names []string) (done []string) {
+	home := l.newHome() // One that had seen an earlier version would refuse to write over the owner's change.
+	defer os.RemoveAll(home)
 	rows, tokens, began := [][]string{{"name", "data"}}, map[string]string{}, l.rec.Now()
 	for _, name := range names {
 		tokens[name] = l.token()
@@ -175,7 +178,9 @@ func (s *script) managers() {
 			}
 		}
 		ask("", dns.TypeTXT, token)
-		ask("www.", dns.TypeA, "192.0.2.1")
+		if !bytes.Contains(plan.Data, []byte(" NS ")) { // A delegation hides the rest of the manager's text.
+			ask("www.", dns.TypeA, "192.0.2.1")
+		}
 		next, shares := s.owners.Steal(managed.Next(), managed, manager)
 		theft, c := get(next.With(shares)), pick(s.clients)
 		s.write(c, event{Call: "SubmitAfter", Name: theft.Name, Sent: theft.Bytes(), Wrong: "signed by the manager"}, writeLimit, func(ctx context.Context) (*client.Outcome, error) {
