@@ -54,16 +54,22 @@ func (l *load) nameApart() string {
 
 // bulkJobs claims files of names, of which rivals have a few, and then changes the names that were won.
 func (s *script) bulkJobs() {
+	const taken = 2
 	s.harass("bulk jobs are killed and resumed", 1, func() {
 		names := make([]string, 200)
 		for i := range names {
-			if names[i] = s.nameApart(); i%100 == 0 {
+			if names[i] = s.nameApart(); i < taken {
 				s.claimApart(names[i], record.Sole(s.owners.Keys[0].Public()))
 			}
 		}
-		if won := s.finishJob("claim", names); won != nil {
-			s.finishJob("set", won)
-		}
+		won := s.finishJob("claim", names, nil)
+		var newest []*record.Record
+		s.until(stall, func() bool {
+			newest, _ = pick(s.clients).LookupAll(s.ctx, won, 0)
+			return !slices.Contains(newest, nil)
+		})
+		changed := s.finishJob("set", won, newest)
+		s.rec.check(bulkJobsResume, len(changed) == len(names)-taken, 0, "of %d free names, %d were claimed and %d changed", len(names)-taken, len(won), len(changed))
 	})
 }
 
@@ -71,13 +77,17 @@ var outcomeOfRow = map[string]outcome{"saved": saved, "lost": lost}
 
 // finishJob runs one bulk command until it has a result for each name, records those, and returns the names that were saved.
 // The first runs are killed, and after each the owner changes some of the names that are done, so that a row which is applied again shows.
-func (l *load) finishJob(verb string, names []string) (done []string) {
-	home := l.newHome() // One that had seen an earlier version would refuse to write over the owner's change.
+func (l *load) finishJob(verb string, names []string, from []*record.Record) (done []string) {
+	home := l.newHome()
 	defer os.RemoveAll(home)
-	rows, tokens, began := [][]string{{"name", "data"}}, map[string]string{}, l.rec.Now()
-	for _, name := range names {
+	rows, tokens, began := [][]string{{"name", "data", "from"}}, map[string]string{}, l.rec.Now()
+	for i, name := range names {
+		version := ""
+		if from != nil && from[i] != nil {
+			version = fmt.Sprint(from[i].Version)
+		}
 		tokens[name] = l.token()
-		rows = append(rows, []string{name, lineOf(tokens[name])})
+		rows = append(rows, []string{name, lineOf(tokens[name]), version})
 	}
 	var file, stdout, stderr bytes.Buffer
 	must(csv.NewWriter(&file).WriteAll(rows))
