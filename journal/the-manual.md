@@ -12,7 +12,7 @@
 
 A script listed every flag, metric and identifier that a page had lost, and that the help lacks. Three were put back. The rest are in `/metrics` or a linked file, or were only examples. The same script looked for names that the code lacks, and found one call in the changelog.
 
-**What was not done.** The recipes for name servers and the limits in the page on security are the longest parts left. Tests run the recipes, and a limit that is left out misleads, so both stay.
+**What was not done.** With the figures that were added meanwhile, the manual has 26,600 words. The recipes for name servers and the limits in the page on security are the longest parts left. Tests run the recipes, and a limit that is left out misleads, so both stay.
 
 ## A newcomer's reading
 
