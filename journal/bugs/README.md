@@ -244,6 +244,7 @@ Most of these came of [attacks on the fixes](../attacks-on-the-fixes.md), and so
 | [hanging-up-on-the-truth](hanging-up-on-the-truth.md) | An operator with a rival change hung up on the peers that could correct it |
 | [apply-crash-called-restore](apply-crash-called-restore.md) | A crash in `ark rescue apply` was taken for a restore |
 | [prepared-called-restored](prepared-called-restored.md) | A directory that was prepared for a new key was called a restored copy, and a handover halted the shard |
+| [starting-called-restored](starting-called-restored.md) | `ark operator vouch` called the directory of a starting operator a restored copy |
 | [serial-reused](serial-reused.md) | Two zones had one serial, and a secondary stayed wrong |
 | [claim-repeated](claim-repeated.md) | A repeated claim took back a released name, or was called lost |
 | [capital-sharp-s](capital-sharp-s.md) | The page and the command took one spelling for two names |
