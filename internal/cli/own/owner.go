@@ -103,8 +103,8 @@ func (a *App) claimChange(f *claimFlags, args []string) (ch change, err error) {
 
 const sealHelp = `
 
-The claim is sealed, so that nobody can read the name before the claim's place is fixed. Do not look
-the name up first: that tells the operators what you want.`
+The claim is sealed, so that nobody can read the name before the claim's place is fixed. To see first
+whether it is free, use "ark available", which does not give it away as a DNS query would.`
 
 const rerunHelp = `
 
