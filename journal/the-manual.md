@@ -23,3 +23,17 @@ A model that had not seen the code was given README.md, ARCHITECTURE.md and CONT
 | A client tries its third seat sooner | Two places said that every timer is in the core's `limits`. The client's are elsewhere, and are called hedges, which the glossary lacked. |
 | A rule in the roster caps a record's data | Nothing said where rules are. The row for refusals led to package `record`, which cannot see the roster. Nothing warned that a new rule must be encoded last, or that three other verifiers decode it. |
 | The dashboard counts refused EPP commands | Nothing mentioned metrics. The counter exists, as `ark_epp_replies_total`, but a panel would fail the dashboard's test unless that also ran the gateway. |
+
+## A second reading
+
+Another model compared each shortened page, but for those on DNS, bulk jobs, sizing and performance, with its old text. It checked the main differences against the protocol, the help, the units and the rescue's messages. It ran no procedure.
+
+| What the rewording had done | What is true |
+|---|---|
+| It explained the first promise by "an honest signer signs only one record for a version". | An honest operator may endorse an update early, and its rival in the log. The old argument is back. |
+| It added "only" to the one case in which lookups need the leader. | Rival updates and a pending rejoin are two more, and both are known issues. |
+| It dropped the versions of the stored formats, the step after exit code 7, and several reasons. | They still hold, and are back. |
+
+Two faults were older. The steps of a move said not to copy the keep, which alone has what sponsors owe. The help of `ark claim` still warned against a lookup that had become private.
+
+The manual was not cut further, since shortening the arguments is what had made them false. `wc -w` gives 26,800 words, of which 1,700 are the bars of tables and other bare signs.
