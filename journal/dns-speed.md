@@ -154,3 +154,7 @@ In one run of 30 s at 30,000 a second, four operators were paused, then four oth
 | Larger tables of the base point's multiples | up to 6%, by the profile | A table must be read whole, or the nonce leaks, and I expect that to cost more than it saves. Not built. |
 | The curve in AVX-512, eight signatures at once | up to 14%, by the profile | It is our own assembly under the key. Not built. |
 | Seeking remembered answers abreast | up to 3%, by the profile | The tables would have to be read without their locks. |
+
+## Back to the library's signer
+
+The second round's signer is in [experiments/ecdsa](../experiments/ecdsa), and the gateway signs with `crypto/ecdsa` again.

@@ -21,7 +21,8 @@ type cookieSecret [sha256.Size]byte
 
 // cookieSecret is derived from the DNSSEC key, so cookies outlast a restart, and work at every gateway that has the key.
 func (k *Key) cookieSecret() cookieSecret {
-	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), k.secret[:]...))
+	private, _ := k.private.Bytes() // The key was checked when it was loaded.
+	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), private...))
 }
 
 // isCookie reports whether an option's data has a lawful length.
@@ -31,10 +32,11 @@ func isCookie(data []byte) bool {
 
 // issue returns the client's part of cookie, followed by a new server's part.
 func (s *cookieSecret) issue(cookie []byte, addr netip.Addr, at time.Time) []byte {
-	cookie = append(make([]byte, 0, clientCookieSize+serverCookieSize), cookie[:clientCookieSize]...)
-	cookie = binary.BigEndian.AppendUint32(cookie, uint32(at.Unix()))
-	sum := mac(*s, cookie, addr.AsSlice())
-	return append(cookie, sum[:clientCookieSize+serverCookieSize-len(cookie)]...)
+	cookie = binary.BigEndian.AppendUint32(cookie[:clientCookieSize:clientCookieSize], uint32(at.Unix()))
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write(cookie)
+	mac.Write(addr.AsSlice())
+	return mac.Sum(cookie)[:clientCookieSize+serverCookieSize]
 }
 
 func (s *cookieSecret) valid(cookie []byte, addr netip.Addr, now time.Time) bool {

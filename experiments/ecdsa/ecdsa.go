@@ -1,4 +1,8 @@
-package dns
+// Package ecdsa signs sooner than crypto/ecdsa, which spends about half of its time on other things than the curve: on inverting the nonce by
+// exponentiation, and on setting up hashes. A test holds the two to the same bytes.
+//
+// Nothing shows that its timing keeps the key secret, so the DNS gateway does not use it. See journal/dns-speed.md.
+package ecdsa
 
 import (
 	"crypto/ecdh"
@@ -9,9 +13,8 @@ import (
 	"filippo.io/bigmod"
 )
 
-// Signing is the largest part of a busy gateway's own work, and crypto/ecdsa spends over half of its time on other things than the curve: on
-// inverting the nonce by exponentiation, and on setting up hashes. This file puts the same signature together from the same constant-time
-// parts, without those costs. A test holds the two to the same bytes. See journal/dns-speed.md.
+// A Key is a private key on P-256.
+type Key struct{ secret scalar }
 
 // A scalar is a big-endian number of the size of P-256's order.
 type scalar = [32]byte

@@ -1,16 +1,24 @@
-package dns
+package ecdsa
 
 import (
 	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/asn1"
 	"encoding/hex"
 	"math/big"
 	"testing"
 )
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 func FuzzSignaturesAreThoseOfTheStandardLibrary(f *testing.F) {
 	// With the key of RFC 6979's examples, this message's first nonce is too large. The standard library's tests have it too.
@@ -46,9 +54,13 @@ func FuzzSignaturesAreThoseOfTheStandardLibrary(f *testing.F) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	key, digest := newKey(b), scalar{}
+	key, digest := Key{sha256.Sum256(nil)}, scalar{}
 	private := must(ecdsa.ParseRawPrivateKey(elliptic.P256(), key.secret[:]))
-	for name, sign := range map[string]func(){"own": func() { key.sign(digest) }, "library": func() { private.Sign(nil, digest[:], crypto.SHA256) }} {
+	for name, sign := range map[string]func(){
+		"own":            func() { key.sign(digest) },
+		"library":        func() { private.Sign(nil, digest[:], crypto.SHA256) },
+		"library-random": func() { private.Sign(rand.Reader, digest[:], crypto.SHA256) },
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				digest = sha256.Sum256(digest[:])
