@@ -75,4 +75,8 @@ An unknown column is refused, since a misspelt `data` would claim names with no 
 Of 57 generated forms of two small files, none was misread. Those that were refused had an extra column, a bad name, a NUL, no usable header or no rows, and two were not tried because the trial misquoted their path.
 
 A second trial gave 162 forms of four files to `lookup` and `set`, and 49 to `ark available`. It found one misreading: a last row with "Total" was taken for a name, which a claim would have registered. That row is a fault, and so is a name that a spreadsheet has turned into a date.
+
+That cure was too narrow: a later trial registered `2027-01-03`, and a `Total` with no amount beside it. The whole kind is any well spelt name that a spreadsheet writes by itself, so dates in other forms and languages, subtotals, usual headings, `NULL` and bare numbers are faults too.
+Numbers were the hard choice, since `888` is a name that people want. But nothing in a file shows whether `7` was typed as `007`, and a claim is permanent, so a command that writes refuses it and a lookup does not.
+Demanding `.ark` of every name would need no patterns and miss nothing, but would refuse every plain list. Skipping such rows would lose a name that was meant. The patterns miss languages that they do not list.
 `ark available --file` had a reader of its own, which refused quotes and trailing commas, and would have checked a header as a name. It shares this one. Nothing can tell that `7` was once `007`.

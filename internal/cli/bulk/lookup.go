@@ -72,7 +72,7 @@ func sortByHash(rows []*row) {
 
 // readNames reads a file of which only the names matter, and fails if any row is faulty.
 func (a *App) readNames(path string, canonical func(*home.Home, string) (string, error)) (*sheet, error) {
-	s, err := a.read(path, layout{ignoresRest: true})
+	s, err := a.read(path, layout{onlyLooksUp: true})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -50,13 +49,14 @@ func columnOf(heading string) column {
 type layout struct {
 	read, required []column // besides the name
 	ignored        []string // headings, from --ignore
-	ignoresRest    bool
+	onlyLooksUp    bool     // so any other column is passed over
 }
 
 // A sheet is a file's rows, apart from those that are empty.
 type sheet struct {
 	rows      []*row
 	separator rune
+	hasHeader bool
 	columns   []column // in the file's order; "" for one that is not read
 	note      string   // what the user should know of how it was read
 }
@@ -105,7 +105,7 @@ func parseSheet(text string, l layout) (*sheet, error) {
 		if at > 0 || len(header.cells) == 1 {
 			s.note = fmt.Sprintf("Row %d is taken for the header, and the names are read from below it.", header.number)
 		}
-		s.rows, headings = s.rows[at+1:], header.cells
+		s.rows, s.hasHeader, headings = s.rows[at+1:], true, header.cells
 		if err := s.readHeader(headings, l); err != nil {
 			return nil, err
 		}
@@ -123,7 +123,7 @@ func parseSheet(text string, l layout) (*sheet, error) {
 	}
 	for _, r := range s.rows {
 		if r.err == nil {
-			r.err = s.faultOf(r, headings)
+			r.err = s.faultOf(r, headings, l)
 		}
 	}
 	return s, nil
@@ -215,7 +215,7 @@ func (s *sheet) readHeader(headings []string, l layout) error {
 			return fmt.Errorf("has two columns for %q", c)
 		case isRead:
 			s.columns[i] = c
-		case c != "" && !l.ignoresRest && !slices.Contains(ignored, c):
+		case c != "" && !l.onlyLooksUp && !slices.Contains(ignored, c):
 			unknown = append(unknown, headings[i])
 		}
 	}
@@ -226,18 +226,7 @@ func (s *sheet) readHeader(headings []string, l layout) error {
 	return nil
 }
 
-// A spreadsheet writes these by itself, and they are well spelt names, which a claim would register.
-var (
-	totalLabel = regexp.MustCompile(`(?i)^((sub)?total[est]?|totaal|sum|summ?[ae]|somme|gesamt|(gesamt)?ergebnis|итого?|合計|合计|总计|汇总|集計)$`)
-	shortDate  = regexp.MustCompile(`^(\d\d?-` + month + `(-\d\d)?|` + month + `-\d\d)$`)
-)
-
-const month = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
-
-// amount matches a count or a sum of money.
-var amount = regexp.MustCompile(`^([A-Z]{3}|\p{Sc})?\pZ?\d[\d\pZ.,']*(\pL{0,3}|\p{Sc})$`)
-
-func (s *sheet) faultOf(r *row, headings []string) error {
+func (s *sheet) faultOf(r *row, headings []string, l layout) error {
 	for i, cell := range r.cells {
 		switch {
 		case cell != "" && (i >= len(headings) || headings[i] == ""):
@@ -251,10 +240,7 @@ func (s *sheet) faultOf(r *row, headings []string) error {
 		return exit.Errorf(exit.Usage, "it has no name")
 	case columnOf(name) == nameColumn:
 		return exit.Errorf(exit.Usage, "it looks like a header, which must come before all names. If it is a name, write %s.ark.", name)
-	case r == s.rows[len(s.rows)-1] && totalLabel.MatchString(name) && slices.ContainsFunc(r.cells, amount.MatchString):
-		return exit.Errorf(exit.Usage, "it looks like a row of totals. Remove it or, if it is a name, write %s.ark.", name)
-	case shortDate.MatchString(name):
-		return exit.Errorf(exit.Usage, "a spreadsheet seems to have made a date of this name. Type it again, and end it in .ark.")
+	default:
+		return s.refuseArtefact(r, name, l)
 	}
-	return nil
 }

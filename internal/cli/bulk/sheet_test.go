@@ -77,7 +77,7 @@ func TestASheetThatCouldBeMisreadNamesTheCause(t *testing.T) {
 		"name;customer\na;Ann\nTotal;1\n":          "2: a=|3: it looks like a row of totals",
 		"name;customer\na;Ann\nSumme;1.230,49 €\n": "3: it looks like a row of totals",
 		"name,data\nsum,7\ntotal,@ A 192.0.2.1\n":  "2: sum=7|3: total=@",
-		"4-may\n04-May\n":                          "1: 4-may=|2: a spreadsheet seems to have made a date",
+		"4-may.ark\n04-May\n":                      "1: 4-may.ark=|2: a spreadsheet seems to have made a date",
 		"Mar-15.ark\nMar-15\n":                     "1: Mar-15.ark=|2: a spreadsheet seems to have made a date",
 	} {
 		if got := describe(t, text, true); !strings.Contains(got, want) {
