@@ -10,6 +10,18 @@
 
 **Tests.** `TestNoDataIsFarCostlierThanOrdinaryRecords` and `TestACostlyRequestTakesMoreOfItsSourcesBudget`.
 
+The first of those was timed, with a bound of 15 times ordinary records, and failed twice on a busy machine. It counts statements, by Go's counters of coverage, and allocations and bytes. Allocations alone would miss both loops below.
+Each shape has bounds of its own, mostly a fifth to a third above its counts, where the bound on time left 1.6 to 4.4 times. Each cure was taken out in turn:
+
+| Times that of ordinary records | Time, with the cure and without | The timed test | Count, with the cure and without | Its bound |
+|---|--:|---|--:|--:|
+| Encoding each record once | 9.2 and 62 | fails | statements, 25.6 and 214 | 30 |
+| Comparing names by suffix | 3.4 and 10.7 | passes | statements, 6.2 and 65 | 8 |
+| Seeking a DNAME's delegation once | 3.4 and 8.9 | passes | statements, 6.2 and 11.4 | 8 |
+| Quoting 255 characters | 3.9 and 49 | fails | bytes, 19.5 and 204 | 24 |
+
+The count does not see a long search inside one call of the standard library, which would have to be compiled again for that. The test takes about 4 s, to build its counter.
+
 **The cost.** A source can have advice on 4 KiB about a dozen times a second.
 
 **Tried against it.** Fourteen shapes of data were timed. The worst is 65 HIP records of long names, at 5.8 ms, where 100 ordinary records take 0.3. The prices are set by that. The first cure charged only advice, and not RDAP.
