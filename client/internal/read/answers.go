@@ -3,6 +3,7 @@ package read
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -62,6 +63,7 @@ func (r *reads) shed(a *ask, err error, then *async.Callbacks) {
 
 // shedLate fails those of a cohort's queries that an operator has turned away, if more operators than can lie have been overloaded since
 // the cohort began. Each of them rests after a refusal, so to wait until all had refused the very same name would take seconds.
+// It also fails those that only overdue or banned servers have had, which would be turned away as soon as another was asked.
 func (r *reads) shedLate(c *cohort, then *async.Callbacks) {
 	var full roster.Set
 	for _, s := range r.sources {
@@ -73,7 +75,7 @@ func (r *reads) shedLate(c *cohort, then *async.Callbacks) {
 		return
 	}
 	for i, q := range c.queries {
-		if q.refusers != 0 {
+		if q.refusers != 0 || !slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.standing.isReliable(c.began) }) {
 			r.failAll(c.queries[i:i+1], fault.RefusedFull, then)
 		}
 	}

@@ -74,6 +74,11 @@ func (r *reads) standing(s *conn.Server) *standing {
 // isFull reports whether the server has said that it is overloaded, for a time that has yet to pass.
 func (st *standing) isFull(now time.Time) bool { return st.overloaded && now.Before(st.busyUntil) }
 
+// isReliable reports whether the server is keeping up with its asks, and has been under no ban since some time.
+func (st *standing) isReliable(since time.Time) bool {
+	return !st.overdue && !since.Before(st.bannedUntil)
+}
+
 func (st *standing) observe(took time.Duration, race bool) {
 	st.usual = (7*cmp.Or(st.usual, took) + took) / 8
 	if race {
@@ -218,6 +223,8 @@ func (r *reads) census(now time.Time) (c census) {
 		}
 		if !now.Before(r.standing(s).bannedUntil) {
 			c.unbanned++
+		} else if !r.standing(s).isFull(now) {
+			continue // If it counted, it could keep back the last refusal that a lookup needs, and no other would be dialled.
 		}
 		// One that has left a probe unanswered may be beyond a break in the network.
 		if s.Seat != conn.NoSeat && (!s.IsUnheard() || now.Sub(r.standing(s).probed) < firstPatience) {

@@ -57,7 +57,7 @@ func (r *reads) dispatch(now time.Time, then *async.Callbacks) {
 	parties := map[party][]*query{}
 	for _, q := range queries {
 		i := r.next(list, q)
-		if i < 0 || q.wentTo(list[i].Server) {
+		if i < 0 || q.wentTo(list[i].Server) || now.Before(list[i].standing.bannedUntil) {
 			short = limits.Standby
 		}
 		switch q.queued = i < 0; {

@@ -316,3 +316,36 @@ func TestSlowServersNearbyCannotKeepAFartherOneOutOfTheRaces(t *testing.T) {
 		t.Fatalf("the servers were asked %+v", r.sinks)
 	}
 }
+
+// The first server sits on the lookup, the reader has no credit to ask another, and the others have refused other names.
+func TestALookupThatOnlyAnOverdueServerHoldsIsRefusedInAnOverload(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 1, 1, 0, 0)
+	r.speak(0)
+	var ended error
+	r.asks[1].queries[0].first.done = func(_ *Result, err error) { ended = err }
+	r.Full(r.Servers[1], r.now.Add(time.Millisecond))
+	r.Full(r.Servers[2], r.now.Add(time.Millisecond))
+	late := r.now.Add(time.Second)
+	expire := func() { r.locked(func(then *async.Callbacks) { r.expire(late, then) }) }
+	if expire(); ended != nil {
+		t.Fatal("a server that keeps up was not waited for:", ended)
+	}
+	r.debt = 100 * leastCredit
+	r.step(time.Second, 0, 1, 0, 0)
+	if expire(); !errors.Is(ended, fault.ErrOverloaded) {
+		t.Fatal("the lookup still waits:", ended)
+	}
+}
+
+func TestABannedOperatorDoesNotKeepAnotherFromBeingDialled(t *testing.T) {
+	r := newRig(t, 4)
+	for _, s := range r.Servers[2:] {
+		s.Attach(nil, 0)
+	}
+	before := r.census(r.now).enough
+	r.standing(r.Servers[0]).strike(r.now, firstBan)
+	if after := r.census(r.now).enough; !before || after {
+		t.Errorf("two of four are enough: %v, and with one of them banned: %v", before, after)
+	}
+}
