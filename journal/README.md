@@ -32,6 +32,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
+| [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
 | [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the fold begins |
