@@ -78,6 +78,8 @@ func Normalize(rr dns.RR) error {
 		ok = given == 0 || given == len(Rdata(rr))
 	case *dns.AMTRELAY: // The library takes the D bit for a part of the relay's type, and then leaves the relay out.
 		ok = rr.GatewayType <= discoveryOptional
+	case *dns.RFC3597:
+		lowerPrefixName(rr)
 	}
 	switch {
 	case h.Class != dns.ClassINET:
@@ -97,6 +99,24 @@ func Normalize(rr dns.RR) error {
 		}
 	}
 	return nil
+}
+
+// lowerPrefixName puts the name in an A6 record in lower case. Of the types that DNSSEC signs so (RFC 4034, section 6.2), only that one
+// is kept as bytes. No label is so long that its length looks like a letter.
+func lowerPrefixName(rr *dns.RFC3597) {
+	if rr.Hdr.Rrtype != typeA6 {
+		return
+	}
+	data, err := hex.DecodeString(rr.Rdata)
+	if err != nil || len(data) == 0 || data[0] > 128 {
+		return
+	}
+	for at := 1 + net.IPv6len - int(data[0])/8; at < len(data); at++ {
+		if 'A' <= data[at] && data[at] <= 'Z' {
+			data[at] += 'a' - 'A'
+		}
+	}
+	rr.Rdata = hex.EncodeToString(data)
 }
 
 // maxUsualTag is the longest tag of a CAA record that RFC 6844 allowed, and that NSD reads. RFC 8659 has no such limit.
