@@ -20,7 +20,7 @@ const (
 	accountFormat = "ark/epp-account/1"
 
 	// RFC 5730 allows passwords of 6 to 16 characters. A new one must be longer than its least.
-	leastNewPassword, maxPassword = 12, 16
+	leastPassword, leastNewPassword, maxPassword = 6, 12, 16
 
 	// Each client certificate may fail to log in failureBurst times, and then once in each failureInterval. Failures are counted by the
 	// certificate, since a thief could change address, and a count for the whole account would let a thief lock the others out.

@@ -177,13 +177,13 @@ func (c *command) showContact() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	data := element("contact:infData", leaf("id", id), roidNode(contacts.of(id)))
+	data := element("contact:infData", leaf("id", id))
 	return done(data), c.store.do(func(t *tx) error {
 		found, err := t.contact(id)
 		if err != nil {
 			return err
 		}
-		data.add(found.statusNodes(t.firstUse(contactUses.of(id)) != "")...)
+		data.add(leaf("roid", found.roid(contacts.of(id)))).add(found.statusNodes(t.firstUse(contactUses.of(id)) != "")...)
 		for _, kind := range slices.Sorted(maps.Keys(found.Postal)) {
 			data.add(found.Postal[kind].node().with("type", kind))
 		}
@@ -214,7 +214,7 @@ func (c *command) createContact() (*reply, error) {
 		if get[contact](t, contacts.of(id)) != nil {
 			return refuse(objectExists, "there is a contact %s already", id)
 		}
-		created := &contact{object: object{Created: c.now}, Postal: map[string]postalInfo{}}
+		created := &contact{object: c.newObject(), Postal: map[string]postalInfo{}}
 		err := fill(created)
 		t.put(contacts.of(id), created)
 		return err

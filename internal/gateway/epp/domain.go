@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type role struct {
 	ID   string `json:"id"`
 }
 
-func (r role) String() string { return "the " + r.Type + " contact " + r.ID }
+func (r role) String() string { return "the " + cmp.Or(r.Type, "untyped") + " contact " + r.ID }
 
 // clone returns a copy whose maps can be changed. Slices are only ever replaced.
 func (d *domain) clone() *domain {
@@ -84,6 +85,16 @@ func (t *tx) dropUses(d, other *domain) {
 func (t *tx) firstUse(prefix key) key {
 	for use := range t.under(prefix, "") {
 		return use
+	}
+	return ""
+}
+
+// otherUser returns a domain besides name that has a use under a prefix, or "" if there is none.
+func (t *tx) otherUser(prefix key, name string) string {
+	for use := range t.under(prefix, "") {
+		if use.lastWord() != name {
+			return use.lastWord()
+		}
 	}
 	return ""
 }

@@ -29,7 +29,11 @@ func canonicalDomain(typed string) (string, error) {
 func (f *field) domainName() string {
 	name, err := canonicalDomain(f.text(1, 255))
 	if f.present && err != nil {
-		f.reject(badValue, "%q is not a domain that can be had here: %v", f.token(), err)
+		fault := badValue
+		if other, err := canonicalHost(f.token()); err == nil && !isInArk(other) {
+			fault = againstPolicy
+		}
+		f.reject(fault, "%q is not a domain that can be had here: %v", f.token(), err)
 	}
 	return name
 }
@@ -48,6 +52,18 @@ func (c *command) checkDomains() (*reply, error) {
 		} else {
 			names, places = append(names, name), append(places, i)
 		}
+	}
+	// The store is read first, or a create that ended during the lookup could be missed by both.
+	err = c.store.do(func(t *tx) error {
+		for i, place := range places {
+			if w := get[write](t, writes.of(names[i])); w != nil && w.Change.Verb == owner.Claim {
+				reasons[place] = "Being created"
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	records, err := c.lookUpPrivately(c.ctx, names)
 	if err != nil {
@@ -102,12 +118,12 @@ func (c *command) showDomain() (*reply, error) {
 			delete(v.domain.Statuses, clientUpdateProhibited)
 		}
 	}
-	return c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(), pending.domainStatus())...), nil
+	return c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(pending), pending.domainStatus())...), nil
 }
 
 // serverStatuses says what the registrar cannot do to a name of its customer's own.
-func (v *view) serverStatuses() (statuses []*node) {
-	if !v.domain.Owned {
+func (v *view) serverStatuses(pending *write) (statuses []*node) {
+	if !v.domain.Owned && (pending == nil || pending.Transfer == nil) { // RFC 5731 forbids this status beside pendingTransfer.
 		statuses = append(statuses, statusNode("serverTransferProhibited", "Only the customer's own key can transfer this name."))
 	}
 	if v.plan != nil {
@@ -123,7 +139,7 @@ func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts
 	if len(d.Servers) == 0 {
 		statuses = append(statuses, statusNode("inactive", ""))
 	}
-	data := element("domain:infData", leaf("name", d.Name), roidNode(domains.of(d.Name))).add(d.statusNodes(false, statuses...)...)
+	data := element("domain:infData", leaf("name", d.Name), leaf("roid", roidOf(domains.of(d.Name)))).add(d.statusNodes(false, statuses...)...)
 	data.add(optional("registrant", d.Registrant))
 	data.add(each(d.Contacts, func(r role) *node { return leaf("contact", r.ID).with("type", r.Type) })...)
 	if hosts == "all" || hosts == "del" {

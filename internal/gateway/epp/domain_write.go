@@ -15,6 +15,7 @@ import (
 type server struct {
 	name      string
 	isObject  bool
+	isShared  bool // another domain uses it too; this is found out only for one that is being removed
 	addresses []netip.Addr
 }
 
@@ -33,7 +34,12 @@ func readParts(f, secDNS *field) parts {
 	for _, h := range f.maybe("ns").all("hostAttr") {
 		p.servers = append(p.servers, server{name: h.one("hostName").hostName(), addresses: each(h.all("hostAddr"), (*field).address)})
 	}
-	p.contacts = each(f.all("contact"), func(f *field) role { return role{f.choice("type", "", "admin", "billing", "tech"), f.contactID()} })
+	p.contacts = each(f.all("contact"), func(f *field) role {
+		if f.attr("type") == "" {
+			return role{ID: f.contactID()}
+		}
+		return role{f.choice("type", "", "admin", "billing", "tech"), f.contactID()}
+	})
 	return p
 }
 
@@ -54,7 +60,7 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 	}
 	for _, s := range removed.servers {
 		// Software that knows no host objects has no other way to delete one. Nor can it set a status, which must not be lost like this.
-		if !s.isObject && len(d.Hosts[s.name].Statuses) == 0 {
+		if !s.isObject && !s.isShared && len(d.Hosts[s.name].Statuses) == 0 {
 			delete(d.Hosts, s.name)
 		}
 	}
@@ -150,6 +156,9 @@ func (c *command) updateDomain() (*reply, error) {
 		if err := v.refuseStranger(); err != nil {
 			return nil, err
 		}
+		if err := c.markShared(removed.servers, name); err != nil {
+			return nil, err
+		}
 		d := v.domain.clone()
 		if isTrue(allDS.token()) {
 			d.DS = nil
@@ -173,6 +182,16 @@ func (c *command) updateDomain() (*reply, error) {
 	})
 }
 
+// markShared finds out which of a domain's servers another domain uses too. That one would stop resolving if the host lost its addresses.
+func (c *command) markShared(servers []server, name string) error {
+	return c.store.do(func(t *tx) error {
+		for i, s := range servers {
+			servers[i].isShared = parentOf(s.name) == name && t.otherUser(usesOfHost(s.name), name) != ""
+		}
+		return nil
+	})
+}
+
 // deleteDomain releases a name of the registrar's. Of a customer's own name it releases the plan, which ends the registrar's service.
 func (c *command) deleteDomain() (*reply, error) {
 	name := c.object.one("name").domainName()
@@ -192,9 +211,12 @@ func (c *command) deleteDomain() (*reply, error) {
 		}
 		// Whoever claimed the name next could answer for every domain that has a name server in it.
 		admit := func(t *tx) error {
-			for use := range t.under(hostUses.of(name), "") {
-				if use.lastWord() != name {
-					return refuse(associationProhibits, "%s has a name server in %s", use.lastWord(), name)
+			if other := t.otherUser(hostUses.of(name), name); other != "" {
+				return refuse(associationProhibits, "%s has a name server in %s", other, name)
+			}
+			for inner, h := range v.domain.Hosts {
+				if h.has(clientDeleteProhibited) {
+					return refuse(associationProhibits, "the host %s would go too: remove its status %s first", inner, clientDeleteProhibited)
 				}
 			}
 			return nil

@@ -115,19 +115,21 @@ func (c *command) showHost() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	var pending *write
+	v, pending := new(view), (*write)(nil)
 	if isInArk(name) { // The addresses are the ledger's.
 		var err error
-		if _, pending, err = c.query(parentOf(name)); err != nil {
+		if v, pending, err = c.query(parentOf(name)); err != nil {
 			return nil, err
 		}
 	}
-	data := element("host:infData", leaf("name", name), roidNode(hosts.of(name)))
+	data := element("host:infData", leaf("name", name))
 	return done(data), c.store.do(func(t *tx) error {
 		h, status := t.hostDuring(pending, name)
 		if h == nil {
 			return noSuchHost(name)
 		}
+		h.Addresses = append(h.Addresses, without(v.strayAddresses(name), h.Addresses)...)
+		data.add(leaf("roid", h.roid(hosts.of(name))))
 		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
@@ -140,7 +142,7 @@ func (c *command) createHost() (*reply, error) {
 	}
 	r := done(element("host:creData", leaf("name", name), date("crDate", c.now)))
 	return c.changeHost(r, hostChange{to: name, edit: func(h *host) (err error) {
-		h.Created = c.now
+		h.object = c.newObject()
 		h.Addresses, err = edited(nil, nil, addresses)
 		return err
 	}})
@@ -180,13 +182,14 @@ type hostChange struct {
 	edit     func(*host) error
 }
 
-// apply returns what the host becomes, for the caller to store.
-func (ch hostChange) apply(t *tx) (*host, error) {
+// apply returns what the host becomes, for the caller to store. It starts with the addresses that only the ledger has for it.
+func (ch hostChange) apply(t *tx, stray []netip.Addr) (*host, error) {
 	h := new(host)
 	if ch.from != "" {
 		if h = t.host(ch.from); h == nil {
 			return nil, noSuchHost(ch.from)
 		}
+		h.ROID, h.Addresses = h.roid(hosts.of(ch.from)), append(h.Addresses, stray...)
 	}
 	if ch.to != "" && ch.to != ch.from && t.host(ch.to) != nil {
 		return nil, refuse(objectExists, "there is a host %s already", ch.to)
@@ -219,7 +222,7 @@ func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
 		}
 	}
 	return c.changeLocally(hosts.of(name), r, func(t *tx) error {
-		h, err := ch.apply(t)
+		h, err := ch.apply(t, nil)
 		switch {
 		case err != nil:
 			return err
@@ -247,8 +250,12 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 		return nil, errForeignHost
 	}
 	var h *host
-	if err := c.store.do(func(t *tx) (err error) { h, err = ch.apply(t); return err }); err != nil {
+	stray := v.strayAddresses(ch.from)
+	if err := c.store.do(func(t *tx) (err error) { h, err = ch.apply(t, stray); return err }); err != nil {
 		return nil, err
+	}
+	if lost := without(v.strayAddresses(ch.to), h.Addresses); ch.to != ch.from && len(lost) > 0 {
+		return nil, refuse(againstPolicy, "%s has the address %v, which was not set at this gateway and would be lost: give the host that too", ch.to, lost[0])
 	}
 	after := v.domain.clone()
 	if delete(after.Hosts, ch.from); ch.to != "" {

@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -28,6 +29,7 @@ var (
 
 // An object is what domains, hosts and contacts have in common. Its dates are those of commands at this gateway.
 type object struct {
+	ROID      string            `json:"roid,omitempty"` // empty if the repository id follows from the name
 	Created   time.Time         `json:"created,omitzero"`
 	Updated   time.Time         `json:"updated,omitzero"`
 	Statuses  map[string]string `json:"statuses,omitempty"`  // with the client's reason for each
@@ -83,8 +85,15 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 	return nodes
 }
 
-// roidNode gives an object's repository id. It follows from the name alone, so every gateway gives a domain the same one.
-func roidNode(k key) *node { return leaf("roid", fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k)))) }
+// roidOf returns a repository id that follows from an object's name alone, so that every gateway gives a domain the same one.
+func roidOf(k key) string { return fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k))) }
+
+// roid returns the repository id of the host or contact with this key.
+func (o *object) roid(k key) string { return cmp.Or(o.ROID, roidOf(k)) }
+
+// newObject begins a host or a contact. Another may have its name later, or at another gateway, and must not share its repository id
+// (RFC 5730, section 2.8).
+func (c *command) newObject() object { return object{Created: c.now, ROID: roidOf(key(c.id.Server))} }
 
 // A statusEdit is the part of an update that every kind of object has.
 type statusEdit struct {
@@ -96,12 +105,18 @@ type statusEdit struct {
 // A status is one that a command names.
 type status struct{ name, reason, language string }
 
-var languageTag = regexp.MustCompile(`^([A-Za-z]{1,8}(-[A-Za-z0-9]{1,8}){0,8})?$`)
+var (
+	languageTag   = regexp.MustCompile(`^([A-Za-z]{1,8}(-[A-Za-z0-9]{1,8}){0,8})?$`)
+	serversStatus = regexp.MustCompile(`^(ok|inactive|linked|(server|pending)[A-Za-z]+)$`)
+)
 
 func (c *command) readStatusEdit(allowed []string) statusEdit {
 	read := func(f *field) status {
 		if !languageTag.MatchString(f.attr("lang")) {
 			f.reject(badValue, "needs the attribute lang to be a language, such as en-GB")
+		}
+		if serversStatus.MatchString(f.attr("s")) {
+			f.reject(againstPolicy, "%s is not one that a client can set or remove", f.attr("s"))
 		}
 		return status{f.choice("s", "", allowed...), f.text(0, 255), f.attr("lang")}
 	}

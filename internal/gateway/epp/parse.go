@@ -217,7 +217,9 @@ func (f *field) text(least, most int) string {
 // number reads an unsigned number of so many bits.
 func (f *field) number(bits int) uint64 {
 	n, err := strconv.ParseUint(f.token(), 10, bits)
-	if f.present && err != nil {
+	if errors.Is(err, strconv.ErrRange) {
+		f.reject(outOfRange, "must be below %d", 1<<bits)
+	} else if f.present && err != nil {
 		f.reject(badValue, "must be a number below %d", 1<<bits)
 	}
 	return n
@@ -241,7 +243,11 @@ func (f *field) attr(local string) string {
 func (f *field) choice(local, byDefault string, values ...string) string {
 	value := cmp.Or(f.attr(local), byDefault)
 	if f.present && !slices.Contains(values, value) {
-		f.reject(badValue, "needs the attribute %s to be one of %s", local, strings.Join(values, ", "))
+		fault := badValue
+		if value == "" {
+			fault = missingParameter
+		}
+		f.reject(fault, "needs the attribute %s to be one of %s", local, strings.Join(values, ", "))
 	}
 	return value
 }

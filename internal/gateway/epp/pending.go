@@ -73,6 +73,8 @@ func (t *tx) hostDuring(w *write, name string) (*host, *node) {
 	switch after, exists := w.After.Hosts[name]; {
 	case exists && (w.Change.Verb == owner.Claim || h == nil && w.Host == name):
 		return &after, statusNode("pendingCreate", "")
+	case exists && w.Transfer != nil:
+		return &after, statusNode("pendingTransfer", "")
 	case w.Host == name: // Only a host that is in use reaches the ledger, and that can be neither deleted nor renamed.
 		return h, statusNode("pendingUpdate", "")
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 )
@@ -126,7 +127,7 @@ func greeting() *node {
 
 func (c *command) login() (*reply, error) {
 	id, password := c.verb.one("clID").token(), c.verb.one("pw").token()
-	newPassword := c.verb.maybe("newPW").text(leastNewPassword, maxPassword)
+	newPassword := c.verb.maybe("newPW").text(leastPassword, maxPassword)
 	options, wanted := c.verb.one("options"), c.verb.one("svcs")
 	version, language := options.one("version").token(), options.one("lang").token()
 	// Software often names every service that it knows. One that the gateway lacks is refused when a command uses it.
@@ -136,6 +137,8 @@ func (c *command) login() (*reply, error) {
 		return nil, err
 	case c.isLoggedIn:
 		return nil, refuse(useError, "this session has logged in already")
+	case newPassword != "" && utf8.RuneCountInString(newPassword) < leastNewPassword:
+		return nil, refuse(againstPolicy, "<newPW> must have %d to %d characters", leastNewPassword, maxPassword)
 	case version != "1.0":
 		return nil, refuse(unimplementedVersion, "the only version is 1.0")
 	case !strings.HasPrefix(strings.ToLower(language)+"-", "en-"):

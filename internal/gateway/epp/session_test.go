@@ -54,7 +54,8 @@ func TestLogins(t *testing.T) {
 	r.want(2002, epptest.Command(`<poll op="req"/>`))
 	r.want(2100, strings.Replace(epptest.Login(r.ID, right), ">1.0<", ">2.0<", 1))
 	r.want(2200, epptest.Login("other", right))
-	r.want(2004, epptest.Login(r.ID, right+"<newPW>secret</newPW>"))
+	r.want(2004, epptest.Login(r.ID, right+"<newPW>short</newPW>"))
+	r.want(2306, epptest.Login(r.ID, right+"<newPW>secret</newPW>"))
 	r.want(1000, epptest.Login(r.ID, right+"<newPW>a-longer-secret</newPW>"))
 	r.stop()
 	if again := must(epp.Init(r.Dir, r.ID, nil)); again != "" {
@@ -98,7 +99,8 @@ func TestBadXMLIsRefusedAndTheSessionGoesOn(t *testing.T) {
 		domain("create", "shop.ark", "<name>other.ark</name>"):                                    2001,
 		domain("create", "shop.ark", `<ns xmlns="urn:other"/>`):                                   2001,
 		domain("create", "shop.ark", "<ns>a.example.net</ns>"):                                    2001,
-		domain("create", "shop.com", ""):                                                          2005,
+		domain("create", "shop.com", ""):                                                          2306,
+		domain("create", "shop", ""):                                                              2005,
 		domain("delete", "shop.ark", "", dsData("7")):                                             2103,
 		epptest.Object("create", "domain", ""):                                                    2003,
 		epptest.Object("create", "org", ""):                                                       2307,

@@ -1,15 +1,19 @@
 package epp_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // Package xml accepts all of these, although they are not well-formed.
@@ -70,6 +74,8 @@ func TestQueriesShowWhatIsPending(t *testing.T) {
 	await(1000, domain("info", "blog.ark", ""), "status@s=pendingDelete")
 	await(1001, host("update", "ns.wiki.ark", add("<addr>192.0.2.2</addr>")))
 	await(1000, host("info", "ns.wiki.ark", ""), "status@s=pendingUpdate linked", "addr=192.0.2.1")
+	await(1001, domain("create", "news.ark", ""))
+	await(1000, domain("check", "news.ark", "<name>free.ark</name>"), "name@avail=0 1")
 }
 
 // await is want for a gateway with a short timeout, which a lookup may exceed on a slow machine.
@@ -101,13 +107,32 @@ func TestQueriesShowAnIncomingTransferThatIsPending(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
 		return func(conn transport.Conn) transport.Conn { return writeDropper{conn, &dropsWrites} }
 	}})
-	join(t, cluster, "acme").want(1000, domain("create", "shop.ark", servers("a.example.net")+withCode))
+	loser := join(t, cluster, "acme")
+	loser.want(1000, domain("create", "shop.ark", servers("a.example.net")+withCode))
+	loser.want(1000, domain("create", "wiki.ark", strings.ReplaceAll(ownServer, "shop", "wiki")+withCode))
 	r := join(t, cluster, "zenith", func(r *registrar) { r.cfg.Timeout = time.Second })
+	plan := handover.NewPlan("blog.ark")
+	must(r.reader.Claim(t.Context(), plan, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	loser.want(1000, domain("create", "blog.ark", withCode))
+	must(r.reader.Set(t.Context(), r.record("blog.ark"), zone.WithInclude(nil, zone.Include{Name: plan, Since: 1}), loser.cfg.Key))
 	dropsWrites.Store(true)
 	r.await(1001, domain(request, "shop.ark", withCode), "trStatus=pending")
 	r.await(1000, domain(`transfer op="query"`, "shop.ark", ""), "trStatus=pending", "reID=zenith")
 	r.await(1000, domain("info", "shop.ark", ""), "status@s=pendingTransfer", "hostObj=a.example.net")
 	r.want(2300, domain(request, "shop.ark", withCode))
+	r.await(1001, domain(request, "wiki.ark", withCode))
+	r.await(1000, host("info", "ns.wiki.ark", ""), "status@s=pendingTransfer linked", "addr=192.0.2.1")
+	r.await(1001, domain(request, "blog.ark", withCode))
+	r.await(1000, domain("info", "blog.ark", ""), "status@s=pendingTransfer inactive")
+}
+
+func TestADomainsContactNeedsNoType(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	r.want(1000, domain("create", "shop.ark", "<contact>ada</contact>"))
+	r.want(1000, domain("info", "shop.ark", ""), "contact=ada", "contact@type=")
+	r.want(1000, domain("update", "shop.ark", rem("<contact>ada</contact>")))
+	r.want(1000, contact("delete", "ada", ""))
 }
 
 func TestAStatusKeepsItsLanguage(t *testing.T) {

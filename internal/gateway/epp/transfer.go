@@ -40,7 +40,7 @@ func readAuthInfo(parent *field) (code string, given bool) {
 // readCode is readAuthInfo for a domain. A password with another object's roid is a contact's, which cannot sign for a name.
 func readCode(parent *field, name string) (code string, given bool) {
 	pw := parent.maybe("authInfo").maybe("pw")
-	if roid := pw.attr("roid"); roid != "" && roid != roidNode(domains.of(name)).Text {
+	if roid := pw.attr("roid"); roid != "" && roid != roidOf(domains.of(name)) {
 		pw.reject(badAuthInfo, "is that of the object %s, and only the domain's own transfer code counts", roid)
 	}
 	return readAuthInfo(parent)

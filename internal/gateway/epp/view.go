@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -32,6 +33,18 @@ func (v *view) record() *record.Record { return v.found.Record }
 
 // target is the name that holds the records which the gateway manages.
 func (v *view) target() *client.Result { return cmp.Or(v.plan, v.found) }
+
+// strayAddresses returns the addresses that a domain of the gateway's publishes for a name which is not among its hosts. They were not
+// set over EPP here, and are lost if a host takes that name without them.
+func (v *view) strayAddresses(host string) []netip.Addr {
+	if v.domain == nil || !v.record().Held() {
+		return nil
+	} else if _, isHost := v.domain.Hosts[host]; isHost {
+		return nil
+	}
+	records, _ := zone.Parse(v.name, v.target().Record.Data)
+	return each(records.Addresses(host+"."), addressOf)
+}
 
 // refuseStranger returns an error unless the name is one of the gateway's.
 func (v *view) refuseStranger() error {

@@ -74,6 +74,7 @@ func (c *command) write(name string, decide func(*view) (*write, error)) (*reply
 	turn, err := c.take(c.ctx, name)
 	if err != nil {
 		if w, _ := fetch[write](c.store, writes.of(name)); w != nil && !c.fingerprint.IsZero() && w.Fingerprint == c.fingerprint {
+			c.id = w.ID // The client may never have seen the first reply, and the outcome's message will name that one's transaction.
 			return w.pendingReply(), nil
 		} else if w != nil && w.Transfer != nil && c.verb.name.Local == "transfer" {
 			return nil, refuse(pendingTransfer, "<poll> will bring the outcome of the earlier request")

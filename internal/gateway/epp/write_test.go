@@ -98,7 +98,7 @@ func TestLateOutcomeComesByPoll(t *testing.T) {
 			if restarts {
 				r.stop()
 				r.start()
-				r.want(1001, create)
+				r.want(1001, create, "svTRID="+pending.Get("svTRID"))
 			} else {
 				r.want(2304, domain("delete", "shop.ark", ""))
 			}
