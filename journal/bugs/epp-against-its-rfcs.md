@@ -12,4 +12,4 @@
 | A status lost its `lang`. | It is kept. | `TestAStatusKeepsItsLanguage` |
 | The `roid` of a password was ignored, so a contact's password was tried as a transfer code. | It gets 2202, unless the `roid` is the domain's own. | `TestAContactsPasswordIsNoTransferCode` |
 
-**What is left.** Only excerpts of the RFCs were at hand for all of this, so nobody has read the gateway against their whole text.
+Only excerpts of the RFCs were at hand for all of this. [A second reading](../gateways-against-rfcs.md), with their texts, found more, and lists what is left.
