@@ -79,6 +79,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
 | [epp](epp.md) | a registrar's gateway: one command in two stores, and transfer codes that are keys |
+| [gateways-against-rfcs](gateways-against-rfcs.md) | a second reading of the DNS and EPP gateways, and where EPP departs from its RFCs |
 | [zone-speed](zone-speed.md) | a full transfer and an export on every core, and the audit that bounds the export |
 | [zone-serials](zone-serials.md) | a serial that every primary agrees on, and a primary that is cut off |
 | [mirrors-for-crowds](mirrors-for-crowds.md) | a full server, certified mirrors, and writing from a browser |
