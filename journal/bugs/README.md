@@ -379,6 +379,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [suspended-bulk-command](suspended-bulk-command.md) | A suspended bulk command held up the other commands of its home |
 | [seats-behind-in-turn](seats-behind-in-turn.md) | An edit gave up while the operators restarted in turn |
 | [name-asked-twice](name-asked-twice.md) | After a short outage, an HTTP lookup could come with a proof that did not verify |
+| [recaps-spent-on-connecting](recaps-spent-on-connecting.md) | A restarted operator was two seconds behind, and held up its clients' outcomes |
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [gate-forgotten](gate-forgotten.md) | A restart could forget the gate, in a shard whose reports had had no clock |

@@ -207,6 +207,9 @@ func (ws *writes) Lost(seat int) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	now := time.Now()
+	for _, ss := range ws.allSeats() { // It may have restarted, and then takes writes a moment before it has caught up.
+		ss.proven = ss.proven.Without(seat)
+	}
 	for _, w := range ws.heldBy(seat) {
 		w.drop(seat, nil, now)
 		ws.seatsFor(w).refused(seat, now)

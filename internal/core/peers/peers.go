@@ -33,6 +33,7 @@ type peer struct {
 	// The counts in this operator's pulses to it.
 	missed, recaps uint64
 	recapDue       bool
+	severed        bool
 	recapPace      world.Pace
 
 	newest *cert.Header
@@ -98,6 +99,10 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 	ps.nextPulse, ps.restUntil = 0, 0
 }
 
+// SetSevered holds a peer's recaps back while parts of them would be lost. One that has restarted would otherwise use up those that may
+// come close together, and then wait seconds for a whole one.
+func (ps *Peers) SetSevered(seat int, severed bool) { ps.peers[seat].severed = severed }
+
 // Begin notes that a term has begun. Each peer needs a recap before it can take part, and that must not wait on account of earlier terms.
 func (ps *Peers) Begin() {
 	for seat := range ps.peers {
@@ -112,7 +117,7 @@ func (ps *Peers) TakeRecap(seat int) bool {
 	// A recap is megabytes in a landrush, and a liar can always claim to need one. A few may come close together, as a link's
 	// connections come back one by one.
 	const together = 3
-	if !p.recapDue || !w.Reached(p.recapPace.Next(together*w.LaneQueue)) || !w.MayRecap(seat) {
+	if !p.recapDue || p.severed || !w.Reached(p.recapPace.Next(together*w.LaneQueue)) || !w.MayRecap(seat) {
 		return false
 	}
 	p.recapPace.Spend(w.Now, w.LaneQueue)
