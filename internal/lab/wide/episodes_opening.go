@@ -42,26 +42,37 @@ func (s *script) liftRules() {
 	s.adopt(roster.Opening{}, "the rules of the opening are lifted")
 }
 
-// push gives new claims straight to one seat, as a client would that heeds no rule. It returns their names.
-func (l *load) push(seat, shard, count int) (names []string) {
-	present, m := l.observer.Verifier().Roster(), new(wire.Submit)
+// submitAt sends one seat a message of its own making, if that seat can be reached, and reads no reply.
+func (l *load) submitAt(seat, shard int, fill func(*wire.Submit)) {
 	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
 	defer cancel()
-	o := present.Operators[seat]
+	o, m := l.observer.Verifier().Roster().Operators[seat], new(wire.Submit)
 	conn, err := transport.Dialer{Registry: l.id, TCP: dialFrom(l.newSource())}.Dial(ctx, o.Addrs[shard], shard, o.Key)
 	if err != nil {
-		return nil
+		return
 	}
-	sealer := seal.NewSealer(l.id, present)
-	for range count {
-		name := l.nameIn(shard)
-		l.names.KeepApart(name)
-		r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(l.owners.Keys[0].Public()), Data: dataOf(l.token())}, nil)
-		l.rec.add(event{Kind: kindOffer, Call: fmt.Sprint(callAtSeat, seat), Start: l.rec.Now(), Name: name, Sent: r.Bytes()})
-		names, m.Envelopes = append(names, name), append(m.Envelopes, sealer.Seal(r))
-	}
+	fill(m)
 	conn.Send(m)
 	time.AfterFunc(3*time.Second, func() { conn.Close() })
+}
+
+// offerClaim signs a claim that one seat alone is to be given, and records that.
+func (l *load) offerClaim(name string, seat int) *record.Record {
+	r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(l.owners.Keys[0].Public()), Data: dataOf(l.token())}, nil)
+	l.rec.add(event{Kind: kindOffer, Call: fmt.Sprint(callAtSeat, seat), Start: l.rec.Now(), Name: name, Sent: r.Bytes()})
+	return r
+}
+
+// push gives new claims straight to one seat, as a client would that heeds no rule. It returns their names.
+func (l *load) push(seat, shard, count int) (names []string) {
+	sealer := seal.NewSealer(l.id, l.observer.Verifier().Roster())
+	l.submitAt(seat, shard, func(m *wire.Submit) {
+		for range count {
+			name := l.nameIn(shard)
+			l.names.KeepApart(name)
+			names, m.Envelopes = append(names, name), append(m.Envelopes, sealer.Seal(l.offerClaim(name, seat)))
+		}
+	})
 	return names
 }
 
@@ -219,23 +230,15 @@ func (s *script) draws() {
 }
 
 // drawAbsence keeps one honest operator away for longer than a window. Beside four liars who help only their own bundles, no other claim
-// can enter meanwhile. Each name has one rival who reaches only the liars, and one who reaches only the honest.
+// can enter meanwhile. For each name an honest claimant races the liars' friend, who hands them its claim unsealed.
 func (s *script) drawAbsence() {
 	defer s.liftRules()
 	if !s.adoptDraws() {
 		return
 	}
-	var sides []*caller
-	for _, side := range [][]int{s.liars, allBut(s.liars...)} {
-		var addrs []string
-		for _, n := range append(s.ofSeats(side...), honest(s.mirrors)...) {
-			addrs = append(addrs, n.addr())
-		}
-		c := s.dialThrough(viaNew, nil, dialAmong(addrs, s.newSource()))
-		defer c.Close()
-		s.until(stall, func() bool { return s.lookup(c, kindRead, s.dynamicNames[0]) }) // It learns the roster while it can.
-		sides = append(sides, c)
-	}
+	c := s.dial(viaNew)
+	defer c.Close()
+	s.until(stall, func() bool { return s.lookup(c, kindRead, s.dynamicNames[0]) }) // It learns the roster while it can.
 	var rivals sync.WaitGroup
 	defer rivals.Wait()
 	absent := s.ofSeats(s.honestSeats(1)...)
@@ -244,10 +247,9 @@ func (s *script) drawAbsence() {
 	s.note("  pause %s for 40 s, in a draw", seatsOf(absent))
 	s.window(event{Kind: kindDrawing}, func() {
 		for range 40 {
-			name := s.nameApart()
-			for _, c := range sides {
-				rivals.Go(func() { s.enterDraw(c, name) })
-			}
+			name, liar := s.nameApart(), pick(s.liars)
+			rivals.Go(func() { s.enterDraw(c, name) })
+			s.submitAt(liar, record.HashName(name).Shard(s.shards), func(m *wire.Submit) { m.Updates = [][]byte{s.offerClaim(name, liar).Bytes()} })
 			s.sleep(250 * time.Millisecond)
 		}
 		s.sleep(30 * time.Second)

@@ -75,7 +75,7 @@ var suite = []namedPlan{
 	{"followers", "--followers --falsify --rate 60 --shards 2 --liars 3,8 --episodes calm,copy-old,mirrors-old,gateways-paused,outage,rekey,chaos"},
 	{"opening", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes bell,rations"},
 	{"draws", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes draws"},
-	{"absence", "--rate 20 --mirrors 2 --relays none --liars 1,4,7,10 --lies corner --episodes draw-absence"},
+	{"absence", "--rate 20 --mirrors 2 --relays none --liars 1,4,7,10 --lies corner+rig:befriend --episodes draw-absence"},
 	{"registrars", "--rate 20 --shards 2 --liars 3,8 --episodes key-lists,bulk-jobs,epp,managers,sponsors"},
 	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
 }
@@ -183,6 +183,8 @@ func (o options) validate() error {
 		return errors.New("--relays must be all, half or none")
 	case !o.followers && slices.Contains(o.episodes, "copy-old"):
 		return errors.New("the episode copy-old needs --followers")
+	case o.liars == nil && slices.Contains(o.episodes, "draw-absence"):
+		return errors.New("the episode draw-absence needs --liars")
 	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade-in-turn")):
 		return errors.New("an upgrade needs --upgrade-from")
 	}
