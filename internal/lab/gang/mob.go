@@ -40,13 +40,17 @@ func (m *Member) scaled(amount int) int {
 	return int(math.Ceil(float64(amount) * cmp.Or(m.cfg.Floods, 1)))
 }
 
-// swarm has each of some addresses connect to each of some operators, again and again, and use every connection as visit says.
+// swarm has each of some addresses connect to each of some seats, at a relay if it has any, again and again, and use every connection as visit says.
 func (p *player) swarm(addresses []transport.DialFunc, seats roster.Set, visit func(context.Context, transport.Conn)) {
 	for seat := range seats.Seats() {
-		for _, from := range addresses {
+		for number, from := range addresses {
 			dial := func(ctx context.Context) (transport.Conn, error) {
 				o := p.roster().Operators[seat]
-				return transport.Dialer{Registry: p.Verifier().ID(), TCP: from}.Dial(ctx, o.Addrs[p.cfg.Shard], p.cfg.Shard, o.Key)
+				dialer := transport.Dialer{Registry: p.Verifier().ID(), TCP: from}
+				if len(o.Relays) > 0 { // The operator itself would take next to nothing from strangers.
+					return dialer.DialSeat(ctx, o.Relays[(number+p.cfg.Place)%len(o.Relays)], p.cfg.Shard, o.Key)
+				}
+				return dialer.Dial(ctx, o.Addrs[p.cfg.Shard], p.cfg.Shard, o.Key)
 			}
 			p.tasks = append(p.tasks, func(ctx context.Context) {
 				transport.Redial(ctx, dial, func(c transport.Conn) { visit(ctx, c) })

@@ -146,7 +146,7 @@ type incoming struct {
 	memo  lazyMemo
 }
 
-// Recv returns Padding for a piece or a spare that yields no message, so that it counts against its sender's budget all the same.
+// Recv returns Padding, which its caller ignores, for a piece or a spare that yields no message.
 func (c *incoming) Recv() (wire.Message, error) {
 	m, err := c.Conn.Recv()
 	switch sent := m.(type) {

@@ -21,7 +21,7 @@ type Needs struct {
 	FreeDisk  uint64
 	Memory    uint64
 
-	// PeerBytes is what the link to each peer must carry, each way.
+	// PeerBytes is what the link to each peer must carry, each way. It leaves out parity, which a full link does without.
 	PeerBytes float64
 	// RoundTrip is the most that a quorum of the operators may be away.
 	RoundTrip time.Duration

@@ -20,7 +20,7 @@ func TestTheSizingGuideAgreesWithTheCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, lanes := range [][2]float64{{2, 1.5}, {4, 1.5}, {8, 4}, {10, 4}, {12, 4}} {
+	for _, lanes := range [][2]float64{{2, 1.5}, {5, 1.5}, {8, 4}, {10, 4}, {12, 4}} {
 		s.roster.Rules.ClaimBytes, s.roster.Rules.UpdateBytes = int(1e6*lanes[0]), int(1e6*lanes[1])
 		n := NeedsOf(s.roster, Ledger{})
 		row := fmt.Sprintf("| %v and %v | %v | %v | %.0f | %.0f | %.0f%% | %.1f | %.1f | %.0f | %.0f |\n",
