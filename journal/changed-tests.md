@@ -1303,9 +1303,51 @@ A model that had not written these changes read each of them, and the code that 
 
 ## Two scripts that rested on luck
 
-After the changes for fewer bytes, two mutations were no longer caught. Each script was made to reach its case for certain, and its mutation is caught again. Nobody but their author has checked these two changes.
+After the changes for fewer bytes, two mutations were no longer caught. Each script was made to reach its case for certain, and its mutation is caught again. [Another reader](#earlier-changes-that-had-no-check) found both as strict.
 
 - `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore` leaves the victim idle before the read fails.
 - `TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses` lets only the newest snapshot through, and none before the pulses.
 
 `TestAttackByShunningForMinutes` failed at the same time, since one operator fetched blocks for five seconds before the leader had lost its race. The test is unchanged: such an operator now asks to be passed blocks sooner.
+
+## After 4e94638f: the split client, the merged labs, and windows that wait
+
+A model that had written none of it read each test, mutation, fixture and harness that the differences show as changed. No test was removed, and one was renamed.
+
+### Weaker, and mended
+
+| Change | Verdict |
+|---|---|
+| `TestABundleThatNineHaveNotStoredIsNeverExcused` lost its call of `excuse` | It looked only once the receipts were late, when nothing is excused anyway. Excusing every bundle passed all the package's tests. It looks earlier too, and then fails on that. It hid nothing |
+| The lab's claimants wait 180 s longer under draws | Right for a workload with an absent operator, since the protocol lets a window wait that long. But it also loosened the older workloads, which have no faults. Those have their 30 s again |
+
+### As strict, or following a rule
+
+| Change | Verdict |
+|---|---|
+| `TestRushBesideLiarsWhoEndEpochs` has `rejoin_checkpoints` 1, in place of 3 | As strict. The same seven epochs began at the same checkpoints as at 4e94638f. With 3 there are six, and it passes too |
+| `TestAStandstillIsExcusedOnlyIfNobodyIsBehind` | It follows the new rule, and has one more case. Its late claim is a tenth of the window, where it was a thousandth, since lateness counts by how far it narrows the window |
+| `TestWhatAPeerCanDrawByAskingIsBounded` divides by bytes, and not by cost | It allows more copies, as the rule does. The bound is still `HelpBytes` |
+| `TestModestCallersShareHalfOfTheCores` is `TestModestCallersShareTheirPartOfTheCores`, with five eighths | It follows the rule, and states the bound itself, where it had read it from the code |
+| The order of an update's seats, the greedy source's three refusals, 32 paths for a false column, 203 s for a draw, "row 2", `4-may.ark`, and several codes of EPP | Each is as exact as it was |
+| `TestNoDataIsFarCostlierThanOrdinaryRecords` counts, where it timed | Stricter by [its author's four mutations](bugs/costly-zone-data.md), which were not run again. It cannot see a long search inside the standard library |
+| Three tests of JavaScript give `reveal` | As strict. The spelling of a name, and the following of rosters, are in code that both kinds of lookup share |
+| The tests of `tree` and `ledger` use outlines | As strict. A server does so, and a start without an outline is still among the cases |
+| `cert` excuses the mutants of `codec.Memo` | True: no reader decodes with one |
+| Seven mutations moved | Each was run, and is caught |
+| A truncation in `faultfs` syncs only if something is held | As strict. With nothing held, a kill had nothing to drop |
+| The client's tests moved to its inner packages, and scripts share their setup | The same steps and limits |
+| One seed in seven has sponsors | Stricter |
+| The labs share `rig` and `users` | The same plans, limits, mixes and draws. An error that is both refused and unknown is held to the stronger promise. [The judge still fails](check-of-the-registrars.md#the-judges-can-fail) where it must |
+| `TestRecordsThatTheLibraryMisreadsAreSavedExactly` and `TestTheSampleTakesAllTheWorkOfEachKindOfWrite`, which had been found weaker | Both have what they lacked: UDP, records that must be refused, and each stranger's share |
+
+### Earlier changes that had no check
+
+| Change | Verdict |
+|---|---|
+| `TestAttackByRushingASpoiltCopyToEverySeat` has five leads | Stricter. The first one is among them |
+| The two scripts that rested on luck | As strict. Each only takes away a way to pass by chance |
+| The tightened tests of EPP's dates, of the fitness sample and of an opening's bounds | Each only adds a demand |
+| Two mutations each remove two guards | Both are caught. They show that the pair is needed, and not that either guard is |
+| The wide judge takes 402, 403 and the exits 13 and 14 near a rule's window, works out included records, falsifies only a write that was sent once, and allows 30 s only for a stranger's claim | The last two are stricter. The first two follow the documents. An including name's transfers are judged only at the end, which the check's manual says |
+| Nobody's name is not the hash of zeros, and the gang's mob sends valid claims | As strict, and a dearer attack |
