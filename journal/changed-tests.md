@@ -1334,6 +1334,8 @@ A model that had written none of it read each test, mutation, fixture and harnes
 | Three tests of JavaScript give `reveal` | As strict. The spelling of a name, and the following of rosters, are in code that both kinds of lookup share |
 | The tests of `tree` and `ledger` use outlines | As strict. A server does so, and a start without an outline is still among the cases |
 | `cert` excuses the mutants of `codec.Memo` | True: no reader decodes with one |
+| Four refusals of EPP want 2306 or 2004, in place of 2005 or 2004 | Stricter. A value that is well formed but not allowed, or out of range, is no error of syntax, and each old code keeps a case |
+| The gang's mob goes to a seat's relays, if it has any | Another attack, which gets more claims in. Where there are relays, no workload's mob then knocks at the operators' own ports |
 | Seven mutations moved | Each was run, and is caught |
 | A truncation in `faultfs` syncs only if something is held | As strict. With nothing held, a kill had nothing to drop |
 | The client's tests moved to its inner packages, and scripts share their setup | The same steps and limits |

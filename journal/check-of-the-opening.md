@@ -108,7 +108,7 @@ To tell a slower core from a crowded machine, the plan was run once more with th
 
 ## What was not judged
 
-- Commit ce717c86 changed how the blocks of a late leader are passed on, after the last pass had been built. No plan was run on it.
+- Commit ce717c86 changed how the blocks of a late leader are passed on, after the last pass had been built. [Three plans](check-of-the-registrars.md#runs-that-the-last-page-lacks) were run on it later.
 - Only the wide check was run: not plain `arkcheck`, the workloads of `everything`, or the simulator. So P15, P37, P66 and P86 to P90 were not judged.
 - The stricter judge of lost claims in `internal/lab/judge` has been run on made-up histories alone.
 - The lab's liars have honest desks, so none spent more than its allowance, or bundled a claim early. None lies about a private lookup or a feed on purpose.

@@ -17,6 +17,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
 | [feigned-standstill](feigned-standstill.md) | Beside a slow link, liars can have an honest leader deposed |
 | [change-in-a-window](change-in-a-window.md) | During draws, a change of roster can stop lookups for one window |
+| [behind-after-a-restart](behind-after-a-restart.md) | A restarted operator takes claims before it can give their outcomes |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
 

@@ -21,7 +21,6 @@ Each row is one run of two rolling restarts, on six cores of a crowded machine w
 | Only fewer connections bring a recap, which forgot the pulses | 6 | 2.2 s | 0.56 s |
 | Both fixes | 10 | 2.0 s | 0.31 s |
 
-**What remains.** On crowded cores most restarted operators still lag for some two seconds. The cause was not found. Two candidates are the `Patience` that an operator waits before it fetches bundles of more than five seats, and recaps that the next change of leader uses up.
-A claim over HTTP goes to one seat alone, and so can still wait that long.
+**What remains.** The operator also [waits before it fetches the bundles that it has missed](behind-after-a-restart.md).
 
 **The tests.** `TestARestartedOperatorServesClaimsAsSoonAsItsConnectionsAreBack` brings the connections back 10 ms apart. Without the fix the first claim took 2.0 to 2.2 s after most restarts. `TestASeatThatHasHungUpIsNotTrustedAsBefore` took 2.07 s without the client's.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -17,8 +18,17 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Each peer's connections come back 10 ms apart, while claims go on at another seat.
 func TestARestartedOperatorServesClaimsAsSoonAsItsConnectionsAreBack(t *testing.T) {
+	restartAndClaim(t, 0)
+}
+
+func TestARestartedOperatorServesClaimsAtOnceThoughItHasMissedManySeatsBundles(t *testing.T) {
+	knownbug.Expect(t, "behind-after-a-restart", "its first claim took")
+	restartAndClaim(t, 0, 1, 3)
+}
+
+// restartAndClaim has some seats take a claim while seat 2 is down. Each peer's connections then come back 10 ms apart, while claims go on.
+func restartAndClaim(t *testing.T, missed ...int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := inproc.StartSimulated(t, inproc.Options{Dial: func(c *inproc.Cluster, _ inproc.Server) transport.DialFunc {
 			turn := make(chan struct{}, 1)
@@ -48,7 +58,9 @@ func TestARestartedOperatorServesClaimsAsSoonAsItsConnectionsAreBack(t *testing.
 		for range 2 {
 			time.Sleep(10 * time.Second)
 			c.Stop(2)
-			claimAt(0)
+			for _, seat := range missed {
+				claimAt(seat)
+			}
 			var others sync.WaitGroup
 			others.Go(func() {
 				for range 5 {
