@@ -162,7 +162,7 @@ func (w *World) Prove(seat int, m wire.Message, bytes int) {
 }
 
 // MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
-// help there is. So it waits for longer than the blocks and checkpoints do, without which the peer would stay behind for good.
+// help there is. So it waits for longer than the copies and checkpoints do, without which the peer would stay behind for good.
 func (w *World) MayRecap(seat int) bool { return w.Reached(w.help[seat].Next(0)) }
 
 // Help sends a peer something that it has missed, of about so many bytes.

@@ -88,6 +88,15 @@ func TestRushBesideADistantOperator(t *testing.T) {
 	})
 }
 
+// The same with 400 ms, at which a landrush needs more than the windows' first size, and claims take longer than Leeway allows for.
+func TestRushBesideAMoreDistantOperator(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.hinder(200*ms, func(from, to *machine, _ wire.Message) bool { return from.seat == 8 || to.seat == 8 })
+		r.pass(4 * time.Second)
+		r.mustAnswer(6*time.Second, 2200*ms)
+	})
+}
+
 // Each of four liars in a row opens its view, and proposes nothing more. Three give no receipts. The fourth gives them late, so as to pass for
 // an honest operator with a long queue.
 func TestRushWhileFourLeadersFall(t *testing.T) {

@@ -52,7 +52,7 @@ func TestAttackByAMobOnNarrowWindows(t *testing.T) {
 			w.insistAt(w.sign(w.coin(0), nil), w.honest())
 		}
 
-		w.inTime(15*time.Second, "twenty claims", func() { w.await(w.unanswered) })
+		w.inTime(8*time.Second, "twenty claims", func() { w.await(w.unanswered) })
 	})
 }
 

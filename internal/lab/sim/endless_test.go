@@ -11,19 +11,29 @@ import (
 
 // endEpochs has the liars lead, give no receipts, and leave one honest operator's reports out, so that nothing becomes due. As each epoch
 // begins one of them asks to rejoin, which stops early endorsements. The leader lets the epoch end just before it would be deposed. It
-// leads the next one too, in which no report has been waiting. The network is timely, no honest operator fails, and the rules are the default.
+// leads the next one too, in which no report has been waiting. The network is timely, and no honest operator fails.
 //
 // If they strand that operator too, they keep the epoch's last block from it. Until it has resumed, only eight can complain.
 func endEpochs(t *testing.T, latency time.Duration, strand bool) {
 	// The first is just within what the race allows a leader, and the second just within the patience.
 	for _, lasting := range []time.Duration{1400 * ms, 1750 * ms} {
-		t.Run(lasting.String(), func(t *testing.T) { endEpochsAfter(t, lasting, latency, strand) })
+		t.Run(lasting.String(), func(t *testing.T) {
+			underEachWait(t, func(t *testing.T, rules roster.Rules) { endEpochsAfter(t, rules, lasting, latency, strand) })
+		})
 	}
 }
 
-func endEpochsAfter(t *testing.T, lasting, latency time.Duration, strand bool) {
+// underEachWait runs a test under the default rules, which let liars end only two epochs in a row, and under those that let them end most.
+func underEachWait(t *testing.T, test func(*testing.T, roster.Rules)) {
+	shortest := roster.DefaultRules()
+	shortest.RejoinCheckpoints = 1
+	t.Run("under the default rules", func(t *testing.T) { test(t, roster.DefaultRules()) })
+	t.Run("with the shortest wait", func(t *testing.T) { test(t, shortest) })
+}
+
+func endEpochsAfter(t *testing.T, rules roster.Rules, lasting, latency time.Duration, strand bool) {
 	s := usual(13, leaders)
-	s.rules = roster.DefaultRules()
+	s.rules = rules
 	play(t, s, func(w *world) {
 		w.limits.Settle = time.Hour // for the liars' machines, so that they never complain
 		for liar := range leaders.Seats() {
@@ -115,15 +125,11 @@ func TestAttackByEndingEpochsWithoutADistantOperator(t *testing.T) {
 }
 
 // The liars do not lead. They give no receipts, and spend all their rejoins as quickly as they can.
-func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) {
-	t.Run("under the default rules", func(t *testing.T) { endEpochsQuickly(t, roster.DefaultRules().RejoinCheckpoints) })
-	t.Run("with the shortest wait", func(t *testing.T) { endEpochsQuickly(t, 1) })
-}
+func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) { underEachWait(t, endEpochsQuickly) }
 
-func endEpochsQuickly(t *testing.T, rejoinCheckpoints int) {
+func endEpochsQuickly(t *testing.T, rules roster.Rules) {
 	s := usual(13, setOf(9, 10, 11, 12))
-	s.rules = roster.DefaultRules()
-	s.rules.RejoinCheckpoints = rejoinCheckpoints
+	s.rules = rules
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		w.pass(10 * time.Second)
@@ -180,6 +186,12 @@ func TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt(t *testing.T) {
 
 // The peers no longer help with an epoch that they have left, so an operator that has missed its last block must not wait to fold that.
 func TestAnOperatorThatMissesTheEndOfAnEpochSoonFollowsItsPeers(t *testing.T) {
+	t.Run("who go on without it", func(t *testing.T) { missTheEnd(t, 0) })
+	t.Run("who need it for their next checkpoint", func(t *testing.T) { missTheEnd(t, setOf(3, 5, 7, 9)) })
+}
+
+// missTheEnd has some seats fall silent as the next epoch begins.
+func missTheEnd(t *testing.T, silent roster.Set) {
 	attack(t, setOf(3), func(w *world) {
 		victim := w.at(12)
 		w.drop(func(_, to *machine, m wire.Message) bool {
@@ -187,6 +199,9 @@ func TestAnOperatorThatMissesTheEndOfAnEpochSoonFollowsItsPeers(t *testing.T) {
 		})
 		askToRejoin(w, 3, 0)
 		w.until(func() bool { return w.at(0).status().Epoch > 0 })
+		for seat := range silent.Seats() {
+			w.machines[seat].switchOff()
+		}
 		w.inTime(time.Second, "following the others", func() { w.until(func() bool { return victim.status().Epoch > 0 }) })
 	})
 }

@@ -14,13 +14,17 @@ import (
 // epoch they complete a checkpoint for themselves alone, and offer that operator a snapshot which keeps it out. The other eight can
 // neither make a claim due nor depose the leader, and they let the epoch end. The liars then show the checkpoint, and begin again.
 func TestAttackByBaitingAnOperatorOutOfEveryEpoch(t *testing.T) {
-	t.Run("with pages that nobody serves", func(t *testing.T) { baitOutOfEveryEpoch(t, true) })
-	t.Run("with a checkpoint of the epoch before", func(t *testing.T) { baitOutOfEveryEpoch(t, false) })
+	t.Run("with pages that nobody serves", func(t *testing.T) {
+		underEachWait(t, func(t *testing.T, rules roster.Rules) { baitOutOfEveryEpoch(t, rules, true) })
+	})
+	t.Run("with a checkpoint of the epoch before", func(t *testing.T) {
+		underEachWait(t, func(t *testing.T, rules roster.Rules) { baitOutOfEveryEpoch(t, rules, false) })
+	})
 }
 
-func baitOutOfEveryEpoch(t *testing.T, withPages bool) {
+func baitOutOfEveryEpoch(t *testing.T, rules roster.Rules, withPages bool) {
 	s := usual(13, leaders)
-	s.rules = roster.DefaultRules()
+	s.rules = rules
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		w.pass(time.Second)
