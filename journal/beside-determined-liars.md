@@ -70,6 +70,41 @@ A temporary patch printed each operator's windows, queues and stages twice a sec
 A siege of 25 s, with a fifth of the lookups, gave claims a p99 of 14 to 28 s in nine runs, and **none of these changes clearly helped**. The registry itself took about 1.2 s whenever it was open. But the mob keeps it at the limit of its slowest operator, so the windows shut for seconds, and a client's retries then go round seats that are all full.
 A lighter source may now push a heavier one's claim out of the queue. The version that ran there stopped after a few claims, since it looked only at the last in the queue.
 
+## The whole workloads
+
+This answers the second question, with the workloads unchanged, packets of 1,500 bytes and three relays for each seat. It cost 227 core-hours. Each row is one run, in the order in which they ran, and has [a report](reports/determined-liars). No run had a wrong answer.
+The builds had the temporary patch for tracing. They lacked [the readers' new rules](readers-and-overloads.md) in part, and the shorter step that is described below. In most runs the host withheld about three cores from one honest operator.
+
+| Workload | Lane, claims a second | Claims' p99, s | Refused, or no outcome | Updates | Lookups |
+|---|--:|---|---|---|---|
+| `bad-leader.json --submit`, by phase of the attack | 4,000 | 5.7, 4.8 | 25%, 12% | 4.4, 2.2 | 1.6, 1.4 |
+| The same | 5,000 | 6.6, 3.6 | 12%, 0.4% | 4.5, 1.9 | 1.2, 0.59 |
+| `claims.json` | 4,000 | 1.30 | 0 | | |
+| `siege.json`, with a mob that went to the operators | | 6.1 | 0 | 4.3 | 2.7 |
+| `claims.json` | 5,000 | 1.09 | 0 | | |
+| The same with db7e27c | 4,000 | 1.47 | 0 | | |
+| The same with this code | 5,000 | 1.12 | 0 | | |
+| `siege.json`, with a mob that goes to the relays | 5,000 | 23 | 0.4% | 4.7 | 2.8 |
+| `crowd.json` | 5,000 | 1.03 | 0 | 0.65 | 0.38 |
+| `bad-leader.json`, through `Claim` | 5,000 | 14, 11 | 0.07%, 0 | 4.0, 2.6 | 1.5, 0.68 |
+| `claims.json` with no liars | 5,000 | 0.80 | 0 | | |
+
+One more siege never began, because the load's machines were not ready in time. **The first siege looked like a cure, and was none**: an operator with relays takes only 200 writes a second from strangers, so the mob had no teeth.
+The braids were on in every run, so their own gain here is unknown. An earlier third seat was not tried.
+
+**The default lane is therefore 5,000 claims a second.** Four full lanes then leave the honest seats 27,000, and the busiest seat of `claims.json` is well below its cap. It costs one more core in [the guide](../docs/sizing.md).
+Two tests of a slow link then failed in the simulator: a queue of 163 ms against 160, and one change of view. A window's step was a time of its lane, so it had grown with the default. With a step of as many claims as before, both pass. Under wider rules it still grows.
+
+### The tail of clients that stay
+
+New clients' claims had a p99 of 4.5 s in the last phase of `bad-leader.json`, and 6.9 s in the siege. The rest of the tail is that of clients that stay, though `--submit` shows that the first run has room for nearly every claim.
+By reading, a write that has been refused twice backs off for up to 2 s, and must then find a seat that it has not been to. Each place that a seat frees meanwhile goes to the client's newest write. So the oldest starve. No cure has been tried.
+
+## Mutations that the cures masked
+
+Nine mutations were no longer caught once these rules were in. Liars can end only two epochs in a row by default, so the attacks that need more also run with the shortest wait. `Leeway` covers the first distant operator, so there is a farther one.
+One limit was tightened from 15 s to 8, and two rules got tests of their own. In two cases a new rule stops the same attack, and the mutation removes both.
+
 ## What liars can still do
 
 - **End an epoch**, twice at once and then every 30 to 60 checkpoints. Claims under way take about 3.3 s, and updates 3. Only overlapping epochs would cure that.

@@ -9,13 +9,12 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 | | |
 |---|---|
-| [determined-liars](determined-liars.md) | Four determined liars have most of a landrush refused |
+| [determined-liars](determined-liars.md) | Four determined liars hold up a landrush for many seconds |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
-| [feigned-standstill](feigned-standstill.md) | Beside a slow link, liars can have an honest leader deposed |
 | [change-in-a-window](change-in-a-window.md) | During draws, a change of roster can stop lookups for one window |
 | [behind-after-a-restart](behind-after-a-restart.md) | A restarted operator takes claims before it can give their outcomes |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
@@ -399,3 +398,4 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [own-spoilt-bundle](own-spoilt-bundle.md) | After a restart, a seat relied on its own bundle of a spoilt copy |
 | [mended-peer-disbelieved](mended-peer-disbelieved.md) | One false share barred an operator's shares until the epoch ended |
 | [lanes-full-of-small-bundles](lanes-full-of-small-bundles.md) | An operator that had paused never caught up with a busy seat's updates |
+| [feigned-standstill](feigned-standstill.md) | Beside a slow link, liars can have an honest leader deposed |

@@ -1,16 +1,19 @@
-# Four determined liars have most of a landrush refused
+# Four determined liars hold up a landrush for many seconds
 
 **It is open.** Nothing is lost, and no answer is wrong.
 
-**How it shows.** [On separate machines](../at-the-full-rate.md), `bad-leader.json` has about 70% of its claims refused for as long as the attack lasts, and `siege.json` has a p99 of 27 s.
+**How it shows.** [On separate machines](../beside-determined-liars.md#the-whole-workloads), the claims' p99 is 14 s in `bad-leader.json` and 23 s in `siege.json`. With `--submit` the first has 12% refused at the start of the attack. [That was 70%](../at-the-full-rate.md), for as long as it lasted.
 
-**The cause.** The liars' lanes and their mob keep the road full, and the honest seats' share of it is less than a landrush needs. So the backlog from four falls of the leader, and from each end of an epoch, never drains, and hedges and retries add to it. [The collapse](../the-collapse.md) has the causes that have been cured.
+**The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail is in the retries of clients that stay.
+[The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
 
 | Cure | Verdict |
 |---|---|
 | Lanes twice as wide | On a simulated clock, against a weaker gang, nothing was refused. Operators of 8 cores could not fold what the liars then sent |
+| Lanes a quarter wider, and a road of eight lanes | Kept |
 | A lane gets no more than a seat's own window | [It kept the windows narrow for good](../admission.md) |
+| No lane gets much more than the fifth busiest | Kept |
 | A lane pays for what its writes really cost: forgeries, new points and copies | Not tried. It would let the road be wider |
-| No lane gets much more than the fifth busiest, whatever the queue | Not tried |
+| A client gives the room that a seat frees to its oldest write | Not tried. [Start here](../beside-determined-liars.md#the-tail-of-clients-that-stay) |
 
-**The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 52% of the honest claims have no answer.
+**The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
