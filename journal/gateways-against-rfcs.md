@@ -37,6 +37,23 @@ The first two faults lost records, and were found by asking what each command do
 | A domain's contact with no `type` was refused, although the schema allows it. | It is taken. | `TestADomainsContactNeedsNoType` |
 | A missing attribute, too large a number, a server's status and a name outside .ark got 2005. A new password of 6 to 11 characters got 2004 (RFC 5730, section 3). | They get 2003, 2004, 2306, 2306 and 2306. | `TestRefusedCommandChangesNothing`, `TestBadXMLIsRefusedAndTheSessionGoesOn`, `TestLogins` |
 
+### What the first two fixes missed
+
+A third reading asked by which other ways a host is made or removed. Each test fails without its fix.
+
+| What happened | What happens instead | The test |
+|---|---|---|
+| To add a `hostAttr` to a domain removed the addresses that its name had been given elsewhere. | It gets 2306. One that brings no address keeps those. | `TestAHostAttributeKeepsAddressesThatWereSetElsewhere` |
+| A domain could begin to use a host while the removal of that `hostAttr` waited for the registry. | It gets 2304, also after a restart. | `TestNoDomainStartsToUseAHostAttributeThatIsBeingRemoved` |
+| The same could happen after the removal had looked for other users, and before it was stored. | The removal gets 2400. Sent again, it leaves the host. | `TestADomainThatOvertakesTheRemovalOfAHostAttributeKeepsItsServer` |
+
+A `hostAttr` in another domain is still taken although the gateway has no address for it, since that domain's own servers may have one. The gateway also knows only of uses by domains in its store.
+
+The last test found another fault by accident. A key in an SSH agent always makes the same signature, so a create that repeated a deleted domain's first one was the same record, and got 2400 every time.
+To claim again upon that error could undo a release that came during the command, and a lookup before every create would slow them all.
+So with such a key the gateway first looks up a name that it has a receipt for, and the claim follows that release. If it has none, as after a release elsewhere, the first create gets 2400 and leaves one.
+`TestAKeyThatIsKeptElsewhereCreatesADeletedDomainAgain` holds the fix.
+
 ### Where the gateway still departs from them
 
 | The RFC asks | The gateway | Why |

@@ -2,6 +2,7 @@ package epp
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -93,7 +94,7 @@ func (d *domain) references(added parts) func(*tx) error {
 			if s.isObject && t.host(s.name) == nil {
 				return noSuchHost(s.name)
 			}
-			if w := get[write](t, writes.of(parentOf(s.name))); w != nil && w.removes(s.name) {
+			if w := get[write](t, writes.of(parentOf(s.name))); w != nil && w.removes(t, s.name) {
 				return refuse(statusProhibits, "%s is being deleted", s.name)
 			}
 		}
@@ -102,12 +103,16 @@ func (d *domain) references(added parts) func(*tx) error {
 }
 
 // removes reports whether a host in the write's domain will be gone afterwards.
-func (w *write) removes(host string) bool {
+func (w *write) removes(t *tx, host string) bool {
 	if w.After == nil {
 		return true
 	}
-	_, stays := w.After.Hosts[host]
-	return w.Host == host && !stays
+	before := get[domain](t, domains.of(w.Name))
+	return before != nil && slices.Contains(before.hostsNotIn(w.After), host)
+}
+
+func (d *domain) hostsNotIn(other *domain) []string {
+	return without(slices.Sorted(maps.Keys(d.Hosts)), slices.Collect(maps.Keys(other.Hosts)))
 }
 
 func (c *command) createDomain() (*reply, error) {
@@ -133,6 +138,9 @@ func (c *command) createDomain() (*reply, error) {
 		}
 		data, err := c.dataFor(d, &domain{Name: name}, nil)
 		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data}
+		if release := v.record(); release != nil {
+			claim.From = release.Version
+		}
 		return &write{Change: claim, After: d, Reply: r, admit: d.references(added)}, err
 	})
 }
@@ -156,7 +164,7 @@ func (c *command) updateDomain() (*reply, error) {
 		if err := v.refuseStranger(); err != nil {
 			return nil, err
 		}
-		if err := c.markShared(removed.servers, name); err != nil {
+		if err := cmp.Or(c.markShared(removed.servers, name), v.keepStrayAddresses(added.servers)); err != nil {
 			return nil, err
 		}
 		d := v.domain.clone()
@@ -178,8 +186,28 @@ func (c *command) updateDomain() (*reply, error) {
 			}
 		}
 		change, err := c.changeFor(v, d, changesCode)
-		return &write{Change: change, After: d, Reply: done(nil), admit: d.references(added)}, err
+		admit := func(t *tx) error {
+			for _, gone := range v.domain.hostsNotIn(d) { // Another domain's write may have been stored since markShared.
+				if other := t.otherUser(usesOfHost(gone), name); other != "" {
+					return refuse(failed, "nothing was changed, since %s has just begun to use %s: send the command again", other, gone)
+				}
+			}
+			return d.references(added)(t)
+		}
+		return &write{Change: change, After: d, Reply: done(nil), admit: admit}, err
 	})
+}
+
+// keepStrayAddresses gives each added server that brings no addresses those that its name has already. It refuses one that would lose any.
+func (v *view) keepStrayAddresses(servers []server) error {
+	for i, s := range servers {
+		if len(s.addresses) == 0 {
+			servers[i].addresses = v.strayAddresses(s.name)
+		} else if err := v.refuseLoss(s.name, s.addresses); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // markShared finds out which of a domain's servers another domain uses too. That one would stop resolving if the host lost its addresses.

@@ -254,8 +254,8 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 	if err := c.store.do(func(t *tx) (err error) { h, err = ch.apply(t, stray); return err }); err != nil {
 		return nil, err
 	}
-	if lost := without(v.strayAddresses(ch.to), h.Addresses); ch.to != ch.from && len(lost) > 0 {
-		return nil, refuse(againstPolicy, "%s has the address %v, which was not set at this gateway and would be lost: give the host that too", ch.to, lost[0])
+	if err := v.refuseLoss(ch.to, h.Addresses); ch.to != ch.from && err != nil {
+		return nil, err
 	}
 	after := v.domain.clone()
 	if delete(after.Hosts, ch.from); ch.to != "" {

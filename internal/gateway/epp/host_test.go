@@ -1,8 +1,15 @@
 package epp_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/record"
 )
@@ -35,6 +42,113 @@ func TestRemovingAHostAttributeLeavesAnotherDomainItsServer(t *testing.T) {
 	r.want(1000, domain("update", "shop.ark", add(ownServer)))
 	r.want(1000, domain("update", "shop.ark", rem(ownServer)))
 	r.wantServed("shop.ark")
+}
+
+func TestAHostAttributeKeepsAddressesThatWereSetElsewhere(t *testing.T) {
+	r := newRegistrar(t)
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), []byte("ns A 192.0.2.1\nns AAAA 2001:db8::1\n"), r.cfg.Key))
+	r.want(2306, domain("update", "shop.ark", add(ownServer)))
+	r.wantVersion("shop.ark", 1)
+	r.want(1000, domain("update", "shop.ark", add(servers("ns.shop.ark"))))
+	r.wantServed("shop.ark", "shop.ark. NS ns.shop.ark.", "ns.shop.ark. A 192.0.2.1", "ns.shop.ark. AAAA 2001:db8::1")
+}
+
+// A failingKey signs only if its check returns nil.
+type failingKey struct {
+	record.Signer
+	check func() error
+}
+
+func (k failingKey) SignMessage(message []byte) (signature record.Signature, err error) {
+	if err := k.check(); err != nil {
+		return signature, err
+	}
+	return k.Signer.SignMessage(message)
+}
+
+func TestNoDomainStartsToUseAHostAttributeThatIsBeingRemoved(t *testing.T) {
+	var dies atomic.Bool
+	disk := t.TempDir()
+	r := newRegistrar(t, func(r *registrar) {
+		r.cfg.Key = failingKey{r.cfg.Key, func() error {
+			if !dies.Swap(false) {
+				return nil
+			}
+			// This is what a kill would leave: the write is stored, and nothing is signed.
+			must(0, os.CopyFS(disk, os.DirFS(filepath.Join(r.Dir, "objects"))))
+			return errors.New("the gateway is dead")
+		}}
+	})
+	r.want(1000, domain("create", "shop.ark", ownServer))
+	removal := domain("update", "shop.ark", rem(ownServer))
+	dies.Store(true)
+	r.want(2400, removal)
+	r.stop()
+	r.loseDisk()
+	must(0, os.CopyFS(filepath.Join(r.Dir, "objects"), os.DirFS(disk)))
+
+	var hasResumed atomic.Bool
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	r.cfg.Key = watchedKey{r.cfg.Key, func() {
+		if !hasResumed.Swap(true) {
+			<-released
+		}
+	}}
+	r.start()
+	dnstest.Eventually(t, "the removal is resumed", hasResumed.Load)
+	r.want(2304, domain("create", "blog.ark", servers("ns.shop.ark")))
+	r.want(2304, domain("create", "blog.ark", hostObjects("ns.shop.ark")))
+
+	release()
+	r.wantMessage("successfully", "name=shop.ark")
+	r.want(1000, removal)
+	r.wantVersion("shop.ark", 2)
+	r.want(2303, domain("create", "blog.ark", hostObjects("ns.shop.ark")))
+}
+
+// A consultedKey lets a test act whenever the gateway asks for its public key, which it does at several steps of a write.
+type consultedKey struct {
+	record.Signer
+	act func()
+}
+
+func (k consultedKey) Public() record.PublicKey {
+	k.act()
+	return k.Signer.Public()
+}
+
+func TestADomainThatOvertakesTheRemovalOfAHostAttributeKeepsItsServer(t *testing.T) {
+	var step, stepsLeft atomic.Int64
+	user := func() string { return fmt.Sprintf("blog%d.ark", step.Load()) }
+	var other epptest.Session
+	created := make(chan int, 1)
+	r := newRegistrar(t, func(r *registrar) {
+		r.cfg.Key = consultedKey{r.cfg.Key, func() {
+			if stepsLeft.Add(-1) == 0 {
+				created <- must(other.Send(domain("create", user(), hostObjects("ns.shop.ark")))).Code
+			}
+		}}
+	})
+	other = must(r.LogIn())
+	r.want(1000, domain("create", "shop.ark", ownServer))
+	for { // The create comes one step later each time, until it is too late.
+		stepsLeft.Store(step.Add(1))
+		removal := domain("update", "shop.ark", rem(ownServer))
+		must(r.session.Send(removal))
+		if stepsLeft.Swap(0) > 0 {
+			t.Fatal("no create came too late")
+		} else if code := <-created; code == 2304 && step.Load() > 1 {
+			return
+		} else if code != 1000 {
+			t.Fatalf("the create at step %d got %d", step.Load(), code)
+		}
+		r.want(1000, removal)
+		r.wantServed("shop.ark", "ns.shop.ark. A 192.0.2.1")
+		r.want(1000, domain("delete", user(), ""))
+		r.want(1000, domain("update", "shop.ark", add(ownServer)))
+	}
 }
 
 func TestDeletingADomainDoesNotGetAroundItsHostsStatus(t *testing.T) {

@@ -46,6 +46,14 @@ func (v *view) strayAddresses(host string) []netip.Addr {
 	return each(records.Addresses(host+"."), addressOf)
 }
 
+// refuseLoss returns an error if a new host with these addresses would lose one of its name's stray ones.
+func (v *view) refuseLoss(host string, addresses []netip.Addr) error {
+	if lost := without(v.strayAddresses(host), addresses); len(lost) > 0 {
+		return refuse(againstPolicy, "%s has the address %v, which was not set at this gateway and would be lost: give the host that too", host, lost[0])
+	}
+	return nil
+}
+
 // refuseStranger returns an error unless the name is one of the gateway's.
 func (v *view) refuseStranger() error {
 	switch {

@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -148,9 +149,16 @@ func (c *command) begin(name string, decide func(*view) (*write, error)) (*write
 
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
 // would only delay it.
+//
+// A key in an SSH agent always makes the same signature, so its claim of a deleted name may be the very record of the first create. With
+// such a key, a name that has a receipt is looked up too, and the claim follows its release.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
-		if known, err := fetch[struct{}](c.store, domains.of(name)); known == nil {
+		known, err := fetch[struct{}](c.store, domains.of(name))
+		if _, isUnique := record.Uniquely(c.cfg.Key); known == nil && err == nil && !isUnique {
+			known, err = fetch[struct{}](c.store, receipts+domains.of(name))
+		}
+		if known == nil {
 			return &view{name: name, found: new(client.Result)}, err
 		}
 	}
@@ -285,6 +293,9 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 	switch notOpen, isEarly := errors.AsType[*client.NotOpenError](err); {
 	case isEarly:
 		return nil, refuse(againstPolicy, "%v", notOpen)
+	case errors.Is(err, owner.ErrClaimedBefore): // The empty receipt matches no command, and has viewToWrite look the name up.
+		err := s.store.do(func(t *tx) error { t.put(receipts+domains.of(w.Name), receipt{}); return nil })
+		return nil, cmp.Or(err, refuse(failed, "%s has been created just like this, and has changed since: to create it anew, send the command again", w.Name))
 	case err != nil && !isStale:
 		return nil, err
 	case ch.Verb == owner.Claim && (isStale || result.Status != owner.Saved):

@@ -75,6 +75,22 @@ func (k watchedKey) SignMessage(message []byte) (record.Signature, error) {
 	return k.Signer.SignMessage(message)
 }
 
+func TestAKeyThatIsKeptElsewhereCreatesADeletedDomainAgain(t *testing.T) {
+	r := newRegistrar(t, func(r *registrar) { r.cfg.Key = watchedKey{r.cfg.Key, func() {}} })
+	create := domain("create", "shop.ark", servers("a.example.net"))
+	for range 2 {
+		r.want(1000, create)
+		r.want(1000, domain("delete", "shop.ark", ""))
+	}
+	r.stop()
+	r.loseDisk()
+	r.start()
+	r.want(2400, create) // The gateway cannot tell whether the release came before this command or during it.
+	r.wantVersion("shop.ark", 4)
+	r.want(1000, create)
+	r.wantServed("shop.ark", "shop.ark. NS a.example.net.")
+}
+
 func TestLateOutcomeComesByPoll(t *testing.T) {
 	t.Parallel()
 	for _, restarts := range []bool{false, true} {
