@@ -62,6 +62,7 @@ A new home still takes 1.7 times the library, with delays too, against an aim of
 
 Writes of 10,000 miss that aim on loopback. In five runs they took 1.3 to 2.9 times the library, and one first claim took 5.7 times on a starved host. With delays they took 0.9 to 1.4 times, and that claim 2.1.
 A profile has no hot spot: a row costs about 0.65 ms of processor in all, and 5 kB on the disk that the operators sync to as well.
+On 32 cores with no other work, nine writes of 10,000 took 1.0 to 1.48 times the library in the same run, so there the aim is met with no change. A lookup from a new home took 1.8 times, a median of 0.30 s against 0.17, and still misses it.
 One thing is unexplained. With delays and a mirror at the client's own address, a new registry's first 10,000 claims took 9 to 12 s in four runs, and its next 10,000 about 5.4 s.
 
 ## Two writers with one key in an agent

@@ -4,6 +4,7 @@
 The goal was 80,000 a core, and 300,000 from one gateway of 8 cores, with every answer still vouched for by nine operators after its query arrived.
 
 **The first round missed both goals.** One core gave 37,400 to 39,600, and 8 cores 215,000 to 239,000. [The second](#a-second-round) brought one core to 52,700 to 55,200, which still misses, and 8 cores to over 330,000 in two runs of three.
+With [the library's signer](#back-to-the-librarys-signer), which the gateway keeps, one core gives 46,900 to 50,100 and 8 cores 284,000 to 295,000, so both goals are missed.
 
 ## Method
 
@@ -158,3 +159,16 @@ In one run of 30 s at 30,000 a second, four operators were paused, then four oth
 ## Back to the library's signer
 
 The second round's signer is in [experiments/ecdsa](../experiments/ecdsa), and the gateway signs with `crypto/ecdsa` again.
+A few bits of many nonces give an ECDSA key away, anybody can ask a gateway for signatures and time them, and nothing tested our blinding. Cookies went back to `crypto/hmac` with it. Both keep their bytes.
+
+| Three alternating runs, on 32 cores with no other work | Our own, at 80b5f44b | The library's, at 92df203b |
+|---|--:|--:|
+| One signature, µs (both from the experiment) | 22.0; 21.8; 30.9 | 30.5; 29.3; 41.8 |
+| The same with a random nonce | | 35.9; 36.3; 55.0 |
+| A whole signed denial of a new name, in `BenchmarkQuery`, µs | 30.5; 29.5; 31.9 | 38.3; 38.9; 54.4 |
+| Answers a second from one core, after 30 s, for 8 s | 48,746; 51,372; 46,897 | 50,081; 48,269; 46,882 |
+
+So ours saved 8 µs, a fifth of an answer that needs a signature. A fifth of the answers need one, which predicts 8% of the whole. The runs show 1%, well within their spread. Neither is worth a risk to the key. The nonce of RFC 6979 is the library's quicker way.
+
+On another machine, 8 trusted cores gave 284,153, 294,526 and 295,460 with the library's signer, and lost 1.3 to 1.8%. Ours was not run beside it, so the fall from 340,000 is the signer's and the machine's in unknown shares.
+The latencies below saturation and the load of 10,000 names were not measured again, and the manual drops the latter.
