@@ -98,7 +98,21 @@ Two tests of a slow link then failed in the simulator: a queue of 163 ms against
 ### The tail of clients that stay
 
 New clients' claims had a p99 of 4.5 s in the last phase of `bad-leader.json`, and 6.9 s in the siege. The rest of the tail is that of clients that stay, though `--submit` shows that the first run has room for nearly every claim.
-By reading, a write that has been refused twice backs off for up to 2 s, and must then find a seat that it has not been to. Each place that a seat frees meanwhile goes to the client's newest write. So the oldest starve. No cure has been tried.
+By reading, a write that has been refused twice backs off for up to 2 s, and must then find a seat that it has not been to. Each place that a seat frees meanwhile goes to the client's newest write. So the oldest should starve.
+
+A short siege shows such a tail on the simulated clock, in six minutes:
+
+    go test ./internal/lab/bench -run SimulatedClock -v -workload ../../../experiments/admission/short-siege.json -scale 0.02
+
+| Uncontested claims, s. Each row is one run, and adds to the last | Median | p99 | p99 outside the thieves' cities |
+|---|--:|--:|--:|
+| As it is | 6.9 | 26.6 | 25.8 |
+| [The oldest claim takes each turn](../experiments/admission/README.md), so that no more is sent | 7.8 | 23.7 | 18.2 |
+| A full seat rests only for the time that it names | 5.5 | 23.7 | 14.2 |
+| It rests for 50 to 300 ms, and the back-off does not grow | 4.1 | 22.4 | 11.4 |
+
+**So the order is only a part of it.** A client that rests gets less room than a mob that does not, and none of this helps much in the thieves' cities. None was kept: the last two would add to an overload, and that cost was not measured.
+A seat that kept a refused claim's place for its source would need no haste from clients. That has not been tried.
 
 ## Mutations that the cures masked
 

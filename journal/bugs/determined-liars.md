@@ -14,6 +14,6 @@
 | A lane gets no more than a seat's own window | [It kept the windows narrow for good](../admission.md) |
 | No lane gets much more than the fifth busiest | Kept |
 | A lane pays for what its writes really cost: forgeries, new points and copies | Not tried. It would let the road be wider |
-| A client gives the room that a seat frees to its oldest write | Not tried. [Start here](../beside-determined-liars.md#the-tail-of-clients-that-stay) |
+| A client gives the room that a seat frees to its oldest write, and rests less | It halves the tail outside the thieves' cities, at an unknown cost. [Start here](../beside-determined-liars.md#the-tail-of-clients-that-stay) |
 
 **The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
