@@ -19,7 +19,8 @@ class Files(unittest.TestCase):
         (self.dir / "genesis.json").write_bytes(codecs.BOM_UTF8 + json.dumps(FILE["genesis"]).encode())
 
     def verify(self) -> subprocess.CompletedProcess[str]:
-        command = [sys.executable, "-B", "-m", "arkverify", f"--memory={self.dir}", str(self.dir / "genesis.json"), "verify", "--offline", str(self.certificate)]
+        command = [sys.executable, "-B", "-m", "arkverify", f"--memory={self.dir}", str(self.dir / "genesis.json"),
+                   "verify", "--offline", str(self.certificate)]
         return subprocess.run(command, capture_output=True, text=True, check=False, cwd=Path(__file__).parent.parent)
 
     def test_a_byte_order_mark_makes_no_difference(self) -> None:
