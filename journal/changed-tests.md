@@ -1336,6 +1336,8 @@ A model that had written none of it read each test, mutation, fixture and harnes
 | `cert` excuses the mutants of `codec.Memo` | True: no reader decodes with one |
 | Four refusals of EPP want 2306 or 2004, in place of 2005 or 2004 | Stricter. A value that is well formed but not allowed, or out of range, is no error of syntax, and each old code keeps a case |
 | The gang's mob goes to a seat's relays, if it has any | Another attack, which gets more claims in. Where there are relays, no workload's mob then knocks at the operators' own ports |
+| The attacks that end epochs also run with the shortest wait, and several mutations have other judges | Stricter. With two free rejoins for a shard, the default rules had made those attacks milder with no change to their text. Two mutations gained a second edit, and so show only that a pair of rules is needed |
+| The default lane for claims is 5,000,000, in place of 4,000,000 | The simulator's rushes take the default, so they have a quarter more room for the same load. They were not run again with the narrower lane |
 | Seven mutations moved | Each was run, and is caught |
 | A truncation in `faultfs` syncs only if something is held | As strict. With nothing held, a kill had nothing to drop |
 | The client's tests moved to its inner packages, and scripts share their setup | The same steps and limits |

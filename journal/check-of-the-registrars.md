@@ -51,8 +51,59 @@ The labs' harness had just been merged, so faults were planted in real processes
 
 The first draft of `absence` passed under that last mutation. Its rival was an ordinary client of the liars, whose claims they help no more than any other's. It is now their friend. P87 was tried only on made-up recordings.
 
+## The last pass
+
+This was of e790e1f7, with the unused seed 954821768. **Of the 27 plans, 24 passed, two broke timed promises, and `leaks` was left out by a slip. So the check has not passed.** No run lost a write or gave a wrong answer. The upgrade was from db7e27c, and every falsified recording was caught.
+The manual asks for eight cores for each plan. To save time these had six, and those with the lightest load three, which was a mistake.
+
+| Plan | Seconds | Result |
+|---|--:|---|
+| `followers` | 322 | **P38, P58** |
+| `disks` | 357 | passed |
+| `rosters` | 366 | passed |
+| `silences` | 490 | passed |
+| `machines` | 220 | passed |
+| `liars` | 226 | passed |
+| `readers` | 222 | passed |
+| `rescues` | 179 | passed |
+| `returns` | 190 | passed |
+| `registrars` | 247 | passed |
+| `primary` | 328 | passed |
+| `leaders` | 168 | passed |
+| `backups` | 175 | passed |
+| `upgrade` | 203 | passed |
+| `handovers` | 142 | passed |
+| `draws` | 237 | passed |
+| `mishaps` | 154 | passed |
+| `relays` | 107 | passed |
+| `starved` | 69 | passed |
+| `restarts` | 96 | passed |
+| `lateness` | 54 | passed |
+| `absence` | 99 | passed |
+| `short` | 71 | passed |
+| `keys` | 95 | passed |
+| `opening` | 141 | passed |
+| `years` | 1,381 | **P47** |
+
+**`followers`, on six cores.** Three calls of 26,807 ended 3.0 to 4.0 s late, where 3 s are allowed, and one SERVFAIL took 5.3 s, where 5 are. All four ended within 5 s after the outage was healed.
+The cores were overloaded just then: the check's own load began a fifth of its usual calls for 1.5 s, and the liars' reports of each second came up to 2 s apart.
+The runs below sought the cause, once each with the same seed, and all passed. They suggest that both the new lookups over HTTP and the newer product need more of the processors at that moment. The first run still counts as failed.
+
+| Run | Cores | The latest call was late by |
+|---|--:|--:|
+| The whole plan, at e790e1f7 | 8 | 0.47 s |
+| Only `outage`, at 4e94638f, without the new lookups and with them | 6 | 0.69 and 2.12 s |
+| Only `outage`, at e790e1f7, without and with them | 6 | 1.53 and 2.95 s |
+
+**`years`, on three cores.** After some 270 changes of roster, a new client's `Status` showed no operator within its 5 s, and still dialled the addresses of the genesis file. The cores were nearly full when they were measured, a new client's claim had just taken 15.9 s, and the plan took 1,381 s against 773 in the pass before.
+The same call succeeded at the end, once the load had stopped. So a lack of processors is the likely cause, but the plan was not run again, and a slower product is not ruled out.
+
+**The simulator** passed 1,300 new seeds at e790e1f7, from 954821768 on.
+
 ## What was not judged
 
+- Plain `arkcheck` and the workloads of `everything` were not run.
+- The EPP gateway changed after the last pass. Only the episode `epp` was run on that, at 2c7c6a23, and it passed.
 - No plan's ledger is large enough to have images, so starts from outlines and the mending of rot (P93) ran with no real operator.
 - P15, P37, P66, P92, P95 and P96 have only the tests and workloads that the check's manual names.
 - The loads are 5 to 100 actions a second, with short rushes.
