@@ -150,7 +150,9 @@ func (c signatureCounter) Send(m wire.Message) {
 
 func TestAChangeOfRosterOutlastsAWindow(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		cluster := inproc.StartSimulated(t, inproc.Options{Rules: withDraws(0)})
+		rules := withDraws(0)
+		rules.DrawCheckpoints = 30 // A start can take seconds, and must not bring the window near its end.
+		cluster := inproc.StartSimulated(t, inproc.Options{Rules: rules})
 		c, began := cluster.Client(), time.Now()
 		first, signers := cluster.Genesis.Roster, cluster.OfflineKeys[:3]
 		change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
