@@ -15,32 +15,33 @@ import (
 func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var mu sync.Mutex
-		copies, answers, siblings := map[uint64]int{}, 0, 0
-		count := func(_ transport.Conn, m wire.Message) wire.Message {
+		// A reader sometimes tries the operators too, and each of those must send its own copy.
+		type copyOf struct {
+			seat   int
+			number uint64
+		}
+		copies, answers, siblings := map[copyOf]int{}, 0, 0
+		count := func(seat int, m wire.Message) wire.Message {
 			mu.Lock()
 			defer mu.Unlock()
 			switch sent := must(wire.Decode(must(wire.Append(nil, m)))).(type) {
 			case *wire.Basis:
-				copies[sent.Checkpoint.Number]++
+				copies[copyOf{seat, sent.Checkpoint.Number}]++
 			case *wire.Answer:
 				if answers, siblings = answers+1, siblings+len(sent.Packed.Siblings); !sent.Brief {
-					copies[sent.Checkpoint.Number]++
+					copies[copyOf{seat, sent.Checkpoint.Number}]++
 				}
 			}
 			return m
 		}
-		delay := func(conn transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Statement); !ok {
-				return count(conn, m)
-			}
-			time.AfterFunc(200*time.Millisecond, func() { conn.Send(m) })
-			return nil
-		}
 		ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Wrap: tapped(func(s inproc.Server) tap {
-			if s.Seat < 0 {
-				return tap{out: count}
-			}
-			return tap{out: delay}
+			return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Statement); !ok || s.Seat < 0 {
+					return count(s.Seat, m)
+				}
+				time.AfterFunc(200*time.Millisecond, func() { conn.Send(m) })
+				return nil
+			}}
 		})})
 		for i := range 4 {
 			must(c.Submit(ctx, claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)))
@@ -61,9 +62,9 @@ func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
 		if answers < 100 || len(copies) == 0 || siblings > 0 {
 			t.Errorf("%d answers had %d checkpoints, and %d bytes of siblings", answers, len(copies), siblings)
 		}
-		for number, n := range copies {
+		for sent, n := range copies {
 			if n > 1 {
-				t.Errorf("checkpoint %d was sent %d times", number, n)
+				t.Errorf("seat %d sent checkpoint %d %d times", sent.seat, sent.number, n)
 			}
 		}
 	})
