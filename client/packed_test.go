@@ -62,7 +62,11 @@ func TestASteadyReaderIsSentEachCheckpointAndEachHashOnce(t *testing.T) {
 		if answers < 100 || len(copies) == 0 || siblings > 0 {
 			t.Errorf("%d answers had %d checkpoints, and %d bytes of siblings", answers, len(copies), siblings)
 		}
+		senders := map[uint64]int{}
 		for sent, n := range copies {
+			if senders[sent.number]++; senders[sent.number] > 3 {
+				t.Errorf("checkpoint %d came from more than the mirror and two operators", sent.number)
+			}
 			if n > 1 {
 				t.Errorf("seat %d sent checkpoint %d %d times", sent.seat, sent.number, n)
 			}
