@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -103,10 +104,50 @@ func (t *tx) otherUser(prefix key, name string) string {
 func (t *tx) setDomain(name string, after *domain) {
 	before := get[domain](t, domains.of(name))
 	t.dropUses(before, after)
+	if before == nil && after != nil {
+		t.takeInHosts(after)
+	} else if before != nil && after == nil {
+		t.leaveHosts(before)
+	}
 	if t.addUses(after, before); after == nil {
 		t.remove(domains.of(name))
 	} else {
 		t.put(domains.of(name), after)
+	}
+}
+
+// domainFrom returns a copy of a stored domain. If that is nil, the domain is coming to the gateway with some records, and begins with the
+// hosts that were made in it while it was another's.
+func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (*domain, error) {
+	if stored != nil {
+		return stored.clone(), nil
+	}
+	d := &domain{Name: name, Hosts: map[string]host{}}
+	return d, s.store.do(func(t *tx) error {
+		for k := range t.under(hosts.of(name), "") {
+			if h := get[host](t, k); h != nil {
+				h.Addresses = each(records.Addresses(k.lastWord()+"."), addressOf)
+				d.Hosts[k.lastWord()] = *h
+			}
+		}
+		return nil
+	})
+}
+
+// takeInHosts leaves a new domain with the only copy of its hosts.
+func (t *tx) takeInHosts(d *domain) {
+	for name := range d.Hosts {
+		t.remove(hostKey(name))
+		t.remove(receipts + hostKey(name))
+	}
+}
+
+// leaveHosts keeps the ids and statuses of a departed domain's hosts, if other domains still use them. A host that no command has made or changed has neither.
+func (t *tx) leaveHosts(d *domain) {
+	for name, h := range d.Hosts {
+		if h.ROID != "" && t.otherUser(usesOfHost(name), d.Name) != "" {
+			t.put(hostKey(name), host{object: h.object})
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 	}
 	for _, s := range removed.servers {
 		// Software that knows no host objects has no other way to delete one. Nor can it set a status, which must not be lost like this.
-		if !s.isObject && !s.isShared && len(d.Hosts[s.name].Statuses) == 0 {
+		if !s.isObject && !s.isShared && len(d.Hosts[s.name].Statuses) == 0 && !slices.Contains(d.Servers, s.name) {
 			delete(d.Hosts, s.name)
 		}
 	}
@@ -132,7 +132,11 @@ func (c *command) createDomain() (*reply, error) {
 		if v.record().Held() {
 			return nil, errTaken(name)
 		}
-		d := &domain{object: object{Created: c.now}, Name: name, Registrant: registrant, Hosts: map[string]host{}, Owned: true}
+		d, err := c.domainFrom(nil, name, nil)
+		if err != nil {
+			return nil, err
+		}
+		d.Created, d.Registrant, d.Owned = c.now, registrant, true
 		if err := cmp.Or(d.edit(parts{}, added, c.now), c.setCode(d, code)); err != nil {
 			return nil, err
 		}

@@ -70,6 +70,8 @@ func (h host) addressNodes(tag string) []*node {
 	return each(h.Addresses, func(a netip.Addr) *node { return leaf(tag, a.String()).with("ip", ipVersion(a)) })
 }
 
+func hostKey(name string) key { return hosts.of(parentOf(name), name) }
+
 func usesOfHost(name string) key { return hostUses.of(parentOf(name), name) }
 
 // host returns nil if there is no such host. One that was never created exists for as long as a domain uses it, since domains also get
@@ -80,7 +82,7 @@ func (t *tx) host(name string) *host {
 			return &h
 		}
 	}
-	if h := get[host](t, hosts.of(name)); h != nil {
+	if h := get[host](t, hostKey(name)); h != nil {
 		return h
 	}
 	if use := t.firstUse(usesOfHost(name)); use != "" {
@@ -101,7 +103,7 @@ func (c *command) checkHosts() (*reply, error) {
 		for i, typed := range asked {
 			if name, err := canonicalHost(typed); err != nil {
 				reasons[i] = "Not a valid host name"
-			} else if t.host(name) != nil {
+			} else if h, _ := t.hostDuring(get[write](t, writes.of(parentOf(name))), name); h != nil {
 				reasons[i] = "In use"
 			}
 		}
@@ -129,7 +131,7 @@ func (c *command) showHost() (*reply, error) {
 			return noSuchHost(name)
 		}
 		h.Addresses = append(h.Addresses, without(v.strayAddresses(name), h.Addresses)...)
-		data.add(leaf("roid", h.roid(hosts.of(name))))
+		data.add(leaf("roid", h.roid(hostKey(name))))
 		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
@@ -189,7 +191,7 @@ func (ch hostChange) apply(t *tx, stray []netip.Addr) (*host, error) {
 		if h = t.host(ch.from); h == nil {
 			return nil, noSuchHost(ch.from)
 		}
-		h.ROID, h.Addresses = h.roid(hosts.of(ch.from)), append(h.Addresses, stray...)
+		h.ROID, h.Addresses = h.roid(hostKey(ch.from)), append(h.Addresses, stray...)
 	}
 	if ch.to != "" && ch.to != ch.from && t.host(ch.to) != nil {
 		return nil, refuse(objectExists, "there is a host %s already", ch.to)
@@ -206,7 +208,7 @@ func (ch hostChange) vacate(t *tx) error {
 	if use := t.firstUse(usesOfHost(ch.from)); use != "" {
 		return refuse(associationProhibits, "%s is a name server of %s: give each such domain another first", ch.from, use.lastWord())
 	}
-	t.remove(hosts.of(ch.from))
+	t.remove(hostKey(ch.from))
 	return nil
 }
 
@@ -215,13 +217,26 @@ var errForeignHost = errors.New("the host is another's")
 
 func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
 	name := cmp.Or(ch.from, ch.to)
-	if isInArk(name) {
-		r, err := c.write(parentOf(name), func(v *view) (*write, error) { return c.changeOwnHost(v, r, ch) })
-		if err != errForeignHost {
-			return r, err
-		}
+	if !isInArk(name) {
+		return c.changeForeignHost(r, ch)
 	}
-	return c.changeLocally(hosts.of(name), r, func(t *tx) error {
+	own, err := c.write(parentOf(name), func(v *view) (*write, error) {
+		w, err := c.changeOwnHost(v, r, ch)
+		if err == errForeignHost { // The change is made in the domain's turn, or a transfer could take the host in without it.
+			r, err = c.changeForeignHost(r, ch)
+			return nil, cmp.Or(err, errForeignHost)
+		}
+		return w, err
+	})
+	if err == errForeignHost {
+		return r, nil
+	}
+	return own, err
+}
+
+func (c *command) changeForeignHost(r *reply, ch hostChange) (*reply, error) {
+	name := cmp.Or(ch.from, ch.to)
+	return c.changeLocally(hostKey(name), r, func(t *tx) error {
 		h, err := ch.apply(t, nil)
 		switch {
 		case err != nil:
@@ -229,10 +244,10 @@ func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
 		case len(h.Addresses) > 0:
 			return errNoGlue(name)
 		case ch.to != "":
-			t.put(hosts.of(ch.to), h)
+			t.put(hostKey(ch.to), h)
 		}
 		if ch.to != name {
-			t.remove(receipts + hosts.of(ch.to))
+			t.remove(receipts + hostKey(ch.to))
 		}
 		return ch.vacate(t)
 	})

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
@@ -182,4 +184,83 @@ func TestARepositoryIDBelongsToOneHostOrContactForGood(t *testing.T) {
 	if len(ids) != 2 {
 		t.Errorf("two contacts have the ids %v", ids)
 	}
+}
+
+func TestAHostKeepsItsIDAndStatusesWhenItsDomainComesOrGoes(t *testing.T) {
+	other := newRegistrar(t)
+	r := join(t, other.cluster, "zenith")
+	lock := status("clientDeleteProhibited")
+	for name, gain := range map[string]func(){
+		"shop.ark": func() { r.want(1000, domain(request, "shop.ark", withCode)) },
+		"gift.ark": func() {
+			must(r.reader.Transfer(t.Context(), r.record("gift.ark"), record.Sole(r.cfg.Key.Public()), other.cfg.Key))
+		},
+		"anew.ark": func() {
+			other.want(1000, domain("delete", "anew.ark", ""))
+			r.want(1000, domain("create", "anew.ark", strings.ReplaceAll(ownServer, "shop", "anew")))
+		},
+	} {
+		other.want(1000, domain("create", name, strings.ReplaceAll(ownServer, "shop.ark", name)+withCode))
+		for _, label := range []string{"ns.", "spare."} {
+			r.want(1000, host("create", label+name, ""))
+			r.want(1000, host("update", label+name, add(lock)))
+		}
+		id := r.want(1000, host("info", "ns."+name, "")).Get("roid")
+		gain()
+		r.want(1000, host("info", "ns."+name, ""), "roid="+id, "status@s=clientDeleteProhibited linked", "addr=192.0.2.1")
+		r.want(1000, domain("info", name, ""), "host=ns."+name+" spare."+name)
+		r.want(1000, host("update", "ns."+name, rem(lock)))
+		r.want(2305, domain("delete", name, ""))
+	}
+
+	r.want(1000, domain("create", "blog.ark", hostObjects("spare.shop.ark")))
+	id := r.want(1000, host("info", "spare.shop.ark", "")).Get("roid")
+	r.want(1000, domain("update", "shop.ark", chg(withCode)))
+	other.want(1000, domain(request, "shop.ark", withCode))
+	r.want(1000, host("info", "spare.shop.ark", ""), "roid="+id, "status@s=clientDeleteProhibited linked")
+	r.want(2303, host("info", "ns.shop.ark", ""))
+}
+
+func TestQueriesShowWhatIsPendingForAHost(t *testing.T) {
+	var stalls atomic.Bool
+	r := newRegistrar(t, func(r *registrar) {
+		r.cfg.Key = watchedKey{r.cfg.Key, func() {
+			if stalls.Load() {
+				<-t.Context().Done()
+			}
+		}}
+	})
+	r.want(1000, domain("create", "shop.ark", ownServer))
+	for _, name := range []string{"blog.ark", "wiki.ark", "news.ark", "mail.ark"} {
+		r.want(1000, domain("create", name, ""))
+		r.want(1000, host("create", "ns."+name, "<addr>192.0.2.1</addr>"))
+	}
+	r.stop()
+	r.cfg.Timeout = time.Second
+	r.start()
+	stalls.Store(true)
+	r.await(1001, host("delete", "ns.blog.ark", ""))
+	r.await(1000, host("info", "ns.blog.ark", ""), "status@s=pendingDelete")
+	r.await(1001, domain("update", "shop.ark", rem(ownServer)))
+	r.await(1000, host("info", "ns.shop.ark", ""), "status@s=pendingDelete linked")
+	r.await(1001, domain("delete", "news.ark", ""))
+	r.await(1000, host("info", "ns.news.ark", ""), "status@s=pendingDelete")
+	r.await(1001, domain("update", "mail.ark", add(strings.ReplaceAll(ownServer, "ns.shop", "dns.mail"))))
+	r.await(1000, host("info", "dns.mail.ark", ""), "status@s=pendingCreate linked")
+	r.await(1001, host("update", "ns.wiki.ark", chg("<name>dns.wiki.ark</name>")))
+	r.await(1000, host("info", "ns.wiki.ark", ""), "status@s=pendingUpdate")
+	r.want(1000, host("check", "dns.wiki.ark", "<name>www.wiki.ark</name>"), "name@avail=0 1")
+}
+
+// Software that knows no host objects changes glue by removing a server and adding it again.
+func TestAHostAttributeThatIsRemovedAndAddedAtOnceStaysTheSameHost(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.9</addr>"))
+	r.want(1000, domain("update", "shop.ark", add(servers("ns.shop.ark", "a.example.net"))))
+	id := r.want(1000, host("info", "ns.shop.ark", "")).Get("roid")
+	r.want(1000, domain("update", "shop.ark", add(ownServer)+rem(servers("ns.shop.ark"))))
+	r.want(1000, host("info", "ns.shop.ark", ""), "roid="+id, "addr=192.0.2.1")
+	r.want(1000, domain("update", "shop.ark", add(servers("ns.shop.ark"))+rem(servers("ns.shop.ark"))))
+	r.want(1000, host("info", "ns.shop.ark", ""), "roid="+id, "addr=192.0.2.1")
 }

@@ -1,6 +1,9 @@
 package epp
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
@@ -67,16 +70,21 @@ func (w *write) domainStatus() *node {
 // hostDuring returns a host, or nil if there is none, with the status that a write to its domain gives it. The write may be nil.
 func (t *tx) hostDuring(w *write, name string) (*host, *node) {
 	h := t.host(name)
-	if w == nil || w.After == nil {
+	if w == nil {
 		return h, nil
+	} else if w.After == nil {
+		return h, statusNode("pendingDelete", "")
 	}
+	made := w.After.hostsNotIn(cmp.Or(get[domain](t, domains.of(w.Name)), new(domain)))
 	switch after, exists := w.After.Hosts[name]; {
-	case exists && (w.Change.Verb == owner.Claim || h == nil && w.Host == name):
-		return &after, statusNode("pendingCreate", "")
 	case exists && w.Transfer != nil:
 		return &after, statusNode("pendingTransfer", "")
-	case w.Host == name: // Only a host that is in use reaches the ledger, and that can be neither deleted nor renamed.
+	case slices.Contains(made, name) && (h == nil || h.ROID == "" && t.otherUser(usesOfHost(name), w.Name) == ""): // The write's own use does not count.
+		return &after, statusNode("pendingCreate", "")
+	case w.Host == name && (exists || len(made) > 0): // A rename makes another.
 		return h, statusNode("pendingUpdate", "")
+	case w.removes(t, name):
+		return h, statusNode("pendingDelete", "")
 	}
 	return h, nil
 }

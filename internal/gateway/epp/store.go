@@ -25,7 +25,7 @@ func (k key) of(words ...string) key { return k + key(strings.Join(words, "\x00"
 // The tables, with the words of their keys and the types of their values.
 const (
 	domains     key = "domain\x00"      // name: domain
-	hosts       key = "host\x00"        // name: host, unless it lies in a domain of the gateway's, which then holds it
+	hosts       key = "host\x00"        // the host's domain, name: host, unless it lies in a domain of the gateway's, which then holds it
 	contacts    key = "contact\x00"     // id: contact
 	hostUses    key = "host-use\x00"    // the host's domain, the host, a domain that it serves: since when
 	contactUses key = "contact-use\x00" // id, a domain that names it: since when

@@ -1,7 +1,6 @@
 package epp
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
@@ -123,7 +122,10 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
 	}
-	d := cmp.Or(v.domain, &domain{Name: v.name}).clone()
+	d, err := c.domainFrom(v.domain, v.name, records)
+	if err != nil {
+		return nil, err
+	}
 	d.Owned, d.Transferred = true, c.now
 	d.learn(records)
 	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)

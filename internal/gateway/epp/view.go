@@ -90,9 +90,11 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
 	}
 	if v.plan != nil || s.signsFor(v.record()) && !handover.IsPlan(name) {
-		v.domain = cmp.Or(stored, &domain{Name: name}).clone()
-		s.learnOwner(v.domain, v.record())
 		records, _ := zone.Parse(name, v.target().Record.Data)
+		if v.domain, err = s.domainFrom(stored, name, records); err != nil {
+			return nil, err
+		}
+		s.learnOwner(v.domain, v.record())
 		v.domain.learn(records)
 	}
 	if stored == nil && v.domain == nil || stored != nil && v.domain != nil && stored.Digest == v.domain.Digest && stored.delegatesAs(v.domain) {
@@ -214,7 +216,7 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 
 // dataFor is domain.rewrite, and also refuses a new server that could never be reached, or whose name anybody could claim.
 func (c *command) dataFor(after, before *domain, data []byte) ([]byte, error) {
-	if len(after.Hosts) > maxHosts {
+	if len(after.Hosts) > max(maxHosts, len(before.Hosts)) { // A domain may have come with more.
 		return nil, refuse(againstPolicy, "at most %d hosts can lie in one domain", maxHosts)
 	}
 	var inOtherNames []string
