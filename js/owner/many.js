@@ -95,11 +95,15 @@ export async function readBatch(verifier, names, get) {
  */
 export async function lookupAll(verifier, names, fromAnyServer) {
   const found = new Map();
+  const batches = chunks(inTreeOrder(verifier, names).map(({ name }) => name), BATCH_NAMES);
+  const readUnder = new Map();
   // A batch is read again if a change of roster is heard after it, since retired keys could have forged it.
-  for (let open = chunks(inTreeOrder(verifier, names).map(({ name }) => name), BATCH_NAMES); open.length > 0; ) {
-    const read = await runAll(open, (batch) => fromAnyServer(async (get) => ({ records: await readBatch(verifier, batch, get), roster: verifier.roster })));
-    for (const { records } of read) for (const [name, record] of records) found.set(name, record);
-    open = open.filter((_, i) => read[i].roster !== verifier.roster);
+  for (let open = batches; open.length > 0; open = batches.filter((batch) => readUnder.get(batch) !== verifier.roster)) {
+    const read = await runAll(open, (batch) => fromAnyServer(async (get) => ({ batch, records: await readBatch(verifier, batch, get), roster: verifier.roster })));
+    for (const { batch, records, roster } of read) {
+      readUnder.set(batch, roster);
+      for (const [name, record] of records) found.set(name, record);
+    }
   }
   return names.map((name) => found.get(name));
 }

@@ -112,3 +112,14 @@ test('a bad list is refused before anything is sent', async (t) => {
   for (const list of ['example', ['a', 'b c'], ['\u2603']]) await assert.rejects(client.available(list), RefusedError);
   assert.deepEqual([await client.lookupAll([]), await client.available([]), fetch.mock.callCount()], [[], [], 0]);
 });
+
+test('a list keeps nothing from between two changes of roster', async () => {
+  const verifier = credulous();
+  let requests = 0;
+  const found = await lookupAll(verifier, names, (job) => job(async (_, body) => {
+    await new Promise(setImmediate);
+    if ([3, 6].includes(++requests)) verifier.roster = { version: verifier.roster.version + 1 }; // The sixth is a batch that is read again.
+    return { answers: [answer([...body.names.keys()])] };
+  }));
+  assert.deepEqual(new Set(found.map(([, version]) => version)), new Set([3]));
+});

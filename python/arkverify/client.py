@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain, compress
+from itertools import chain
 from os import PathLike
 from pathlib import Path
 from threading import RLock
@@ -21,6 +21,7 @@ from .private import fetch_claimed
 from .registry import Registry
 from .spelling import canonical, checksummed, claimable
 from .verdicts import Rejected
+from .wire import ROSTER
 
 T = TypeVar("T")
 Fetch = Callable[[Registry, Connection, list[bytes]], Iterator[dict[bytes, T]]]
@@ -86,7 +87,7 @@ class Client:
         names = spelled(names)
         with self._hearing():
             while True:
-                shown = names if reveal else list(compress(names, self._gather(names, fetch_claimed)))
+                shown = names if reveal else self._public(names)
                 roster = self._registry.newest
                 records = dict(zip(shown, self._gather(shown, fetch_records), strict=True))
                 if reveal or self._registry.newest is roster:  # Otherwise retired keys could have forged the absence of the others.
@@ -115,6 +116,11 @@ class Client:
             finally:
                 if self._memory:
                     self._memory.keep()
+
+    def _public(self, names: list[str]) -> list[str]:
+        """Returns the names that have ever been claimed, and the roster's. Its first change is no claim, so the horizon may lack that."""
+        claimed = self._gather(names, fetch_claimed)
+        return [name for name, is_claimed in zip(names, claimed, strict=True) if is_claimed or name == ROSTER.decode()]
 
     def _gather(self, names: list[str], fetch: Fetch[T]) -> list[T]:
         """Returns what fetch finds for each name, all of it proven under the newest roster."""

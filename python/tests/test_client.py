@@ -67,6 +67,16 @@ class Offline(unittest.TestCase):
         self.assertEqual(len(reader._registry.rosters), 2)
         self.assertRaises(OSError, Client, self.genesis, memory=self.dir / "home")
 
+    def test_the_roster_is_looked_up_although_no_checkpoint_has_its_first_change(self) -> None:
+        change = SimpleNamespace(name=b"@roster", version=2, threshold=0, keys=[], data=b"")
+
+        def gather(names: list[str], fetch: object) -> list[object]:
+            return [False if fetch is private.fetch_claimed else change for _ in names]
+
+        reader = Client(self.genesis)
+        with patch.object(reader, "_gather", gather):
+            self.assertEqual([record and record.version for record in reader.lookup_all(["free", "@roster"])], [None, 2])
+
     def test_a_longer_chain_replaces_a_shorter_and_damage_is_reported(self) -> None:
         for change in FILE["changes"][:2]:
             self.show("state", CHANGE, bytes.fromhex(change))

@@ -54,6 +54,10 @@ type Listing struct {
 
 // NamesOf finds the names whose owner includes a key, in the indexes of several mirrors, which learn the key.
 func (fd *Finder) NamesOf(ctx context.Context, key record.PublicKey, maxGiven int) (*Listing, error) {
+	return conn.UnderOneRoster(ctx, fd.reader.Pool, func(ctx context.Context) (*Listing, error) { return fd.namesOf(ctx, key, maxGiven) })
+}
+
+func (fd *Finder) namesOf(ctx context.Context, key record.PublicKey, maxGiven int) (*Listing, error) {
 	s := &search{judge: fd.newJudge(key), listing: Listing{Mirrors: indexesAsked}}
 	var err error
 	for _, given := range []bool{false, true} {

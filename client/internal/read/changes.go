@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -93,18 +94,19 @@ func (rd *Reader) advance(ctx context.Context, from Cursor, take func(*reads, co
 			return nil, from, &fault.RefusedError{Reason: fault.ErrCursorLost}
 		}
 	}
-	steps, errs := make([]step, len(rd.reads)), make([]error, len(rd.reads))
-	var shards sync.WaitGroup
-	for i, r := range rd.reads {
-		shards.Go(func() {
-			steps[i], errs[i] = conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (step, error) { return take(r, ctx, ps.shards[i]) })
-		})
-	}
-	shards.Wait()
-	for i, s := range steps {
-		if errs[i] != nil {
-			return nil, from, errs[i]
+	steps, err := conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) ([]step, error) {
+		steps, errs := make([]step, len(rd.reads)), make([]error, len(rd.reads))
+		var shards sync.WaitGroup
+		for i, r := range rd.reads {
+			shards.Go(func() { steps[i], errs[i] = take(r, ctx, ps.shards[i]) })
 		}
+		shards.Wait()
+		return steps, cmp.Or(errs...)
+	})
+	if err != nil {
+		return nil, from, err
+	}
+	for i, s := range steps {
 		ps.shards[i] = s.to
 		for _, r := range s.records {
 			records = append(records, detached(r))

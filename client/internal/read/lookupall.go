@@ -2,9 +2,11 @@ package read
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/record"
 )
@@ -14,6 +16,22 @@ const lookupWindow = 8192
 
 // LookupAll is Lookup for many names.
 func (rd *Reader) LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	return rd.underOneRoster(ctx, rd.lookupAll, names, patience)
+}
+
+// A listReader returns a record or an error for each of some names.
+type listReader func(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
+
+// underOneRoster is conn.UnderOneRoster for a list.
+func (rd *Reader) underOneRoster(ctx context.Context, read listReader, names []string, patience time.Duration) (records []*record.Record, errs []error) {
+	_, _ = conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (struct{}, error) {
+		records, errs = read(ctx, names, patience)
+		return struct{}{}, cmp.Or(errs...)
+	})
+	return records, errs
+}
+
+func (rd *Reader) lookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
 	records, errs, open := make([]*record.Record, len(names)), make([]error, len(names)), make([]int, len(names))
 	for i := range open {
 		open[i] = i

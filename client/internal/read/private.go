@@ -105,6 +105,10 @@ func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, e
 
 // LookupAllPrivately is LookupAll, with the privacy of LookupPrivately.
 func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	return rd.underOneRoster(ctx, rd.lookupAllPrivately, names, patience)
+}
+
+func (rd *Reader) lookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
 	records, errs, byShard := make([]*record.Record, len(names)), make([]error, len(names)), map[*reads][]sought{}
 	var public []int
 	for i, typed := range names {
@@ -121,7 +125,7 @@ func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patien
 	var shards sync.WaitGroup
 	for r, list := range byShard {
 		shards.Go(func() {
-			_, err := conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (struct{}, error) { return struct{}{}, r.seekAll(ctx, list, patience) })
+			err := r.seekAll(ctx, list, patience)
 			for _, s := range list {
 				errs[s.index] = err
 			}
@@ -139,7 +143,7 @@ func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patien
 	for j, i := range public {
 		claimed[j] = names[i]
 	}
-	found, failures := rd.LookupAll(ctx, claimed, patience)
+	found, failures := rd.lookupAll(ctx, claimed, patience)
 	for j, i := range public {
 		records[i], errs[i] = found[j], failures[j]
 	}

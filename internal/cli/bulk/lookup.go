@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
@@ -19,8 +21,25 @@ import (
 // also for a horizon, so smaller ones would leave a distant registry idle for much of the time.
 const lookupStep = 100_000
 
+// A registry reads lists of names. It is a *client.Client.
+type registry interface {
+	Verifier() *cert.Verifier
+	LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
+	LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
+}
+
 // lookUp gives each row its name's newest record, or an error. If it is private, a name that was never claimed is shown to nobody.
-func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private bool) {
+// It begins again if it hears of a change of roster, or of a fork, since retired keys could have answered the earlier steps.
+func (a *App) lookUp(ctx context.Context, c registry, rows []*row, private bool) {
+	for v := c.Verifier(); ; {
+		under, wasSound := v.Roster(), v.Forked() == nil
+		if a.lookUpOnce(ctx, c, rows, private); v.Roster() == under && (v.Forked() == nil) == wasSound {
+			return
+		}
+	}
+}
+
+func (a *App) lookUpOnce(ctx context.Context, c registry, rows []*row, private bool) {
 	var done atomic.Int64
 	defer a.showProgress("Looked up", &done, len(rows))()
 	isSecret := make([]bool, len(rows))
@@ -31,7 +50,7 @@ func (a *App) lookUp(ctx context.Context, c *client.Client, rows []*row, private
 	})
 	groups := map[bool][]*row{}
 	for i, r := range rows {
-		groups[isSecret[i]], r.err = append(groups[isSecret[i]], r), errNotTried
+		groups[isSecret[i]], r.current, r.err = append(groups[isSecret[i]], r), nil, errNotTried
 	}
 	for secret, group := range groups {
 		lookupAll := c.LookupAll
