@@ -30,7 +30,7 @@ This was of the plans with the most rejoins and draws, with seed 566991802. Each
 
 | Failure | Cause | Change |
 |---|---|---|
-| P72: a claim took 1.35 s | The product: [wasted recaps](bugs/recaps-spent-on-connecting.md), and [a wait before fetching](bugs/behind-after-a-restart.md) | The first is fixed, and the client leaves such a seat. The second is open |
+| P72: a claim took 1.35 s | The product: [wasted recaps](bugs/recaps-spent-on-connecting.md), and [a wait before fetching](bugs/behind-after-a-restart.md) | The first is fixed, and the client leaves such a seat. The second was fixed later |
 | P60: one proof over HTTP did not verify | The product: [a name was asked for twice](bugs/name-asked-twice.md) | Fixed |
 | P86 | The draft: a manager's own delegation hides its other records, as the manual says | That host is not asked for under a delegation |
 | P89 | The draft: its bulk changes named no version, and `ark` rightly refused to write over data that it had not seen | They name one, and every free name must be claimed and changed |

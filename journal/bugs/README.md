@@ -16,7 +16,6 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
 | [change-in-a-window](change-in-a-window.md) | During draws, a change of roster can stop lookups for one window |
-| [behind-after-a-restart](behind-after-a-restart.md) | A restarted operator takes claims before it can give their outcomes |
 | [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
 
@@ -380,6 +379,7 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [seats-behind-in-turn](seats-behind-in-turn.md) | An edit gave up while the operators restarted in turn |
 | [name-asked-twice](name-asked-twice.md) | After a short outage, an HTTP lookup could come with a proof that did not verify |
 | [recaps-spent-on-connecting](recaps-spent-on-connecting.md) | A restarted operator was two seconds behind, and held up its clients' outcomes |
+| [behind-after-a-restart](behind-after-a-restart.md) | A restarted operator took claims before it could give their outcomes |
 | [unsigned-log](unsigned-log.md) | A disk from before a key's first start voted again, with nobody's word |
 | [key-returns](key-returns.md) | A key that came back to its first machine voted beside its own votes |
 | [gate-forgotten](gate-forgotten.md) | A restart could forget the gate, in a shard whose reports had had no clock |

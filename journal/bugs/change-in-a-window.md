@@ -19,5 +19,6 @@ With fewer than three left, the change is reported only after the next window ha
 
 Liars need not even hold the change. Some hundreds of milliseconds pass between its good bits and the five reports that tell the log of it, and a [feigned absence](liars-window.md) at a checkpoint in between has the window begin again. In the simulator that worked at four of six moments, and stopped lookups for 19 s under a window of 30 checkpoints.
 Two cures were weighed: to grant no wait in a window's last five checkpoints, and to take all waits back once the roster has changed. Each can keep honest claims out of a draw, which is for good, to save some seconds of lookups. Neither was taken.
+Nor was a third: reports could say that a change has been marked good, so that the log hears of it sooner. That changes the reports and the fold's state, and helps neither with other shards nor with liars who keep their good bits back.
 
 **The tests.** `TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster` is expected to fail. The others are `TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly`, `TestAWindowWaitsForNobodyOnceTheRosterHasChanged` and `TestAChangeOfRosterOutlastsAWindow`.

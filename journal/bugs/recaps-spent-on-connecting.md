@@ -21,6 +21,6 @@ Each row is one run of two rolling restarts, on six cores of a crowded machine w
 | Only fewer connections bring a recap, which forgot the pulses | 6 | 2.2 s | 0.56 s |
 | Both fixes | 10 | 2.0 s | 0.31 s |
 
-**What remains.** The operator also [waits before it fetches the bundles that it has missed](behind-after-a-restart.md).
+**Another cause.** The operator also [waited before it fetched the bundles that it had missed](behind-after-a-restart.md).
 
 **The tests.** `TestARestartedOperatorServesClaimsAsSoonAsItsConnectionsAreBack` brings the connections back 10 ms apart. Without the fix the first claim took 2.0 to 2.2 s after most restarts. `TestASeatThatHasHungUpIsNotTrustedAsBefore` took 2.07 s without the client's.

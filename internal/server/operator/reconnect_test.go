@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -23,7 +22,6 @@ func TestARestartedOperatorServesClaimsAsSoonAsItsConnectionsAreBack(t *testing.
 }
 
 func TestARestartedOperatorServesClaimsAtOnceThoughItHasMissedManySeatsBundles(t *testing.T) {
-	knownbug.Expect(t, "behind-after-a-restart", "its first claim took")
 	restartAndClaim(t, 0, 1, 3)
 }
 
