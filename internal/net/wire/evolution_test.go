@@ -60,3 +60,14 @@ func TestAppendRefusesWhatAReceiverWould(t *testing.T) {
 		}
 	}
 }
+
+// A peer's connection has room for a Snapshot, and that must not let it have anything else of such a size decoded.
+func TestOnlyASnapshotMayExceedMaxMessage(t *testing.T) {
+	padded := append(make([]byte, 0, MaxMessage+1), typeOf(&WantSnapshot{}))[:MaxMessage+1]
+	if _, err := Decode(padded[:MaxMessage]); err != nil {
+		t.Error(err)
+	}
+	if _, err := Decode(padded); !errors.Is(err, codec.ErrMalformed) {
+		t.Errorf("a message of %d bytes gives %v", len(padded), err)
+	}
+}

@@ -7,9 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A channelPlan says how one class of messages travels between two operators. Every connection carries messages one way, from
@@ -45,13 +47,17 @@ var channelPlans = [wire.Channels]channelPlan{
 	wire.Proposals: {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_500_000, messages: 1_000, bytes: allotment{8 * mib, 0}},
 	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Claims:    {connections: 9, queue: allotment{2 * mib, 1}, warm: 700_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 3_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 2_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
+	wire.Unsealing: {connections: 1, queue: allotment{2 * largestColumn, 1}, warm: 3_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Copies:    {connections: 1, queue: allotment{wire.MaxSnapshot, 0}, warm: 2_000_000, messages: 2_000, bytes: allotment{12 * mib, 1}},
 }
 
 const (
 	// peerMessageBytes has room for the largest state of the fold.
-	peerMessageBytes = 16 * mib
+	peerMessageBytes = wire.MaxSnapshot
+	// largestColumn is the size of one operator's shares at the end of a full window. They are one message, however narrow the lanes are.
+	largestColumn = fold.MostWaiting * seal.ShareSize
+	// newsMessageBytes bounds a message that comes back on a connection on which this operator speaks.
+	newsMessageBytes = 16 * mib
 	// budgetSeconds is how many seconds' worth of its budgets a peer can save up. That covers what a link holds after a stall.
 	budgetSeconds = 4
 )

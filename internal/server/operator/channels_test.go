@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -93,5 +94,13 @@ func TestVotesAndUpdatesDoNotWaitBehindBlocksAndClaims(t *testing.T) {
 	}
 	if at := slices.IndexFunc(conns, func(c *counter) bool { return c.sent > 1 }); at >= 0 {
 		t.Errorf("two of them shared a connection for %v", linkIDs[at].channel)
+	}
+}
+
+// A connection ends if a message is sent while too much waits, and spares follow a column at once. Each recap would then end it again.
+func TestTheSharesOfAFullWindowFitTheirQueueUnderTheNarrowestLanes(t *testing.T) {
+	const column = fold.MostWaiting * seal.ShareSize
+	if room := channelPlans[wire.Unsealing].queue.under(roster.Rules{}); room < 2*column {
+		t.Errorf("%d bytes may wait, and a column and its recap have %d each", room, column)
 	}
 }
