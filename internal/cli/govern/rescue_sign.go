@@ -1,0 +1,95 @@
+package govern
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *App) rescueSignCommand() *cobra.Command {
+	var keyFiles, codes []string
+	var review bool
+	cmd := &cobra.Command{
+		Use:   "sign PLAN",
+		Short: "Sign the plan that you made, offline",
+		Long: `Add your offline key's signature to a plan. It needs the genesis file, and no network.
+
+Sign only a plan that you made yourself, and only once all have the same fingerprint. A signature
+cannot be taken back, and two rescues would split the registry, so a key signs only one.
+
+The plan of a rescue that was called off would give up all writes since. So give the code that
+"ark rescue halt" has shown this time, for each shard.`,
+		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, review) },
+	}
+	home.RegisterKeys(cmd, &keyFiles)
+	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
+	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
+	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
+	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
+	return cmd
+}
+
+func (a *App) signPlan(path string, keyFiles, codes []string, review bool) error {
+	v, err := a.Verifier()
+	if err != nil {
+		return err
+	}
+	p, err := readPlans(v, path)
+	if err != nil {
+		return err
+	}
+	if review {
+		a.reportPlan(p, path)
+		return nil
+	}
+	keys, err := a.Keys(keyFiles)
+	if err != nil {
+		return err
+	}
+	// A key that has signed is bound to the plan, so none does until all have been checked.
+	for _, key := range keys {
+		if err := p.checkSigner(key.Public(), codes); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		if err := a.signPlanWith(p, key); err != nil {
+			return err
+		}
+	}
+	if err := files.WriteJSON(files.Replace, path, p); err != nil {
+		return err
+	}
+	a.reportPlan(p, path)
+	return nil
+}
+
+func (a *App) signPlanWith(p *plan, key record.Signer) error {
+	// The note is durable before the signature exists. It binds the key until there has been a rescue, whatever else the roster
+	// has done: liars could otherwise have a second plan signed by showing a change that they had hidden.
+	note := a.RegistryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
+	fingerprint := p.fingerprint().String() + "\n"
+	err := files.Create(note, []byte(fingerprint), 0o644)
+	if errors.Is(err, os.ErrExist) {
+		var signed []byte
+		signed, err = os.ReadFile(note)
+		if err == nil && string(signed) != fingerprint {
+			return exit.Errorf(exit.Refused, "this key has signed another plan, %.16s, as %s records. Two would split the registry.", signed, note)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	signature, err := key.SignMessage(p.message())
+	p.Signatures[key.Public()] = signature[:]
+	return err
+}
