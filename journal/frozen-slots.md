@@ -31,7 +31,16 @@ A marker needs a name that any reader can parse and that nobody can claim. Label
 **Thawing** needs no rule of the fold. An update is due only with nine good marks, so it is enough that an operator marks a frozen record good only after it has seen the certificate. The record then travels as an update, even if it is a claim. Only the refusal of sealed claims must be the same everywhere.
 
 **How much to freeze.** A contested slot may have had no saved record, and then no certificate ever comes. For a free name that is no worse than the liars claiming it, which they could do anyway. For an owner who had signed two updates it would be the loss of the name.
-So the whole slot is frozen only if the name may have changed hands. Otherwise just the known records are, and the owner may sign another. A time limit was rejected, since it would lose the write of any owner who is slow.
+At first the whole slot was frozen only if the name may have changed hands. Otherwise just the known records were, and the owner could sign another. That [lost a saved update](bugs/frozen-update-lost.md) in the second case, and [blocked the name](bugs/frozen-for-good.md) in the first.
+The whole slot is now always frozen, and those who could lose a write there can give it up.
+
+| How a slot thaws with no certificate | Verdict |
+|---|---|
+| After a time | It would lose the write of any owner who is slow |
+| If too few logs can have endorsed the record | Five lost disks and four liars are nine, so no count rules out a record that one survey endorses |
+| By a record that names the rescue | A new format of record for four verifiers, and the seller alone could undo a sale |
+| By signed waivers in a Restore | A new message, a file to pass between the owners, and a command to sign it |
+| **By releasing a marker that the rescue has given to each of them** | No new message or command. It is durable, it works for owners with several keys, and nobody signs it by accident before the rescue |
 
 The first design keyed a marker by the slot alone. A thief's own later versions would then have frozen the true owner's, so the key has the record before too.
 
@@ -42,7 +51,7 @@ If the stamp is damaged, or the rescue is older than stamps, the copy counts onl
 
 ## What is left
 
-- An owner who had signed a transfer and a rival of it, neither of which was saved, loses the use of that name.
+- A recipient who keeps its stake keeps the name from its seller, as it would have if the transfer had been saved. A contested claim has no stakes, since one of its holders would be the liar.
 - A certificate needs five signers that are still seated, since retired keys can forge any other.
 - Versions come back in order. A buyer whose seller withholds the frozen version before keeps the name from everyone, but needs that record to get it. A `Certified` of that record with the buyer's as `later` would do, and no command builds one.
 - The models and the simulator have no frozen slots. The tests are in `internal/server/rescue`, on in-process operators.

@@ -9,7 +9,9 @@ import (
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -42,5 +44,46 @@ func TestRenewPutsBackTheWritesThatARescueHasFrozen(t *testing.T) {
 	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
 	if now := clitest.Must(c.Lookup(t.Context(), "shop")).Record; now.Version != 3 || !strings.Contains(string(now.Data), "www") {
 		t.Errorf("the name is at version %d, with %q", now.Version, now.Data)
+	}
+}
+
+// An owner has signed a transfer and an update, and neither was saved. One survey says that the first has won, and another the second.
+func TestOwnersThawAVersionForWhichNoCertificateExists(t *testing.T) {
+	u := clitest.NewUser(t)
+	id, seller, buyer := u.Cluster.Genesis.ID(), u.File("seller.key"), u.File("buyer.key")
+	u.Want(exit.OK, "keygen", seller)
+	u.Want(exit.OK, "keygen", buyer)
+	u.Want(exit.OK, "claim", "shop", "--key", seller)
+	c := u.Cluster.Client()
+	claim := clitest.Must(c.Lookup(t.Context(), "shop")).Record
+	sale, update := claim.Next(), claim.Next()
+	sale.Owner, update.Data = record.Sole(clitest.Must(keyfile.Read(buyer)).Public()), []byte("; new\n")
+	u.Cluster.RescueFrom(func(seat int, s *rescue.Survey) {
+		if next, says := map[int]record.Content{1: sale, 3: update}[seat]; says {
+			s.Won = append(s.Won, clitest.Must(next.Sign(id, claim, clitest.Must(keyfile.Read(seller)))))
+		}
+	}, 0, 1, 2, 3)
+	for _, err := c.Lookup(t.Context(), "shop"); err != nil; _, err = c.Lookup(t.Context(), "shop") {
+		time.Sleep(50 * time.Millisecond)
+	}
+
+	slot := frozen.Slot(record.Slot{Name: claim.Slot().Name, Version: 2}, claim.Digest())
+	shards := c.Verifier().Shards()
+	this, set := frozen.Rescue{Version: 2, Shard: claim.Slot().Name.Shard(shards), Shards: shards}, []string{"set", "shop", "; later", "--key", seller}
+	for number, key := range []string{seller, buyer} {
+		if output := u.Want(exit.Refused, set...); !strings.Contains(output, "stakes") {
+			t.Errorf("the owner is not told of the way out:\n%s", output)
+		}
+		u.Want(exit.OK, "release", this.Name(frozen.Stake(slot, number)), "--key", key, "--yes")
+	}
+	// A release counts from the next checkpoint.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		code, output := u.Ark(set...)
+		if code == exit.OK {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the name is still blocked:\n%s", output)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package shell
 import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -15,7 +16,12 @@ func (sh *Shell) OwnedName(typed string) (string, error) {
 }
 
 // Name makes what was typed canonical, and warns if it could be taken for another name.
-func (sh *Shell) Name(typed string) (string, error) { return sh.nameBy(record.Canonical, typed) }
+func (sh *Shell) Name(typed string) (string, error) {
+	if name, err := record.Readable(typed); err == nil && frozen.IsMarker(name) { // Nobody can claim it, but a rescue may have given it as a stake.
+		return name, nil
+	}
+	return sh.nameBy(record.Canonical, typed)
+}
 
 // NameToRead is Name for one that may be newer than this program's tables of Unicode.
 func (sh *Shell) NameToRead(typed string) (string, error) { return sh.nameBy(record.Readable, typed) }

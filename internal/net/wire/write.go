@@ -102,7 +102,7 @@ var reasons = [...]error{
 	BadRoster:     roster.ErrBadRoster,
 	Unsealed:      errors.New("a claim must be sealed"),
 	Void:          errors.New("the envelope holds no claim of this shard"),
-	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it"),
+	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it; if nobody does, release the stakes that the rescue's plan lists for it"),
 	NotFrozen:     errors.New("no rescue has frozen this version for that certificate"),
 	NoIndex:       errors.New("the mirror keeps no index of keys"),
 	Closed:        errors.New("the registry has not opened for claims"),

@@ -57,6 +57,7 @@ type tally struct {
 	base        *cert.CertifiedCheckpoint
 	baseInDoubt bool
 	frozen      frozen.Set // by earlier rescues
+	surveys     []*Survey
 	records     map[record.Digest]*record.Record
 	ranks       map[record.Digest]rank
 	endorsers   map[endorsement]roster.Set
@@ -115,17 +116,50 @@ func (t *tally) supersedes(c *cert.Certified) bool {
 	return c.Certificate != nil && c.Certificate.Members[0].Header.Roster < trust.RosterOf(t.verifier, t.base)
 }
 
-// addSurvey takes one whose signature has been checked.
+// addSurvey takes the records of one whose signature has been checked. Its endorsements wait for hearSurveys.
 func (t *tally) addSurvey(s *Survey) {
 	t.addCertificates(s.Certificates)
 	if s.missedRescue(t.verifier) {
 		return
 	}
-	for _, r := range s.Marked {
+	for _, r := range slices.Concat(s.Marked, s.Early, s.Won) {
 		t.add(r, marked)
 	}
-	t.addEndorsements(s, s.Early, early)
-	t.addEndorsements(s, s.Won, won)
+	t.surveys = append(t.surveys, s)
+}
+
+// hearSurveys counts the surveys' endorsements, once all records are known.
+func (t *tally) hearSurveys() {
+	for _, s := range t.surveys {
+		isOverruled := t.overruledIn(s)
+		t.addEndorsements(s, slices.DeleteFunc(slices.Clone(s.Early), isOverruled), early)
+		t.addEndorsements(s, slices.DeleteFunc(slices.Clone(s.Won), isOverruled), won)
+	}
+}
+
+// overruledIn returns a test for the records that a survey endorses, and by its own account were not saved. Without it one liar could freeze a
+// slot, by endorsing two rivals. An honest operator's last word on a slot is the record that its later versions follow, or else the winner of
+// its fold, or else the last that it has endorsed early. That does not hold for one that retired keys may have misled.
+func (t *tally) overruledIn(s *Survey) func(*record.Record) bool {
+	if !s.isInformed(t.verifier) {
+		return func(*record.Record) bool { return false }
+	}
+	words, last := slices.Concat(s.Early, s.Won), map[record.Slot]record.Digest{}
+	slices.SortStableFunc(words, func(a, b *record.Record) int { return cmp.Compare(a.Version, b.Version) })
+	for _, r := range slices.Backward(words) {
+		for ; r != nil && last[r.Slot()].IsZero(); r = t.before(r) {
+			last[r.Slot()] = r.Digest()
+		}
+	}
+	return func(r *record.Record) bool { return last[r.Slot()] != r.Digest() }
+}
+
+// before returns the record that r follows, or nil if no source has it.
+func (t *tally) before(r *record.Record) *record.Record {
+	if prev := t.records[r.Prev]; r.Follows(prev) == nil {
+		return prev
+	}
+	return nil
 }
 
 // addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
@@ -281,7 +315,9 @@ func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	for _, r := range slices.Backward(records) {
 		own, implied := t.ranks[r.Digest()], certified
 		if own < earlyInDoubt {
-			t.raise(r.Prev, own) // If its one endorser is honest, the version before has won too.
+			if t.before(r) != nil {
+				t.raise(r.Prev, own) // If its one endorser is honest, the version before has won too.
+			}
 			continue
 		}
 		if own < early {

@@ -1,7 +1,7 @@
 package rescue
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"github.com/ark-registry/ark/internal/store/frozen"
@@ -12,8 +12,45 @@ import (
 // A saved write has five honest signers. If one of them still has its disk, a survey shows that the write was endorsed. A plan that cannot
 // carry such a record over must leave its slot to whoever has the certificate. This file says what it freezes for that.
 
-// freeze returns the keys of all that a plan freezes in a shard, in order, and marks those slots in a's list.
-func (t *tally) freeze(l *ledger.Ledger, carried []*record.Record, a *Account) ([]frozen.Key, error) {
+// A Stake is a name that a rescue gives to an owner who could lose a write in a frozen slot. The slot thaws without a certificate once
+// all its stakes have been released.
+type Stake struct {
+	Name    string       `json:"name"`
+	Version uint64       `json:"version"`
+	Stake   string       `json:"stake"`
+	Holder  record.Owner `json:"holder"`
+}
+
+// maxStakes bounds those of one slot, or a long chain of transfers would add markers by the square of its length. A slot that needs more
+// gets none, and waits for its certificate. Only a recipient can bring that about, who could as well keep its stake.
+const maxStakes = 16
+
+// A hold is a frozen slot.
+type hold struct {
+	name    string
+	version uint64
+	prev    record.Digest
+	holders owners // of its stakes
+}
+
+func (h hold) slot() record.Slot {
+	return record.Slot{Name: record.HashName(h.name), Version: h.version}
+}
+
+// owners has each owner once, and stops growing when it has more than maxStakes.
+type owners []record.Owner
+
+func (o owners) with(more ...record.Owner) owners {
+	for _, owner := range more {
+		if len(o) <= maxStakes && !owner.IsNobody() && !slices.ContainsFunc(o, owner.Equal) {
+			o = append(slices.Clip(o), owner)
+		}
+	}
+	return o
+}
+
+// freeze returns all that a plan freezes in a shard, in order, and marks those slots in a's list.
+func (t *tally) freeze(l *ledger.Ledger, carried []*record.Record, a *Account) (holds []hold, _ error) {
 	newest := map[record.NameHash]*record.Record{}
 	for _, r := range carried {
 		newest[r.Slot().Name] = r
@@ -24,7 +61,6 @@ func (t *tally) freeze(l *ledger.Ledger, carried []*record.Record, a *Account) (
 			left[r.Slot().Name] = append(left[r.Slot().Name], r)
 		}
 	}
-	keys, slots := map[frozen.Key]bool{}, map[record.Slot]bool{}
 	for name, records := range left {
 		kept := newest[name]
 		if kept == nil {
@@ -33,65 +69,80 @@ func (t *tally) freeze(l *ledger.Ledger, carried []*record.Record, a *Account) (
 				return nil, err
 			}
 		}
-		t.freezeName(kept, records, func(slot record.Slot, key frozen.Key) { keys[key], slots[slot] = true, true })
+		holds = append(holds, t.freezeName(kept, records)...)
 	}
+	slices.SortFunc(holds, func(a, b hold) int { return cmp.Or(a.slot().Compare(b.slot()), slices.Compare(a.prev[:], b.prev[:])) })
 	for i := range a.GivenUp {
 		loss := &a.GivenUp[i]
-		loss.Frozen = slots[record.Slot{Name: record.HashName(loss.Name), Version: loss.Version}]
+		slot := record.Slot{Name: record.HashName(loss.Name), Version: loss.Version}
+		_, loss.Frozen = slices.BinarySearchFunc(holds, slot, func(h hold, slot record.Slot) int { return h.slot().Compare(slot) })
 	}
-	return slices.Sorted(maps.Keys(keys)), nil
+	return holds, nil
 }
 
 // freezeName takes the newest record that is kept of a name, or nil, and the later ones that are not carried over.
 //
-// A slot may have had no saved record at all, and then no certificate will ever come. So the whole slot is frozen only if the name may have
-// changed hands there or later. Otherwise it is enough to freeze the records that are known, and the owner may sign another.
-func (t *tally) freezeName(kept *record.Record, records []*record.Record, freeze func(record.Slot, frozen.Key)) {
-	next, first := record.Slot{Name: records[0].Slot().Name, Version: 1}, record.Digest{}
+// It freezes whole slots, since an owner may have signed records that no survey shows. A slot may have had no saved record at all, and then
+// no certificate will ever come. So it has a stake for the owner before it, and for each who may have got the name there or later.
+func (t *tally) freezeName(kept *record.Record, records []*record.Record) (holds []hold) {
+	next := hold{name: records[0].Name, version: 1}
 	if kept != nil {
-		next.Version, first = kept.Version+1, kept.Digest()
+		next.version, next.prev = kept.Version+1, kept.Digest()
 	}
 	// Liars must not be able to freeze a name with a record that they have made up. So each must be valid after another, or else so
 	// well attested that a version before it must be missing.
-	known := map[record.Digest]*record.Record{first: kept}
+	known := map[record.Digest]*record.Record{next.prev: kept}
 	records = slices.DeleteFunc(records, func(r *record.Record) bool {
 		prev, follows := known[r.Prev]
-		if follows && r.Verify(t.verifier.ID(), prev) == nil || !follows && r.Version > next.Version && t.ranks[r.Digest()] >= early {
+		if follows && r.Verify(t.verifier.ID(), prev) == nil || !follows && r.Version > next.version && t.ranks[r.Digest()] >= early {
 			known[r.Digest()] = r
 		}
 		return known[r.Digest()] == nil
 	})
 
-	// Both are by the record that is followed. The first says that a later one may have been saved.
-	atStake, changesHands := map[record.Digest]bool{}, map[record.Digest]bool{}
+	// Both are by the record that is followed.
+	atStake, heirs := map[record.Digest]hold{}, map[record.Digest]owners{}
+	var beyondGap owners // may be the heirs of any earlier record
 	for _, r := range slices.Backward(records) {
 		if t.ranks[r.Digest()] < endorsed {
 			continue
 		}
-		prev, follows := known[r.Prev]
-		atStake[r.Prev] = true
-		if prev == nil || !prev.Owner.Equal(r.Owner) || changesHands[r.Digest()] {
-			changesHands[r.Prev] = true
-		}
-		if !follows {
-			freeze(next, frozen.Slot(next, first))
+		atStake[r.Prev] = hold{name: r.Name, version: r.Version, prev: r.Prev}
+		heirs[r.Prev] = heirs[r.Prev].with(r.Owner).with(heirs[r.Digest()]...).with(beyondGap...)
+		if _, follows := known[r.Prev]; !follows {
+			beyondGap = heirs[r.Prev]
+			atStake[next.prev], heirs[next.prev] = next, beyondGap
 		}
 	}
-	for _, r := range records {
-		if changesHands[r.Prev] {
-			freeze(r.Slot(), frozen.Slot(r.Slot(), r.Prev))
-		} else if atStake[r.Prev] {
-			freeze(r.Slot(), frozen.Record(r))
+	for _, h := range atStake {
+		if prev := known[h.prev]; prev.Held() {
+			if holders := (owners{prev.Owner}).with(heirs[h.prev]...); len(holders) <= maxStakes {
+				h.holders = holders
+			}
 		}
+		holds = append(holds, h)
 	}
+	return holds
 }
 
-// markers returns the records by which a restart names its rescue, and freezes some keys.
-func markers(registry record.Digest, rescue frozen.Rescue, keys []frozen.Key) (records []*record.Record, _ error) {
-	if len(keys) > 0 {
+// markers returns the records by which a restart names its rescue, freezes some slots and gives out their stakes. It lists those in a.
+func markers(registry record.Digest, rescue frozen.Rescue, holds []hold, a *Account) (records []*record.Record, _ error) {
+	keys := []frozen.Key{frozen.Stamp}
+	if len(holds) > 0 {
 		keys = append(keys, frozen.Some)
 	}
-	for _, key := range append(keys, frozen.Stamp) {
+	for _, h := range holds {
+		slot := frozen.Slot(h.slot(), h.prev)
+		keys = append(keys, slot)
+		for number, holder := range h.holders {
+			stake, err := rescue.GiveStake(registry, frozen.Stake(slot, number), holder, h.name, h.version)
+			if err != nil {
+				return nil, err
+			}
+			records, a.Stakes = append(records, stake...), append(a.Stakes, Stake{h.name, h.version, stake[0].Name, holder})
+		}
+	}
+	for _, key := range keys {
 		marker, err := rescue.Marker(registry, key)
 		if err != nil {
 			return nil, err

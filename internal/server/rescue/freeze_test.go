@@ -62,12 +62,12 @@ func TestWhatIsFrozen(t *testing.T) {
 			s.say(won, rival, liars...)
 			return records{own, rival, s.claim(1)[0]}, records{s.after(own, own, "later", true)}
 		},
-		"rival updates, but not another by their owner": func(s *scene, own *record.Record) (_, _ records) {
+		"rival updates, and any other that their owner has signed": func(s *scene, own *record.Record) (_, _ records) {
 			saved, rival := s.after(own, own, "saved", false), s.after(own, own, "rival", false)
 			s.handIn(own, quorum)
 			s.say(won, saved, 0)
 			s.say(won, rival, liars...)
-			return records{saved, rival}, records{s.after(own, own, "third", false)}
+			return records{saved, rival, s.after(own, own, "third", false)}, nil
 		},
 		"a sale, though five have endorsed its rival early": func(s *scene, own *record.Record) (_, _ records) {
 			sale, rival := s.after(own, own, "sale", true), s.after(own, own, "rival", false)

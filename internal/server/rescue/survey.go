@@ -38,7 +38,7 @@ type Survey struct {
 	// shard and number.
 	Checkpoint   *cert.CertifiedCheckpoint
 	Certificates []*cert.Certified
-	// These are the records in its log. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
+	// These are the records in its log, in the order of their epochs. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
 	// Marked ones are updates that it has marked good, and all that it endorsed under an earlier roster than its checkpoint's.
 	Won, Early, Marked []*record.Record
 	Signature          record.Signature
@@ -166,12 +166,19 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
+	var sound []*signer.Frame
 	for _, payload := range payloads {
 		f := new(signer.Frame)
 		// A log may be from before an earlier rescue, which has settled what became of its records.
 		if codec.Decode(payload, f) == nil && !v.Rescued(&cert.Header{Roster: f.Roster, Shard: shard, Epoch: f.Epoch}) {
-			s.addFrame(v, f)
+			sound = append(sound, f)
 		}
+	}
+	slices.SortStableFunc(sound, func(a, b *signer.Frame) int {
+		return cmp.Or(cmp.Compare(a.Roster, b.Roster), cmp.Compare(a.Epoch, b.Epoch))
+	})
+	for _, f := range sound {
+		s.addFrame(v, f)
 	}
 	s.Certificates, err = members.LoadOutcomes(fs)
 	if err != nil {

@@ -7,6 +7,9 @@
 // Every operator must agree on what is frozen, also after it has lost its disk, and after a second rescue. So the rescue adds a marker
 // to its restart for each thing that it freezes. A marker is the claim of a name that is well spelt, so that any reader can parse it,
 // and that is no valid international name, so that nobody can claim it. Only its presence in the tree of names counts.
+//
+// It may be that neither record was saved, and then no certificate will come. So each owner who could lose a write there is given a
+// marker of its own, called a stake. The slot thaws once they have all released theirs.
 package frozen
 
 import (
@@ -36,8 +39,15 @@ func Slot(slot record.Slot, prev record.Digest) Key {
 	return Key(fmt.Sprintf("slot %x %d %v", slot.Name[:], slot.Version, prev))
 }
 
-// Record returns the key that freezes one record, and leaves its owner free to sign another.
+// Record returns the key that freezes one record. No plan makes such a marker, but stored ledgers may have them.
 func Record(r *record.Record) Key { return Key("record " + r.Digest().String()) }
+
+// Stake returns the key of one of the stakes in a Slot. They are numbered from 0.
+func Stake(slot Key, number int) Key { return Key(fmt.Sprintf("stake %d %s", number, slot)) }
+
+// stakeGiven is the version at which a stake has its holder. Any next version gives the stake up, since only the holder can sign one. It
+// would not do to ask whether the stake is released now, because a stranger can claim a released name.
+const stakeGiven = 2
 
 // In Punycode a 9 can never be the last digit of a number, so no version of Unicode makes such a label valid.
 const prefix, suffix = "xn--rescue-", "-9" + record.Suffix
@@ -67,9 +77,37 @@ func (r Rescue) Marker(registry record.Digest, key Key) (*record.Record, error) 
 	return content.With([]record.Share{{Signature: notary.Sign(content.Message(registry))}})
 }
 
+// GiveStake returns the records by which a rescue gives a stake to its holder. They say which version of which name it is in.
+func (r Rescue) GiveStake(registry record.Digest, key Key, holder record.Owner, name string, version uint64) ([]*record.Record, error) {
+	marker, err := r.Marker(registry, key)
+	if err != nil {
+		return nil, err
+	}
+	next := marker.Next()
+	next.Owner = holder
+	next.Data = fmt.Appendf(nil, "; A rescue has frozen %s version %d. To release or change this name gives up any write that was saved there.\n", name, version)
+	gift, err := next.Sign(registry, marker, notary)
+	return []*record.Record{marker, gift}, err
+}
+
+// holds reports whether the rescue has frozen a slot, and those with a stake in it have not all given it up. The slot of a claim has no
+// stakes, so the fold's verdict on a sealed claim never depends on how far an operator's ledger has come.
+func (r Rescue) holds(l *ledger.Ledger, slot Key) bool {
+	if !r.IsIn(l, slot) {
+		return false
+	}
+	for number := 0; ; number++ {
+		if version := r.versionIn(l, Stake(slot, number)); version <= stakeGiven {
+			return version > 0 || number == 0
+		}
+	}
+}
+
 // IsIn reports whether a ledger has the marker of a key.
-func (r Rescue) IsIn(l *ledger.Ledger, key Key) bool {
-	return l.Newest(record.HashName(r.Name(key))).Slot.Version > 0
+func (r Rescue) IsIn(l *ledger.Ledger, key Key) bool { return r.versionIn(l, key) > 0 }
+
+func (r Rescue) versionIn(l *ledger.Ledger, key Key) uint64 {
+	return l.Newest(record.HashName(r.Name(key))).Slot.Version
 }
 
 // IsMarker reports whether a name has the form of a marker's.
@@ -94,10 +132,10 @@ func In(l *ledger.Ledger, v *cert.Verifier, shard int) Set {
 	return s
 }
 
-// Since returns the version of the first rescue that has frozen a record, or 0 if none has.
+// Since returns the version of the first rescue that keeps a record frozen, or 0 if none does.
 func (s Set) Since(r *record.Record) uint64 {
 	for _, rescue := range s.rescues {
-		if rescue.IsIn(s.ledger, Slot(r.Slot(), r.Prev)) || rescue.IsIn(s.ledger, Record(r)) {
+		if rescue.holds(s.ledger, Slot(r.Slot(), r.Prev)) || rescue.IsIn(s.ledger, Record(r)) {
 			return rescue.Version
 		}
 	}
