@@ -28,7 +28,7 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 	ctx, cancel := wr.sender.ThroughDraw(ctx, first.Slot().Name)
 	defer cancel()
 	before := sh.Proof()
-	shown, err := wr.decide(ctx, nil, first, true)
+	shown, err := wr.decideFirst(ctx, first)
 	switch {
 	case err != nil:
 		return nil, err

@@ -119,7 +119,9 @@ func (wr *Writer) decideAgain(ctx context.Context, prev, r *record.Record) (*cer
 // version is taken. The certificate may be of any age: nothing follows from when or how it came. An error is a *RefusedError
 // or an *UnknownError. All the rules for writing are built on decide, and on nothing below it.
 func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bool) (*cert.Certified, error) {
-	if claim, known := isClaim(prev, r); known {
+	if claim, known := isClaim(prev, r); claim && patient {
+		return wr.deliverClaim(ctx, r)
+	} else if known {
 		return wr.deliver(ctx, r, claim, patient)
 	}
 	lookup := wr.reader.Lookup

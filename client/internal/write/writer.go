@@ -21,11 +21,12 @@ type Writer struct {
 	sender     *send.Sender
 	surveyor   *survey.Surveyor
 	beforeSend func(*record.Record) error
+	lookups    []sharedLookups // by shard
 }
 
 // NewWriter returns a Writer that shows each record to beforeSend, unless that is nil, as client.Config.BeforeSend describes.
 func NewWriter(reader *read.Reader, sender *send.Sender, surveyor *survey.Surveyor, beforeSend func(*record.Record) error) *Writer {
-	return &Writer{reader.Pool, reader, sender, surveyor, beforeSend}
+	return &Writer{reader.Pool, reader, sender, surveyor, beforeSend, make([]sharedLookups, len(reader.Shards))}
 }
 
 // An Outcome shows that a write is saved. A write that is not saved has an error instead.

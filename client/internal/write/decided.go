@@ -1,0 +1,82 @@
+package write
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/record"
+)
+
+// A seat cannot see which name a sealed claim is for. It charges for each envelope, holds it until the draw, and refuses it if the registry
+// is closed, even if the claim's version was decided long ago. This file finds such an outcome by reading the name.
+
+type repeatedKey struct{}
+
+// Repeated returns a context under which a name's version 1 is sent only if a private lookup shows that it has no outcome.
+func Repeated(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatedKey{}, true)
+}
+
+// deliverClaim is deliver for a patient caller's claim.
+func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	if ctx.Value(repeatedKey{}) != nil && r.Version == 1 {
+		shown, err := wr.readOutcome(ctx, r)
+		for attempt := 0; fault.RetryAfter(err) > 0 && wr.PauseAfter(ctx, attempt, err); attempt++ {
+			shown, err = wr.readOutcome(ctx, r)
+		}
+		if err != nil {
+			return nil, fault.Undetermined("whether the name has been claimed could not be read", err)
+		} else if shown != nil {
+			return shown, nil
+		}
+	}
+	shown, err := wr.deliver(ctx, r, true, true)
+	if _, closed := errors.AsType[*fault.NotOpenError](err); closed || errors.Is(err, fault.ErrNoAllowance) {
+		if decided, _ := wr.readOutcome(ctx, r); decided != nil {
+			return decided, nil
+		}
+	}
+	return shown, err
+}
+
+// readOutcome returns the certificate of the name's newest version, or nil if r's version has not been decided.
+func (wr *Writer) readOutcome(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	if newest, err := wr.newestPrivately(ctx, r.Name); newest == nil || newest.Version < r.Version {
+		return nil, err
+	}
+	now, err := wr.reader.Lookup(ctx, r.Name)
+	if err != nil || now.Record == nil || now.Record.Version < r.Version {
+		return nil, err
+	}
+	return now.Certified(), nil
+}
+
+// decideFirst is decide for the version 1 with which every Claim begins. If the name has been released, that version would wait out the
+// window of a draw in vain, while rivals entered the right one. So during draws the name is read while the claim is sent.
+func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.Certified, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	released := make(chan *cert.Certified, 1)
+	go func() {
+		// A Client may first hear of the draws from the seats that it sends the claim to.
+		for sh := wr.ShardOf(first.Slot().Name); wr.Verifier.Roster().Rules.DrawWait(sh.AgreedTime()) == 0; {
+			if wr.Sleep(ctx, limits.RetrySoon) != nil {
+				return
+			}
+		}
+		if now, _ := wr.readOutcome(ctx, first); now != nil && now.Record.Released() {
+			released <- now
+			stop()
+		}
+	}()
+	shown, err := wr.decide(ctx, nil, first, true)
+	select {
+	case now := <-released:
+		return now, nil
+	default:
+		return shown, err
+	}
+}
