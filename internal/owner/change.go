@@ -44,6 +44,9 @@ type Change struct {
 	// Revise works out the data of a Set, or of a Transfer that changes the data too, from the version that it is to follow. It returns
 	// ErrInapplicable, perhaps wrapped, if the change makes no sense for that version.
 	Revise func(from *record.Record) ([]byte, error)
+	// Recognises is for a Revise that reads more than the version, and so may give other data each time. It reports whether a run of
+	// Revise on from could have given this data.
+	Recognises func(from *record.Record, data []byte) bool
 	// Redo says that Revise means the same whatever else has changed. If another write comes first, and there is no From, the
 	// change is then made again, to that version.
 	Redo bool

@@ -21,7 +21,7 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 		if err := t.begin(ctx); err != nil {
 			return nil, err
 		}
-		if redos > 0 || t.sentEarlier {
+		if redos > 0 || t.earlier != nil {
 			ch.Current, ch.checked = nil, false
 		}
 		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
@@ -166,6 +166,9 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record) (*Result, error) {
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
+	if t.earlier != nil {
+		ctx = client.Repeated(ctx)
+	}
 	var sent []record.Digest
 	version := ch.From + 1
 	if from != nil {
@@ -173,7 +176,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		store := func() error { return t.remember(signed, ch.ReplacesData, ch.Request) }
+		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }
 		if ch.Hold != nil {
 			return ch.Hold(ctx, store)
 		}
@@ -205,15 +208,17 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 // attribute gives a status to a record that holds a change, and that this request has not signed.
 func (t *Turn) attribute(ch *Change, result *Result) (*Result, error) {
 	r := result.Certified.Record
-	switch untold, err := t.store.read(untoldFile(r.Version)); {
-	case err != nil:
-		return nil, &UnknownError{Name: t.name, Version: r.Version, Cause: err}
+	untold, err := t.store.read(untoldFile(r.Version))
+	switch {
 	case untold != nil && untold.signed.Digest() == r.Digest():
-		result.Status = Saved
+		result.Status, err = Saved, t.store.markTold(r, ch.Request)
 	case ch.From != 0 && r.Version > ch.From:
 		result.Status = Duplicate
 	default:
 		result.Status = Unchanged
+	}
+	if err != nil {
+		return nil, &UnknownError{Name: t.name, Version: r.Version, Cause: err}
 	}
 	return result, nil
 }

@@ -14,15 +14,16 @@ import (
 
 var markLine = regexp.MustCompile(`(?m)^; write [0-9a-f]{24}\n`)
 
-func unmarked(data []byte) []byte { return markLine.ReplaceAll(data, nil) }
+// Unmarked returns data without any mark.
+func Unmarked(data []byte) []byte { return markLine.ReplaceAll(data, nil) }
 
 // mark makes the complete data of a Set that has a From differ from any other writer's, unless its signatures will.
 func (ch *Change) mark(from *record.Record) {
 	if _, unique := record.Uniquely(ch.Keys...); unique || !ch.mayBeMarked() || from.Free() {
 		return
 	}
-	data := unmarked(ch.Data)
-	if bytes.Equal(data, unmarked(from.Data)) {
+	data := Unmarked(ch.Data)
+	if bytes.Equal(data, Unmarked(from.Data)) {
 		ch.Data = from.Data // A new mark is no change.
 		return
 	}
@@ -38,7 +39,7 @@ func (ch *Change) mayBeMarked() bool { return ch.Verb == Set && ch.From != 0 && 
 
 // isMadeBy reports whether r has the content that the change asks for, whichever writer has marked it.
 func (ch *Change) isMadeBy(r *record.Record, next record.Content) bool {
-	if ch.mayBeMarked() && bytes.Equal(unmarked(r.Data), unmarked(next.Data)) {
+	if ch.mayBeMarked() && bytes.Equal(Unmarked(r.Data), Unmarked(next.Data)) {
 		next.Data = r.Data
 	}
 	return r.SameContent(&next)

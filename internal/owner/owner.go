@@ -63,7 +63,7 @@ type Event int
 
 const (
 	Waiting  Event = iota // another writer has the name's turn
-	Settling              // an earlier request's record is being sent again
+	Settling              // an earlier request's record is being settled
 	Dropped               // that record can never be saved, and is forgotten
 	Redoing               // another record has taken the version, and the change is made again to that one
 )
@@ -92,7 +92,7 @@ type Turn struct {
 	settled bool         // no earlier request's record is pending
 	forget  func() error // what Reported has to do, or nil
 
-	sentEarlier bool // a stored record has been sent again, so what was read before that is out of date
+	earlier *entry // the stored record that was settled last, if any. What was read before that is out of date.
 }
 
 // A queue is where the writers of one name in this process wait, so that only the first of them polls the store's lock.
@@ -178,35 +178,31 @@ func (t *Turn) Close() error {
 	return nil
 }
 
-// Settle sends the record that an earlier request left pending, and returns its outcome, which the caller passes on before it calls
-// Reported. The Result is nil if there is no such record, or if it can never be saved. Make, Draft and Send settle by themselves.
+// Settle returns the outcome of the record that is pending, which the caller passes on before it calls Reported. It reads the name, and
+// sends the record again only if that shows no outcome. The Result is nil if there is no such record, or if it can never be saved.
+// Make, Draft and Send settle by themselves.
 func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	earlier, err := t.store.read(pendingFile)
 	if err != nil || earlier == nil {
 		t.settled = err == nil
 		return nil, err
 	}
-	return t.settle(ctx, earlier, true)
-}
-
-// settle sends the pending record, which is another request's or else the caller's own.
-func (t *Turn) settle(ctx context.Context, earlier *entry, isAnothers bool) (*Result, error) {
 	signed := earlier.signed
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
-	t.sentEarlier = true
+	t.earlier = earlier
 	t.w.notify(Settling, t.name, signed.Version)
 	if t.followsNothing(ctx, signed) {
 		return nil, t.drop(signed)
 	}
-	result, err := resultOf(t.w.Registry.SaveAfter(ctx, nil, signed))
+	result, err := resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !refused.Temporary() {
 		return nil, t.drop(signed)
 	}
 	if err != nil { // Even a refusal says nothing of the earlier attempt.
-		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: isAnothers, Cause: err}
+		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
 	}
-	result.Old, result.ReplacesData, t.forget = true, earlier.ReplacesData, t.store.forget
+	result.Old, result.ReplacesData, earlier.result, t.forget = true, earlier.ReplacesData, result, t.store.forget
 	switch {
 	case result.Status == Lost:
 	case result.Certified.Record.Digest() == signed.Digest():
@@ -252,8 +248,8 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	if err := t.begin(ctx); err != nil {
 		return nil, err
 	}
-	if err := t.remember(signed, false, ""); err != nil {
-		return nil, err
+	if err := t.remember(&entry{signed: signed}, ""); err != nil {
+		return nil, t.failed(signed.Version, "", &client.RefusedError{Reason: err})
 	}
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
@@ -265,19 +261,24 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	return result, nil
 }
 
-func (t *Turn) remember(signed *record.Record, replacesData bool, request string) error {
+// remember makes a record pending, and the entry of its request, if it has one.
+func (t *Turn) remember(e *entry, request string) error {
 	t.settled = false
-	if err := t.store.put(signed, replacesData, filesFor(request)...); err != nil {
+	if err := t.store.put(e, filesFor(request)...); err != nil {
 		return &StoreError{err}
 	}
 	return nil
 }
 
-// failed returns the error for a write that has no certificate. A refused record has changed nothing, and must be forgotten, or the
-// next writer would send a record of which the owner was told that it had not been written.
+// failed returns the error for a write that has no certificate. The next writer sends whatever is pending, so a refused record counts as
+// unwritten only once it is forgotten. Even a store that has failed may have put it in place.
 func (t *Turn) failed(version uint64, request string, err error) error {
 	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
-		return errors.Join(err, t.store.remove(pendingFile, requestFile(request)))
+		stored, _ := t.store.read(pendingFile)
+		unremoved := t.store.remove(filesFor(request)...)
+		if err = errors.Join(err, unremoved); unremoved == nil || stored == nil {
+			return err
+		}
 	}
 	return &UnknownError{Name: t.name, Version: version, Cause: err}
 }

@@ -30,7 +30,11 @@ func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Rec
 	if !ch.isFrom(base) {
 		return nil, stale
 	}
-	if ch.Revise != nil && base.Held() {
+	if ch.Recognises != nil {
+		if ch.Data = successor.Record.Data; !ch.Recognises(base, ch.Data) {
+			return nil, stale
+		}
+	} else if ch.Revise != nil && base.Held() {
 		switch ch.Data, err = ch.Revise(base); {
 		case errors.Is(err, ErrInapplicable):
 			return nil, stale

@@ -11,39 +11,42 @@ import (
 )
 
 // resume returns the outcome of the record that an earlier call has signed for the change's Request. The Result is nil if the change
-// is to be made afresh, because no record of the request is saved or ever will be, or because it is a claim, which is safe to repeat.
+// is to be made afresh, because no record of the request is saved or ever will be.
 func (t *Turn) resume(ctx context.Context, ch *Change) (*Result, error) {
 	if ch.Request == "" {
 		return nil, nil
 	}
-	earlier, err := t.store.read(requestFile(ch.Request))
-	if err != nil {
-		return nil, &UnknownError{Name: t.name, Version: ch.From + 1, Cause: err}
-	} else if earlier == nil {
+	own, err := t.store.read(requestFile(ch.Request))
+	if err == nil && own == nil {
 		return nil, nil
 	}
-	signed := earlier.signed
-	pending, err := t.store.read(pendingFile)
-	if err == nil && (pending == nil || pending.signed.Digest() != signed.Digest()) {
-		if err = t.begin(ctx); err == nil {
-			err = t.remember(signed, earlier.ReplacesData, "")
+	if err == nil {
+		err = t.begin(ctx)
+	}
+	if err == nil && (t.earlier == nil || t.earlier.signed.Digest() != own.signed.Digest()) { // Another writer has settled it.
+		if err = t.remember(own, ""); err == nil {
+			err = t.begin(ctx)
 		}
 	}
-	if err != nil {
-		return nil, &UnknownError{Name: t.name, Version: signed.Version, Cause: err}
-	}
-	result, err := t.settle(ctx, earlier, false)
-	switch _, unique := record.Uniquely(ch.Keys...); {
-	case err != nil:
+	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return nil, err
+	} else if err != nil {
+		return nil, &UnknownError{Name: t.name, Version: ch.From + 1, Cause: err}
+	}
+	result := t.earlier.result
+	switch _, unique := record.Uniquely(ch.Keys...); {
 	case result == nil:
 		return nil, &client.RefusedError{Reason: record.ErrWrongParent}
 	case result.Status == Lost && ch.Redo && ch.From == 0:
 		return nil, nil
-	case ch.Verb == Claim && (result.Status != Saved || !unique): // That version may be from long ago, and the name free again.
+	case ch.Verb == Claim && (result.Status != Saved || own.signed.Version <= ch.From): // The name may be free again.
 		return nil, nil
+	case own.signed.Version == 1 && !unique && result.Overtaken: // That version may be from long ago.
+		return nil, ErrClaimedBefore
 	case result.Status == Saved:
-		t.forget = func() error { return t.store.forgetAll(signed.Version) }
+		if t.forget = func() error { return t.store.forgetAll(own.signed.Version) }; own.Told {
+			return t.attribute(ch, result)
+		}
 	}
 	return result, nil
 }
@@ -83,14 +86,10 @@ func (w *Writer) ForgetRequestsBut(unfinished map[string]string) error {
 	return errors.Join(err, w.Store.Commit(slices.Collect(maps.Keys(found))...))
 }
 
-// Unreported returns the names that Pending does, and those that have the record of a Change.Request.
-func (w *Writer) Unreported() (map[string]bool, error) {
-	found, err := w.Store.Scan(pendingFile, "*.request")
-	names := map[string]bool{}
-	for name := range found {
-		names[name] = true
-	}
-	return names, err
+// HasSigned reports whether a record may be stored for a Change.Request.
+func (w *Writer) HasSigned(name, request string) bool {
+	own, err := store{w.Store, name}.read(requestFile(request))
+	return own != nil || err != nil
 }
 
 // filesFor returns where a record is stored that is signed for a request, which may be empty.

@@ -66,7 +66,7 @@ var ErrClaimedBefore = errors.New("this claim, or an identical one, is saved, an
 type UnknownError struct {
 	Name    string
 	Version uint64
-	Earlier bool // it is an earlier request's record that has no outcome, and this request has signed nothing
+	Earlier bool // it is a stored record that has no outcome, and this call has signed nothing
 	Cause   error
 }
 

@@ -38,8 +38,10 @@ type entry struct {
 	Format       string `json:"format"`
 	Record       []byte `json:"record"`
 	ReplacesData bool   `json:"replaces_data,omitempty"`
+	Told         bool   `json:"told,omitempty"` // another request has been told that it saved the record
 
 	signed *record.Record
+	result *Result // once it has been settled
 }
 
 // lockInterval is how often a writer tries the lock that another process holds.
@@ -83,8 +85,9 @@ func (s store) read(file string) (*entry, error) {
 	return e, nil
 }
 
-func (s store) put(signed *record.Record, replacesData bool, files ...string) error {
-	text, err := json.Marshal(entry{Format: entryFormat, Record: signed.Bytes(), ReplacesData: replacesData})
+func (s store) put(e *entry, files ...string) error {
+	e.Format, e.Record = entryFormat, e.signed.Bytes()
+	text, err := json.Marshal(e)
 	if err != nil {
 		return err
 	}
@@ -111,8 +114,22 @@ func (s store) forget() error { return s.remove(pendingFile) }
 func (s store) forgetAll(version uint64) error { return s.remove(untoldFile(version), pendingFile) }
 
 func (s store) keepUntold(e *entry) error {
-	if err := s.put(e.signed, e.ReplacesData, untoldFile(e.signed.Version)); err != nil {
-		return err
+	if !e.Told {
+		if err := s.put(e, untoldFile(e.signed.Version)); err != nil {
+			return err
+		}
 	}
 	return s.forget()
+}
+
+// markTold notes in the entries of other requests that one request is told "saved" for an untold record, so that none of them is too.
+func (s store) markTold(r *record.Record, request string) error {
+	files, err := s.files.Files(s.name, "*.request")
+	for _, file := range files {
+		if e, _ := s.read(file); e != nil && e.signed.Digest() == r.Digest() && file != requestFile(request) {
+			e.Told = true
+			err = errors.Join(err, s.put(e, file))
+		}
+	}
+	return err
 }

@@ -22,7 +22,8 @@ import (
 // An App is one run of a command for many names.
 type App struct {
 	*home.Home
-	job string
+	job  string
+	verb owner.Verb // of a command that writes
 }
 
 // A row is one row of the file, and what has become of it.

@@ -16,11 +16,15 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/owner"
 )
 
-// A job is the word that ties runs together. Rows that have one job and ask the same of one name are one request, whose result the home
-// keeps. There is no way to resume "the last run": if a run were killed before it had stored anything, that would be an older run, and
+// A job is the word that ties runs together. For each job, command and name, the home keeps one entry: the last row that was begun, and its
+// result once it has one. A row that asks the same is the same request, and one that asks something else takes the entry over.
+//
+// There is no way to resume "the last run": if a run were killed before it had stored anything, that would be an older run, and
 // its results would pass for the new one's.
 
 const jobFormat, resultFormat = "ark/job/1", "ark/row/1"
@@ -67,16 +71,19 @@ func (a *App) beginJob(v *cert.Verifier) error {
 	return nil
 }
 
-// request returns the row's owner.Change.Request.
-func (a *App) request(r *row) string { return a.job + " " + r.change.Fingerprint() }
+// request returns the owner.Change.Request of a row that has a fingerprint.
+func (a *App) request(fingerprint string) string { return a.job + " " + fingerprint }
 
-func (a *App) resultFile(r *row) string {
-	return fmt.Sprintf("%.12x.row", sha256.Sum256([]byte(a.request(r))))
-}
+func rowFile(word string) string { return fmt.Sprintf("%.12x.row", sha256.Sum256([]byte(word))) }
 
-// A storedResult is the end of a row that has a certificate.
-type storedResult struct {
-	Format  string    `json:"format"`
+func (a *App) entryFile() string { return rowFile(a.job + " " + string(a.verb)) }
+
+// A storedRow is a job's entry for one name.
+type storedRow struct {
+	Format      string `json:"format"`
+	Fingerprint string `json:"fingerprint"`
+	Open        bool   `json:"open,omitempty"` // the row has no certificate yet, and so none of the fields below
+
 	Result  string    `json:"result,omitempty"`
 	Version uint64    `json:"version,omitempty"`
 	Exit    exit.Code `json:"exit,omitempty"`
@@ -84,41 +91,100 @@ type storedResult struct {
 	Rescue  uint64    `json:"rescue,omitempty"` // the last that was known
 }
 
+func (a *App) entryOf(v *cert.Verifier, r *row) own.Entry {
+	return own.Entry{
+		Request: a.request(r.change.Fingerprint()),
+		Begin:   func(turn *owner.Turn) (bool, error) { return a.beginRow(v, r, turn) },
+		Stage:   func(result *owner.Result, failure error) error { return a.stageResult(v, r, result, failure) },
+	}
+}
+
+// beginRow reads the entry with the name's turn held, since another run of the job may have done the row while this one waited.
+func (a *App) beginRow(v *cert.Verifier, r *row, turn *owner.Turn) (done bool, _ error) {
+	stored, err := a.readEntry(v, r)
+	if err != nil {
+		return false, err
+	} else if stored.finishes(v, r) {
+		return true, r.err
+	}
+	err = a.stageEntry(v, r, storedRow{Open: true})
+	if err == nil && stored != nil && stored.Fingerprint != r.change.Fingerprint() {
+		err = turn.ForgetRequest(a.request(stored.Fingerprint))
+	}
+	return false, err
+}
+
 // stageResult has a row's result committed together with the removal of its signed record.
-func (a *App) stageResult(v *cert.Verifier, r *row, failure error) error {
-	stored := storedResult{Format: resultFormat, Result: r.result, Version: r.version, Rescue: v.LastRescue()}
+func (a *App) stageResult(v *cert.Verifier, r *row, result *owner.Result, failure error) error {
+	if result.Status != owner.Lost {
+		r.result, r.version = string(result.Status), result.Certified.Record.Version
+	}
+	stored := storedRow{Result: r.result, Version: r.version, Rescue: v.LastRescue()}
 	if failure != nil {
 		stored.Exit, stored.Message = exit.Of(failure), failure.Error()
 	}
+	return a.stageEntry(v, r, stored)
+}
+
+func (a *App) stageEntry(v *cert.Verifier, r *row, stored storedRow) error {
+	stored.Format, stored.Fingerprint = resultFormat, r.change.Fingerprint()
 	text, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
-	return a.Files(v).Stage(r.name, a.resultFile(r), text)
+	return a.Files(v).Stage(r.name, a.entryFile(), text)
 }
 
-// recallResult gives a row the result that an earlier run of the job has stored, if there is one.
-func (a *App) recallResult(v *cert.Verifier, r *row) (found bool, _ error) {
-	text, err := a.Files(v).Read(r.name, a.resultFile(r))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// readEntry returns nil if the job has no entry for the row's name.
+func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
+	stored := &storedRow{Fingerprint: r.change.Fingerprint()}
+	text, err := a.Files(v).Read(r.name, a.entryFile())
+	if errors.Is(err, fs.ErrNotExist) { // In homes of release 691265f4, the fingerprint is in the file's name.
+		text, err = a.Files(v).Read(r.name, rowFile(a.request(stored.Fingerprint)))
 	}
-	var stored storedResult
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	if err == nil {
-		err = json.Unmarshal(text, &stored)
+		err = json.Unmarshal(text, stored)
 	}
 	if err == nil {
 		err = shell.CheckFormat("it", stored.Format, resultFormat)
 	}
 	if err != nil {
-		return false, fmt.Errorf("the earlier result of row %d cannot be read: %w", r.number, err)
+		return nil, fmt.Errorf("the earlier result of row %d cannot be read: %w", r.number, err)
 	}
-	r.result, r.version = stored.Result, stored.Version
+	return stored, nil
+}
+
+// finishes gives a row the entry's result, if it has one for that row. The entry may be nil.
+func (stored *storedRow) finishes(v *cert.Verifier, r *row) bool {
+	if stored == nil || stored.Open || stored.Fingerprint != r.change.Fingerprint() {
+		return false
+	}
+	r.result, r.version, r.err = stored.Result, stored.Version, nil
 	switch {
 	case stored.Rescue != v.LastRescue():
 		r.result, r.err = "", exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have given the write up. \"ark renew\" finds out.")
 	case stored.Exit != exit.OK:
 		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
 	}
-	return true, nil
+	return true
+}
+
+// withoutResult gives rows the results that other runs of the job have stored, and returns the rest.
+func (a *App) withoutResult(v *cert.Verifier, rows []*row) (open []*row, _ error) {
+	signed := &owner.Writer{Store: a.Files(v)}
+	for _, r := range rows {
+		// In this order, a row that another run finishes meanwhile is found by one of the two.
+		hasSigned := signed.HasSigned(r.name, a.request(r.change.Fingerprint()))
+		if stored, err := a.readEntry(v, r); err != nil {
+			return nil, err
+		} else if !stored.finishes(v, r) {
+			if open = append(open, r); hasSigned { // The name may hold the row's own record, so no check applies.
+				r.inDoubt, r.err = true, nil
+			}
+		}
+	}
+	return open, nil
 }

@@ -26,6 +26,7 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 	if err := batch.Open(s.has(toColumn) || s.has(requestColumn)); err != nil {
 		return err
 	}
+	a.verb = batch.Verb
 	a.prepareChanges(s, batch)
 	if err := a.refuseFaults(s, nothingWritten); err != nil {
 		return err
@@ -34,7 +35,11 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 		batch.Connect(c)
 		open, err := a.openRows(ctx, c, cmd, s.distinct())
 		if err == nil {
-			err = a.check(ctx, c, batch.Verb, open)
+			err = a.check(ctx, c, open)
+		}
+		// Another run of the job may have done a row since it was found open, so that the name no longer suits it.
+		if err == nil && slices.ContainsFunc(open, func(r *row) bool { return r.err != nil }) {
+			open, err = a.withoutResult(c.Verifier(), open)
 		}
 		if err == nil {
 			err = a.refuseFaults(&sheet{rows: open}, nothingWritten)
@@ -65,7 +70,7 @@ func (a *App) prepareChanges(s *sheet, batch *own.Batch) {
 }
 
 // openRows returns the rows that have no result from an earlier run of the job.
-func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command, rows []*row) (open []*row, _ error) {
+func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command, rows []*row) ([]*row, error) {
 	if resumed, err := a.chooseJob(c.Verifier(), cmd); err != nil || !resumed {
 		return rows, err
 	}
@@ -74,27 +79,25 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 	if _, err := home.NewestRoster(ctx, c); err != nil { // It shows whether a rescue may have given up what is stored as saved.
 		return nil, exit.Errorf(exit.Unknown, "the job cannot be resumed now: %v", err)
 	}
-	for _, r := range rows {
-		if found, err := a.recallResult(c.Verifier(), r); err != nil {
-			return nil, err
-		} else if !found {
-			open = append(open, r)
-		}
+	open, err := a.withoutResult(c.Verifier(), rows)
+	if err != nil {
+		return nil, err
 	}
 	a.say("Resuming job %s: %d of %s are done.", a.job, len(rows)-len(open), shell.Counted(len(rows), "name"))
 	return open, nil
 }
 
 // check leaves an error in each row that would be refused. It never looks up a name that is to be claimed.
-func (a *App) check(ctx context.Context, c *client.Client, verb owner.Verb, rows []*row) error {
-	unsettled, err := (&owner.Writer{Store: a.Files(c.Verifier())}).Unreported()
+func (a *App) check(ctx context.Context, c *client.Client, rows []*row) error {
+	pending, err := (&owner.Writer{Store: a.Files(c.Verifier())}).Pending()
 	if err != nil {
 		return err
 	}
 	// What a name will be is not known while it has a record with no outcome. Its row meets the same checks once that is settled.
 	var settled []*row
 	for _, r := range rows {
-		if r.inDoubt = unsettled[r.name]; !r.inDoubt && verb != owner.Claim {
+		_, isPending := slices.BinarySearch(pending, r.name)
+		if r.inDoubt = r.inDoubt || isPending; !r.inDoubt && a.verb != owner.Claim {
 			settled = append(settled, r)
 		}
 	}
@@ -102,7 +105,7 @@ func (a *App) check(ctx context.Context, c *client.Client, verb owner.Verb, rows
 	a.lookUp(ctx, c, settled, true)
 	readable := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.err != nil })
 	a.each(ctx, "Checked", readable, func(r *row) error {
-		if err := r.change.CheckOtherNames(ctx); err != nil || r.inDoubt || verb == owner.Claim {
+		if err := r.change.CheckOtherNames(ctx); err != nil || r.inDoubt || a.verb == owner.Claim {
 			return err
 		}
 		return r.change.Check(ctx, r.current)
@@ -128,12 +131,7 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 		return err
 	}
 	a.each(ctx, "Done", rows, func(r *row) error {
-		err := r.change.Write(ctx, a.request(r), func(result *owner.Result, failure error) error {
-			if result.Status != owner.Lost {
-				r.result, r.version = string(result.Status), result.Certified.Record.Version
-			}
-			return a.stageResult(c.Verifier(), r, failure)
-		})
+		err := r.change.Write(ctx, a.entryOf(c.Verifier(), r))
 		r.inDoubt = r.inDoubt || err != nil && exit.Of(err) == exit.Unknown
 		return err
 	})

@@ -21,14 +21,15 @@ type change struct {
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
 
-	revise    func(from *record.Record) ([]byte, error) // gives the Data of a set that works from the name's data
-	resembles func(history []*record.Record) bool       // as in owner.Change
-	check     func(from *record.Record) error           // may object to replacing a version
-	showsData bool                                      // revise shows the owner all of the data, in an editor
-	redoable  bool                                      // as Redo in owner.Change
-	exact     bool                                      // as Exact in owner.Change
-	requested bool                                      // the new owner has signed a request
-	unproven  bool                                      // nothing shows that the new owner can sign
+	revise     func(from *record.Record) ([]byte, error)   // gives the Data of a set that works from the name's data
+	resembles  func(history []*record.Record) bool         // as in owner.Change
+	recognises func(from *record.Record, data []byte) bool // as in owner.Change
+	check      func(from *record.Record) error             // may object to replacing a version
+	showsData  bool                                        // revise shows the owner all of the data, in an editor
+	redoable   bool                                        // as Redo in owner.Change
+	exact      bool                                        // as Exact in owner.Change
+	requested  bool                                        // the new owner has signed a request
+	unproven   bool                                        // nothing shows that the new owner can sign
 }
 
 // request adds to a change what the flags and the home directory say.
@@ -36,7 +37,7 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
 		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
-		Redo: ch.redoable, Exact: ch.exact, Resembles: ch.resembles, Confirmed: handsOver && !w.flags.yes,
+		Redo: ch.redoable, Exact: ch.exact, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
 		Approve:      func(from *record.Record, next *record.Content) error { return w.approve(ch, from, next) },
 		Hold:         w.hold,

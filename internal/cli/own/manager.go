@@ -1,6 +1,7 @@
 package own
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -37,7 +38,12 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 				return exit.Errorf(exit.Usage, "a name cannot include itself. The manager claims another name, with a key of its own.")
 			}
 			revise := func(from *record.Record) ([]byte, error) { return a.appoint(cmd.Context(), from, other) }
-			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise})
+			// The line names the other name's newest version, which may have moved on since an earlier run.
+			recognises := func(from *record.Record, data []byte) bool {
+				include, _ := zone.IncludeOf(name, data)
+				return include.Name == other && bytes.Equal(owner.Unmarked(data), owner.Unmarked(zone.WithInclude(from.Data, include)))
+			}
+			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise, recognises: recognises})
 		},
 	}
 	f.register(cmd)

@@ -52,6 +52,10 @@ func explainOpening(err error) error {
 		return exit.Errorf(exit.Closed, "nothing was sent, since %v.\nTo enter the first draw, add --wait and keep the command running.", e)
 	}
 	if e, ok := errors.AsType[*owner.UnknownError](err); ok && errors.Is(e.Cause, client.ErrNoAllowance) {
+		if e.Earlier {
+			return exit.Errorf(exit.Rationed, "an earlier claim of %s has no outcome yet, and cannot be sent again: %v.\n"+
+				"It may be waiting for its draw. Run the same command again later: that is safe.", e.Name, client.ErrNoAllowance)
+		}
 		return exit.Errorf(exit.Rationed, "%v, and none has taken this one.\n"+
 			"One that lied could still enter it. Run the same command again later: that is safe.", client.ErrNoAllowance)
 	}

@@ -240,9 +240,17 @@ func (b *Batch) ConfirmAll(rows []*Row) error {
 	return b.app.Confirm("Only the new owners will be able to change them, or give them back.")
 }
 
-// Write makes the change as an owner.Change.Request, and returns the error with which a single command would end. If there is a
-// certificate, it first calls stage with that error. What stage puts into the home is committed as the request is forgotten.
-func (r *Row) Write(ctx context.Context, request string, stage func(*owner.Result, error) error) (err error) {
+// An Entry is where a caller keeps the outcome of a row. Its functions are called with the name's turn held.
+type Entry struct {
+	Request string // as in owner.Change
+	// Begin ends the row with its error if that is not nil, or if another run has done the row.
+	Begin func(*owner.Turn) (done bool, _ error)
+	// Stage is given a result and the row's error. What it puts into the home is committed as the request is forgotten.
+	Stage func(*owner.Result, error) error
+}
+
+// Write makes the change, and returns the error with which a single command would end.
+func (r *Row) Write(ctx context.Context, entry Entry) (err error) {
 	w, asked := &r.writer, r.asked()
 	if w.turn, err = r.batch.writes.Take(ctx, w.target); errors.Is(err, context.Canceled) {
 		return exit.Errorf(exit.Unavailable, "nothing was written: %w", shell.ErrInterrupted)
@@ -250,11 +258,14 @@ func (r *Row) Write(ctx context.Context, request string, stage func(*owner.Resul
 		return err
 	}
 	defer w.turn.Close()
-	w.ctx, asked.Request = ctx, request
+	if done, err := entry.Begin(w.turn); done || err != nil {
+		return err
+	}
+	w.ctx, asked.Request = ctx, entry.Request
 	if err := w.settle(); err != nil {
 		return err
 	}
-	result, err := w.turn.Make(ctx, *asked)
+	result, err := w.make(*asked)
 	if w.noteAttempt(r.change, r.batch.keys, result, err); err != nil {
 		return errors.Join(w.explain(err), r.batch.writes.Store.Commit(w.target))
 	}
@@ -267,10 +278,10 @@ func (r *Row) Write(ctx context.Context, request string, stage func(*owner.Resul
 		_, err = w.keep(result)
 	}
 	if err == nil {
-		err = stage(result, failure)
+		err = entry.Stage(result, failure)
 	}
 	if err == nil {
-		err = w.turn.ForgetRequest(request)
+		err = w.turn.ForgetRequest(entry.Request)
 	}
 	if err != nil {
 		return exit.Errorf(exit.Error, "the write was %s, but that cannot be stored: %w\nMend that, and resume the job.", result.Status, err)

@@ -1,0 +1,65 @@
+package bulk
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+)
+
+func TestARowThatAnOverlappingRunHasDoneIsNotWrittenAgain(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	set := command(u, "set", "name,data\nshop,; bulk\n", "--job", "j")
+	u.LeavePending(set...)
+	output := &clitest.TriggeredOutput{Text: "If this run is cut short", Act: func() {
+		wantText(t, u.Want(exit.OK, set...), "shop.ark,saved,2")
+		u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	}}
+	clitest.Must(0, u.Run(t.Context(), output, set...))
+	wantText(t, output.String(), "shop.ark,saved,2")
+	u.WantVersion(u.Cluster.Client(), 3)
+}
+
+func TestARowThatIsCorrectedBackIsWritten(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	set := func(data string) []string { return command(u, "set", "name,data\nshop,"+data, "--job", "j") }
+	for i, data := range []string{"; a", "; b", "; a"} {
+		wantText(t, u.Want(exit.OK, set(data)...), fmt.Sprint("shop.ark,saved,", 2+i))
+	}
+	// So it is if either row has been left without an outcome.
+	u.LeavePending(set("; b")...)
+	wantText(t, u.Want(exit.OK, set("; a")...), "shop.ark,saved,6")
+	wantText(t, u.Want(exit.OK, set("; b")...), "shop.ark,saved,7")
+}
+
+func TestTwoCommandsOfOneJobKeepTheirOwnResults(t *testing.T) {
+	u := clitest.NewUser(t)
+	for range 2 {
+		wantText(t, run(u, exit.OK, "claim", "shop\n", "--job", "j"), "shop.ark,saved,1")
+		wantText(t, run(u, exit.OK, "set", "name,data\nshop,; a\n", "--job", "j"), "shop.ark,saved,2")
+	}
+}
+
+func TestOfAJobAndACommandThatFollowOneVersionOnlyOneIsToldSaved(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	for first := range 2 {
+		from := fmt.Sprint(first + 1)
+		runs := [][]string{{"set", "shop", "; " + from, "--from", from}, command(u, "set", "name,from,data\nshop,"+from+",; "+from, "--job", from)}
+		u.LeavePending(runs[1]...)
+		u.Want(exit.OK, runs[first]...)
+		u.Want(exit.Duplicate, runs[1-first]...)
+	}
+}
+
+func TestAnAbandonedJobSparesNoLaterRowItsChecks(t *testing.T) {
+	u := clitest.NewUser(t)
+	run(u, exit.OK, "claim", "shop\nother\n")
+	u.LeavePending(command(u, "set", "name,data\nother,@ A 192.0.2.1\n")...)
+	run(u, exit.OK, "set", "name,data\nother,@ A 192.0.2.1\n")
+	run(u, exit.Usage, "set", "name,data\nshop,; new\nother,\n")
+	u.WantVersion(u.Cluster.Client(), 1)
+}
