@@ -73,20 +73,12 @@ func GenerateEncrypted(path string, choose Prompt) (record.PrivateKey, error) {
 }
 
 func encode(path string, key record.PrivateKey, choose Prompt) ([]byte, error) {
-	passphrase, err := choose(path)
-	if err != nil {
-		return nil, err
-	}
 	seed := key.Seed()
 	der, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {
 		return nil, err
 	}
-	text := pem.EncodeToMemory(&pem.Block{Type: plainType, Bytes: der})
-	if passphrase == "" {
-		return text, nil
-	}
-	return encrypt(text, passphrase)
+	return protect(path, pem.EncodeToMemory(&pem.Block{Type: plainType, Bytes: der}), choose)
 }
 
 // A file is a key file that has been read, but not yet decoded.
@@ -157,7 +149,10 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 	case plainType:
 		parsed, err = parsePKCS8(f.text)
 	case encryptedType:
-		parsed, err = f.decrypt(ask)
+		var text []byte
+		if text, err = f.decrypt(ask); err == nil {
+			parsed, err = parsePKCS8(text)
+		}
 	case sshType:
 		parsed, err = f.sshPrivate(ask)
 	}

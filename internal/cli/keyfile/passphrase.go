@@ -15,7 +15,8 @@ import (
 
 var errWrongPassphrase = errors.New("the passphrase is wrong")
 
-// ChangePassphrase rewrites a key with the passphrase that choose returns, or with none if that is empty.
+// ChangePassphrase rewrites a key's file with the passphrase that choose returns, or with none if that is empty. It calls ask first, if
+// the file has a passphrase. The whole text is kept, since a backup may hold more keys or a note after the first key.
 func ChangePassphrase(path string, ask, choose Prompt) error {
 	// Replacing a link would leave the key itself as it was.
 	path, err := filepath.EvalSymlinks(path)
@@ -29,15 +30,42 @@ func ChangePassphrase(path string, ask, choose Prompt) error {
 	if f.kind == sshType {
 		return fmt.Errorf("%s is an SSH key; run: ssh-keygen -p -f %[1]s", path)
 	}
-	key, err := f.private(ask)
+	text, err := f.plainText(ask)
 	if err != nil {
 		return err
 	}
-	text, err := encode(path, key, choose)
-	if err != nil {
+	if text, err = protect(path, text, choose); err != nil {
 		return err
+	}
+	if now, err := load(path); err != nil || !bytes.Equal(now.text, f.text) {
+		return errors.Join(fmt.Errorf("nothing was written, since %s has changed meanwhile", path), err)
 	}
 	return files.Replace(path, text, 0o600)
+}
+
+// plainText returns all that a file holds, decrypted, if that begins with a key that can be used.
+func (f *file) plainText(ask Prompt) (_ []byte, err error) {
+	plain := *f
+	if f.kind == encryptedType {
+		if whole := bytes.TrimSpace(f.text); !bytes.HasPrefix(whole, []byte(armor.Header)) || bytes.Index(whole, []byte(armor.Footer)) != len(whole)-len(armor.Footer) {
+			return nil, fmt.Errorf("nothing was written, since %s holds more than one encrypted key's text. Put each part in a file of its own", f.path)
+		}
+		if plain.text, err = f.decrypt(ask); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.path, err)
+		}
+		plain.kind = plainType
+	}
+	_, err = plain.private(noPrompt)
+	return plain.text, err
+}
+
+// protect encrypts the text of a key's file, unless the passphrase that is chosen is empty.
+func protect(path string, text []byte, choose Prompt) ([]byte, error) {
+	passphrase, err := choose(path)
+	if err != nil || passphrase == "" {
+		return text, err
+	}
+	return encrypt(text, passphrase)
 }
 
 func encrypt(text []byte, passphrase string) ([]byte, error) {
@@ -56,7 +84,7 @@ func encrypt(text []byte, passphrase string) ([]byte, error) {
 	return encrypted.Bytes(), err
 }
 
-func (f *file) decrypt(ask Prompt) (any, error) {
+func (f *file) decrypt(ask Prompt) ([]byte, error) {
 	passphrase, err := ask(f.path)
 	if err != nil {
 		return nil, err
@@ -72,9 +100,5 @@ func (f *file) decrypt(ask Prompt) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := io.ReadAll(r)
-	if err != nil {
-		return nil, err
-	}
-	return parsePKCS8(text)
+	return io.ReadAll(r)
 }

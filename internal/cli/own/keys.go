@@ -1,8 +1,12 @@
 package own
 
 import (
+	"fmt"
+	"os"
+
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
 )
@@ -55,6 +59,7 @@ func noPassphrase(string) (string, error) { return "", nil }
 
 func (a *App) PassphraseCommand() *cobra.Command {
 	var remove bool
+	var newFile string
 	cmd := &cobra.Command{
 		Use:   "passphrase [FILE]",
 		Short: "Give a key a passphrase, or change it",
@@ -63,11 +68,16 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			path := append(args, a.DefaultKey())[0]
-			choose, state := a.ChoosePassphrase, "its new passphrase"
+			var old string
+			ask := func(path string) (_ string, err error) {
+				old, err = a.AskPassphrase(path)
+				return old, err
+			}
+			choose, state := func(path string) (string, error) { return a.nextPassphrase(path, old, newFile) }, "its new passphrase"
 			if remove {
 				choose, state = noPassphrase, "no passphrase"
 			}
-			if err := keyfile.ChangePassphrase(path, a.AskPassphrase, choose); err != nil {
+			if err := keyfile.ChangePassphrase(path, ask, choose); err != nil {
 				return err
 			}
 			a.Report(map[string]any{"private_file": path, "encrypted": !remove}, func() { a.Printf("%s now has %s.", path, state) })
@@ -77,7 +87,29 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 	// --remove lets a program read the key unattended. It is off because whoever copies the file then has the key. Give it when the key
 	// moves to a service, such as "ark updates".
 	cmd.Flags().BoolVar(&remove, "remove", false, "store the key without a passphrase")
+	// --new-from lets a script change a passphrase without putting the bare key on the disk. A person types the new one.
+	cmd.Flags().StringVar(&newFile, "new-from", "", "read the new passphrase from this `file`; $"+shell.PassphraseFile+" names the old one's")
+	cmd.MarkFlagsMutuallyExclusive("remove", "new-from")
 	return cmd
+}
+
+// nextPassphrase returns the passphrase that is to replace old, which is empty if the key has none. The variable that has named the old
+// one cannot name the new one too.
+func (a *App) nextPassphrase(path, old, file string) (next string, err error) {
+	switch {
+	case file != "":
+		next, err = shell.ReadPassphrase(file)
+	case old == "" || os.Getenv(shell.PassphraseFile) == "":
+		next, err = a.ChoosePassphrase(path)
+	case canAsk():
+		next, err = a.ReadSecretTwice(fmt.Sprintf("New passphrase for %s: ", path))
+	default:
+		err = exit.Errorf(exit.Usage, "nothing was written, since $%s names the old passphrase. Name a file that holds the new one with --new-from.", shell.PassphraseFile)
+	}
+	if err == nil && (next == "" || next == old) {
+		err = exit.Errorf(exit.Usage, "nothing was written, since the new passphrase is empty, or is the old one")
+	}
+	return next, err
 }
 
 func (a *App) PubkeyCommand() *cobra.Command {

@@ -65,13 +65,19 @@ const PassphraseFile = "ARK_PASSPHRASE_FILE"
 // AskPassphrase is a keyfile.Prompt for a key that exists.
 func (sh *Shell) AskPassphrase(path string) (string, error) {
 	if file := os.Getenv(PassphraseFile); file != "" {
-		text, err := files.ReadText(file, files.MaxSmall)
+		passphrase, err := ReadPassphrase(file)
 		if err != nil {
 			return "", fmt.Errorf("$%s: %v", PassphraseFile, err) // not wrapped: it is not the key that is missing
 		}
-		return strings.TrimRight(string(text), "\r\n"), nil
+		return passphrase, nil
 	}
 	return sh.ReadSecret(fmt.Sprintf("Passphrase for %s: ", path))
+}
+
+// ReadPassphrase returns the passphrase that a file holds.
+func ReadPassphrase(file string) (string, error) {
+	text, err := files.ReadText(file, files.MaxSmall)
+	return strings.TrimRight(string(text), "\r\n"), err
 }
 
 // ChoosePassphrase is a keyfile.Prompt for a new passphrase. That is typed twice, since a slip would lock the key for ever.
