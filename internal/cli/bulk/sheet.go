@@ -154,15 +154,21 @@ func splitRows(text string, separator rune, limit int) (rows []*row) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 	for innerBreaks := 0; len(rows) < limit; {
+		start := reader.InputOffset()
 		cells, err := reader.Read()
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
+		var line int
+		if isMalformed && separator == '\t' && malformed.Err == csv.ErrBareQuote && malformed.StartLine == malformed.Line {
+			cells, line = splitAtTabs(text[start:reader.InputOffset()]), malformed.Line
+		} else if isMalformed {
 			rows = append(rows, &row{number: malformed.StartLine - innerBreaks, cells: cells, err: exit.Errorf(exit.Usage,
 				`a quotation mark is out of place, or is not closed. Put a cell that has one in quotes, and double it, as in "@ TXT ""hello""".`)})
 			continue
 		} else if err == io.EOF {
 			break
+		} else {
+			line, _ = reader.FieldPos(0)
 		}
-		line, _ := reader.FieldPos(0)
 		r := &row{number: line - innerBreaks}
 		for i, cell := range cells {
 			innerBreaks += strings.Count(cell, "\n")
@@ -175,6 +181,15 @@ func splitRows(text string, separator rune, limit int) (rows []*row) {
 		}
 	}
 	return rows
+}
+
+// splitAtTabs splits a line as awk or a database writes it, in which a quotation mark within a cell is only text. The reader is given
+// that line alone, since an unclosed quotation would otherwise swallow the rows after it.
+func splitAtTabs(line string) []string {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.LazyQuotes = '\t', true
+	cells, _ := reader.Read() // With LazyQuotes, no text is malformed.
+	return cells
 }
 
 // headerIn returns the index of the header, or -1. Titles may come before it, but no row that begins with a name, which would be lost.

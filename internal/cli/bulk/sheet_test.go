@@ -34,6 +34,16 @@ func describe(t *testing.T, text string, withNumbers bool) string {
 	return strings.Join(lines, "|")
 }
 
+func TestQuotationMarksWithinACellAreTextIfTabsSeparateTheCells(t *testing.T) {
+	got := describe(t, "name\tdata\n\na\t@ TXT \"v=spf1 -all\"\nb\t\"@ TXT \"\"x\"\"\n; y\"\n\"c\"\t@ TXT \"p\" \"q\"\n", true)
+	if got != "3: a=@ TXT \"v=spf1 -all\"|4: b=@ TXT \"x\"\n; y|5: c=@ TXT \"p\" \"q\"" {
+		t.Errorf("%q", got)
+	}
+	if got := describe(t, "name\tdata\na\t\"open\nb\tx\n", true); !strings.HasPrefix(got, "2: a quotation mark") {
+		t.Errorf("%q", got)
+	}
+}
+
 func TestASheetReadsAlikeHoweverItWasSaved(t *testing.T) {
 	const cell = "\"@ TXT \"\"a,b;c\"\"\nwww A 192.0.2.1\""
 	const clean, want = "name,data\nbücher," + cell + "\nshop,\n", "bücher=@ TXT \"a,b;c\"\nwww A 192.0.2.1|shop="
