@@ -54,7 +54,7 @@ func TestNoFreeNameIsShownToAServer(t *testing.T) {
 	wantText(t, run(u, exit.NoOwner, "lookup", "shop\n"), "1,shop.ark,free,")
 	run(u, exit.NoOwner, "set", "name,data\nshop,; x\n")
 	u.LeavePending(command(u, "claim", "shop\n", "--job", "j")...)
-	wantText(t, u.Want(exit.OK, "list"), "shop.ark is left out")
+	wantText(t, u.Want(exit.OK, "list"), "shop.ark  -        free (never claimed)")
 	wantText(t, run(u, exit.OK, "claim", "shop\n", "--job", "j"), "shop.ark,saved,1")
 	if _, asked := u.Asked.Load(record.HashName("shop.ark")); asked {
 		t.Error("the name was looked up")

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/store/namefiles"
+	"github.com/ark-registry/ark/record"
 )
 
 // CertificateFile returns the name of the file that has the certificate of a version.
@@ -25,6 +29,36 @@ func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, 
 		return cert.File{}, err
 	}
 	return certfile.ParseText(path, text)
+}
+
+// KeptRecord returns a version from the home's certificates, unverified.
+func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
+	file, err := h.ReadCertificate(v, name, CertificateFile(version))
+	if err != nil {
+		return nil, err
+	} else if len(file.Certificates) == 0 {
+		return nil, fmt.Errorf("%s has no certificate", h.NamePath(v, name, CertificateFile(version)))
+	}
+	return file.Certificates[0].Record, nil
+}
+
+// LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
+// the version after it.
+func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
+	found, err := h.Files(v).Files(name, "*.cert")
+	var versions []uint64
+	for _, file := range found {
+		if version, err := strconv.ParseUint(strings.TrimSuffix(file, ".cert"), 10, 64); err == nil {
+			versions = append(versions, version)
+		}
+	}
+	if slices.Sort(versions); err != nil || len(versions) == 0 {
+		return nil, err
+	}
+	for len(versions) > 1 && versions[1] == versions[0]+1 {
+		versions = versions[1:]
+	}
+	return h.KeptRecord(v, name, versions[0])
 }
 
 // WriteCertificate replaces one of a name's files of certificates. A loose file stays loose, since its owner has been told its path. A

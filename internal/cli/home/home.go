@@ -12,12 +12,12 @@
 //	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
 //	ID/NAME/N.cert        the certificate of version N of a name; N.X.cert is that of a record X which had that version before a rescue
 //	ID/NAME/seen          the version and digest of the record last shown or written here; seen-N after a rescue to roster N
-//	ID/NAME/wanted        a claim has been drafted or sent here, so the name is not looked up unasked until it is known to be claimed
+//	ID/NAME/wanted        release 691265f4 has drafted or sent a claim here, so the name is one of "ark list"
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
 //	ID/NAME/N.untold      the signed record of version N, which another command has found saved, until a run with --from is told so
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 //	ID/NAME/X.request     the signed record of a row of "ark bulk", until the row has a result
-//	ID/NAME/X.row         that result
+//	ID/NAME/X.row         a job's last row for the name, and its result
 //	ID/bulk/X             the word that ties the runs of "ark bulk" with one input together
 //	ID/packed/            the files of ID/NAME that commands for many names have written; see package namefiles
 //	ID/locks/             empty files, through which commands take turns at a name

@@ -15,7 +15,7 @@ import (
 // A mirror's index of keys can leave a name out, and has none that its owner has lost. So the home directory notes each name that is
 // its user's, with the public keys that they have used for it.
 
-// NoteMine adds to the keys that the user is known to hold for a name.
+// NoteMine makes a name one of MyNames, and adds to the keys that the user is known to hold for it. There are none if they are kept elsewhere.
 func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) {
 	if name == record.RosterName {
 		return
@@ -28,18 +28,11 @@ func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) 
 			words = append(words, word)
 		}
 	}
-	if err == nil && len(words) > had {
+	if err == nil && (len(words) > had || had == 0) {
 		err = h.writeNoteOn(v, name, "keys", keysFormat, []byte(strings.Join(words, "\n")+"\n"))
 	}
 	if err != nil {
 		h.Notef("warning: %s will be missing from \"ark list\": %v", name, err)
-	}
-}
-
-// NoteWanted marks a name for which a claim has been drafted, signed or sent here, and has no outcome.
-func (h *Home) NoteWanted(v *cert.Verifier, name string) {
-	if err := h.writeNoteOn(v, name, "wanted", wantedFormat, nil); err != nil {
-		h.Notef("warning: do not run \"ark list\" or \"ark watch\" until the claim of %s has an outcome: %v", name, err)
 	}
 }
 
@@ -84,27 +77,15 @@ func (h *Home) KeysFor(v *cert.Verifier, names ...string) []record.PublicKey {
 	return slices.DeleteFunc(keys, func(key record.PublicKey) bool { return key == record.PublicKey{} })
 }
 
-// MyNames returns the names that NoteMine has been told of, in order, but for those that must not be looked up: a name that is wanted,
-// while nothing here shows that it has been claimed. If the home cannot be read whole, Connected ends with that error.
+// MyNames returns, in order, the names that NoteMine has been told of, and those with a write that has no outcome. Some may never have been
+// claimed, so see ShowsClaimed before a lookup. If the home cannot be read whole, Connected ends with that error.
 func (h *Home) MyNames(v *cert.Verifier) []string {
-	found, err := h.Files(v).Scan("keys", "wanted")
+	found, err := h.Files(v).Scan("keys", "pending", "wanted")
 	if h.unlisted = err; err != nil {
 		h.Notef("warning: names may be missing: %v", err)
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
-		if !slices.Contains(found[name], "keys") {
-			return true
-		}
-		if !slices.Contains(found[name], "wanted") || h.LastSeen(v, name).Version > 0 {
-			return false
-		}
-		certificates, _ := h.Files(v).Files(name, "*.cert")
-		if len(certificates) == 0 {
-			h.Notef("%s is left out: its claim has no outcome here, and a lookup would give the name away.\n"+
-				"Make the claim again or, once you know that it is saved, run: ark lookup %[1]s", name)
-		}
-		return len(certificates) == 0
-	})
+	delete(found, record.RosterName)
+	return slices.Sorted(maps.Keys(found))
 }
 
 // Unlisted returns why MyNames has left names out, if the home could not be read whole.

@@ -11,7 +11,7 @@ import (
 )
 
 // A note is a small text file that the home directory keeps about a name. Its first line names its format.
-const seenFormat, keysFormat, wantedFormat = "ark/seen/1", "ark/keys/1", "ark/wanted/1"
+const seenFormat, keysFormat = "ark/seen/1", "ark/keys/1"
 
 // ReadNote returns what follows a note's first line. A note that does not exist is empty.
 func ReadNote(path, format string) (string, error) {

@@ -82,6 +82,9 @@ func (w *writer) keep(result *owner.Result) (path string, err error) {
 	if outdated := result.Old && r.Version < seen.Version; known && !outdated {
 		w.NoteSeen(v, r)
 	}
+	if made {
+		w.NoteMine(v, r.Name, nil)
+	}
 	w.NoteIfMine(v, r)
 	return w.KeepCertificate(v, result.Certified)
 }

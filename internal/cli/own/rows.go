@@ -208,11 +208,8 @@ func (r *Row) asked() *owner.Change {
 
 // kept returns a version from the home's certificates. Servers give out histories more slowly than they take writes.
 func (r *Row) kept(version uint64) *record.Record {
-	file, err := r.writer.ReadCertificate(r.batch.client.Verifier(), r.change.Name, home.CertificateFile(version))
-	if err != nil || len(file.Certificates) == 0 {
-		return nil
-	}
-	return file.Certificates[0].Record
+	kept, _ := r.writer.KeptRecord(r.batch.client.Verifier(), r.change.Name, version)
+	return kept
 }
 
 // Check fails if a set or a transfer would be refused for a name whose newest version has just been read. Write then follows that version.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
@@ -82,6 +84,13 @@ func (a *App) signDraft(path string, f signFlags) error {
 	if err := d.sign(keys); err != nil {
 		return err
 	}
+	// Another signer may have written to the file while this one read it or typed, or a new draft may have taken its place.
+	defer lockFolder(filepath.Dir(path))()
+	if now, err := ReadDrafts(genesis.ID(), path); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	} else if !d.pool(now) {
+		return exit.Errorf(exit.Refused, "nothing was signed, since %s has become another draft than the one that was shown. Run the command again.", path)
+	}
 	v := cert.NewVerifier(genesis)
 	if d.next.Name == record.RosterName {
 		if err := a.noteRosterSigned(v, d, keys, f); err != nil {
@@ -91,15 +100,25 @@ func (a *App) signDraft(path string, f signFlags) error {
 	if err := files.WriteJSON(files.Replace, path, d); err != nil {
 		return err
 	}
-	if d.previous == nil {
-		a.NoteWanted(v, d.next.Name)
-	}
 	a.NoteMine(v, d.next.Name, record.PublicKeys(keys))
 	a.Report(viewDraft(d, path), func() {
 		a.Printf("Signed %s.", path)
 		a.printSignatures(d, path)
 	})
 	return nil
+}
+
+// lockFolder keeps two signers from writing at the same moment. They hold the lock only briefly, so after a few seconds the holder is
+// some other program, and the draft is signed without it. So it is on a file system that has no locks.
+func lockFolder(path string) (unlock func() error) {
+	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		dir, err := disk.OpenDir(path)
+		if err == nil {
+			return dir.Close
+		} else if !errors.Is(err, disk.ErrInUse) || time.Now().After(deadline) {
+			return func() error { return nil }
+		}
+	}
 }
 
 // signedFormat is that of a note which lists the drafts of rosters that have been signed, oldest first. Each line has a registry, a key,

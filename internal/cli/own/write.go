@@ -196,11 +196,7 @@ func (w *writer) make(request owner.Change) (*owner.Result, error) {
 
 // noteAttempt tells the home of a name that a change has made the user's, or may have.
 func (w *writer) noteAttempt(ch change, keys []record.Signer, result *owner.Result, err error) {
-	unknown := errors.Is(err, client.ErrOutcomeUnknown)
-	if unknown && ch.Verb == claim {
-		w.NoteWanted(w.client.Verifier(), ch.Name)
-	}
-	if unknown || err == nil && result.Status != owner.Lost {
+	if errors.Is(err, client.ErrOutcomeUnknown) || err == nil && result.Status != owner.Lost {
 		w.NoteMine(w.client.Verifier(), ch.Name, record.PublicKeys(keys))
 	}
 }

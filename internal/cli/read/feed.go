@@ -48,20 +48,14 @@ func (w *watcher) look(ctx context.Context) {
 		w.cursor, _ = w.client.CursorNow(brief) // Without one, the next look is by lookups too.
 		w.under = w.client.Verifier().Roster()
 	}
-	var seen, unseen []string
+	var names []string
 	for _, each := range w.list {
-		switch {
-		case followed && !each.unreadable:
-		case each.version > 0:
-			seen = append(seen, each.name)
-		default:
-			unseen = append(unseen, each.name)
+		if !followed || each.unreadable {
+			names = append(names, each.name)
 		}
 	}
-	records, errs := w.client.LookupAll(ctx, seen, w.Timeout)
-	more, moreErrs := w.client.LookupAllPrivately(ctx, unseen, w.Timeout)
-	records, errs = append(records, more...), append(errs, moreErrs...)
-	for i, name := range append(seen, unseen...) {
+	records, errs := w.lookupQuietly(ctx, w.client, names, func(name string) bool { return w.byName[name].version > 0 })
+	for i, name := range names {
 		err := errs[i]
 		if err == nil {
 			err = w.reportVersions(ctx, w.client, w.byName[name], records[i])

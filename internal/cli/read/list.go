@@ -41,6 +41,31 @@ func (a *App) lookupAll(ctx context.Context, c *client.Client, names []string) (
 	return c.LookupAll(ctx, names, a.Timeout)
 }
 
+// lookupQuietly is lookupAll, but private for each name that is not known to have been claimed. A server could otherwise claim it first.
+func (a *App) lookupQuietly(ctx context.Context, c *client.Client, names []string, isKnown func(name string) bool) ([]*record.Record, []error) {
+	known := make([]bool, len(names))
+	parallel.For(len(names), len(names) > 1, func(i int) { known[i] = isKnown(names[i]) })
+	records, errs := make([]*record.Record, len(names)), make([]error, len(names))
+	for _, openly := range []bool{true, false} {
+		var some []string
+		var places []int
+		for i, name := range names {
+			if known[i] == openly {
+				some, places = append(some, name), append(places, i)
+			}
+		}
+		lookup := c.LookupAllPrivately
+		if openly {
+			lookup = c.LookupAll
+		}
+		found, failures := lookup(ctx, some, a.Timeout)
+		for j, i := range places {
+			records[i], errs[i] = found[j], failures[j]
+		}
+	}
+	return records, errs
+}
+
 // A holding is one line of "ark list".
 type holding struct {
 	Name    string            `json:"name"`
@@ -55,7 +80,7 @@ func (a *App) ListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "Show your names as they are now",
-		Long: `Look up each name that was written to, signed for or requested with this --home, and say whether it
+		Long: `Look up each name that was written to, drafted or requested with this --home, and say whether it
 is yours. A name that was given to your default key elsewhere is listed once you have run "ark lookup"
 on it here.
 
@@ -95,7 +120,10 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 	seen := make([]home.Sighting, len(names))
 	parallel.For(len(names), len(names) > 1, func(i int) { seen[i] = a.LastSeen(v, names[i]) })
 	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return found.records[name] != nil })
-	records, errs := a.lookupAll(ctx, c, unproven)
+	records, errs := a.lookupQuietly(ctx, c, unproven, func(name string) bool {
+		n, _ := slices.BinarySearch(names, name)
+		return seen[n].Version > 0 || a.ShowsClaimed(v, name)
+	})
 	holdings, unread := []holding{}, 0
 	for n, name := range names {
 		h := holdingOf(name, found.records[name], keys)

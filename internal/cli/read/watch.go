@@ -23,7 +23,7 @@ func (a *App) WatchCommand() *cobra.Command {
 		Use:   "watch [NAME...]",
 		Short: "Report each change to your names, until Ctrl-C",
 		Long: `Report every new version of some names, or else of those that "ark list" shows when this starts. It begins
-after the version that was last seen with this --home, so a change made meanwhile is not missed.
+after the version that was last seen or written with this --home, so a change made meanwhile is not missed.
 It looks the names up once, and then reads the feed of all changes, from which no server can leave one out.
 A name that cannot be read is reported too: silence means no change.`,
 		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
@@ -70,10 +70,16 @@ func (w *watched) isLast(r *record.Record) bool {
 	return r != nil && last.Is(r.Version, r.Digest())
 }
 
-// beginWatch starts from the version of a name that was last seen here, be it before a rescue. It fails if the home cannot say which that
-// was, since to start from the newest would pass over any change in between.
+// beginWatch starts from the version of a name that was last seen here, be it before a rescue, or else from the home's certificates. It fails
+// if the home cannot say which that was, since to start from the newest would pass over any change in between.
 func (a *App) beginWatch(v *cert.Verifier, name string) (*watched, error) {
 	seen, rescue, err := a.ReadLastSeenEver(v, name)
+	if err == nil && seen.Version == 0 {
+		var kept *record.Record
+		if kept, err = a.LastKept(v, name); kept != nil { // Its digest shows whether a rescue has given it up.
+			seen, rescue = home.Sighting{Version: kept.Version, Digest: kept.Digest()}, v.LastRescue()
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the version of %s that was last seen here cannot be read: %w", name, err)
 	}
@@ -132,6 +138,9 @@ func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 	if newest == nil {
 		w.started = true
 		return nil
+	}
+	if !w.started {
+		a.Notef("no version of %s has been seen here, so only changes after version %d are reported. Its owner is %s", w.name, newest.Version, shell.DescribeOwner(&newest.Owner))
 	}
 	if !w.started || newest.Version <= w.version {
 		w.started, w.version, w.last = true, newest.Version, newest
