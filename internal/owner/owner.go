@@ -109,6 +109,9 @@ func (w *Writer) Take(ctx context.Context, name string) (*Turn, error) {
 		return nil, err
 	}
 	s := store{w.Store, name}
+	if name == record.RosterName { // Its draft is the parties' to send again or to drop, so no later write may finish it for them.
+		s = store{nil, name}
+	}
 	unlock, err := s.lock(ctx, waiting)
 	if err != nil {
 		leave()

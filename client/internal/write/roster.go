@@ -63,14 +63,9 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, 
 	return wr.judge(ctx, r, shown)
 }
 
-// rollCall is how long canSpare waits for operators that do not answer.
-const rollCall = 2 * time.Second
-
 // canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
 // outgoing operator stays, under its new key. That is so for one seat only, however many the change moves.
 func (wr *Writer) canSpare(ctx context.Context, change *record.Record, handover bool) error {
-	ctx, cancel := context.WithTimeout(ctx, rollCall)
-	defer cancel()
 	accounts := wr.surveyor.Status(ctx)
 	present := wr.Verifier.Roster()
 	if change.Version > present.Version()+1 { // The operators may have the roster before it all the same, and would take it unchecked.
@@ -101,7 +96,8 @@ func (wr *Writer) canSpare(ctx context.Context, change *record.Record, handover 
 // awaitShards waits a little until every shard has shown a checkpoint that was certified under the roster which a change follows.
 // That is proof that the shard has ended the epochs of all earlier rosters.
 func (wr *Writer) awaitShards(ctx context.Context, change *record.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*rollCall)
+	const patience = 6 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, sh := range wr.Shards {
 		for !hasTakenUpRoster(ctx, sh) && change.Version == wr.Verifier.Roster().Version()+1 {
