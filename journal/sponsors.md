@@ -43,6 +43,18 @@ In the same run the client gave up 1,970 claims as rationed, because twelve seat
 
 The seat paid for exactly 9,000. The other 238 were under way at the kill, or not yet stored, and the seat bears them. Storing each bundle's payers before it is sent would close that gap, at the cost of an fsync in every claim's path.
 
+## Tabs on disk
+
+[A restart spent another sponsor's quota](bugs/restart-spends-anothers-quota.md), so each bundle's payers are now stored before it is sent.
+
+| Option | Verdict |
+|---|---|
+| Wait for the open tabs at a stop | It does nothing for a kill, or for a catch-up |
+| Store them with the books, four times a second | A kill loses most of what is under way |
+| Bill when the bundle is sent, and refund it if it lapses | An operator that is cut off would bill for all that it sent into the void |
+| A count of each seat's payments in the fold's state | It would be exact, but changes every checkpoint's hash, and so needs a new protocol |
+| **Store them first, and settle them by the blocks that are folded again, or else by the allowance** | A seat with sponsors replaces one or two files of its keep before each bundle of claims |
+
 ## What is left
 
 - Sponsors and the public share one lane and one window, so a mob can delay a sponsor's claim in the queue, by `Patience` at most, though it cannot have it refused for want of quota or room.

@@ -35,12 +35,6 @@ type Use struct {
 	Units  uint64 // their price
 }
 
-// Books are all of a seat's accounts, the public's first.
-type Books struct {
-	Filled   uint64 // the agreed time at which they last were, in seconds
-	Accounts []Account
-}
-
 const secondsInADay = 86_400
 
 func (a *Account) level() int { return max(a.Burst-int((a.Owed+secondsInADay-1)/secondsInADay), 0) }
@@ -76,6 +70,8 @@ func newQuotas() quotas {
 }
 
 func (q *quotas) public() *account { return q.accounts[0] }
+
+func (q *quotas) hasSponsors() bool { return len(q.accounts) > 1 }
 
 func (q *quotas) open(s Sponsor) *account {
 	if q.bySponsor[s] == nil {
@@ -191,16 +187,4 @@ func (q *quotas) trim(most int, from []*account, spare func(*account) int) {
 func (d *Desk) SetQuotas(list []Quota) {
 	d.quotas.list(list)
 	d.settle()
-}
-
-// RestoreBooks takes back what the accounts owed in an earlier run. It must come before the first term.
-func (d *Desk) RestoreBooks(b Books) { d.quotas.restore(b) }
-
-// Books returns how the accounts stand.
-func (d *Desk) Books() Books {
-	b := Books{Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts))}
-	for i, a := range d.quotas.accounts {
-		b.Accounts[i] = a.Account
-	}
-	return b
 }

@@ -31,6 +31,9 @@ func (l *Lanes) setUnpaid(b *Bundle, unpaid bool) {
 	b.unpaid = unpaid
 }
 
+// Known returns what the operator knows of a bundle, or nil if that is nothing.
+func (l *Lanes) Known(key wire.BundleKey) *Bundle { return l.bundles[key] }
+
 // Dropped reports whether the log is done with the bundle.
 func (b *Bundle) Dropped() bool { return b.dropped }
 

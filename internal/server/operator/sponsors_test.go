@@ -27,8 +27,12 @@ type market struct {
 }
 
 func newMarket(t *testing.T, limits admit.Limits, list sponsors.List) *market {
+	return newMarketOf(t, 500, limits, list)
+}
+
+func newMarketOf(t *testing.T, claimsPerDay int, limits admit.Limits, list sponsors.List) *market {
 	m, rules := &market{t: t}, roster.DefaultRules()
-	rules.ClaimsPerDay, rules.ClaimsBurst = 500, 500
+	rules.ClaimsPerDay, rules.ClaimsBurst = claimsPerDay, claimsPerDay
 	m.list.Store(&list)
 	nobody := func() (sponsors.List, error) { return sponsors.List{Capped: true}, nil }
 	read := func() (sponsors.List, error) {

@@ -1,52 +1,123 @@
 package sponsors
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
-var quotasFormat = disk.Format{Kind: "quotas", Version: 1, Dispensable: true}
+// Version 1 ends after the accounts.
+var quotasFormat = disk.Format{Kind: "quotas", Version: 2, Alike: 1, Dispensable: true}
 
-// Saved is the list that was last in force, and what each account then owed.
+// Saved is the list that was last in force, and the books.
 type Saved struct {
 	List  List
 	Books desk.Books
 }
 
+// A quotasFile also has the totals that the last tabs to be paid have changed. It is written before their day's file, so a crash between the
+// two neither loses those tabs nor leaves them to be billed again.
+type quotasFile struct {
+	Saved
+	latest
+}
+
+// latest is some of the lines of a day.
+type latest struct {
+	day
+	first bool // the day has no file without them
+}
+
 // Code is the layout of the file.
-func (s *Saved) Code(c *codec.Codec) {
-	s.List.code(c)
-	c.Uint64(&s.Books.Filled)
-	codec.List(c, &s.Books.Accounts, math.MaxInt32, func(a *desk.Account, c *codec.Codec) {
+func (f *quotasFile) Code(c *codec.Codec) {
+	f.List.code(c)
+	c.Uint64(&f.Books.Filled)
+	codec.List(c, &f.Books.Accounts, math.MaxInt32, func(a *desk.Account, c *codec.Codec) {
 		c.Fixed(a.Sponsor[:])
 		c.Uint64(&a.Owed)
 	})
+	if c.Reading() && !c.More() {
+		return
+	}
+	f.Books.Debt.Code(c)
+	codec.List(c, &f.Books.Tabs, math.MaxInt32, codeTab)
+	date := uint64(max(f.date.Unix(), 0))
+	c.Uint64(&date)
+	f.date = time.Unix(int64(date), 0).UTC()
+	f.day.Code(c)
+	c.Bool(&f.first)
 }
 
-// Load returns what a Keeper has left in a directory, or nil. It sets a damaged file aside.
+func codeTab(t *desk.Tab, c *codec.Codec) {
+	t.Bundle.Code(c)
+	c.Bool(&t.Paid)
+	var payer desk.Sponsor // of the charge before
+	codec.List(c, &t.Charges, wire.MaxBundle, func(charge *desk.Charge, c *codec.Codec) {
+		own, another := *charge, charge.Payer != payer // The desk may be reading the charge.
+		if c.Bool(&another); another {
+			c.Fixed(own.Payer[:])
+			payer = own.Payer
+		}
+		c.Int(&own.Price)
+		c.Fixed(own.Envelope[:])
+		if own.Payer = payer; c.Reading() {
+			*charge = own
+		}
+	})
+}
+
+// Load returns what a Keeper has left in a directory, or nil. It sets a damaged file aside, and stores the use that a crash has kept from its day's file.
 func Load(dir disk.FS) (*Saved, error) {
-	var saved *Saved
+	var f *quotasFile
 	err := quotasFormat.ReadOrSetAside(dir, codec.Func(func(c *codec.Codec) {
-		saved = new(Saved)
-		saved.Code(c)
+		f = new(quotasFile)
+		f.Code(c)
 	}))
-	return saved, err
+	if f == nil || err != nil {
+		return nil, err
+	}
+	return &f.Saved, f.complete(dir)
 }
 
-// A Keeper stores the books of one run of an operator. It stores only what has been paid, and afterwards, so a crash can
-// make a bill too low and never too high. It is for one goroutine.
+// complete brings a day's file up to some of its lines, unless a person has deleted it.
+func (l *latest) complete(dir disk.FS) error {
+	stored, behind := &day{date: l.date}, false
+	found, err := stored.format().Read(dir, stored)
+	if errors.Is(err, disk.ErrDamaged) || err == nil && !found && !l.first {
+		return nil
+	}
+	for hour, lines := range l.hours {
+		for _, total := range lines {
+			if line := stored.line(hour, total); line.Claims < total.Claims {
+				*line, behind = total, true
+			}
+		}
+	}
+	if err != nil || !behind {
+		return err
+	}
+	return stored.format().Write(dir, stored)
+}
+
+// A Keeper stores the books of one run of an operator. It is safe for concurrent use.
 type Keeper struct {
-	dir      disk.FS
+	dir disk.FS
+
+	mu       sync.Mutex
+	books    desk.Books                // the newest that it has been given
 	saved    *Saved                    // nil until it has
 	recorded map[desk.Sponsor]desk.Use // the part of this run's use that day has, or an earlier one
 	day      *day
-	unstored bool // day has more than its file
+	unstored *latest // the lines in which day differs from its file, or nil
 }
 
 // NewKeeper returns a Keeper that writes to a directory.
@@ -55,6 +126,12 @@ func NewKeeper(dir disk.FS) *Keeper { return &Keeper{dir: dir, recorded: map[des
 // Record stores the quotas, and adds the use since the last call to the present hour. It writes nothing if nothing has changed.
 // After an error, the next call makes up for it.
 func (k *Keeper) Record(now time.Time, state Saved, nameOf func(desk.Sponsor) string) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if state.Books.Serial < k.books.Serial {
+		state.Books = k.books
+	}
+	k.books = state.Books
 	for _, a := range state.Books.Accounts {
 		before := k.recorded[a.Sponsor]
 		if a.Use == before {
@@ -63,24 +140,32 @@ func (k *Keeper) Record(now time.Time, state Saved, nameOf func(desk.Sponsor) st
 		if err := k.turnTo(now); err != nil {
 			return err
 		}
-		k.day.add(now.UTC().Hour(), Line{nameOf(a.Sponsor), record.PublicKey(a.Sponsor), a.Claims - before.Claims, a.Units - before.Units})
-		k.recorded[a.Sponsor], k.unstored = a.Use, true
+		k.add(now.UTC().Hour(), Line{nameOf(a.Sponsor), record.PublicKey(a.Sponsor), a.Claims - before.Claims, a.Units - before.Units})
+		k.recorded[a.Sponsor] = a.Use
 	}
 	state.Books.Accounts = slices.DeleteFunc(slices.Clone(state.Books.Accounts), func(a desk.Account) bool { return !a.Listed })
-	if err := k.storeDay(); err != nil || k.saved != nil && !differs(*k.saved, state) {
-		return err
+	if k.saved == nil || differs(*k.saved, state) {
+		if err := quotasFormat.Write(k.dir, &quotasFile{state, *cmp.Or(k.unstored, new(latest))}); err != nil {
+			return err
+		}
+		k.saved = &state
 	}
-	if err := quotasFormat.Write(k.dir, &state); err != nil {
-		return err
+	return k.storeDay()
+}
+
+func (k *Keeper) add(hour int, more Line) {
+	if k.unstored == nil {
+		k.unstored = &latest{day{date: k.day.date}, len(slices.Concat(k.day.hours[:]...)) == 0}
 	}
-	k.saved = &state
-	return nil
+	total := k.day.line(hour, more)
+	*total = total.plus(more)
+	*k.unstored.line(hour, more) = *total
 }
 
 // differs reports whether more has happened to the quotas than that time has filled them, which a restart works out again.
 func differs(was, now Saved) bool {
 	onlyFilled := func(was, now desk.Account) bool { return was.Use == now.Use && was.Owed >= now.Owed }
-	return !was.List.Equal(now.List) || !slices.EqualFunc(was.Books.Accounts, now.Books.Accounts, onlyFilled)
+	return was.Books.Serial != now.Books.Serial || !was.List.Equal(now.List) || !slices.EqualFunc(was.Books.Accounts, now.Books.Accounts, onlyFilled)
 }
 
 func (k *Keeper) turnTo(now time.Time) error {
@@ -99,10 +184,13 @@ func (k *Keeper) turnTo(now time.Time) error {
 }
 
 // storeDay replaces the whole file, so doing it again after a doubtful failure counts nothing twice.
-func (k *Keeper) storeDay() (err error) {
-	if k.unstored {
-		err = k.day.format().Write(k.dir, k.day)
-		k.unstored = err != nil
+func (k *Keeper) storeDay() error {
+	if k.unstored == nil {
+		return nil
+	}
+	err := k.day.format().Write(k.dir, k.day)
+	if err == nil {
+		k.unstored = nil
 	}
 	return err
 }

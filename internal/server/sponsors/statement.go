@@ -51,12 +51,13 @@ func (d *day) Code(c *codec.Codec) {
 	}
 }
 
-func (d *day) add(hour int, more Line) {
-	if at := slices.IndexFunc(d.hours[hour], func(l Line) bool { return l.party() == more.party() }); at >= 0 {
-		d.hours[hour][at] = d.hours[hour][at].plus(more)
-	} else {
-		d.hours[hour] = append(d.hours[hour], more)
+// line returns the one that an hour has for the party of another. It adds an empty one if there is none.
+func (d *day) line(hour int, of Line) *Line {
+	at := slices.IndexFunc(d.hours[hour], func(l Line) bool { return l.party() == of.party() })
+	if at < 0 {
+		at, d.hours[hour] = len(d.hours[hour]), append(d.hours[hour], of.party())
 	}
+	return &d.hours[hour][at]
 }
 
 // A Statement is the use in a period.

@@ -1,0 +1,90 @@
+package desk
+
+import (
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+)
+
+// Books are all that a seat must remember to charge and bill each claim once.
+type Books struct {
+	Serial   uint64    // is higher in later books of one run, if any tab has changed
+	Filled   uint64    // the agreed time at which the accounts last were, in seconds
+	Accounts []Account // the public's first
+	Tabs     []Tab     // those that have been paid lately, and then the open ones, oldest first
+	Debt     fold.Debt // the seat's own, at the block up to which the tabs are settled
+}
+
+// Books returns how the accounts stand.
+func (d *Desk) Books() Books {
+	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Debt: d.debt}
+	for i, a := range d.quotas.accounts {
+		b.Accounts[i] = a.Account
+	}
+	if d.quotas.hasSponsors() {
+		for _, tabs := range [][]tab{d.paidTabs, d.tabs} {
+			for _, t := range tabs {
+				b.Tabs = append(b.Tabs, t.Tab)
+			}
+		}
+	}
+	return b
+}
+
+// RestoreBooks takes back those of an earlier run. It must come before the first term.
+func (d *Desk) RestoreBooks(b Books) {
+	d.quotas.restore(b)
+	d.debt = b.Debt
+	for _, t := range b.Tabs {
+		if !t.Paid {
+			d.tabs = append(d.tabs, tab{Tab: t})
+			continue
+		}
+		d.paidTabs = append(d.paidTabs, tab{Tab: t})
+		for _, c := range t.Charges {
+			d.billed.add(c.Envelope)
+		}
+	}
+}
+
+// A clerk holds a bundle back until its tab is on disk. Otherwise a crash would leave the seat paying for claims whose sponsors it has forgotten.
+type clerk struct {
+	store   func(Books)
+	serial  uint64
+	waiting []func() // for the next storing
+	storing bool
+}
+
+// StoreBooksWith sets how the books are stored. If that fails the bundles leave all the same, since a bill matters less than a claim.
+func (d *Desk) StoreBooksWith(store func(Books)) { d.clerk.store = store }
+
+// dispatch has the lanes send a bundle that this seat has made.
+func (d *Desk) dispatch(b *lanes.Bundle) {
+	parts := d.parts
+	if !b.Priced || d.clerk.store == nil || !d.quotas.hasSponsors() {
+		parts.Lanes.Send(b)
+		return
+	}
+	d.clerk.waiting = append(d.clerk.waiting, func() {
+		if d.parts == parts { // A later term sends what it has inherited, and bundles the rest again.
+			parts.Lanes.Send(b)
+		}
+	})
+	d.storeBooks()
+}
+
+func (d *Desk) storeBooks() {
+	c := &d.clerk
+	if c.storing || len(c.waiting) == 0 {
+		return
+	}
+	c.storing = true
+	books, sends := d.Books(), world.Take(&c.waiting)
+	d.world.Background(func() error { c.store(books); return nil }, func() {
+		for _, send := range sends {
+			send()
+		}
+		c.storing = false
+		d.storeBooks()
+	})
+}

@@ -1,0 +1,82 @@
+package operator_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/server/sponsors"
+	"github.com/ark-registry/ark/record"
+)
+
+// claimThrough has a sponsor make some claims, of which the last are under way when its seat has a fault and restarts.
+func (m *market) claimThrough(fault func(*market), sponsor record.PrivateKey, claims int) {
+	c, ctx := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: sponsor, Seats: []int{0}}}), lasting(m.t, 2*time.Minute)
+	m.expectOf(c, 1, 1, "at first")
+	owner := record.GenerateKey()
+	var claimants sync.WaitGroup
+	for i := range claims - 1 {
+		claimants.Go(func() {
+			if _, err := c.Claim(ctx, fmt.Sprintf("busy-%d.ark", i), record.Sole(owner.Public()), nil, owner); err != nil {
+				m.t.Error(err)
+			}
+		})
+		time.Sleep(2 * time.Millisecond)
+	}
+	fault(m)
+	m.Restart(0)
+	claimants.Wait()
+	if err := m.AwaitLive(ctx); err != nil {
+		m.t.Fatal(err)
+	}
+	time.Sleep(3 * time.Second)
+}
+
+func TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns(t *testing.T) {
+	knownbug.Expect(t, "bill-loses-use", "the statement has")
+	synctest.Test(t, func(t *testing.T) {
+		const perDay, claims = 10_000_000, 60
+		acme := record.GenerateKey()
+		m := newMarketOf(t, perDay, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: perDay}}})
+		m.claimThrough(func(m *market) { m.Stop(0); time.Sleep(20 * time.Second) }, acme, claims)
+		m.expectStatement(map[string]uint64{"acme": claims})
+	})
+}
+
+func TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad(t *testing.T) {
+	kill := func(m *market) {
+		synctest.Wait()
+		keep := m.Keep(0, 0).(*faultfs.Memory)
+		files := keep.Contents()
+		m.Stop(0)
+		for name, contents := range files { // A process that is killed stores nothing more.
+			keep.Put(name, contents)
+		}
+	}
+	for name, fault := range map[string]func(*market){
+		"a restart":             func(m *market) { m.Stop(0) },
+		"a kill":                kill,
+		"a kill and a catch-up": func(m *market) { kill(m); time.Sleep(20 * time.Second) },
+		"a lost data directory": func(m *market) { kill(m); m.Wipe(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const claims = 60
+				acme, idle := record.GenerateKey(), record.GenerateKey()
+				m := newMarket(t, admit.Default(), sponsors.List{Capped: true, Sponsors: []sponsors.Sponsor{
+					{Name: "acme", Key: acme.Public(), ClaimsPerDay: 400}, {Name: "idle", Key: idle.Public(), ClaimsPerDay: 100},
+				}})
+				m.claimThrough(fault, acme, claims)
+				m.expect(&idle, 100, 100, "for the sponsor that had sent nothing")
+				m.expectStatement(map[string]uint64{"acme": claims, "idle": 100})
+			})
+		})
+	}
+}

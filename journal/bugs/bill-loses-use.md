@@ -1,0 +1,11 @@
+# An operator that is away until its allowance is full does not bill the claims that were under way
+
+**It is open.** A model that read the documents found it. Most of it is fixed.
+
+**How it showed.** A kill lost 238 of 2,000 claims from a bill, and so could any catch-up by a checkpoint.
+
+**What is fixed.** [Tabs are stored](restart-spends-anothers-quota.md) before their bundles leave. The file `quotas` closes a tab and holds the bill's new totals in one write, so a crash before the day's file is written loses nothing. After a catch-up, the desk bills the open tabs as far as the seat's allowance shows them to be paid.
+
+**What is left.** An allowance that has been full no longer shows what was paid before. A bundle that was entered then looks just like one that reached nobody, since the log's tallies are gone and the envelopes are sealed. The seat bills neither. No quota suffers, and the loss is at most what was under way. A count of payments in the fold's state would cure it, but needs a new protocol. A keep that is lost without a backup still takes its bills with it.
+
+**The tests.** `TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns`, in internal/server/operator, is expected to fail. `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, beside it, and `TestACrashBetweenTwoFilesLeavesTheBillAsTheQuotas`, in internal/server/sponsors, pass.
