@@ -75,7 +75,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 	}
 	mine := record.Sole(key.Public())
 	taking := change{Verb: transfer, Name: w.target, Owner: mine}
-	switch _, hasManager := zone.IncludeOf(w.target, current.Data); {
+	switch {
 	case current.Owner.Equal(mine):
 	case !current.Owner.CanSign([]record.PublicKey{codeKey.Public()}):
 		return exit.Errorf(exit.Refused, "nothing was written: that is not the transfer code of %s, or its registrar has locked the name", w.target)
@@ -91,7 +91,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 			return stale(current.Version, result.Certified.Record)
 		}
 		current = result.Certified.Record
-	case hasManager: // The registrar has chosen that manager, and could otherwise go on deciding what the name resolves to.
+	default: // The registrar has chosen any manager, and could otherwise go on deciding what the name resolves to.
 		taking.revise = w.absorb
 	}
 	w.flags.base.version = current.Version

@@ -28,3 +28,17 @@ func TestARegistrarKeepsNoSayInANameThatIsRedeemed(t *testing.T) {
 		t.Errorf("the name has the data %q", data)
 	}
 }
+
+func TestARedeemedNameKeepsNoIncludeThatDoesNotCountYet(t *testing.T) {
+	const code = "Vq7!mZ2@xK9#pL4$wR8^"
+	u, registrar := clitest.NewUser(t), record.GenerateKey()
+	holders := record.Sole(registrar.Public())
+	holders.Keys = append(holders.Keys, clitest.Must(handover.CodeKey(u.Cluster.Genesis.ID(), "shop.ark", code)).Public())
+	counted := "@ TXT own\n" + strings.Repeat("$TTL 300\n", 99)
+	clitest.Must(u.Cluster.Client().Claim(t.Context(), "shop", holders, []byte(counted+"$INCLUDE backdoor.ark 1\n"), registrar))
+	clitest.Must(0, os.WriteFile(u.File("code"), []byte(code), 0o600))
+	u.Want(exit.OK, "redeem", "shop", u.File("code"))
+	if data := dataOf(u, "shop.ark"); data != counted {
+		t.Errorf("the name has the data %q", data)
+	}
+}

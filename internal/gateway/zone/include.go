@@ -80,11 +80,8 @@ func WithoutInclude(data []byte) []byte {
 	return bytes.Join(lines, nil)
 }
 
-// Absorbed returns data that needs no manager, given a name's data and the records that it serves with those that it includes.
+// Absorbed returns data that names no manager, given a name's data and the records that it serves with those that it includes.
 func Absorbed(name string, data []byte, served Records) ([]byte, error) {
-	if _, includes := IncludeOf(name, data); !includes {
-		return data, nil
-	}
 	data, err := Rewrite(name, WithoutInclude(data), served)
 	if err != nil {
 		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
@@ -96,4 +93,29 @@ func Absorbed(name string, data []byte, served Records) ([]byte, error) {
 // swallow it.
 func WithInclude(data []byte, include Include) []byte {
 	return append(fmt.Appendln(nil, include), WithoutInclude(data)...)
+}
+
+// errComesIntoForce refuses an edit that would activate a line which does nothing so far. A former owner may have hidden it there.
+var errComesIntoForce = errors.New(`a line that is left out now would come into force: remove it with "ark edit"`)
+
+// checkSameManager returns an error if an edit of a name's records changes which $INCLUDE line counts.
+func checkSameManager(name string, before, after []byte) error {
+	was, _ := IncludeOf(name, before)
+	if is, _ := IncludeOf(name, after); is != was {
+		return errComesIntoForce
+	}
+	return nil
+}
+
+// CheckIncludedKept returns an error if an edit of a name's own data would hide a record that it serves from the included text.
+func CheckIncludedKept(name string, before, after, included []byte) error {
+	own := read(name, before)
+	had, _ := Merge(name, before, included)
+	has, _ := Merge(name, after, included)
+	for _, rr := range had {
+		if h := rr.Header(); !has.Has(rr) && !own.records.Has(rr) && !own.loneDS.Has(rr) {
+			return fmt.Errorf("the %s record of %s, which its manager has set, would no longer be served", typeName(h.Rrtype), h.Name)
+		}
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package zone
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,6 +14,7 @@ import (
 // of records that stay as they are, and all other text, are kept. It is an error if the change would have any other effect,
 // as when a new delegation would hide records, or when a line that was left out would come into force.
 func Rewrite(name string, data []byte, want Records) ([]byte, error) {
+	original := data
 	had, _ := Parse(name, data)
 	gone, added := had.missingFrom(want), want.missingFrom(had)
 	_, before := findEntries(name, data, math.MaxInt)
@@ -54,7 +54,9 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 		return nil, cmp.Or(problems, fmt.Errorf("%v would not be served as it is", lost[0]))
 	}
 	if len(got.missingFrom(want)) > 0 {
-		return nil, errors.New("a line that is left out now would come into force: remove it with \"ark edit\"")
+		return nil, errComesIntoForce
+	} else if err := checkSameManager(name, original, data); err != nil {
+		return nil, err
 	}
 	return data, nil
 }

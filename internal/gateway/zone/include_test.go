@@ -1,0 +1,28 @@
+package zone_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// The $INCLUDE line is the 101st entry, so it counts only once another has gone.
+var hiddenInclude = []byte("@ NS a.example.net.\n@ NS b.example.net.\n" + strings.Repeat("$TTL 300\n", 98) + "$INCLUDE backdoor.ark 1\n")
+
+func TestAnIncludeThatDoesNotCountIsAbsorbedToo(t *testing.T) {
+	served, _ := zone.Parse("shop.ark", hiddenInclude)
+	if data, err := zone.Absorbed("shop.ark", hiddenInclude, served); err != nil || bytes.Contains(data, []byte("backdoor")) {
+		t.Errorf("the data is %q, and the error %v", data, err)
+	}
+}
+
+func TestNoEditOfRecordsAppointsAManager(t *testing.T) {
+	if _, err := zone.Rewrite("shop.ark", hiddenInclude, nil); err == nil {
+		t.Error("a rewrite brings the line into force")
+	}
+	if _, err := zone.Remove("shop.ark", hiddenInclude, "@ NS"); err == nil {
+		t.Error("a removal brings the line into force")
+	}
+}
