@@ -71,3 +71,9 @@ func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
 func (c *Client) Changes(ctx context.Context, after Cursor) ([]*record.Record, Cursor, error) {
 	return c.reader.Changes(ctx, after)
 }
+
+// ChangesIn is Changes for the shard with some number. Changes fails while any shard is down, so a program that must go on
+// following the others keeps a Cursor for each.
+func (c *Client) ChangesIn(ctx context.Context, shard int, after Cursor) ([]*record.Record, Cursor, error) {
+	return c.reader.ChangesIn(ctx, shard, after)
+}

@@ -27,6 +27,9 @@ func NewSigner(key crypto.Signer) (Signer, error) {
 	return externalSigner{key, PublicKey(public)}, nil
 }
 
+// ErrCannotSign means that a key which is kept elsewhere has given no signature. It may do so later.
+var ErrCannotSign = errors.New("cannot sign")
+
 type externalSigner struct {
 	key    crypto.Signer
 	public PublicKey
@@ -41,7 +44,7 @@ func (s externalSigner) SignMessage(message []byte) (Signature, error) {
 		err = errors.New("its signature does not verify")
 	}
 	if err != nil {
-		return Signature{}, fmt.Errorf("cannot sign with %s: %w", s.public.Checksummed(), err)
+		return Signature{}, fmt.Errorf("%w with %s: %w", ErrCannotSign, s.public.Checksummed(), err)
 	}
 	return Signature(signature), nil
 }

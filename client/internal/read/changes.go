@@ -80,6 +80,20 @@ func (rd *Reader) Changes(ctx context.Context, after Cursor) ([]*record.Record, 
 	return rd.advance(ctx, after, (*reads).changes)
 }
 
+// ChangesIn is Changes for one shard. The Cursor keeps its places in the others, which do not count for CaughtUp.
+func (rd *Reader) ChangesIn(ctx context.Context, shard int, after Cursor) ([]*record.Record, Cursor, error) {
+	if shard < 0 || shard >= len(rd.reads) {
+		return nil, after, &fault.RefusedError{Reason: fmt.Errorf("the registry has no shard %d", shard)}
+	}
+	return rd.advance(ctx, after, func(r *reads, ctx context.Context, from place) (step, error) {
+		if r == rd.reads[shard] {
+			return r.changes(ctx, from)
+		}
+		from.behind = false
+		return step{to: from}, nil
+	})
+}
+
 // A step takes one shard's place forwards.
 type step struct {
 	to      place

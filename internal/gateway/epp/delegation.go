@@ -34,11 +34,16 @@ func (d ds) node() *node {
 	return element("dsData", number("keyTag", int(d.KeyTag)), number("alg", int(d.Algorithm)), number("digestType", int(d.DigestType)), leaf("digest", d.Digest))
 }
 
-// readDS reads the children of a <secDNS:create>, <add>, <rem> or <chg>.
-func readDS(parent *field) []ds {
+// refuseSignatureLife reads the only child that a <secDNS:chg> can have.
+func refuseSignatureLife(parent *field) {
 	if life := parent.maybe("maxSigLife"); life.present {
 		life.reject(unimplementedOption, "does not apply, since the registry signs no zone")
 	}
+}
+
+// readDS reads the children of a <secDNS:create>, <add> or <rem>.
+func readDS(parent *field) []ds {
+	refuseSignatureLife(parent)
 	if len(parent.all("keyData")) > 0 {
 		parent.reject(againstPolicy, "takes <dsData>, and not <keyData>")
 	}

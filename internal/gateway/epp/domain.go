@@ -32,6 +32,12 @@ type domain struct {
 	// Version and Digest are those of the name's newest record that the gateway has taken account of.
 	Version uint64        `json:"version"`
 	Digest  record.Digest `json:"digest"`
+	// Plan is the name that holds the domain's records, if that is another, and PlanDigest is its Digest.
+	Plan       string        `json:"plan,omitempty"`
+	PlanDigest record.Digest `json:"plan_digest,omitzero"`
+	// Key is the one with which the gateway last found that it could sign for the name or its plan. It is zero until the gateway has read
+	// a domain that came from a store of the first format.
+	Key record.PublicKey `json:"key,omitzero"`
 }
 
 // A role is a contact of a domain.
@@ -58,14 +64,18 @@ func (d *domain) contactIDs() []string {
 	return ids
 }
 
-// uses returns the keys that keep a domain's contacts and servers from being deleted. The domain may be nil.
+// uses returns the keys that lead from a domain's contacts, servers and plan to the domain, which may be nil.
 func (d *domain) uses() []key {
 	if d == nil {
 		return nil
 	}
-	return slices.Concat(
+	uses := slices.Concat(
 		each(d.contactIDs(), func(id string) key { return contactUses.of(id, d.Name) }),
 		each(d.Servers, func(server string) key { return usesOfHost(server).of(d.Name) }))
+	if d.Plan != "" {
+		uses = append(uses, planUses.of(d.Plan, d.Name))
+	}
+	return uses
 }
 
 // addUses stores the uses that d has and other lacks. Either may be nil.
@@ -104,6 +114,7 @@ func (t *tx) otherUser(prefix key, name string) string {
 func (t *tx) setDomain(name string, after *domain) {
 	before := get[domain](t, domains.of(name))
 	t.dropUses(before, after)
+	t.voidHostReceipts(before, after)
 	if before == nil && after != nil {
 		t.takeInHosts(after)
 	} else if before != nil && after == nil {
@@ -116,13 +127,15 @@ func (t *tx) setDomain(name string, after *domain) {
 	}
 }
 
-// domainFrom returns a copy of a stored domain. If that is nil, the domain is coming to the gateway with some records, and begins with the
-// hosts that were made in it while it was another's.
+// domainFrom returns a copy of a stored domain, as one of the gateway's key. If that is nil, the domain is coming to the gateway with some
+// records, and begins with the hosts that were made in it while it was another's.
 func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (*domain, error) {
 	if stored != nil {
-		return stored.clone(), nil
+		d := stored.clone()
+		d.Key = s.label.Key
+		return d, nil
 	}
-	d := &domain{Name: name, Hosts: map[string]host{}}
+	d := &domain{Name: name, Key: s.label.Key, Hosts: map[string]host{}}
 	return d, s.store.do(func(t *tx) error {
 		for k := range t.under(hosts.of(name), "") {
 			if h := get[host](t, k); h != nil {
@@ -138,7 +151,6 @@ func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (
 func (t *tx) takeInHosts(d *domain) {
 	for name := range d.Hosts {
 		t.remove(hostKey(name))
-		t.remove(receipts + hostKey(name))
 	}
 }
 

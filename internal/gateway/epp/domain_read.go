@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
-	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -56,7 +55,7 @@ func (c *command) checkDomains() (*reply, error) {
 	// The store is read first, or a create that ended during the lookup could be missed by both.
 	err = c.store.do(func(t *tx) error {
 		for i, place := range places {
-			if w := get[write](t, writes.of(names[i])); w != nil && w.Change.Verb == owner.Claim {
+			if get[write](t, writes.of(names[i])).isClaim() {
 				reasons[place] = "Being created"
 			}
 		}
@@ -84,14 +83,11 @@ func (c *command) showDomain() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	if w, err := fetch[write](c.store, writes.of(name)); err != nil {
-		return nil, err
-	} else if w != nil && w.Change.Verb == owner.Claim {
-		return c.domainInfo(w.After, undated, c.account.ID, hosts, w.domainStatus()), nil
-	}
 	v, pending, err := c.query(name)
 	if err != nil {
 		return nil, err
+	} else if pending.isClaim() {
+		return c.domainInfo(pending.After, undated, c.account.ID, hosts, pending.domainStatus()), nil
 	} else if v.record().Free() {
 		return nil, v.refuseStranger()
 	}

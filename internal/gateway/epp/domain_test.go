@@ -251,3 +251,13 @@ func TestContacts(t *testing.T) {
 	r.want(1000, contact("delete", id, ""))
 	r.want(2303, contact("info", id, ""))
 }
+
+func TestNoCommandHidesAManagersRecords(t *testing.T) {
+	r, manager := newRegistrar(t), record.GenerateKey()
+	must(r.reader.Claim(t.Context(), "hosting.ark", record.Sole(manager.Public()), []byte("www A 192.0.2.9\n"), manager))
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), []byte("$INCLUDE hosting.ark 1\n"), r.cfg.Key))
+	r.want(2306, domain("update", "shop.ark", add(servers("a.example.net"))))
+	r.want(2306, host("create", "www.shop.ark", "<addr>192.0.2.1</addr>"))
+	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"))
+	r.wantServed("shop.ark", "www.shop.ark. A 192.0.2.9", "ns.shop.ark. A 192.0.2.1")
+}

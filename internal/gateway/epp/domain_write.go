@@ -82,9 +82,20 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 	return nil
 }
 
-// references returns a write's check that a domain's contacts and its added servers exist, and are not being deleted.
-func (d *domain) references(added parts) func(*tx) error {
+// references returns a write's check that a domain's contacts and its added servers exist, and are not being deleted. It must be called
+// before the servers' names are looked up, so that the check finds a delete that began after the lookup and has ended already.
+func (s *Server) references(d *domain, added parts) func(*tx) error {
+	lastDeletions := func(t *tx) []string {
+		return each(added.servers, func(s server) string { return *cmp.Or(get[string](t, deletions.of(parentOf(s.name))), new(string)) })
+	}
+	var before []string
+	err := s.store.do(func(t *tx) error { before = lastDeletions(t); return nil })
 	return func(t *tx) error {
+		if err != nil {
+			return err
+		} else if !slices.Equal(before, lastDeletions(t)) {
+			return refuse(againstPolicy, "a name server of %s lies in a domain that has just been deleted", d.Name)
+		}
 		for _, id := range d.contactIDs() {
 			if _, err := t.contact(id); err != nil {
 				return err
@@ -128,7 +139,7 @@ func (c *command) createDomain() (*reply, error) {
 	if err := handover.CheckCode(code); code != "" && err != nil {
 		code, r.Detail = "", r.Detail+". The domain has no transfer code, since "+err.Error()
 	}
-	return c.write(name, func(v *view) (*write, error) {
+	return c.write(subject{Name: name}, func(v *view) (*write, error) {
 		if v.record().Held() {
 			return nil, errTaken(name)
 		}
@@ -140,12 +151,13 @@ func (c *command) createDomain() (*reply, error) {
 		if err := cmp.Or(d.edit(parts{}, added, c.now), c.setCode(d, code)); err != nil {
 			return nil, err
 		}
+		admit := c.references(d, added)
 		data, err := c.dataFor(d, &domain{Name: name}, nil)
 		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data}
 		if release := v.record(); release != nil {
 			claim.From = release.Version
 		}
-		return &write{Change: claim, After: d, Reply: r, admit: d.references(added)}, err
+		return &write{Change: claim, After: d, Reply: r, admit: admit}, err
 	})
 }
 
@@ -153,7 +165,7 @@ func (c *command) updateDomain() (*reply, error) {
 	name, secDNS := c.object.one("name").domainName(), c.extension.maybeIn(secDNSSpace, "update")
 	add, rem, chg := c.object.maybe("add"), c.object.maybe("rem"), c.object.maybe("chg")
 	added, removed, statuses := readParts(add, secDNS.maybe("add")), readParts(rem, secDNS.maybe("rem")), c.readStatusEdit(domainStatuses)
-	readDS(secDNS.maybe("chg"))
+	refuseSignatureLife(secDNS.maybe("chg"))
 	allDS := secDNS.maybe("rem").maybe("all")
 	if allDS.present && !slices.Contains(booleans, allDS.token()) {
 		allDS.reject(badValue, "must be true or false")
@@ -164,7 +176,7 @@ func (c *command) updateDomain() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	return c.write(name, func(v *view) (*write, error) {
+	return c.write(subject{Name: name}, func(v *view) (*write, error) {
 		if err := v.refuseStranger(); err != nil {
 			return nil, err
 		}
@@ -189,6 +201,7 @@ func (c *command) updateDomain() (*reply, error) {
 				return nil, err
 			}
 		}
+		references := c.references(d, added)
 		change, err := c.changeFor(v, d, changesCode)
 		admit := func(t *tx) error {
 			for _, gone := range v.domain.hostsNotIn(d) { // Another domain's write may have been stored since markShared.
@@ -196,7 +209,7 @@ func (c *command) updateDomain() (*reply, error) {
 					return refuse(failed, "nothing was changed, since %s has just begun to use %s: send the command again", other, gone)
 				}
 			}
-			return d.references(added)(t)
+			return references(t)
 		}
 		return &write{Change: change, After: d, Reply: done(nil), admit: admit}, err
 	})
@@ -216,12 +229,20 @@ func (v *view) keepStrayAddresses(servers []server) error {
 
 // markShared finds out which of a domain's servers another domain uses too. That one would stop resolving if the host lost its addresses.
 func (c *command) markShared(servers []server, name string) error {
-	return c.store.do(func(t *tx) error {
-		for i, s := range servers {
-			servers[i].isShared = parentOf(s.name) == name && t.otherUser(usesOfHost(s.name), name) != ""
+	for i, s := range servers {
+		if parentOf(s.name) != name || s.isObject {
+			continue
 		}
-		return nil
-	})
+		user, err := c.sightedUser(c.ctx, name, s.name)
+		if err == nil && user == "" {
+			err = c.store.do(func(t *tx) error { user = t.otherUser(usesOfHost(s.name), name); return nil })
+		}
+		if err != nil {
+			return err
+		}
+		servers[i].isShared = user != ""
+	}
+	return nil
 }
 
 // deleteDomain releases a name of the registrar's. Of a customer's own name it releases the plan, which ends the registrar's service.
@@ -230,7 +251,7 @@ func (c *command) deleteDomain() (*reply, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	return c.write(name, func(v *view) (*write, error) {
+	return c.write(subject{Name: name}, func(v *view) (*write, error) {
 		if err := v.refuseStranger(); err != nil {
 			return nil, err
 		}
@@ -241,10 +262,19 @@ func (c *command) deleteDomain() (*reply, error) {
 		if released == nil {
 			return nil, refuse(notAuthorized, "%s has other owners too", name)
 		}
-		// Whoever claimed the name next could answer for every domain that has a name server in it.
+		if err := v.domain.unless(clientDeleteProhibited); err != nil {
+			return nil, err
+		}
+		// Whoever claimed the name next could answer for every domain that has a name server in it, even one that no command has named.
+		if err := c.awaitFeeds(c.ctx); err != nil {
+			return nil, err
+		}
+		if user, err := c.sightedUser(c.ctx, name); err != nil || user != "" {
+			return nil, cmp.Or(err, errServesAnother(name, user))
+		}
 		admit := func(t *tx) error {
 			if other := t.otherUser(hostUses.of(name), name); other != "" {
-				return refuse(associationProhibits, "%s has a name server in %s", other, name)
+				return errServesAnother(name, other)
 			}
 			for inner, h := range v.domain.Hosts {
 				if h.has(clientDeleteProhibited) {
@@ -253,6 +283,10 @@ func (c *command) deleteDomain() (*reply, error) {
 			}
 			return nil
 		}
-		return &write{Change: changeAfter(released, owner.Release, record.Owner{}, nil), Reply: r, admit: admit}, v.domain.unless(clientDeleteProhibited)
+		return &write{Change: changeAfter(released, owner.Release, record.Owner{}, nil), Reply: r, admit: admit}, nil
 	})
+}
+
+func errServesAnother(name, user string) error {
+	return refuse(associationProhibits, "%s has a name server in %s", user, name)
 }

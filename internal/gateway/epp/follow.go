@@ -1,56 +1,100 @@
 package epp
 
 import (
+	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/record"
 )
 
-// followedAtOnce is how many names the follower reads at a time, from the store or from the registry.
+// followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
-// follow reads the registry's feed of changes for as long as the server runs, so that <poll> tells of what others do to the registrar's
-// domains. Its cost grows with the changes, and not with the number of domains.
-//
-// It passes over names that the store does not have. Anybody can give a name to the registrar's key, and could otherwise fill the queue.
-func (s *Server) follow() {
+// follow reads a shard's feed of changes for as long as the server runs. It only takes notes, for news.go and sightings.go, so no name can
+// hold it up.
+func (s *Server) follow(sh *shard) {
+	var awaited []chan struct{}
 	for failing := false; ; {
-		more, err := s.followOnce()
+		more, err := s.followOnce(sh)
 		if err != nil && !failing && s.life.Err() == nil {
-			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "err", err)
+			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late and deletes will fail", "shard", sh.number, "err", err)
 		}
-		if failing = err != nil; (failing || !more) && !s.rest() {
+		if failing = err != nil; failing {
+			s.rest()
+		} else if !more {
+			for _, done := range awaited {
+				close(done)
+			}
+			awaited = s.restUntilAwaited(sh)
+		}
+		if s.life.Err() != nil {
 			return
 		}
 	}
 }
 
-// followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change, and refresh announces none twice.
-func (s *Server) followOnce() (more bool, _ error) {
-	cursor, err := fetch[client.Cursor](s.store, cursorKey)
+// restUntilAwaited is rest, but ends as soon as some commands wait for the feed. It returns their channels.
+func (s *Server) restUntilAwaited(sh *shard) (awaited []chan struct{}) {
+	select {
+	case done := <-sh.awaited:
+		awaited = append(awaited, done)
+	case <-time.After(time.Second):
+	case <-s.life.Done():
+	}
+	for {
+		select {
+		case done := <-sh.awaited:
+			awaited = append(awaited, done)
+		default:
+			return awaited
+		}
+	}
+}
+
+// awaitFeeds returns once every shard's feed has been read as far as it went when the call began.
+func (s *Server) awaitFeeds(ctx context.Context) error {
+	read := each(s.shards, func(sh *shard) chan struct{} {
+		done := make(chan struct{})
+		select {
+		case sh.awaited <- done:
+		case <-ctx.Done():
+		}
+		return done
+	})
+	for number, done := range read {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", number)
+		}
+	}
+	return nil
+}
+
+// followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change.
+func (s *Server) followOnce(sh *shard) (more bool, _ error) {
+	cursor, err := fetch[client.Cursor](s.store, sh.in(cursors))
 	if err != nil {
 		return false, err
 	} else if cursor == nil {
-		return true, s.startFollowing()
+		return true, s.startFollowing(sh)
 	}
 	ctx, cancel := s.limit(s.life)
 	defer cancel()
-	records, next, feedErr := s.cfg.Client.Changes(ctx, *cursor)
-	if errors.Is(feedErr, client.ErrCursorLost) {
-		return false, s.startFollowing()
+	records, next, err := s.cfg.Client.ChangesIn(ctx, sh.number, *cursor)
+	if errors.Is(err, client.ErrCursorLost) {
+		return true, s.startFollowing(sh)
 	} else if next == *cursor {
-		return false, feedErr
+		return false, err
 	}
-	changed := map[string]bool{}
-	for _, r := range records {
+	for some := range slices.Chunk(records, followedAtOnce) {
 		err := s.store.do(func(t *tx) error {
-			if t.isNews(r) {
-				changed[r.Name] = true
+			for _, r := range some {
+				s.noteNews(t, r)
+				s.noteSightings(t, r)
 			}
 			return nil
 		})
@@ -58,63 +102,43 @@ func (s *Server) followOnce() (more bool, _ error) {
 			return false, err
 		}
 	}
-	if err := s.lookAtAll(slices.Collect(maps.Keys(changed))); err != nil {
-		return false, err
-	}
-	return !next.CaughtUp(), errors.Join(feedErr, s.moveCursor(next))
+	return !next.CaughtUp(), s.moveCursor(sh, next)
 }
 
-// isNews reports whether a record is of one of the gateway's domains, or of one that is on its way in, and is yet to be taken account of.
-func (t *tx) isNews(r *record.Record) bool {
-	if d := get[struct{ Version uint64 }](t, domains.of(r.Name)); d != nil {
-		return r.Version > d.Version
-	}
-	return get[struct{}](t, writes.of(r.Name)) != nil
-}
-
-// startFollowing joins the feed at its end, and reads every domain for what has happened before.
-func (s *Server) startFollowing() error {
-	ctx, cancel := s.limit(s.life)
-	defer cancel()
-	cursor, err := s.cfg.Client.CursorNow(ctx)
+// startFollowing goes to the beginning of a feed, since only the whole ledger proves which names the registrar's key has. It also has
+// every domain read again, because a rescue may have given up the version that the store knows.
+func (s *Server) startFollowing(sh *shard) error {
+	err := s.inBatches(domains, func(t *tx, k key) {
+		if s.shardOf(k.lastWord()) == sh {
+			s.noteUnread(t, k.lastWord())
+		}
+	}, func() {})
 	if err != nil {
 		return err
 	}
-	for after := key(""); ; {
-		var names []string
+	return s.moveCursor(sh, "")
+}
+
+func (s *Server) moveCursor(sh *shard, to client.Cursor) error {
+	return s.store.do(func(t *tx) error { t.put(sh.in(cursors), to); return nil })
+}
+
+// inBatches visits the keys under a prefix in several transactions, so that commands can run in between, and calls then after each.
+func (s *Server) inBatches(prefix key, visit func(*tx, key), then func()) error {
+	for after, count := key(""), followedAtOnce; count == followedAtOnce; then() {
+		count = 0
 		err := s.store.do(func(t *tx) error {
-			for after = range t.under(domains, after) {
-				if get[struct{}](t, writes.of(after.lastWord())) != nil {
-					continue // A rescue may have frozen that write's version, and the other names must not wait for it.
-				}
-				if names = append(names, after.lastWord()); len(names) == 8*followedAtOnce {
+			for after = range t.under(prefix, after) {
+				visit(t, after)
+				if count++; count == followedAtOnce {
 					break
 				}
 			}
-			return nil
+			return s.life.Err()
 		})
-		if err == nil && len(names) == 0 {
-			return s.moveCursor(cursor)
-		} else if err := errors.Join(err, s.lookAtAll(names)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-}
-
-func (s *Server) lookAtAll(names []string) error {
-	group, ctx := errgroup.WithContext(s.life)
-	group.SetLimit(followedAtOnce)
-	for _, name := range names {
-		group.Go(func() error {
-			ctx, cancel := s.limit(ctx)
-			defer cancel()
-			_, err := s.look(ctx, name)
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func (s *Server) moveCursor(to client.Cursor) error {
-	return s.store.do(func(t *tx) error { t.put(cursorKey, to); return nil })
+	return nil
 }

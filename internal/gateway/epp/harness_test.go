@@ -67,6 +67,7 @@ type registrar struct {
 	cluster *inproc.Cluster
 	reader  *client.Client
 	cfg     epp.Config
+	server  *epp.Server
 	stop    func()
 }
 
@@ -102,8 +103,15 @@ func (r *registrar) start() {
 		}
 	})
 	r.Cleanup(r.stop)
-	r.Addr = listener.Addr().String()
+	r.server, r.Addr = server, listener.Addr().String()
 	r.session = must(r.LogIn())
+}
+
+// restart stops the gateway, lets a test change it, and starts it again.
+func (r *registrar) restart(amend func()) {
+	r.stop()
+	amend()
+	r.start()
 }
 
 // loseDisk leaves a stopped gateway only its account and its certificates.

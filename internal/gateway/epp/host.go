@@ -131,7 +131,7 @@ func (c *command) showHost() (*reply, error) {
 			return noSuchHost(name)
 		}
 		h.Addresses = append(h.Addresses, without(v.strayAddresses(name), h.Addresses)...)
-		data.add(leaf("roid", h.roid(hostKey(name))))
+		data.add(leaf("roid", h.roid(hosts.of(name))))
 		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
@@ -191,7 +191,7 @@ func (ch hostChange) apply(t *tx, stray []netip.Addr) (*host, error) {
 		if h = t.host(ch.from); h == nil {
 			return nil, noSuchHost(ch.from)
 		}
-		h.ROID, h.Addresses = h.roid(hostKey(ch.from)), append(h.Addresses, stray...)
+		h.ROID, h.Addresses = h.roid(hosts.of(ch.from)), append(h.Addresses, stray...)
 	}
 	if ch.to != "" && ch.to != ch.from && t.host(ch.to) != nil {
 		return nil, refuse(objectExists, "there is a host %s already", ch.to)
@@ -206,10 +206,14 @@ func (ch hostChange) vacate(t *tx) error {
 		return nil
 	}
 	if use := t.firstUse(usesOfHost(ch.from)); use != "" {
-		return refuse(associationProhibits, "%s is a name server of %s: give each such domain another first", ch.from, use.lastWord())
+		return errHostInUse(ch.from, use.lastWord())
 	}
 	t.remove(hostKey(ch.from))
 	return nil
+}
+
+func errHostInUse(host, user string) error {
+	return refuse(associationProhibits, "%s is a name server of %s: give each such domain another first", host, user)
 }
 
 // errForeignHost means that a host lies in no domain of the gateway's.
@@ -220,7 +224,7 @@ func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
 	if !isInArk(name) {
 		return c.changeForeignHost(r, ch)
 	}
-	own, err := c.write(parentOf(name), func(v *view) (*write, error) {
+	own, err := c.write(subject{parentOf(name), name}, func(v *view) (*write, error) {
 		w, err := c.changeOwnHost(v, r, ch)
 		if err == errForeignHost { // The change is made in the domain's turn, or a transfer could take the host in without it.
 			r, err = c.changeForeignHost(r, ch)
@@ -259,7 +263,7 @@ func errNoGlue(host string) error {
 
 // changeOwnHost is a write to the domain that the host lies in, whose record may hold its addresses.
 func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error) {
-	if v.record().Free() && ch.from == "" {
+	if v.record().Free() && ch.from == "" || v.isOtherKeys {
 		return nil, v.refuseStranger()
 	} else if v.domain == nil {
 		return nil, errForeignHost
@@ -279,6 +283,11 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 	if ch.from != ch.to && slices.Contains(after.Servers, ch.from) { // The records would be refused, for a reason that is less clear.
 		return nil, c.store.do(ch.vacate)
 	}
+	if ch.from != "" && ch.from != ch.to {
+		if user, err := c.sightedUser(c.ctx, v.name, ch.from); err != nil || user != "" {
+			return nil, cmp.Or(err, errHostInUse(ch.from, user))
+		}
+	}
 	change, err := c.changeFor(v, after, false)
-	return &write{Change: change, After: after, Reply: r, Host: cmp.Or(ch.from, ch.to), admit: ch.vacate}, err
+	return &write{Change: change, After: after, Reply: r, admit: ch.vacate}, err
 }

@@ -88,7 +88,7 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 // roidOf returns a repository id that follows from an object's name alone, so that every gateway gives a domain the same one.
 func roidOf(k key) string { return fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k))) }
 
-// roid returns the repository id of the host or contact with this key.
+// roid returns the repository id of a host or a contact, given its table and name.
 func (o *object) roid(k key) string { return cmp.Or(o.ROID, roidOf(k)) }
 
 // newObject begins a host or a contact. Another may have its name later, or at another gateway, and must not share its repository id

@@ -2,10 +2,10 @@ package epp
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -13,43 +13,45 @@ import (
 
 // query is look for a command that only reads. If a write keeps the name's turn, it returns that too, with the name as it was before.
 func (c *command) query(name string) (*view, *write, error) {
+	if w := c.backlog.of(name); w.isClaim() || w != nil && w.route.Load() == byPoll { // Those may take hours, and others are waited for.
+		if v, w, err := c.readBeside(c.ctx, name); v != nil || err != nil {
+			return v, w, err
+		}
+	}
 	v, err := c.look(c.ctx, name)
 	if err != nil {
-		if before, w := c.pendingOn(name); w != nil {
-			return before, w, nil
+		ctx, cancel := c.limit(c.life)
+		defer cancel()
+		if v, w, _ := c.readBeside(ctx, name); v != nil {
+			return v, w, nil
 		}
 	}
 	return v, nil, err
 }
 
-// pendingOn returns a name's unfinished write, and the name as it was before, if a fresh lookup shows that this is still true.
-func (s *Server) pendingOn(name string) (*view, *write) {
-	var w *write
-	v := &view{name: name, found: new(client.Result)}
-	err := s.store.do(func(t *tx) error {
-		w, v.domain = get[write](t, writes.of(name)), get[domain](t, domains.of(name))
-		return nil
-	})
-	if err != nil || w == nil {
-		return nil, nil
-	} else if w.Change.Verb == owner.Claim {
-		return v, w
+// readBeside reads a name that has an unfinished write, without its turn. It returns the write too, unless that is a claim which cannot
+// succeed. The view is nil if there is no write, or if the ledger may have its change while the store has not.
+func (s *Server) readBeside(ctx context.Context, name string) (*view, *write, error) {
+	w, err := fetch[write](s.store, writes.of(name))
+	if w == nil || err != nil {
+		return nil, nil, err
 	}
-	digests := map[string]record.Digest{w.Change.Name: w.Change.FromDigest}
-	if v.domain != nil {
-		digests[name] = v.domain.Digest
+	v, err := s.read(ctx, name)
+	if err != nil {
+		return nil, nil, err
 	}
-	ctx, cancel := s.limit(s.life)
-	defer cancel()
-	for each, digest := range digests {
-		found, err := s.cfg.Client.Lookup(ctx, each) // Both have been claimed, so neither is a secret.
-		if err != nil || found.Record == nil || found.Record.Digest() != digest {
-			return nil, nil
-		} else if each == name {
-			v.found = found
-		}
+	follows := func(found *client.Result) bool {
+		return found.Record != nil && found.Record.Digest() == w.Change.FromDigest
 	}
-	return v, w
+	switch still, err := fetch[write](s.store, writes.of(name)); {
+	case err != nil || still == nil || still.ID != w.ID:
+		return nil, nil, err
+	case w.isClaim() && v.record().Held() && !v.record().SameState(&record.Content{Owner: w.Change.Owner, Data: w.Change.Data}):
+		return v, nil, nil
+	case w.isClaim() || follows(v.found) || follows(v.target()):
+		return v, w, nil
+	}
+	return nil, nil, nil
 }
 
 // domainStatus returns the status that a write gives its domain, or nil if there is no write.
@@ -57,7 +59,7 @@ func (w *write) domainStatus() *node {
 	switch {
 	case w == nil:
 		return nil
-	case w.Change.Verb == owner.Claim:
+	case w.isClaim():
 		return statusNode("pendingCreate", "")
 	case w.After == nil:
 		return statusNode("pendingDelete", "")

@@ -9,15 +9,17 @@ import (
 )
 
 // A lookup that hides its name fetches about 15 kB. If 2,000 sessions each made their own, the fetches would starve each other until many
-// timed out. So a few workers make them, and each takes all that are waiting, which then share what is fetched.
+// timed out. So a few workers make them, and each takes all that are waiting, which then share what is fetched. Each shard has
+// workers of its own, since a batch lasts as long as its slowest name.
 const (
 	privateWorkers = 4
 	privateBatch   = 1024 // names
 )
 
-// A privateLookup is one command's names. Its worker fills in the rest, and then closes done.
+// A privateLookup is one command's names in one shard. Its worker fills in the rest, and then closes done.
 type privateLookup struct {
 	names   []string
+	places  []int // of the names, among all of the command's
 	records []*record.Record
 	err     error
 	done    chan struct{}
@@ -40,26 +42,42 @@ func (s *Server) Lookup(ctx context.Context, name string) (*client.Result, error
 
 // lookUpPrivately returns each name's newest record, or nil. They are fresh, since a batch begins only after its names have joined it.
 func (s *Server) lookUpPrivately(ctx context.Context, names []string) ([]*record.Record, error) {
-	l := &privateLookup{names: names, done: make(chan struct{})}
-	select {
-	case s.private <- l:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	lookups := map[*shard]*privateLookup{}
+	for i, name := range names {
+		sh := s.shardOf(name)
+		l := cmp.Or(lookups[sh], &privateLookup{done: make(chan struct{})})
+		l.names, l.places, lookups[sh] = append(l.names, name), append(l.places, i), l
 	}
-	select {
-	case <-l.done:
-		return l.records, l.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for sh, l := range lookups {
+		select {
+		case sh.private <- l:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
+	records := make([]*record.Record, len(names))
+	for _, l := range lookups {
+		select {
+		case <-l.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if l.err != nil {
+			return nil, l.err
+		}
+		for i, place := range l.places {
+			records[place] = l.records[i]
+		}
+	}
+	return records, nil
 }
 
-// workPrivately answers batches for as long as the server runs.
-func (s *Server) workPrivately() {
+// workPrivately answers a shard's batches for as long as the server runs.
+func (s *Server) workPrivately(sh *shard) {
 	for {
 		select {
-		case first := <-s.private:
-			s.answerPrivately(s.gather(first))
+		case first := <-sh.private:
+			s.answerPrivately(sh.gather(first))
 		case <-s.life.Done():
 			return
 		}
@@ -67,13 +85,13 @@ func (s *Server) workPrivately() {
 }
 
 // gather adds the lookups that are waiting already to a first one.
-func (s *Server) gather(first *privateLookup) (batch []*privateLookup, names []string) {
+func (sh *shard) gather(first *privateLookup) (batch []*privateLookup, names []string) {
 	for l := first; ; {
 		if batch, names = append(batch, l), append(names, l.names...); len(names) >= privateBatch {
 			return batch, names
 		}
 		select {
-		case l = <-s.private:
+		case l = <-sh.private:
 		default:
 			return batch, names
 		}

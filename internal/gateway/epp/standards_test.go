@@ -159,3 +159,9 @@ func TestAContactsPasswordIsNoTransferCode(t *testing.T) {
 	winner.want(2202, domain(request, "shop.ark", of("ADA-ARK")))
 	winner.want(1000, domain(request, "shop.ark", of(winner.want(1000, domain("info", "shop.ark", "")).Get("roid"))))
 }
+
+func TestADSRecordInAChangeIsRefused(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net"), dsData("7")))
+	r.want(2001, domain("update", "shop.ark", "", chg(dsData("8"))))
+}

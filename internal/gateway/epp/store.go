@@ -1,10 +1,10 @@
 package epp
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"iter"
 	"strings"
 	"sync"
@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/ark-registry/ark/internal/store/files"
-	"github.com/ark-registry/ark/record"
 )
 
 // A key is the name of a table and some words, each of which ends in a zero byte, which XML cannot carry. Values are JSON.
@@ -29,23 +28,19 @@ const (
 	contacts    key = "contact\x00"     // id: contact
 	hostUses    key = "host-use\x00"    // the host's domain, the host, a domain that it serves: since when
 	contactUses key = "contact-use\x00" // id, a domain that names it: since when
+	planUses    key = "plan-use\x00"    // a plan, the domain that includes it: since when
+	sightings   key = "sighting\x00"    // the host's domain, the host, a name of the registrar's that the feed has shown it to serve: in which version
 	transfers   key = "transfer\x00"    // name: its last transfer
+	deletions   key = "deletion\x00"    // name: the transaction that last deleted it
 	writes      key = "write\x00"       // name: its unfinished write
 	receipts    key = "receipt\x00"     // the key of an object: receipt
 	messages    key = "message\x00"     // number: message
+	cursors     key = "cursor\x00"      // shard: how far its feed of changes has been read
+	unread      key = "unread\x00"      // shard, a domain that has to be read again: a random word, which differs each time it is noted
 
-	labelKey  key = "label"
-	queueKey  key = "queue"
-	cursorKey key = "cursor"
+	labelKey key = "label"
+	queueKey key = "queue"
 )
-
-const storeFormat = "ark/epp-objects/1"
-
-// A label says what a store is for.
-type label struct {
-	Format   string        `json:"format"`
-	Registry record.Digest `json:"registry"`
-}
 
 // A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with
 // one flush. A crash loses only the last transactions, and nothing leaves the process before those that it rests on have been synced.
@@ -60,7 +55,7 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func openStore(dir string, registry record.Digest) (*store, error) {
+func openStore(dir string) (*store, error) {
 	if err := files.MakeDir(dir); err != nil { // Pebble would let other users read the contacts.
 		return nil, err
 	}
@@ -70,18 +65,7 @@ func openStore(dir string, registry record.Digest) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, wanted := &store{db: db}, label{storeFormat, registry}
-	err = s.do(func(t *tx) error {
-		if found := get[label](t, labelKey); found != nil && *found != wanted {
-			return fmt.Errorf("%s is in the format %q for registry %v, and not in %q for %v", dir, found.Format, found.Registry, storeFormat, registry)
-		}
-		t.put(labelKey, wanted)
-		return nil
-	})
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return s, nil
+	return &store{db: db}, nil
 }
 
 // do runs a transaction. It takes effect unless work returns an error, or the store has failed during it.
@@ -133,6 +117,9 @@ func get[T any](t *tx, k key) *T {
 	return value
 }
 
+// has reports whether a key is there.
+func (t *tx) has(k key) bool { return get[json.RawMessage](t, k) != nil }
+
 // fetch is get in a transaction of its own.
 func fetch[T any](s *store, k key) (value *T, err error) {
 	err = s.do(func(t *tx) error { value = get[T](t, k); return nil })
@@ -159,36 +146,19 @@ func (t *tx) under(prefix, after key) iter.Seq[key] {
 	}
 }
 
-// lastWord returns the word that a key ends in.
+// words returns the words of a key, after the name of its table.
+func (k key) words() []string {
+	return strings.Split(strings.TrimSuffix(string(k), "\x00"), "\x00")[1:]
+}
+
 func (k key) lastWord() string {
-	words := strings.Split(string(k), "\x00")
-	return words[len(words)-2]
+	words := k.words()
+	return words[len(words)-1]
 }
 
-// A receipt is the last command that changed an object, with its reply. A client that has lost a reply sends the command again, and gets
-// the same reply. Older commands are not remembered, since some software uses one clTRID for everything, and may mean to make a change anew.
-type receipt struct {
-	Fingerprint record.Digest `json:"fingerprint"`
-	Reply       *reply        `json:"reply"`
-}
-
-// repeated returns the reply that the command has had already, or nil.
-func (c *command) repeated(t *tx, object key) *reply {
-	if last := get[receipt](t, receipts+object); last != nil && !c.fingerprint.IsZero() && last.Fingerprint == c.fingerprint {
-		return last.Reply
-	}
-	return nil
-}
-
-// changeLocally makes a change that the ledger has no part in, unless the command has made it already.
-func (c *command) changeLocally(object key, r *reply, change func(*tx) error) (*reply, error) {
-	err := c.store.do(func(t *tx) error {
-		if earlier := c.repeated(t, object); earlier != nil {
-			r = earlier
-			return nil
-		}
-		t.put(receipts+object, receipt{c.fingerprint, r})
-		return change(t)
-	})
-	return r, err
+// sameJSON reports whether two values would be stored alike.
+func sameJSON[T any](a, b T) bool {
+	first, _ := json.Marshal(a)
+	second, _ := json.Marshal(b)
+	return bytes.Equal(first, second)
 }

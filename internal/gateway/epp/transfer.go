@@ -16,6 +16,9 @@ type transfer struct {
 	From string    `json:"from"`
 	To   string    `json:"to"`
 	At   time.Time `json:"at"`
+	// Left is the domain as it was when it went away. The gateway cannot tell a sale from a move to the registrar's next key, with which it
+	// may later be started.
+	Left *domain `json:"left,omitempty"`
 }
 
 func (t transfer) node() *node { return t.nodeAs("serverApproved") }
@@ -81,7 +84,7 @@ func (c *command) transferDomain() (*reply, error) {
 	case op == "request" && code == "":
 		return nil, refuse(missingParameter, "a transfer needs the code in <authInfo>")
 	case op == "request":
-		return c.write(name, func(v *view) (*write, error) { return c.gain(v, code) })
+		return c.write(subject{Name: name}, func(v *view) (*write, error) { return c.gain(v, code) })
 	}
 	switch v, pending, err := c.query(name); {
 	case err != nil:
@@ -122,11 +125,11 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
 	}
-	d, err := c.domainFrom(v.domain, v.name, records)
+	d, err := c.domainFrom(v.kept(), v.name, records)
 	if err != nil {
 		return nil, err
 	}
-	d.Owned, d.Transferred = true, c.now
+	d.Owned, d.Transferred, d.Code, d.Plan, d.PlanDigest = true, c.now, nil, "", record.Digest{}
 	d.learn(records)
 	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)
 	change.CodeSeed = new(key.Seed())

@@ -99,3 +99,14 @@ func TestPollTellsOfChangesMadeElsewhere(t *testing.T) {
 	must(r.reader.Release(t.Context(), r.record("shop.ark"), r.cfg.Key))
 	r.wantMessage("shop.ark has been released", "msgQ@count=1")
 }
+
+func TestATransferRemovesAnIncludeThatDoesNotCountYet(t *testing.T) {
+	loser := newRegistrar(t)
+	loser.want(1000, domain("create", "shop.ark", withCode))
+	counted := "@ NS a.example.net.\n" + strings.Repeat("$TTL 300\n", 99)
+	must(loser.reader.Set(t.Context(), loser.record("shop.ark"), []byte(counted+"$INCLUDE backdoor.ark 1\n"), loser.cfg.Key))
+	join(t, loser.cluster, "zenith").want(1000, domain(request, "shop.ark", withCode))
+	if data := string(loser.record("shop.ark").Data); data != counted {
+		t.Errorf("the data is %q", data)
+	}
+}

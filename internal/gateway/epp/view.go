@@ -3,17 +3,10 @@ package epp
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"net/netip"
-	"slices"
-	"time"
-
-	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
@@ -27,9 +20,21 @@ type view struct {
 	plan *client.Result
 	// domain is nil unless the gateway can sign for the name or its plan.
 	domain *domain
+	// stored is what the store had before the name was read, or nil.
+	stored *domain
+	// isOtherKeys is set if the stored domain is still with a key that the gateway ran with before.
+	isOtherKeys bool
 }
 
 func (v *view) record() *record.Record { return v.found.Record }
+
+// kept returns what the store has of the name once it has been refreshed.
+func (v *view) kept() *domain {
+	if v.isOtherKeys {
+		return v.stored
+	}
+	return v.domain
+}
 
 // target is the name that holds the records which the gateway manages.
 func (v *view) target() *client.Result { return cmp.Or(v.plan, v.found) }
@@ -59,81 +64,12 @@ func (v *view) refuseStranger() error {
 	switch {
 	case v.record().Free():
 		return refuse(noSuchObject, "%s has no owner", v.name)
+	case v.isOtherKeys:
+		return refuse(notAuthorized, "%s belongs to the key that this gateway ran with before: restart it with that one as --key", v.name)
 	case v.domain == nil:
 		return refuse(notAuthorized, "%s belongs to another registrar or key", v.name)
 	}
 	return nil
-}
-
-// look is refresh for a caller that will not write.
-func (s *Server) look(ctx context.Context, name string) (*view, error) {
-	turn, err := s.take(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	defer turn.Close()
-	return s.refresh(ctx, name)
-}
-
-// refresh reads a name, and brings the store up to date with what others have done to it. The caller has the name's turn, so that no
-// write of the gateway's own can be mistaken for theirs.
-func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
-	stored, err := fetch[domain](s.store, domains.of(name))
-	if err != nil {
-		return nil, err
-	}
-	v := &view{name: name}
-	if v.found, err = s.Lookup(ctx, name); err == nil && v.record().Held() {
-		v.plan, err = s.planOf(ctx, v.record())
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
-	}
-	if v.plan != nil || s.signsFor(v.record()) && !handover.IsPlan(name) {
-		records, _ := zone.Parse(name, v.target().Record.Data)
-		if v.domain, err = s.domainFrom(stored, name, records); err != nil {
-			return nil, err
-		}
-		s.learnOwner(v.domain, v.record())
-		v.domain.learn(records)
-	}
-	if stored == nil && v.domain == nil || stored != nil && v.domain != nil && stored.Digest == v.domain.Digest && stored.delegatesAs(v.domain) {
-		return v, nil
-	}
-	return v, s.store.do(func(t *tx) error {
-		t.setDomain(name, v.domain)
-		t.remove(receipts + domains.of(name))
-		if stored != nil {
-			s.announce(t, stored, v)
-		}
-		return nil
-	})
-}
-
-// delegatesAs reports whether two domains have the same servers, DS records and addresses.
-func (d *domain) delegatesAs(other *domain) bool {
-	lines := func(d *domain) []string { return slices.Sorted(slices.Values(each(d.records(), dns.RR.String))) }
-	return slices.Equal(lines(d), lines(other))
-}
-
-// planOf returns the plan that a name includes, if that is the registrar's and is in force.
-func (s *Server) planOf(ctx context.Context, r *record.Record) (*client.Result, error) {
-	include, found := zone.IncludeOf(r.Name, r.Data)
-	if !found || !handover.IsPlanOf(include.Name, r.Name) {
-		return nil, nil
-	}
-	plan, err := s.cfg.Client.Lookup(ctx, include.Name)
-	if err != nil || !s.signsFor(plan.Record) {
-		return nil, err
-	}
-	if inForce, err := s.includes.InForce(ctx, include, plan.Record); !inForce {
-		return nil, err
-	}
-	return plan, nil
-}
-
-func (s *Server) signsFor(r *record.Record) bool {
-	return r.Held() && r.Owner.CanSign([]record.PublicKey{s.cfg.Key.Public()})
 }
 
 // ownerFor returns who is to own a domain of the registrar's. Whoever has a transfer code needs no gateway to use it, so the only way to
@@ -163,22 +99,6 @@ func (s *Server) learnOwner(d *domain, r *record.Record) {
 	}
 }
 
-// announce queues a message about what somebody else has done to a domain.
-func (s *Server) announce(t *tx, before *domain, v *view) {
-	switch r := v.record(); {
-	case r.Free():
-		t.post(v.name+" has been released, and has no owner.", nil)
-	case v.domain == nil:
-		left := transfer{Name: v.name, From: s.account.ID, To: idOf(r.Owner), At: time.Now()}
-		t.put(transfers.of(v.name), left)
-		t.post(v.name+" has been transferred away.", left.node())
-	case before.Owned && !v.domain.Owned:
-		t.post(v.name+" has gone to the customer's own key. This registrar still manages its name servers.", nil)
-	case v.domain.Owned || !before.delegatesAs(v.domain): // What a customer does with the rest of her own name is no news.
-		t.post(fmt.Sprintf("%s has been changed outside this gateway, and is at version %d.", v.name, r.Version), nil)
-	}
-}
-
 // idOf stands for the registrar's id of another owner, of whom the ledger has only the keys.
 func idOf(o record.Owner) string { return o.Keys[0].Checksummed()[:16] }
 
@@ -201,6 +121,13 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 		}
 		if _, err := zone.Merge(v.name, v.record().Data, data); err != nil {
 			return nil, refuse(againstPolicy, "the owner of %s has records that come first: %v", v.name, err)
+		}
+	} else if changesData {
+		inclusion, err := c.includes.Follow(c.ctx, v.name, data)
+		if err != nil {
+			return nil, err
+		} else if err := zone.CheckIncludedKept(v.name, target.Record.Data, data, inclusion.Data()); err != nil {
+			return nil, refuse(againstPolicy, "%v", err)
 		}
 	}
 	switch {

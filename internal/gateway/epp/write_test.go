@@ -118,7 +118,7 @@ func TestLateOutcomeComesByPoll(t *testing.T) {
 			} else {
 				r.want(2304, domain("delete", "shop.ark", ""))
 			}
-			r.want(1000, domain("info", "shop.ark", ""), "status@s=pendingCreate inactive")
+			r.want(2400, domain("info", "shop.ark", "")) // The name may be a stranger's.
 			r.want(2305, contact("delete", "ada", ""))
 
 			deaf.Store(false)

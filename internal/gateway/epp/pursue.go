@@ -1,0 +1,215 @@
+package epp
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file takes a stored write to its outcome.
+
+// resumeWrites starts the writes that are in the store. Nobody waits for them, so their outcomes go to the queue of messages.
+func (s *Server) resumeWrites() error {
+	var unfinished []*write
+	err := s.store.do(func(t *tx) error {
+		for k := range t.under(writes, "") {
+			unfinished = append(unfinished, get[write](t, k))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	requests := map[string]string{}
+	for _, w := range unfinished {
+		requests[w.Change.Name] = w.ID.Server
+	}
+	// A kill between the storing of an outcome and ForgetRequest leaves a record that no write will ask for again.
+	if err := s.writer.ForgetRequestsBut(requests); err != nil {
+		return err
+	}
+	for _, w := range unfinished {
+		turn, err := s.writer.Take(s.life, w.Name)
+		if err != nil {
+			return err
+		}
+		w.resumed = true
+		w.choose(byPoll)
+		s.backlog.add(w, s.classOf(w))
+		s.start(turn, w)
+	}
+	return nil
+}
+
+// start takes over a name's turn, and pursues its stored write until that has an outcome or the server stops. It sends one reply.
+func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
+	outcome := make(chan *reply, 1)
+	s.unfinished.Inc()
+	s.tasks.Go(func() {
+		defer s.unfinished.Dec()
+		defer turn.Close()
+		defer s.backlog.remove(w, s.classOf(w))
+		for {
+			err := s.attempt(turn, w, outcome)
+			if err == nil {
+				return
+			}
+			if s.life.Err() == nil && s.strangers.Allow() {
+				s.cfg.Log.Warn("a write has no outcome yet, and will be sent again", "name", w.Name, "err", err)
+			}
+			if !s.restAfter(err) {
+				outcome <- w.pendingReply()
+				return
+			}
+		}
+	})
+	return outcome
+}
+
+// restAfter is rest, but longer for a claim that has just been to every seat in vain. Allowances fill slowly.
+func (s *Server) restAfter(err error) bool {
+	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok && errors.Is(unknown.Cause, client.ErrNoAllowance) {
+		for range 10 + rand.N(20) {
+			s.rest()
+		}
+	}
+	return s.rest()
+}
+
+// attempt returns an error if the write has to be attempted again. Otherwise it has stored the outcome, and sent it.
+func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err error) {
+	if w.Change.Name != w.Name {
+		if turn, err = s.writer.Take(s.life, w.Change.Name); err != nil {
+			return err
+		}
+		defer turn.Close()
+	}
+	if err := s.store.sync(); err != nil {
+		return err
+	}
+	saved, refusal := s.send(turn, w)
+	if refusal != nil && (errors.Is(refusal, client.ErrOutcomeUnknown) || s.life.Err() != nil || mayPass(refusal) && w.choose(byReply) == byPoll) {
+		return refusal
+	}
+	r := w.Reply
+	if refusal != nil {
+		r = s.refusalOf(refusal)
+	}
+	if err := s.finish(w, saved, r); err != nil {
+		return err
+	}
+	outcome <- r
+	if err := turn.ForgetRequest(w.ID.Server); err != nil {
+		s.cfg.Log.Warn("a record that has its outcome stays on the disk", "name", w.Change.Name, "err", err)
+	}
+	return nil
+}
+
+// mayPass reports whether a write that has been refused could succeed later. A client that still waits is told, and can send its command
+// again. One that has been told "action pending" takes a failure as final, so the gateway has to try again in its place.
+func mayPass(refusal error) bool {
+	if refused, ok := errors.AsType[*client.RefusedError](refusal); ok && refused.Temporary() {
+		return true
+	}
+	return errors.Is(refusal, record.ErrCannotSign) || errors.As(refusal, new(*owner.ReadError)) || errors.As(refusal, new(*owner.StoreError))
+}
+
+// send returns the record that holds a write's change.
+func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
+	stored := w.Change
+	ch := owner.Change{
+		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
+		Request: w.ID.Server, Current: stored.current, Keys: []record.Signer{s.cfg.Key}, Exact: true,
+	}
+	stored.current = nil
+	if stored.CodeSeed != nil {
+		ch.Keys = []record.Signer{record.KeyFromSeed(*stored.CodeSeed)}
+	}
+	if ch.Verb == owner.Transfer {
+		ch.Always = true
+		ch.Revise = func(*record.Record) ([]byte, error) { return stored.Data, nil }
+	}
+	result, err := turn.Make(s.life, ch)
+	if err == nil && ch.Verb == owner.Claim && result.Status == owner.Lost && result.Certified.Record.Released() {
+		// A name that has been deleted is to be created just as it was before. A live command means that. A stored write may come from a
+		// backup, and be the very create that the delete followed.
+		if w.resumed {
+			return nil, refuse(failed, "nothing was changed, since the gateway has restarted and %s was deleted before: send the command again", w.Name)
+		}
+		ch.From = result.Certified.Record.Version
+		result, err = turn.Make(s.life, ch)
+	}
+	_, isStale := errors.AsType[*owner.StaleError](err)
+	switch notOpen, isEarly := errors.AsType[*client.NotOpenError](err); {
+	case isEarly:
+		return nil, refuse(againstPolicy, "%v", notOpen)
+	case errors.Is(err, owner.ErrClaimedBefore): // The empty receipt matches no command, and has viewToWrite look the name up.
+		err := s.store.do(func(t *tx) error { t.put(receipts+domains.of(w.Name), receipt{}); return nil })
+		return nil, cmp.Or(err, refuse(failed, "%s has been created just like this, and has changed since: to create it anew, send the command again", w.Name))
+	case err != nil && !isStale:
+		return nil, err
+	case ch.Verb == owner.Claim && (isStale || result.Status != owner.Saved):
+		return nil, errTaken(w.Name)
+	case isStale || result.Status == owner.Lost:
+		return nil, refuse(failed, "nothing was changed, since somebody else wrote to %s first: send the command again", ch.Name)
+	case result.Status == owner.Duplicate && w.After != nil:
+		// The write is from a backup, and that version may be the withdrawal of its code. learnOwner finds a code that the record names.
+		w.After.Code = nil
+	}
+	return result.Certified.Record, nil
+}
+
+func errTaken(name string) error { return refuse(objectExists, "%s has an owner", name) }
+
+// finish stores the outcome of a write, durably. Its record is nil if it has failed.
+func (s *Server) finish(w *write, saved *record.Record, r *reply) error {
+	switch {
+	case saved == nil || w.After == nil:
+	case saved.Name == w.Name:
+		w.After.Version, w.After.Digest = saved.Version, saved.Digest()
+	default:
+		w.After.Plan, w.After.PlanDigest = saved.Name, saved.Digest()
+	}
+	err := s.store.do(func(t *tx) error {
+		if t.remove(writes.of(w.Name)); saved != nil {
+			w.apply(t)
+		} else {
+			t.dropUses(w.After, get[domain](t, domains.of(w.Name)))
+		}
+		if w.choose(byReply) == byPoll {
+			t.post(r.Error(), w.outcomeNode(saved != nil))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.store.sync()
+}
+
+func (w *write) apply(t *tx) {
+	t.setDomain(w.Name, w.After)
+	t.put(receipts+w.key(), receipt{w.Fingerprint, w.Reply})
+	if w.After == nil {
+		t.put(deletions.of(w.Name), w.ID.Server)
+	}
+	if w.Transfer != nil {
+		t.put(transfers.of(w.Name), w.Transfer)
+	} else if w.Change != nil && (w.Change.Verb == owner.Claim || w.Change.Verb == owner.Release) {
+		t.remove(transfers.of(w.Name))
+	}
+}
+
+// outcomeNode is the notice of a pending action's end (RFC 5731 and 5732, section 3.3).
+func (w *write) outcomeNode(succeeded bool) *node {
+	tag, name := "domain:panData", w.Name
+	if w.Host != "" {
+		tag, name = "host:panData", w.Host
+	}
+	return element(tag, leaf("name", name).with("paResult", flag(succeeded)), w.ID.node("paTRID"), date("paDate", time.Now()))
+}

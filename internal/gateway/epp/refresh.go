@@ -1,0 +1,172 @@
+package epp
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file makes the store agree with the ledger. Only the ledger says who has a name, and only a change there removes a stored domain.
+
+// look is refresh for a caller that will not write.
+func (s *Server) look(ctx context.Context, name string) (*view, error) {
+	turn, err := s.take(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Close()
+	return s.refresh(ctx, name)
+}
+
+// refresh reads a name, and brings the store up to date with what others have done to it. The caller has the name's turn, so that no
+// write of the gateway's own can be mistaken for theirs.
+func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
+	v, err := s.read(ctx, name)
+	if err != nil || sameJSON(v.stored, v.kept()) {
+		return v, err
+	}
+	return v, s.store.do(func(t *tx) error {
+		t.setDomain(name, v.domain)
+		if last := get[transfer](t, transfers.of(name)); last != nil && last.Left != nil { // The domain is back.
+			t.remove(transfers.of(name))
+		}
+		if v.stored == nil || v.domain == nil || v.stored.Digest != v.domain.Digest || v.hasOtherRecords() {
+			t.remove(receipts + domains.of(name))
+			s.announce(t, v)
+		}
+		return nil
+	})
+}
+
+// read makes a fresh lookup of a name, and combines that with what the store has. It stores nothing.
+func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
+	v := &view{name: name}
+	if v.stored, err = fetch[domain](s.store, domains.of(name)); err != nil {
+		return nil, err
+	}
+	if v.found, err = s.Lookup(ctx, name); err == nil {
+		v.plan, err = s.planOf(ctx, v.record(), s.signsFor)
+	}
+	isOwn := err == nil && (v.plan != nil || s.signsFor(v.record()) && !handover.IsPlan(name))
+	if err == nil && !isOwn && v.stored != nil {
+		v.isOtherKeys, err = s.staysWithOtherKey(ctx, v.stored, v.record())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
+	} else if !isOwn {
+		return v, nil
+	}
+
+	known := v.stored
+	if known == nil {
+		if known, err = s.movedToThisKey(v.record()); err != nil {
+			return nil, err
+		}
+	}
+	records, _ := zone.Parse(name, v.target().Record.Data)
+	if v.domain, err = s.domainFrom(known, name, records); err != nil {
+		return nil, err
+	}
+	if v.domain.Plan, v.domain.PlanDigest = "", (record.Digest{}); v.plan != nil {
+		v.domain.Plan, v.domain.PlanDigest = v.plan.Name, v.plan.Record.Digest()
+	}
+	s.learnOwner(v.domain, v.record())
+	v.domain.learn(records)
+	return v, nil
+}
+
+func (s *Server) signsFor(r *record.Record) bool { return isHeldBy(s.cfg.Key.Public(), r) }
+
+func isHeldBy(key record.PublicKey, r *record.Record) bool {
+	return r.Held() && r.Owner.CanSign([]record.PublicKey{key})
+}
+
+// planLine returns the $INCLUDE line of a record, which may be nil, if that names a plan of the record's name.
+func planLine(r *record.Record) (_ zone.Include, found bool) {
+	if r.Free() {
+		return zone.Include{}, false
+	}
+	include, found := zone.IncludeOf(r.Name, r.Data)
+	return include, found && handover.IsPlanOf(include.Name, r.Name)
+}
+
+// planOf returns the plan that a name includes, if that has the right owner and is in force.
+func (s *Server) planOf(ctx context.Context, r *record.Record, hasRightOwner func(*record.Record) bool) (*client.Result, error) {
+	include, found := planLine(r)
+	if !found {
+		return nil, nil
+	}
+	plan, err := s.cfg.Client.Lookup(ctx, include.Name)
+	if err != nil || !hasRightOwner(plan.Record) {
+		return nil, err
+	}
+	if inForce, err := s.includes.InForce(ctx, include, plan.Record); !inForce {
+		return nil, err
+	}
+	return plan, nil
+}
+
+// staysWithOtherKey reports whether the gateway cannot sign for a stored domain only because it has been started with another key.
+func (s *Server) staysWithOtherKey(ctx context.Context, stored *domain, r *record.Record) (bool, error) {
+	if stored.Key == s.label.Key || r.Free() {
+		return false, nil
+	}
+	if stored.Key == (record.PublicKey{}) { // Whichever key it was, it still has a name that has not changed.
+		_, hasPlan := planLine(r)
+		plan, err := s.planOf(ctx, r, (*record.Record).Held)
+		return stored.Digest == r.Digest() && (stored.Owned || !hasPlan || plan != nil), err
+	}
+	plan, err := s.planOf(ctx, r, func(plan *record.Record) bool { return isHeldBy(stored.Key, plan) })
+	return plan != nil || isHeldBy(stored.Key, r), err
+}
+
+// movedToThisKey returns the domain that left the gateway's last key for a record's owner, or nil. It lacks the contacts that have been
+// deleted since.
+func (s *Server) movedToThisKey(r *record.Record) (d *domain, err error) {
+	err = s.store.do(func(t *tx) error {
+		if last := get[transfer](t, transfers.of(r.Name)); last != nil && last.Left != nil && last.Left.Key != s.label.Key && last.To == idOf(r.Owner) {
+			d = last.Left
+			d.Contacts = slices.DeleteFunc(d.Contacts, func(c role) bool { return !t.has(contacts.of(c.ID)) })
+			if !t.has(contacts.of(d.Registrant)) {
+				d.Registrant = ""
+			}
+		}
+		return nil
+	})
+	return d, err
+}
+
+// hasOtherRecords reports whether the records that the gateway manages differ from those of the stored domain.
+func (v *view) hasOtherRecords() bool {
+	lines := func(d *domain) []string { return slices.Sorted(slices.Values(each(d.records(), dns.RR.String))) }
+	return !slices.Equal(lines(v.stored), lines(v.domain)) || v.stored.Plan != "" && v.stored.PlanDigest != v.domain.PlanDigest
+}
+
+// announce queues a message about what somebody else has done to a stored domain.
+func (s *Server) announce(t *tx, v *view) {
+	switch r := v.record(); {
+	case v.stored == nil:
+	case r.Free():
+		t.post(v.name+" has been released, and has no owner.", nil)
+	case v.domain == nil:
+		left := transfer{Name: v.name, From: s.account.ID, To: idOf(r.Owner), At: time.Now(), Left: v.stored}
+		t.put(transfers.of(v.name), left)
+		if v.stored.Digest == r.Digest() {
+			t.post(v.name+" is no longer managed by this registrar, since its plan has been released or transferred away.", left.node())
+		} else {
+			t.post(v.name+" has been transferred away.", left.node())
+		}
+	case v.stored.Owned && !v.domain.Owned:
+		t.post(v.name+" has gone to the customer's own key. This registrar still manages its name servers.", nil)
+	case v.domain.Owned || v.hasOtherRecords(): // What a customer does with the rest of her own name is no news.
+		t.post(fmt.Sprintf("%s has been changed outside this gateway, and is at version %d.", v.name, r.Version), nil)
+	}
+}
