@@ -15,4 +15,4 @@ Thirty seconds later the first roster saved a claim, which a reader that had not
 
 **Tried against it.** [The fifteenth attack](../attacks-on-the-fixes.md#the-fifteenth) got round the first cure in two ways, on real processes. A stranger to whom the rescue gave a seat counted for that seat's old key, and so did a party's own new key. Neither does now.
 
-**What is left.** By reading, the ninth survey of an earlier roster may be that of a party which does not sign, so that no halt code vouches for it. One from a halt that was called off would count. Only the guide guards against that.
+**What is left.** By reading, the ninth survey of an earlier roster may be that of a party which does not sign, so that no halt code vouches for it. One from a halt that was called off would count. [Its author is then one of the four faults](rescue-counts-a-stale-survey.md).

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**Left alone.** By reading, a false certificate in a survey makes `plan` refuse without naming that survey, and a liar's copy of the plan can make `apply` fail without naming that file.
+**Left alone.** By reading, a liar's copy of the plan can make `apply` fail without naming that file.

@@ -110,6 +110,9 @@ func hasRetiredSigner(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
 func sightings(v *cert.Verifier, from Sources, a *Account) (seen []sighting) {
 	for _, s := range from.Surveys {
 		seen = append(seen, sighting{s.Checkpoint, s.name()})
+		for _, c := range s.Certificates {
+			seen = append(seen, sighting{c.Checkpoint, "a certificate in " + s.name()})
+		}
 	}
 	for _, dir := range from.Ledgers {
 		k, err := head(v, dir)
@@ -117,7 +120,7 @@ func sightings(v *cert.Verifier, from Sources, a *Account) (seen []sighting) {
 			a.PassedOver = append(a.PassedOver, fmt.Sprintf("the checkpoint of %s, which cannot be read: %v", nameOf(dir), err))
 		}
 	}
-	for _, c := range append(from.certificates(), v.Changes(0)...) {
+	for _, c := range slices.Concat(from.Certificates, v.Changes(0)) {
 		seen = append(seen, sighting{c.Checkpoint, fmt.Sprintf("the certificate of %s, version %d,", c.Record.Name, c.Record.Version)})
 	}
 	return slices.DeleteFunc(seen, func(s sighting) bool { return s.CertifiedCheckpoint == nil || s.Number == 0 })
