@@ -90,6 +90,8 @@ type Counters struct {
 	Refused  uint64 // clients' writes
 	Fetches  uint64 // requests for copies of bundles
 	Overruns uint64 // bundles that were dropped because their lane's queue was full
+	// LaneBytes is the cost of the bundles that it has given receipts for, by their seats.
+	LaneBytes [roster.MaxSeats]uint64
 
 	Due    uint64 // items, counted once for each bundle in which they became so
 	Doubts uint64 // blocks in which the first shares of some envelope did not fit

@@ -22,6 +22,9 @@ func (c claimsCollector) Collect(out chan<- prometheus.Metric) {
 	stats := c.o.Stats()
 	sink(out).writes(&stats)
 	sink(out).clocks(stats.Clocks, c.o.snapshot.Load().taken.UnixMilli())
+	for seat, cost := range stats.LaneBytes[:c.o.verifier.Size()] {
+		sink(out).counter("lane_bytes_total", "The cost of a seat's bundles that this operator has given receipts for.", cost, prometheus.Labels{"seat": strconv.Itoa(seat)})
+	}
 	c.opening(out, &stats)
 	c.sponsors(out, &stats)
 }
