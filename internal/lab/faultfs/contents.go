@@ -15,5 +15,5 @@ func (m *Memory) Contents() map[string]string {
 func (m *Memory) Put(name, contents string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.files[name] = &inode{[]byte(contents), len(contents)}
+	m.files[name] = &inode{data: []byte(contents), synced: len(contents)}
 }

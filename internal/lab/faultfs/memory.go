@@ -20,7 +20,7 @@ var ErrInjected = errors.New("injected disk failure")
 type Failure bool
 
 const (
-	Lost Failure = false // the step had no effect
+	Lost Failure = false // the step had no effect. As in Linux, no later Sync stores the bytes of a lost one
 	Kept Failure = true  // it had its full effect, and was reported as failed all the same
 )
 
@@ -40,6 +40,25 @@ type Memory struct {
 type inode struct {
 	data   []byte // never overwritten in place, so clones share it
 	synced int
+	// unstored are the parts of data whose Sync was lost. They can be read until a crash or a Reload, and are blank from then on.
+	unstored []span
+}
+
+type span struct{ from, to int }
+
+// dropUnstored blanks the unstored bytes between two offsets, and forgets those beyond.
+func (n *inode) dropUnstored(from, to int) {
+	var before []span
+	for _, s := range n.unstored {
+		if max(s.from, from) < min(s.to, to) {
+			n.data = slices.Clone(n.data)
+			clear(n.data[max(s.from, from):min(s.to, to)])
+		}
+		if s.from < from {
+			before = append(before, span{s.from, min(s.to, from)})
+		}
+	}
+	n.unstored = before
 }
 
 // NewMemory returns an empty directory.
@@ -51,7 +70,7 @@ func (m *Memory) Clone() *Memory {
 	defer m.mu.RUnlock()
 	clone := NewMemory()
 	for name, node := range m.files {
-		clone.files[name] = &inode{slices.Clip(node.data), node.synced}
+		clone.files[name] = &inode{slices.Clip(node.data), node.synced, slices.Clone(node.unstored)}
 	}
 	return clone
 }
@@ -65,6 +84,7 @@ func (m *Memory) Crash(random *rand.Rand) {
 	m.failAt = 0
 	for _, name := range slices.Sorted(maps.Keys(m.files)) {
 		node := m.files[name]
+		node.dropUnstored(0, node.synced)
 		if unsynced := len(node.data) - node.synced; random != nil && unsynced > 0 {
 			node.synced += []int{0, unsynced, random.IntN(unsynced)}[random.IntN(3)]
 		}
@@ -199,11 +219,25 @@ func (f *memoryFile) Append(data []byte) error {
 }
 
 func (f *memoryFile) Sync() error {
-	return f.step(func() error { f.node.synced = len(f.node.data); return nil })
+	err := f.step(func() error { f.node.synced = len(f.node.data); return nil })
+	if err == ErrInjected {
+		f.dir.mu.Lock()
+		defer f.dir.mu.Unlock()
+		f.node.unstored = append(f.node.unstored, span{f.node.synced, len(f.node.data)})
+	}
+	return err
+}
+
+func (f *memoryFile) Reload(from int64) error {
+	f.dir.mu.Lock()
+	defer f.dir.mu.Unlock()
+	f.node.dropUnstored(int(from), len(f.node.data))
+	return nil
 }
 
 func (f *memoryFile) Truncate(size int64) error {
 	return f.step(func() error {
+		f.node.dropUnstored(int(size), int(size))
 		kept := slices.Clip(f.node.data[:min(size, int64(len(f.node.data)))])
 		f.node.data, f.node.synced = append(kept, make([]byte, int(size)-len(kept))...), int(size)
 		return nil

@@ -111,6 +111,7 @@ func (h *scratchHandle) Close() error {
 }
 
 func (f *scratchFile) Size() int64              { return f.size }
+func (f *scratchFile) Reload(int64) error       { return nil }
 func (f *scratchFile) Sync() error              { return nil }
 func (f *scratchFile) Append(data []byte) error { return f.Overwrite(data, f.size) }
 

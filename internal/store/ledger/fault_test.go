@@ -84,6 +84,25 @@ func TestEachStepFailsBothWays(t *testing.T) {
 	}
 }
 
+// The server ends at the failure, and is started again with no boot, so that it can read what its disk never took.
+func TestACheckpointThatIsStoredAfterAFailedSyncOutlastsAPowerCut(t *testing.T) {
+	m := newMove(t)
+	for _, do := range m.ways() {
+		for step, err := 1, faultfs.ErrInjected; err != nil; step++ {
+			fs := m.disk.Clone()
+			l := m.Open(fs)
+			fs.FailStep(step, faultfs.Lost)
+			if err = do(l); err != nil {
+				m.Must(do(m.Open(fs)))
+			}
+			fs.Crash(nil)
+			l = m.Open(fs)
+			m.Must(l.Damage())
+			wantState(t, m.Registry, l, m.to, slices.Concat(m.old, m.added))
+		}
+	}
+}
+
 func TestFullDisk(t *testing.T) {
 	m := newMove(t)
 	for way, do := range m.ways() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -50,6 +51,7 @@ type database struct {
 	writable     bool         // there has been a write, so every lease is for writing
 	expiry       *time.Timer
 	queueIsStuck bool // the last wait for the lock of the queue was in vain
+	reloaded     bool // before the first write
 }
 
 // transact runs do in a transaction. A read of a database that does not exist does nothing.
@@ -68,6 +70,10 @@ func (d *database) transact(write bool, do func(*bbolt.Tx) error) (err error) {
 		if err == nil {
 			return nil
 		} else if err != errAbandoned {
+			if _, ofSystem := errors.AsType[syscall.Errno](err); ofSystem && write {
+				d.release()
+				_ = at.reload() // The write's own error says more.
+			}
 			return fmt.Errorf("%s: %v", at.path(), err) // It is not wrapped, lest it pass for the absence of a name's file.
 		}
 		d.release()
@@ -145,6 +151,12 @@ func (d *database) open() error {
 		d.generation = generation{d.dir, d.generation.number}.current()
 		if err := d.create(); err != nil {
 			return err
+		}
+		if d.writable && !d.reloaded { // A process whose sync failed may have been killed before it could do this.
+			if err := d.generation.reload(); err != nil && d.generation.check() == nil {
+				return err
+			}
+			d.reloaded = true
 		}
 		if err := d.lock(); err != errBusy {
 			return err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
@@ -51,6 +52,16 @@ func (g generation) current() generation {
 		g.number++
 	}
 	return g
+}
+
+// reload drops what a failed sync has left only in the system's cache. The transaction would otherwise seem to have been stored,
+// and later ones could be lost with it.
+func (g generation) reload() error {
+	file, err := openExisting(g.path(), os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Reload(file, 0), file.Close())
 }
 
 func (g generation) abandon() error {

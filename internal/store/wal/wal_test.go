@@ -239,3 +239,22 @@ func TestASlowLogStaysShort(t *testing.T) {
 		t.Errorf("it holds the frames from %d to %d, of which only the last is needed", first, end)
 	}
 }
+
+// The process ends at the failure, and is started again with no boot, so that it can read what its disk never took.
+func TestFramesThatAreFoundAfterAFailedSyncOutlastAPowerCut(t *testing.T) {
+	for step := 1; step < 20; step++ {
+		fs := faultfs.NewMemory()
+		l, _, _ := open(t, fs)
+		fs.FailStep(step, faultfs.Lost)
+		for i := 0; l.Append(payload(i), 0) == nil; i++ {
+		}
+		l, _, found := open(t, fs)
+		if err := l.Append(payload(found), 0); err != nil {
+			t.Fatal(err)
+		}
+		fs.Crash(nil)
+		if _, _, end := open(t, fs); end != found+1 {
+			t.Fatalf("step %d: %d of %d frames are left", step, end, found+1)
+		}
+	}
+}
