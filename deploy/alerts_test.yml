@@ -47,8 +47,9 @@ tests:
       - {series: 'ark_operator_resumptions_total{instance="rejoined"}', values: 0+5x12 60x7}
       - {series: 'ark_operator_unproven{instance="small"}', values: 0x20}
 
-      - {series: 'ark_operator_views_total{instance="slow-network"}', values: 0+1x20}
-      - {series: 'ark_operator_views_total{instance="four-liars"}', values: 0x12 4x8}
+      - {series: 'ark_operator_views_ended_total{instance="slow-network", why="late"}', values: 0+1x20}
+      - {series: 'ark_operator_views_ended_total{instance="four-liars", why="late"}', values: 0x12 4x8}
+      - {series: 'ark_operator_views_ended_total{instance="upgraded", why="leaving"}', values: 0+1x20}
       - {series: 'ark_operator_resumptions_total{instance="small"}', values: 0+1x20}
       - {series: 'ark_operator_resumptions_total{instance="restarted"}', values: 0x12 1x8}
       - {series: 'ark_operator_lane_waiting_bytes{instance="swamped", seat="3"}', values: 0x5 5000000x15}

@@ -27,7 +27,7 @@ type Status struct {
 	Err         error // why there is no account; the fields below are then zero
 	RoundTrip   time.Duration
 
-	State      string                    // "starting", "recovering", "live" or "retired"
+	State      string                    // "starting", "recovering", "live", "cut off" or "retired"
 	Roster     uint64                    // version
 	Checkpoint *cert.CertifiedCheckpoint // nil until it has one that is not retired
 	Epoch      uint64                    // the number of the checkpoint at which it began
@@ -63,7 +63,26 @@ func (sv *Surveyor) Status(ctx context.Context) []Status {
 		}
 		return accounts, fault.ErrUnavailable
 	})
+	for shard := range slices.Chunk(accounts, int(sv.Verifier.Size())) {
+		markCutOff(shard, sv.Verifier.Size())
+	}
 	return accounts
+}
+
+// markCutOff corrects the state of each operator of a shard that hears from no quorum, although a quorum is live. Its votes count
+// for nothing, but it cannot tell that from an outage of the others, and so calls itself live.
+func markCutOff(shard []Status, size roster.Size) {
+	var live []*Status
+	for i := range shard {
+		if shard[i].State == wire.Live.String() && shard[i].Present.Has(shard[i].Seat) {
+			live = append(live, &shard[i])
+		}
+	}
+	for _, account := range live {
+		if len(live) >= size.Quorum() && account.Present.Len() < size.Quorum() {
+			account.State = "cut off"
+		}
+	}
 }
 
 // gather asks for the accounts that are still empty, or for which time ran out. It reports whether every shard has a quorum of them.

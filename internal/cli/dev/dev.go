@@ -244,9 +244,9 @@ func (c *Cluster) excuseCopy() error {
 			}
 			paths := custody.Locate(settings.Data, settings.Keep, c.Genesis.ID(), shard)
 			switch found, err := custody.Inspect(paths, key.Public()); {
-			case err != nil || found.HasLog && found.Restored == "":
+			case err != nil || found.Verdict() == custody.Current:
 				return err
-			case found.HasLog:
+			case found.Verdict() == custody.Copied:
 				copies[paths] = key.Public()
 			}
 		}

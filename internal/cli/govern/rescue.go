@@ -55,7 +55,7 @@ func (a *App) halt(s *serve.OperatorSetup, out string) error {
 		return s.ExplainCustody(custody.ErrLeft)
 	}
 	survey, err := rescue.Halt(data, s.Registry, s.Shard, s.PrivateKey)
-	if err == nil && data.HasLog && data.Restored == "" {
+	if err == nil && data.Verdict() == custody.Current {
 		err = data.Begin() // No copy from before the halt may pass for this directory.
 	}
 	if err != nil {

@@ -140,9 +140,9 @@ func (s *OperatorSetup) describeData() (string, error) {
 	switch found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); {
 	case err != nil:
 		return "", err
-	case found.Left:
-		return "", s.ExplainCustody(custody.ErrLeft)
-	case found.Restored != "":
+	case s.checkStartable(found) != nil:
+		return "", s.checkStartable(found)
+	case found.Verdict() == custody.Copied:
 		return fmt.Sprintf("has been put back from a copy, since %s, so \"run\" will set its log aside and rejoin", found.Restored), nil
 	case len(names) == 0:
 		return "is empty, so \"run\" will recover from the other operators", nil

@@ -25,7 +25,7 @@ import (
 
 // Paths says where the operator keeps its data, and what outlives that.
 func (s *OperatorSetup) Paths() custody.Paths {
-	return custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard)
+	return custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard).For(s.PrivateKey)
 }
 
 // lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
@@ -78,7 +78,7 @@ func (s *OperatorSetup) adviseOnRosters() string {
 // Keys that have left the roster since could then lead it into a registry of their own. An empty file of changes says that there are none.
 func (s *OperatorSetup) mayHaveLostRosters(found custody.Finding) bool {
 	_, err := os.Stat(home.HandedOutWith(s.Genesis))
-	return err != nil && s.rosters.Roster().Version() == 1 && found.RanUnder == 0 && (!found.HasLog || found.Restored != "")
+	return err != nil && s.rosters.Roster().Version() == 1 && found.RanUnder == 0 && found.Verdict() != custody.Current
 }
 
 // ExplainCustody adds what to do to an error about the data directory's past or its keep.
@@ -119,10 +119,21 @@ move it on purpose, stop it, run "out", copy the directory, and run "in" at the 
 the old place no longer starts, so one key cannot run on two machines.`,
 		step("out", "Keep the operator from starting here, and allow its directory to be copied", (*custody.Dir).MoveOut,
 			`copy it, run "ark operator move in" on the copy, and delete this one`),
-		step("in", "Let the operator start here, from a directory that has been moved out", (*custody.Dir).MoveIn, "ark operator run"))
+		step("in", "Let the operator start here, from a directory that has been moved out", a.moveIn, "ark operator run"))
 }
 
-// awaitAlone waits for as long as another process answers for this key. It is for an operator whose directory is empty or a copy,
+// moveIn takes an empty directory only for a key that has been moved out, which could otherwise never start after its disk was lost.
+func (a *App) moveIn(data *custody.Dir) error {
+	switch empty := data.Verdict() == custody.Empty; {
+	case empty && !data.Left:
+		return exit.Errorf(exit.Usage, "%s has no log. Copy the directory that has been moved out to there first.", data)
+	case empty:
+		a.Notef("warning: %s has no log, so the operator would start as after a lost disk.\nIf you have the directory that was moved out, copy it to there, and move in again.", data)
+	}
+	return data.MoveIn()
+}
+
+// awaitAlone waits for as long as another process answers for this key, or too few peers answer to tell. It is for an operator whose directory is empty or a copy,
 // and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
 func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
@@ -131,20 +142,39 @@ func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error 
 		return err
 	}
 	defer c.Close()
-	for warned := (time.Time{}); ctx.Err() == nil; {
+	for warned := (map[string]time.Time{}); ctx.Err() == nil; {
 		turn, cancel := context.WithTimeout(ctx, askFor)
-		if accounts := c.Status(turn); !runsElsewhere(s.PrivateKey.Public(), s.Shard, c.Verifier().Roster(), accounts) {
+		accounts := c.Status(turn)
+		why := whyWait(s.PrivateKey.Public(), s.Shard, c.Verifier().Roster(), accounts)
+		if why == "" {
 			cancel()
 			break
 		}
-		if time.Since(warned) >= warnEvery {
-			warned = time.Now()
-			log.Warn(`another process answers for this seat, so this one waits. If that is yours, stop it, and run "ark operator move out" there`)
+		if time.Since(warned[why]) >= warnEvery {
+			warned[why] = time.Now()
+			log.Warn(why)
 		}
 		<-turn.Done()
 		cancel()
 	}
 	return ctx.Err()
+}
+
+// whyWait returns what keeps awaitAlone waiting, or nothing.
+func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status) string {
+	answered := 0
+	for _, account := range accounts {
+		if account.Shard == shard && account.Err == nil {
+			answered++
+		}
+	}
+	switch _, seated := r.Seat(key); {
+	case runsElsewhere(key, shard, r, accounts):
+		return `another process answers for this seat, so this one waits. If that is yours, stop it, and run "ark operator move out" there`
+	case seated && answered < r.Size().OneHonest():
+		return "this operator has no log, and waits until enough peers answer to show that no other process has its key. Check the network and the firewall"
+	}
+	return ""
 }
 
 // runsElsewhere reports whether the key itself has answered, or more peers than may lie have a link to its seat. The peers know

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/custody"
@@ -137,10 +139,8 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 	if _, seated := s.rosters.Roster().Seat(s.PrivateKey.Public()); !seated {
 		a.Notef("the key in %s is not in roster %d, so \"run\" will wait for a roster that lists it.\n%s", s.Key, s.rosters.Roster().Version(), s.adviseOnRosters())
 	}
-	if names, err := disk.ReadOnly(s.Data).List(); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := s.checkUnused(); err != nil {
 		return err
-	} else if len(names) > 0 {
-		return exit.Errorf(exit.Usage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
 	}
 	if imported != "" {
 		if err := checkImport(s, ShardDir(imported, s.Shard)); err != nil {
@@ -160,16 +160,17 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 	if err := s.OpenRosters(data); err != nil {
 		return err
 	}
-	if err := operator.Init(data); err != nil {
-		return err
-	}
 	if err := s.writeLabel(data); err != nil {
 		return err
 	}
 	if imported != "" {
-		if err := copyDir(ShardDir(imported, s.Shard), s.Data); err != nil {
+		if err := copyDir(ShardDir(imported, s.Shard), data); err != nil {
 			return err
 		}
+	}
+	// The log comes last, so that a directory which has one is whole. An attempt that was interrupted may have begun it.
+	if err := operator.Init(data); err != nil && !errors.Is(err, signer.ErrUsed) {
+		return err
 	}
 	if err := data.Declare(); err != nil {
 		return err
@@ -178,6 +179,32 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 	a.Report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
 		a.Printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
 	})
+	return nil
+}
+
+// checkUnused fails if the data directory holds anything but what an interrupted "init" has left.
+func (s *OperatorSetup) checkUnused() error {
+	names, err := disk.ReadOnly(s.Data).List()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(slices.DeleteFunc(names, custody.IsStamp)) == 0 {
+		return nil
+	}
+	if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err != nil || found.Verdict() != custody.Unfinished {
+		return exit.Errorf(exit.Usage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
+	}
+	return nil
+}
+
+// checkStartable fails if another command must come before "run".
+func (s *OperatorSetup) checkStartable(found custody.Finding) error {
+	switch {
+	case found.Left:
+		return s.ExplainCustody(custody.ErrLeft)
+	case found.Verdict() == custody.Unfinished:
+		return exit.Errorf(exit.Usage, "the preparation of %s was interrupted. Run \"ark operator init\" again.", s.Data)
+	}
 	return nil
 }
 
@@ -203,26 +230,22 @@ func checkImport(s *OperatorSetup, dir string) error {
 	return nil
 }
 
-func copyDir(from, to string) error {
-	entries, err := os.ReadDir(from)
-	for _, entry := range entries {
-		err = errors.Join(err, copyFile(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())))
+func copyDir(from string, to disk.FS) error {
+	names, err := disk.ReadOnly(from).List()
+	for _, name := range names {
+		err = errors.Join(err, disk.Replace(to, name, func(target io.Writer) error { return copyFile(filepath.Join(from, name), target) }))
 	}
 	return err
 }
 
-func copyFile(from, to string) error {
+func copyFile(from string, to io.Writer) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Sync(), target.Close())
+	_, err = io.Copy(to, source)
+	return err
 }
 
 func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
@@ -232,8 +255,8 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		return err
 	}
 	defer data.Close()
-	if data.Left {
-		return setup.ExplainCustody(custody.ErrLeft)
+	if err := setup.checkStartable(data.Finding); err != nil {
+		return err
 	}
 	if setup.mayHaveLostRosters(data.Finding) {
 		return exit.Errorf(exit.Usage, "%s is empty or a copy, and %s does not know this key, so the operator cannot tell whether the roster has ever changed.\n%s\n"+
@@ -249,7 +272,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 	return a.serve(ctx, setup.Log, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.Registry.ID(), "key", setup.PrivateKey.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
-		if !data.HasLog || data.Restored != "" {
+		if data.Verdict() != custody.Current {
 			s.log.Info("the operator has no log, and begins at the newest roster that it has kept or been handed", "roster", setup.rosters.Roster().Version())
 			if err := setup.awaitAlone(s.ctx, s.log); err != nil {
 				return err
@@ -276,7 +299,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		}
 		// These come after the operator has accepted the ledger, so that a mistaken start leaves no false label or stamp.
 		if err := errors.Join(setup.writeLabel(data), data.Begin(), data.NoteRun(setup.rosters.Roster().Version())); err != nil {
-			return err
+			return setup.ExplainCustody(err)
 		}
 		if data.NoMemory != nil {
 			s.log.Warn("this operator can keep no note in memory, so each restart needs a rejoin. Name a tmpfs in "+custody.MemoryVariable, "err", data.NoMemory)

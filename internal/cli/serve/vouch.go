@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,9 +10,11 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -39,8 +40,8 @@ four that may lie, so never run this from a script that starts the machine.`,
 func (a *App) vouch(ctx context.Context, s *OperatorSetup) error {
 	if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err != nil {
 		return s.ExplainCustody(err)
-	} else if !found.HasLog || found.Restored != "" {
-		return exit.Errorf(exit.Refused, "%s is empty or has been put back from a copy, and no word can make up for that.\n"+
+	} else if found.Verdict() != custody.Current || hasForgotten(s.Data) {
+		return exit.Errorf(exit.Refused, "%s is empty or has been put back from a copy, or its log has been lost in another way, and no word can make up for that.\n"+
 			"Its operator rejoins once nine others are live. If five have lost their disks, see docs/recovery.md.", s.Data)
 	}
 	if err := s.checkLabel(disk.ReadOnly(s.Data)); err != nil {
@@ -57,6 +58,20 @@ func (a *App) vouch(ctx context.Context, s *OperatorSetup) error {
 		a.Printf("Vouched for %s. The operator votes as soon as it is needed; see \"ark status\".", s.Data)
 	})
 	return nil
+}
+
+// hasForgotten reports whether a directory's log is damaged, or was begun after a loss from which the operator has yet to rejoin.
+func hasForgotten(data string) bool {
+	const readings = 10 // A running operator may trim its log during one.
+	var err error
+	for range readings {
+		var frames []*signer.Frame
+		view, _ := disk.Scratch(disk.ReadOnly(data)) // One that cannot be listed has no frames.
+		if frames, err = signer.Frames(view); err == nil {
+			return len(frames) == 0 || frames[len(frames)-1].Lost
+		}
+	}
+	return errors.Is(err, wal.ErrCorrupt)
 }
 
 // mayVoteFromDisk reports whether something speaks for an operator's log, given the checkpoint that its ledger has reached.
@@ -86,17 +101,11 @@ func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
 }
 
 // A readiness says why the next operator must not be stopped yet, which is what ordinary tools take /readyz to mean.
-type readiness struct {
-	size        roster.Size
-	hasMetPeers atomic.Bool
-}
+type readiness struct{ size roster.Size }
 
-// check refuses an operator that votes but is unproven, since that still counts among the four faults. It also refuses one that has
-// only been restarted, and so is live at once, until it has heard from a quorum.
-func (r *readiness) check(status wire.Status) error {
-	if status.Present.Len() >= r.size.Quorum() {
-		r.hasMetPeers.Store(true)
-	}
+// check refuses an operator that votes but is unproven, since that still counts among the four faults. So does one that does not hear
+// from a quorum, whether it has just been restarted or has been cut off.
+func (r readiness) check(status wire.Status) error {
 	switch {
 	case status.Awaits != wire.Nothing:
 		return errors.New("starting, and awaits " + status.Awaits.String())
@@ -104,8 +113,8 @@ func (r *readiness) check(status wire.Status) error {
 		return errors.New(status.State.String())
 	case status.Unproven:
 		return errors.New("live, but not yet granted")
-	case !r.hasMetPeers.Load():
-		return errors.New("starting, and has heard from too few peers")
+	case status.Present.Len() < r.size.Quorum():
+		return errors.New("hears from too few peers")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,7 +33,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	defer stop()
 	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
 	workers.Go(func() { Tend(ctx, f.ledger) })
-	workers.Go(func() { checkSkipped(ctx, f.ledger) })
+	workers.Go(func() { scrub(ctx, f.ledger) })
 	for ctx.Err() == nil {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time
@@ -60,6 +61,22 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 		case <-changed:
 		case <-again:
 		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// FillGaps is one turn of Repair, for a caller that meets its peers only now and then. If none of them serves a page in time, the error
+// is context.DeadlineExceeded.
+func (f *Fetcher) FillGaps(ctx context.Context) error {
+	if gaps, _ := f.ledger.Gaps(); len(gaps) == 0 || f.ledger.Checkpoint() == nil { // Reach mends a ledger that has no checkpoint.
+		return nil
+	}
+	for f.ledger.Recheck(); ctx.Err() == nil && f.ledger.CheckPages(); { // A reader stops at the first damaged page of many.
+	}
+	for gaps, _ := f.ledger.Gaps(); len(gaps) > 0; gaps, _ = f.ledger.Gaps() {
+		if err := cmp.Or(f.fill(ctx, gaps[0]), ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -20,16 +20,26 @@ func Tend(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
-// checkSkipped checks the entries and then the pages that the start has skipped. Votes need the same disk as the pages, so it then rests for
-// three quarters of the time.
-func checkSkipped(ctx context.Context, l *ledger.Ledger) {
+// scrubEvery is how often a server reads all its pages. One that nobody asks for could otherwise go bad at one server after another.
+const scrubEvery = 24 * time.Hour
+
+// scrub checks the entries and then the pages that the start has skipped, and from then on every page at intervals. Votes need the same
+// disk as the pages, so it rests for three quarters of the time.
+func scrub(ctx context.Context, l *ledger.Ledger) {
 	for ctx.Err() == nil && l.Confirm() {
 	}
-	for began := time.Now(); l.CheckPages(); began = time.Now() {
+	for {
+		began, rest := time.Now(), scrubEvery
+		if l.CheckPages() {
+			rest = 3 * time.Since(began)
+		}
 		select {
-		case <-time.After(3 * time.Since(began)):
+		case <-time.After(rest):
 		case <-ctx.Done():
 			return
+		}
+		if rest == scrubEvery {
+			l.Recheck()
 		}
 	}
 }

@@ -2,7 +2,9 @@ package custody
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +23,8 @@ import (
 // killed finds its log intact, and one on a machine that may have been restored does not.
 //
 // The notes lie in a tmpfs that all users share, because root prepares a directory that another user then runs. So each command makes a
-// note of its own, under a name that nobody can take first, and reads only those of root, of its own user and of the data's owner.
+// note of its own, under a name that nobody can take first, and reads only those of root, of its own user, of the data's owner, and of
+// a user who has had the operator's key.
 
 // MemoryVariable names a tmpfs to use in place of /dev/shm. Every command of one operator must see the same.
 const MemoryVariable = "ARK_RUNTIME_DIR"
@@ -96,6 +99,21 @@ type memoFile struct {
 
 func keyInName(key record.PublicKey) string { return fmt.Sprintf("%.16x", key[:]) }
 
+// For returns the paths for a command that has the operator's key. Its notes then count for every other such command, whoever runs that
+// and owns the data. Root would otherwise miss the operator's note once a disk has been replaced, since the new directory is root's.
+func (p Paths) For(key record.PrivateKey) Paths {
+	seed := key.Seed()
+	p.secret = record.Sum(append([]byte("ark/note-in-memory\x00"), seed[:]...))
+	return p
+}
+
+// seal ends the names of one user's notes. Only a holder of the key can work it out, and no other user gains by copying it.
+func (p Paths) seal(user int) string {
+	mac := hmac.New(sha256.New, p.secret[:])
+	fmt.Fprint(mac, user)
+	return fmt.Sprintf("-%.16x", mac.Sum(nil))
+}
+
 // memoFiles lists the notes of every key that has run this shard here, newest first.
 func (p Paths) memoFiles() (files []memoFile) {
 	if p.Memory == "" || !inMemory(filepath.Dir(p.Memory)) {
@@ -105,7 +123,7 @@ func (p Paths) memoFiles() (files []memoFile) {
 	for _, entry := range entries {
 		f := memoFile{path: filepath.Join(filepath.Dir(p.Memory), entry.Name())}
 		_, err := fmt.Sscanf(entry.Name(), filepath.Base(p.Memory)+"-%32s-%d-", &f.key, &f.serial)
-		if err == nil && isOurs(entry, p.Data) {
+		if err == nil && p.isOurs(entry) {
 			files = append(files, f)
 		}
 	}
@@ -161,11 +179,23 @@ func (p Paths) forgetMemos(key record.PublicKey, but string) {
 	}
 }
 
-// createMemo makes a note that takes the place of all before it.
-func (p Paths) createMemo(key record.PublicKey, m memo) (*os.File, error) {
+// checkAlone returns disk.ErrInUse if a process has any note of the key's open, but for one. The keep's lock cannot show that of a process
+// with another keep.
+func (p Paths) checkAlone(key record.PublicKey, but string) error {
+	for _, f := range p.memoFiles() {
+		if f.key == keyInName(key) && f.path != but && isHeld(f.path) {
+			return fmt.Errorf("%s is %w", f.path, disk.ErrInUse)
+		}
+	}
+	return nil
+}
+
+// createMemo puts the note in a new file, which takes the place of all before it. The caller holds memoLock, or is alone.
+func (d *Dir) createMemo() error {
+	p := d.records.Paths
 	dir := filepath.Dir(p.Memory)
 	if p.Memory == "" || !inMemory(dir) || bootID() == (record.Digest{}) {
-		return nil, fmt.Errorf("%s is not a tmpfs of Linux", dir)
+		return fmt.Errorf("%s is not a tmpfs of Linux", dir)
 	}
 	var serial uint64
 	if files := p.memoFiles(); len(files) > 0 {
@@ -174,17 +204,33 @@ func (p Paths) createMemo(key record.PublicKey, m memo) (*os.File, error) {
 	// The note gets its name only once it is whole, or a kill just now would cost the operator the one before.
 	file, err := os.CreateTemp(dir, ".ark-")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	path := fmt.Sprintf("%s-%s-%d-%s", p.Memory, keyInName(key), serial, rand.Text())
-	if err = errors.Join(m.writeTo(file), file.Chmod(0o644)); err == nil {
+	hold(file)
+	path := fmt.Sprintf("%s-%s-%d-%s%s", p.Memory, keyInName(d.key), serial, rand.Text(), p.seal(os.Geteuid()))
+	if err = errors.Join(d.memo.writeTo(file), file.Chmod(0o644)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
-	p.forgetMemos(key, path)
-	return file, nil
+	if err := p.checkAlone(d.key, path); err != nil { // Of two that start together, at least one sees the other here.
+		return errors.Join(err, file.Close(), os.Remove(path))
+	}
+	p.forgetMemos(d.key, path)
+	d.memoFile, d.memoPath = file, path
+	return nil
+}
+
+// keepMemo makes the note again if its file has been deleted, as systemd does to a user's files in /dev/shm at a logout.
+// The next start would otherwise be like one after a boot. If that fails, the next call tries again.
+func (d *Dir) keepMemo() {
+	d.memoLock.Lock()
+	defer d.memoLock.Unlock()
+	deleted := d.memoFile
+	if _, err := os.Lstat(d.memoPath); deleted != nil && errors.Is(err, os.ErrNotExist) && d.createMemo() == nil {
+		deleted.Close()
+	}
 }
 
 func (m memo) writeTo(file *os.File) error {
@@ -199,7 +245,9 @@ func (m memo) writeTo(file *os.File) error {
 // beginMemo must come before a directory is stamped. If there is no room for a note, the operator does without.
 func (d *Dir) beginMemo(next progress) error {
 	if d.memoFile == nil {
-		if d.memoFile, d.NoMemory = d.records.createMemo(d.key, d.memo); d.NoMemory != nil {
+		if d.NoMemory = d.createMemo(); errors.Is(d.NoMemory, disk.ErrInUse) {
+			return d.NoMemory
+		} else if d.NoMemory != nil {
 			d.records.forgetMemos(d.key, "")
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -286,4 +289,91 @@ func TestAVouchInASnapshotSpeaksForNothing(t *testing.T) {
 		t.Errorf("a stopped operator is vouched for: %v", err)
 	}
 	m.want(Doubted, false)
+}
+
+func TestANoteThatIsDeletedUnderARunningOperatorIsMadeAgain(t *testing.T) {
+	m := provenMachine(t)
+	m.check(os.Remove(m.memoPath()))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		m.takeVouches(ctx)()
+	})
+	m.write(1)
+	if r, err := read(m.Paths, m.key); err != nil || r.memo.trust != Intact || r.memo.position != r.end() {
+		t.Fatalf("a kill would leave the note %+v (%v)", r.memo, err)
+	}
+	m.check(os.Remove(m.memoPath()))
+	m.stop()
+	m.want(Intact, true)
+}
+
+// The disk has been replaced, so the data directory is root's, and nothing on it shows which user the operator ran as.
+func TestRootFindsTheNoteOfAUserWhoHasHadTheKey(t *testing.T) {
+	const operator, stranger = 12345, 12346
+	for owner, want := range map[int]error{operator: ErrHasRun, stranger: nil} {
+		m, key := newMachineWithMemory(t), record.GenerateKey()
+		m.Paths, m.key = m.For(key), key.Public()
+		m.start()
+		m.write(1)
+		m.check(m.dir.NoteProven(&aGrant))
+		m.stop()
+		note := strings.TrimSuffix(m.memoPath(), m.seal(os.Geteuid())) + m.seal(operator)
+		m.check(errors.Join(os.Rename(m.memoPath(), note), os.RemoveAll(m.Data), os.RemoveAll(m.Keep)))
+		if os.Chown(note, owner, owner) != nil {
+			t.Skip("only root can give a file to another user")
+		}
+		if err := m.do((*Dir).Prepare); !errors.Is(err, want) {
+			t.Errorf("beside a note of user %d, got %v, want %v", owner, err, want)
+		}
+	}
+}
+
+func TestAKeyDoesNotRunTwiceOnAMachineWithTwoKeeps(t *testing.T) {
+	first, second := newMachineWithMemory(t), newMachine(t)
+	second.Memory = first.Memory
+	second.open()
+	first.start()
+	first.write(1)
+	first.check(first.dir.NoteProven(&aGrant))
+	if err := errors.Join(second.dir.Begin(), second.dir.Close()); !errors.Is(err, disk.ErrInUse) {
+		t.Errorf("one that starts at the same time gets %v", err)
+	}
+	data, err := disk.OpenDir(second.Data)
+	second.check(err)
+	defer data.Close()
+	if _, err := Open(second.Paths, data, second.key); !errors.Is(err, disk.ErrInUse) {
+		t.Errorf("one that starts later gets %v", err)
+	}
+	first.stop()
+	first.want(Intact, true)
+}
+
+// A sync has failed, and the disk shows what its blocks held before.
+func TestOnlyDamageBeyondTheNoteInMemoryIsCutOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		over   int
+		booted bool
+		want   error
+	}{"beyond the note": {}, "within the note": {over: 512, want: wal.ErrCorrupt}, "with no note": {booted: true, want: wal.ErrCorrupt}} {
+		m := provenMachine(t)
+		if m.stop(); test.booted {
+			m.boot()
+		}
+		log, err := os.ReadFile(m.firstSegment())
+		m.check(errors.Join(err, os.WriteFile(m.firstSegment(), append(log[:len(log)-test.over], strings.Repeat("stale", 400)...), 0o600)))
+		err = m.do(func(d *Dir) error {
+			log, _, err := wal.Open(d)
+			if err != nil {
+				return err
+			}
+			return log.Close()
+		})
+		if !errors.Is(err, test.want) {
+			t.Errorf("%s: %v", name, err)
+		} else if err == nil {
+			m.wantFrames(3)
+			m.want(Intact, true)
+		}
+	}
 }

@@ -1,10 +1,19 @@
 package ledger
 
 import (
-	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/record"
 )
+
+// A timeCache holds the times of pages that have lately been checked, by page number. Each version in a history would otherwise cost
+// the hashing of a whole page.
+type timeCache [1 << 12]atomic.Pointer[pageTime]
+
+type pageTime struct {
+	hash record.Digest
+	time uint64
+}
 
 // Time returns the agreed time of the checkpoint that listed a version, in milliseconds since 1970. It returns 0 if that checkpoint had no
 // time, or if the ledger does not have the version. It costs what History does for that one version, and the reading of a page.
@@ -16,23 +25,15 @@ func (l *Ledger) Time(slot record.Slot) (uint64, error) {
 	return l.PageTime(page)
 }
 
-// DatedHistory is History, and also returns what Time would for each version. It reads only the stamp of each page, so no hash vouches for the times.
+// DatedHistory is History, and also returns what Time would for each version.
 func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, _ error) {
 	history, places, err := l.history(from, limit)
-	l.paging.RLock()
-	defer l.paging.RUnlock()
 	for _, at := range places {
 		offset, _ := span(at)
-		page := l.log.pageAt(offset)
-		if k := l.Checkpoint(); k == nil || page >= k.Pages {
-			return nil, nil, ErrIncomplete
-		}
-		start, _, _ := l.log.entry(page)
-		stamp := make([]byte, binary.MaxVarintLen64+1) // Every page is longer.
-		if err := l.log.readAt(stamp, position(start, page)); err != nil {
+		time, err := l.PageTime(l.log.pageAt(offset))
+		if err != nil {
 			return nil, nil, err
 		}
-		time, _ := cutStamp(stamp)
 		times = append(times, time)
 	}
 	return history, times, err
@@ -50,8 +51,21 @@ func (l *Ledger) PageOf(slot record.Slot) (page uint64, found bool, _ error) {
 
 // PageTime returns the time of every record in one page of the checkpoint, or 0 if they have none.
 func (l *Ledger) PageTime(i uint64) (uint64, error) {
-	rows, err := l.page(i) // Only the hash of the whole page covers its stamp.
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	if !l.covers(i) {
+		return 0, ErrIncomplete
+	}
+	_, _, hash := l.log.entry(i)
+	cached := &l.times[i%uint64(len(l.times))]
+	if known := cached.Load(); known != nil && known.hash == hash {
+		return known.time, nil
+	}
+	rows, err := l.log.readPage(nil, i) // Only the hash of the whole page covers its stamp.
 	time, _ := cutStamp(rows)
+	if len(rows) > smallPage {
+		cached.Store(&pageTime{hash, time})
+	}
 	return time, err
 }
 
@@ -77,10 +91,16 @@ func (l *Ledger) Select(i uint64, test func(encoded []byte) bool) (records []*re
 func (l *Ledger) page(i uint64) ([]byte, error) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
-	if k := l.Checkpoint(); k == nil || i >= k.Pages {
+	if !l.covers(i) {
 		return nil, ErrIncomplete
 	}
 	return l.log.readPage(nil, i)
+}
+
+// covers reports whether the checkpoint has a page.
+func (l *Ledger) covers(page uint64) bool {
+	k := l.Checkpoint()
+	return k != nil && page < k.Pages
 }
 
 // ParsePage returns the records in a page, oldest first, and their time, which is 0 if they have none. It verifies nothing.

@@ -73,3 +73,20 @@ func TestADamagedStampGivesNoTime(t *testing.T) {
 		t.Errorf("the time is %d (%v)", time, err)
 	}
 }
+
+func TestADamagedStampGivesAHistoryNoFalseDate(t *testing.T) {
+	for _, names := range []int{1, 50} {
+		for _, readBefore := range []bool{false, true} {
+			g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+			l, claims := g.Open(fs), g.Claims(0, names, 1000)
+			if commitTimed(g, l, noon, claims...); readBefore {
+				l.DatedHistory(claims[0].Slot(), 1)
+			}
+			fs.Flip(pagesFile, int64(strings.Index(fs.Contents()[pagesFile], string(binary.AppendUvarint(nil, noon)))))
+			_, times, err := l.DatedHistory(claims[0].Slot(), 1)
+			if gaps, _ := l.Gaps(); err == nil && times[0] != noon || err != nil && len(gaps) != 1 {
+				t.Errorf("in a page of %d names the times are %d (%v), and the gaps %v", names, times, err, gaps)
+			}
+		}
+	}
+}

@@ -278,6 +278,26 @@ func TestADamagedImageAndADamagedPageTogether(t *testing.T) {
 	}
 }
 
+// Each rebuild reads the whole ledger, so one for each damaged page would keep a large server away for hours.
+func TestARebuildFindsAllTheDamagedPagesAtOnce(t *testing.T) {
+	m := newImaged(t)
+	r, fs := m.newest[0], m.disk.Clone()
+	l, most := m.open(fs), 0
+	l.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) {
+		gaps, _ := l.Gaps()
+		most = max(most, len(gaps))
+		m.fetch(l, gaps[0].First, 1)
+		return context.WithTimeout(t.Context(), 0)
+	})
+	fs.Flip(imageOf(r), int64(entryIn(fs.Contents()[imageOf(r)], r)+31))
+	for page := 1; page <= 5; page++ {
+		fs.Flip(pagesFile, int64(strings.Index(fs.Contents()[pagesFile], m.newest[40*page+1].Name)))
+	}
+	if l.Newest(r.Slot().Name).Digest != r.Digest() || most != 5 {
+		t.Errorf("a wrong leaf, or only %d of 5 damaged pages were found in one rebuild", most)
+	}
+}
+
 // A filmed directory keeps a copy of itself as it was before each step, which is what a kill at that moment leaves.
 type filmed struct {
 	*faultfs.Memory

@@ -142,3 +142,6 @@ func (l *Ledger) CheckPages() bool {
 	}
 	return true
 }
+
+// Recheck has CheckPages go through all the pages once more. It is for the goroutine that calls CheckPages.
+func (l *Ledger) Recheck() { l.checked, l.unchecked = 0, l.log.len() }

@@ -1,0 +1,100 @@
+package custody
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+)
+
+// Open opens a file of the data directory. Whenever a segment of the log is synced, the keep is told.
+func (d *Dir) Open(name string) (disk.File, error) {
+	first, ok := wal.Segment(name)
+	if !ok || d.progress == nil {
+		return d.Dir.Open(name)
+	}
+	if err := d.forgetLogIfGone(); err != nil {
+		return nil, err
+	}
+	f, err := d.Dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &segment{File: f, dir: d, position: position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
+}
+
+// forgetLogIfGone must come before a log is begun afresh. After a crash, the notes of the one before would otherwise accuse it.
+func (d *Dir) forgetLogIfGone() error {
+	names, err := d.List()
+	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
+		return err
+	}
+	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), d.progress.Sync(), forget(d.Dir, openingFormat))
+}
+
+// note tells the keep and the memory how far the log has got. It is not synced.
+func (d *Dir) note(reached position) error {
+	note, err := progressFormat.Encode(&progress{d.records.stamp.run, reached})
+	if err == nil {
+		_, err = d.progress.WriteAt(note, 0)
+	}
+	return errors.Join(err, d.changeMemo(func(m *memo) { m.position = reached }))
+}
+
+type segment struct {
+	disk.File
+	dir *Dir
+	position
+	openingNoted bool
+}
+
+// Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
+// power cut may put it back by as long as the system takes to write it.
+func (s *segment) Sync() error {
+	if err := s.File.Sync(); err != nil {
+		return err
+	}
+	s.size = uint64(s.Size())
+	return errors.Join(s.dir.note(s.position), s.noteOpening())
+}
+
+// noteOpening writes down how the segment begins, as soon as its first frame is durable.
+func (s *segment) noteOpening() error {
+	if s.openingNoted {
+		return nil
+	}
+	found, sound := readOpening(s.dir.records.Data, s.segment)
+	if s.openingNoted = sound; !sound {
+		return nil
+	}
+	return openingFormat.Write(s.dir.Dir, &found)
+}
+
+// cutFailedWrite cuts off a frame whose sync has failed, if the disk shows stale bytes or an error in its place. The log would take
+// that for damage, and the operator would lose its memory. The note in memory must describe the log: nobody was told of what follows it.
+func (d *Dir) cutFailedWrite() error {
+	r := d.records
+	told := r.end()
+	name := wal.SegmentName(told.segment)
+	if contents, err := os.ReadFile(filepath.Join(r.Data, name)); !disk.Unreadable(err) && !wal.IsDamaged(contents) {
+		return nil
+	}
+	told.size = 0
+	for _, noted := range []position{r.memo.position, r.progress.position} {
+		if noted.segment == told.segment {
+			told.size = max(told.size, noted.size)
+		}
+	}
+	if told.size >= r.end().size {
+		return nil
+	}
+	file, err := d.Dir.Open(name)
+	if err != nil {
+		return err
+	}
+	r.segments[told.segment] = told
+	return errors.Join(file.Truncate(int64(told.size)), file.Close())
+}
