@@ -135,7 +135,7 @@ func (a *App) moveIn(data *custody.Dir) error {
 
 // awaitAlone waits for as long as another process answers for this key, or too few peers answer to tell. It is for an operator whose directory is empty or a copy,
 // and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
-func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
+func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger, found custody.Finding) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
 	c, err := client.Dial(ctx, client.Config{Genesis: s.Registry, Memory: client.NoMemory, RosterChanges: s.rosters.Changes(0)})
 	if err != nil {
@@ -145,7 +145,7 @@ func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error 
 	for warned := (map[string]time.Time{}); ctx.Err() == nil; {
 		turn, cancel := context.WithTimeout(ctx, askFor)
 		accounts := c.Status(turn)
-		why := whyWait(s.PrivateKey.Public(), s.Shard, c.Verifier().Roster(), accounts)
+		why := whyWait(s.PrivateKey.Public(), s.Shard, c.Verifier().Roster(), accounts, found)
 		if why == "" {
 			cancel()
 			break
@@ -160,8 +160,8 @@ func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error 
 	return ctx.Err()
 }
 
-// whyWait returns what keeps awaitAlone waiting, or nothing.
-func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status) string {
+// whyWait returns what keeps awaitAlone waiting, or nothing. A machine that has had the key since its boot is no spare, and needs no answers.
+func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status, found custody.Finding) string {
 	answered := 0
 	for _, account := range accounts {
 		if account.Shard == shard && account.Err == nil {
@@ -171,7 +171,7 @@ func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []clien
 	switch _, seated := r.Seat(key); {
 	case runsElsewhere(key, shard, r, accounts):
 		return `another process answers for this seat, so this one waits. If that is yours, stop it, and run "ark operator move out" there`
-	case seated && answered < r.Size().OneHonest():
+	case seated && !found.RanSinceBoot && answered < r.Size().OneHonest():
 		return "this operator has no log, and waits until enough peers answer to show that no other process has its key. Check the network and the firewall"
 	}
 	return ""

@@ -274,7 +274,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		s.warnOfSystem()
 		if data.Verdict() != custody.Current {
 			s.log.Info("the operator has no log, and begins at the newest roster that it has kept or been handed", "roster", setup.rosters.Roster().Version())
-			if err := setup.awaitAlone(s.ctx, s.log); err != nil {
+			if err := setup.awaitAlone(s.ctx, s.log, data.Finding); err != nil {
 				return err
 			}
 		}

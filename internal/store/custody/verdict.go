@@ -25,6 +25,8 @@ type Finding struct {
 	Left bool
 	// RanUnder is the newest roster that the key knew when it last started with this keep, or 0 if it never has.
 	RanUnder uint64
+	// RanSinceBoot is set if the note in memory shows that the key has been trusted on this machine, whatever has become of its log.
+	RanSinceBoot bool
 
 	unfinished bool
 }
@@ -46,7 +48,7 @@ func (r *records) finding(key record.PublicKey) Finding {
 	k := r.keys.find(key)
 	return Finding{
 		Restored: r.restored(key), HasLog: len(r.segments) > 0,
-		Left: k.left || r.stamp.moving, RanUnder: k.ranUnder, unfinished: r.unfinished(key),
+		Left: k.left || r.stamp.moving, RanUnder: k.ranUnder, RanSinceBoot: r.memo.trust == Intact, unfinished: r.unfinished(key),
 	}
 }
 
