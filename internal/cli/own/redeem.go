@@ -106,7 +106,7 @@ func (w *writer) absorb(from *record.Record) ([]byte, error) {
 	if err != nil {
 		return nil, &owner.ReadError{Name: from.Name, Cause: err}
 	}
-	data, err := zone.Absorbed(from.Name, from.Data, served)
+	data, err := zone.Absorbed(from.Name, handover.WithoutNotes(from.Data), served)
 	if err != nil {
 		return nil, exit.Errorf(exit.Refused, "nothing was written: %v\nAdd --keep-registrar, and then give the name other records with \"ark set\".", err)
 	}

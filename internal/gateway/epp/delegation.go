@@ -14,7 +14,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
-	"github.com/ark-registry/ark/record"
 )
 
 // A ds is the data of a DS record (RFC 5910).
@@ -94,8 +93,11 @@ func addressOf(rr dns.RR) (address netip.Addr) {
 }
 
 // publishes reports whether the addresses of one of the domain's hosts belong in its record. A delegation hides all but its own glue.
-func (d *domain) publishes(host string) bool {
-	return !d.has(clientHold) && (len(d.Servers) == 0 || slices.Contains(d.Servers, host))
+func (d *domain) publishes(host string) bool { return !d.has(clientHold) && d.wouldPublish(host) }
+
+// wouldPublish is publishes for a domain that is not on hold.
+func (d *domain) wouldPublish(host string) bool {
+	return len(d.Servers) == 0 || slices.Contains(d.Servers, host)
 }
 
 // rewrite returns the data of a domain that was as before, changed to publish what the domain now has. Records that EPP knows nothing of,
@@ -126,8 +128,6 @@ func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 	}
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
-	} else if len(rewritten) > record.MaxData {
-		return nil, refuse(againstPolicy, "the records of %s would take %d bytes, and a name has room for %d", d.Name, len(rewritten), record.MaxData)
 	}
 	return rewritten, nil
 }

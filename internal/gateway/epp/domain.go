@@ -18,7 +18,7 @@ type domain struct {
 	Registrant  string    `json:"registrant,omitempty"`
 	Contacts    []role    `json:"contacts,omitempty"`
 
-	// The ledger has the last word on these three. They are kept for the times when it cannot hold them: during a clientHold, for DS
+	// The ledger has the last word on these three. They are kept for the times when it cannot serve them: during a clientHold, for DS
 	// records while there is no server, and for a host that the domain itself does not use.
 	Servers []string        `json:"servers,omitempty"`
 	DS      []ds            `json:"ds,omitempty"`
@@ -26,6 +26,10 @@ type domain struct {
 
 	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.
 	Code *record.PublicKey `json:"code,omitempty"`
+	// MayBeSpare is set if the store has no memory of setting Code. That key may then be one that was added by hand, for recovery.
+	MayBeSpare bool `json:"may_be_spare,omitempty"`
+	// Noted is the Serial of the newest note that the domain has written or taken over.
+	Noted uint64 `json:"noted,omitempty"`
 
 	// Owned is set if the name is the registrar's to give away, and not only to manage.
 	Owned bool `json:"owned,omitempty"`

@@ -153,6 +153,9 @@ func (c *command) createDomain() (*reply, error) {
 		}
 		admit := c.references(d, added)
 		data, err := c.dataFor(d, &domain{Name: name}, nil)
+		if err == nil {
+			data, err = c.withNote(d, data)
+		}
 		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data}
 		if release := v.record(); release != nil {
 			claim.From = release.Version
@@ -196,6 +199,13 @@ func (c *command) updateDomain() (*reply, error) {
 		if !d.Owned && (code != "" || d.has(clientTransferProhibited)) {
 			return nil, refuse(notAuthorized, "only the customer's own key can allow or prohibit a transfer of %s", name)
 		}
+		r := done(nil)
+		if d.MayBeSpare && changesCode && code == "" {
+			r.Detail = "the second key " + d.Code.Checksummed() + " has been removed"
+		} else if d.MayBeSpare && (changesCode || d.has(clientTransferProhibited)) {
+			return nil, refuse(againstPolicy, "%s would lose its second key %s, which this gateway does not remember setting. "+
+				"If that is a transfer code and no spare key, withdraw it with an empty <authInfo>", name, d.Code.Checksummed())
+		}
 		if changesCode {
 			if err := c.setCode(d, code); err != nil {
 				return nil, err
@@ -211,7 +221,7 @@ func (c *command) updateDomain() (*reply, error) {
 			}
 			return references(t)
 		}
-		return &write{Change: change, After: d, Reply: done(nil), admit: admit}, err
+		return &write{Change: change, After: d, Reply: r, admit: admit}, err
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
-// follow reads a shard's feed of changes for as long as the server runs. It only takes notes, for news.go and sightings.go, so no name can
+// follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and sightings.go, so no name can
 // hold it up.
 func (s *Server) follow(sh *shard) {
 	var awaited []chan struct{}
@@ -93,8 +93,8 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 	for some := range slices.Chunk(records, followedAtOnce) {
 		err := s.store.do(func(t *tx) error {
 			for _, r := range some {
-				s.noteNews(t, r)
-				s.noteSightings(t, r)
+				s.markNews(t, r)
+				s.addSightings(t, r)
 			}
 			return nil
 		})
@@ -110,7 +110,7 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 func (s *Server) startFollowing(sh *shard) error {
 	err := s.inBatches(domains, func(t *tx, k key) {
 		if s.shardOf(k.lastWord()) == sh {
-			s.noteUnread(t, k.lastWord())
+			s.markUnread(t, k.lastWord())
 		}
 	}, func() {})
 	if err != nil {

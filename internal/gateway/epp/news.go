@@ -1,28 +1,30 @@
 package epp
 
 import (
+	"context"
 	"crypto/rand"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
 // This file reads again the domains that others may have changed, so that <poll> tells of that.
 
-// noteNews is shown each record of the feed. It passes over names that the store does not have, since anybody can give a name to the
+// markNews is shown each record of the feed. It passes over names that the store does not have, since anybody can give a name to the
 // registrar's key, and could otherwise fill the queue of messages.
-func (s *Server) noteNews(t *tx, r *record.Record) {
+func (s *Server) markNews(t *tx, r *record.Record) {
 	if handover.IsPlan(r.Name) {
 		if use := t.firstUse(planUses.of(r.Name)); use != "" {
-			s.noteUnread(t, use.lastWord())
+			s.markUnread(t, use.lastWord())
 		}
 	} else if d := get[struct{ Version uint64 }](t, domains.of(r.Name)); d != nil && r.Version > d.Version || d == nil && t.has(writes.of(r.Name)) {
-		s.noteUnread(t, r.Name)
+		s.markUnread(t, r.Name)
 	}
 }
 
-func (s *Server) noteUnread(t *tx, name string) {
+func (s *Server) markUnread(t *tx, name string) {
 	t.put(s.shardOf(name).in(unread).of(name), rand.Text())
 }
 
@@ -37,25 +39,64 @@ func (s *Server) readNews(sh *shard) {
 	for s.rest() {
 		var reads sync.WaitGroup
 		warn(s.inBatches(sh.in(unread), func(t *tx, k key) {
-			if noted := get[string](t, k); noted != nil && !t.has(writes.of(k.lastWord())) {
-				reads.Go(func() { warn(s.readAgain(k, *noted)) })
+			if mark := get[string](t, k); mark != nil && !t.has(writes.of(k.lastWord())) {
+				reads.Go(func() { warn(s.readAgain(k, *mark)) })
 			}
 		}, reads.Wait))
 		reads.Wait()
 	}
 }
 
-// readAgain refreshes the domain of a key in the table unread. It removes the key, unless the domain has been noted again meanwhile.
-func (s *Server) readAgain(k key, noted string) error {
+// readAgain refreshes the domain of a key in the table unread. It removes the key, unless the domain has been marked again meanwhile.
+func (s *Server) readAgain(k key, mark string) error {
 	ctx, cancel := s.limit(s.life)
 	defer cancel()
-	if _, err := s.look(ctx, k.lastWord()); err != nil {
+	if err := s.refreshAndMend(ctx, k.lastWord()); err != nil {
 		return err
 	}
 	return s.store.do(func(t *tx) error {
-		if last := get[string](t, k); last != nil && *last == noted {
+		if last := get[string](t, k); last != nil && *last == mark {
 			t.remove(k)
 		}
 		return nil
 	})
+}
+
+// refreshAndMend refreshes a name, and writes its note if the ledger lacks that. Another program may have replaced the data, or the
+// domain may have been locked in a store of the first format.
+func (s *Server) refreshAndMend(ctx context.Context, name string) error {
+	turn, err := s.take(ctx, name)
+	if err != nil {
+		return err
+	}
+	w, err := s.beginMending(ctx, name)
+	if w == nil || err != nil {
+		turn.Close()
+		return err
+	}
+	select {
+	case r := <-s.start(turn, w):
+		if r.Code != completed {
+			return r
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// beginMending stores the write that mends a domain's note. It returns nil if there is nothing to do.
+func (s *Server) beginMending(ctx context.Context, name string) (*write, error) {
+	v, err := s.refresh(ctx, name)
+	if err != nil || v.domain == nil || s.isNoted(v.domain, v.target().Record.Data) {
+		return nil, err
+	}
+	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
+	data, err := s.withNote(w.After, v.target().Record.Data)
+	if err != nil {
+		s.cfg.Log.Warn("a domain's statuses are only on this disk until its data is shorter", "err", err)
+		return nil, nil
+	}
+	w.Change = changeAfter(v.target(), owner.Set, record.Owner{}, data)
+	return w, s.enter(w, v)
 }

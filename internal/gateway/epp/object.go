@@ -41,6 +41,15 @@ func (o *object) has(status string) bool {
 	return found
 }
 
+// setStatuses gives the object just some statuses. Those that it has already keep their reasons.
+func (o *object) setStatuses(statuses []string) {
+	reasons := o.Statuses
+	o.Statuses = map[string]string{}
+	for _, status := range statuses {
+		o.Statuses[status] = reasons[status]
+	}
+}
+
 // unless refuses a command if the object has a status.
 func (o *object) unless(status string) error {
 	if o.has(status) {

@@ -13,6 +13,13 @@ import (
 
 // This file takes a stored write to its outcome.
 
+// sealRepeatably makes a claim that is sent again, even by a later run, travel in the same envelope. A seat would bill a new one.
+func (s *Server) sealRepeatably(t *tx) {
+	secret := cmp.Or(get[[32]byte](t, secretKey), new(record.GenerateKey().Seed()))
+	t.put(secretKey, secret)
+	s.cfg.Client.SealRepeatably(*secret)
+}
+
 // resumeWrites starts the writes that are in the store. Nobody waits for them, so their outcomes go to the queue of messages.
 func (s *Server) resumeWrites() error {
 	var unfinished []*write
@@ -54,7 +61,7 @@ func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
 		defer s.unfinished.Dec()
 		defer turn.Close()
 		defer s.backlog.remove(w, s.classOf(w))
-		for {
+		for isFirst := true; ; isFirst = false {
 			err := s.attempt(turn, w, outcome)
 			if err == nil {
 				return
@@ -62,7 +69,7 @@ func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
 			if s.life.Err() == nil && s.strangers.Allow() {
 				s.cfg.Log.Warn("a write has no outcome yet, and will be sent again", "name", w.Name, "err", err)
 			}
-			if !s.restAfter(err) {
+			if !s.restAfter(err, isFirst) {
 				outcome <- w.pendingReply()
 				return
 			}
@@ -71,9 +78,10 @@ func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
 	return outcome
 }
 
-// restAfter is rest, but longer for a claim that has just been to every seat in vain. Allowances fill slowly.
-func (s *Server) restAfter(err error) bool {
-	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok && errors.Is(unknown.Cause, client.ErrNoAllowance) {
+// restAfter is rest, but longer for a claim that has just been to every seat in vain. Allowances fill slowly. The second attempt
+// comes soon all the same, since it reads the name, and so ends the create of one that is taken.
+func (s *Server) restAfter(err error, isFirst bool) bool {
+	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok && !isFirst && errors.Is(unknown.Cause, client.ErrNoAllowance) {
 		for range 10 + rand.N(20) {
 			s.rest()
 		}
@@ -177,11 +185,11 @@ func (s *Server) finish(w *write, saved *record.Record, r *reply) error {
 	}
 	err := s.store.do(func(t *tx) error {
 		if t.remove(writes.of(w.Name)); saved != nil {
-			w.apply(t)
+			s.apply(t, w)
 		} else {
 			t.dropUses(w.After, get[domain](t, domains.of(w.Name)))
 		}
-		if w.choose(byReply) == byPoll {
+		if w.choose(byReply) == byPoll && !w.Unasked {
 			t.post(r.Error(), w.outcomeNode(saved != nil))
 		}
 		return nil
@@ -192,8 +200,13 @@ func (s *Server) finish(w *write, saved *record.Record, r *reply) error {
 	return s.store.sync()
 }
 
-func (w *write) apply(t *tx) {
+func (s *Server) apply(t *tx, w *write) {
 	t.setDomain(w.Name, w.After)
+	if w.Unasked {
+		return
+	} else if w.After != nil && w.After.Plan != "" && w.After.Owned { // A change of owner cannot also change the note in the plan.
+		s.markUnread(t, w.Name)
+	}
 	t.put(receipts+w.key(), receipt{w.Fingerprint, w.Reply})
 	if w.After == nil {
 		t.put(deletions.of(w.Name), w.ID.Server)

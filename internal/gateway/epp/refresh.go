@@ -38,6 +38,9 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		if last := get[transfer](t, transfers.of(name)); last != nil && last.Left != nil { // The domain is back.
 			t.remove(transfers.of(name))
 		}
+		if v.domain != nil && !s.isNoted(v.domain, v.target().Record.Data) {
+			s.markUnread(t, name)
+		}
 		if v.stored == nil || v.domain == nil || v.stored.Digest != v.domain.Digest || v.hasOtherRecords() {
 			t.remove(receipts + domains.of(name))
 			s.announce(t, v)
@@ -78,6 +81,7 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 	if v.domain.Plan, v.domain.PlanDigest = "", (record.Digest{}); v.plan != nil {
 		v.domain.Plan, v.domain.PlanDigest = v.plan.Name, v.plan.Record.Digest()
 	}
+	v.domain.learnNote(s.noteIn(v.target().Record.Data))
 	s.learnOwner(v.domain, v.record())
 	v.domain.learn(records)
 	return v, nil

@@ -22,7 +22,8 @@ import (
 // The files that Init writes in a gateway's directory.
 const (
 	ServerCertificateFile, ServerKeyFile = "server.crt", "server.key"
-	// The gateway lets in every certificate that is in ClientCertificateFile, or was issued by one there. It never reads ClientKeyFile.
+	// The gateway lets in every certificate that is in ClientCertificateFile, or was issued by one there for an agreed name.
+	// It never reads ClientKeyFile.
 	ClientCertificateFile, ClientKeyFile = "client.crt", "client.key"
 	AccountFile                          = "account.json"
 )
@@ -90,13 +91,4 @@ func selfSign(template *x509.Certificate, certificatePath, keyPath string) error
 		return err
 	}
 	return files.Create(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
-}
-
-func readClients(dir string) (*x509.CertPool, error) {
-	path, pool := filepath.Join(dir, ClientCertificateFile), x509.NewCertPool()
-	text, err := files.ReadText(path, files.MaxSmall)
-	if err == nil && !pool.AppendCertsFromPEM(text) {
-		err = fmt.Errorf("%s holds no certificate in PEM form", path)
-	}
-	return pool, err
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // The store has only the domains that some command has named. The registrar's key may hold others, from "ark bulk" or from before the
-// store was lost, and a delete must not give their name servers away. So the follower notes each server in another .ark name that it sees
+// store was lost, and a delete must not give their name servers away. So the follower stores each server in another .ark name that it sees
 // one of the key's names use. Such a sighting may be out of date, and is checked when it matters.
 
-func (s *Server) noteSightings(t *tx, r *record.Record) {
+func (s *Server) addSightings(t *tx, r *record.Record) {
 	for _, server := range s.serversElsewhere(r) {
 		t.put(sightings.of(parentOf(server), server, r.Name), r.Version)
 	}
@@ -28,7 +28,9 @@ func (s *Server) serversElsewhere(r *record.Record) []string {
 		return nil
 	}
 	servers := each(zone.ServersInOtherNames(r.Name, r.Data), func(host string) string { return strings.TrimSuffix(host, ".") })
-	return slices.DeleteFunc(servers, func(server string) bool { return handover.IsPlanOf(r.Name, parentOf(server)) })
+	return slices.DeleteFunc(append(servers, s.noteIn(r.Data).Servers...), func(server string) bool {
+		return !isInArk(server) || parentOf(server) == r.Name || handover.IsPlanOf(r.Name, parentOf(server))
+	})
 }
 
 // sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feed has shown none. The words are the domain,

@@ -36,10 +36,11 @@ const (
 	receipts    key = "receipt\x00"     // the key of an object: receipt
 	messages    key = "message\x00"     // number: message
 	cursors     key = "cursor\x00"      // shard: how far its feed of changes has been read
-	unread      key = "unread\x00"      // shard, a domain that has to be read again: a random word, which differs each time it is noted
+	unread      key = "unread\x00"      // shard, a domain that has to be read again: a random word, which differs each time it is marked
 
-	labelKey key = "label"
-	queueKey key = "queue"
+	labelKey  key = "label"
+	queueKey  key = "queue"
+	secretKey key = "sealing-secret"
 )
 
 // A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with

@@ -50,7 +50,7 @@ func readCode(parent *field, name string) (code string, given bool) {
 
 // setCode gives a domain a transfer code, or none if it is empty.
 func (c *command) setCode(d *domain, code string) error {
-	if d.Code = nil; code == "" {
+	if d.Code, d.MayBeSpare = nil, false; code == "" {
 		return nil
 	}
 	if err := handover.CheckCode(code); err != nil {
@@ -129,8 +129,12 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.Owned, d.Transferred, d.Code, d.Plan, d.PlanDigest = true, c.now, nil, "", record.Digest{}
+	d.Owned, d.Transferred, d.Plan, d.PlanDigest = true, c.now, "", record.Digest{}
+	d.Code, d.MayBeSpare = nil, false
 	d.learn(records)
+	if data, err = c.withNote(d, handover.WithoutNotes(data)); err != nil {
+		return nil, err
+	}
 	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)
 	change.CodeSeed = new(key.Seed())
 	gained := &transfer{Name: v.name, From: idOf(v.record().Owner), To: c.account.ID, At: c.now}

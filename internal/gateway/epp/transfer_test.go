@@ -110,3 +110,22 @@ func TestATransferRemovesAnIncludeThatDoesNotCountYet(t *testing.T) {
 		t.Errorf("the data is %q", data)
 	}
 }
+
+func TestNoLockOrNewCodeRemovesASpareKey(t *testing.T) {
+	r, spare := newRegistrar(t), record.GenerateKey().Public()
+	r.want(1000, domain("create", "shop.ark", ""))
+	both := record.Owner{Threshold: 1, Keys: []record.PublicKey{r.cfg.Key.Public(), spare}}
+	must(r.reader.Transfer(t.Context(), r.record("shop.ark"), both, r.cfg.Key))
+	r.want(1000, domain("update", "shop.ark", add(servers("a.example.net")+status("clientDeleteProhibited"))))
+	r.want(2306, domain("update", "shop.ark", add(status("clientTransferProhibited"))))
+	r.want(2306, domain("update", "shop.ark", chg(withCode)))
+	if got := r.record("shop.ark").Owner; !got.Equal(both) {
+		t.Errorf("the owner is %v", got)
+	}
+
+	// It may be a code that the gateway has forgotten, so it can be withdrawn.
+	if said := r.want(1000, domain("update", "shop.ark", chg("<authInfo><null/></authInfo>"))).Get("msg"); !strings.Contains(said, spare.Checksummed()) {
+		t.Errorf("the reply says %q", said)
+	}
+	r.want(1000, domain("update", "shop.ark", chg(withCode)))
+}

@@ -89,6 +89,7 @@ func (s *Server) learnOwner(d *domain, r *record.Record) {
 	d.Version, d.Digest = r.Version, r.Digest()
 	switch d.Owned = r.Owner.Threshold == 1 && len(keys) <= 2 && keys[0] == s.cfg.Key.Public(); {
 	case d.Owned && len(keys) == 2:
+		d.MayBeSpare = d.MayBeSpare || d.Code == nil || *d.Code != keys[1]
 		d.Code = &keys[1]
 		delete(d.Statuses, clientTransferProhibited)
 	case !d.Owned:
@@ -97,6 +98,7 @@ func (s *Server) learnOwner(d *domain, r *record.Record) {
 	case !d.has(clientTransferProhibited) || !isAsLeft: // A store from a backup may have a code that has been withdrawn since.
 		d.Code = nil
 	}
+	d.MayBeSpare = d.MayBeSpare && d.Code != nil
 }
 
 // idOf stands for the registrar's id of another owner, of whom the ledger has only the keys.
@@ -130,12 +132,15 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 			return nil, refuse(againstPolicy, "%v", err)
 		}
 	}
-	switch {
-	case changesOwner && !changesData:
+	if changesOwner && v.plan != nil {
 		return changeAfter(v.found, owner.Transfer, newOwner, v.record().Data), nil
+	}
+	switch data, err := c.withNote(after, data); {
+	case err != nil:
+		return nil, err
 	case changesOwner:
 		return changeAfter(v.found, owner.Transfer, newOwner, data), nil
-	case changesData:
+	case !bytes.Equal(data, target.Record.Data):
 		return changeAfter(target, owner.Set, record.Owner{}, data), nil
 	}
 	return nil, nil

@@ -20,6 +20,7 @@ type write struct {
 	Change   *change   `json:"change"` // nil if the ledger stays as it is
 	After    *domain   `json:"after"`  // nil for a delete
 	Transfer *transfer `json:"transfer,omitempty"`
+	Unasked  bool      `json:"unasked,omitempty"` // no command has asked for the write, which only mends the domain's note
 
 	ID          transaction   `json:"id"`
 	Fingerprint record.Digest `json:"fingerprint"`
@@ -175,7 +176,7 @@ func (s *Server) enter(w *write, v *view) error {
 			}
 		}
 		if w.Change == nil {
-			w.apply(t)
+			s.apply(t, w)
 		} else {
 			t.addUses(w.After, v.domain)
 			t.put(writes.of(w.Name), w)

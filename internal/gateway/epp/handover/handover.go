@@ -1,5 +1,6 @@
-// Package handover holds the two conventions by which a name leaves a registrar: the transfer code, and the plan through which the registrar
-// can go on managing it. Gateways and customers run different programs and never talk to each other, so neither may ever change.
+// Package handover holds the conventions by which a name leaves a registrar: the transfer code, the plan through which the registrar can
+// go on managing it, and the note that the next owner removes. Gateways and customers run different programs and never talk to each other,
+// so none may ever change.
 package handover
 
 import (

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -59,5 +60,12 @@ func TestPlanIsForOneName(t *testing.T) {
 	plan := NewPlan("a.ark")
 	if record.CheckName(plan) != nil || !IsPlan(plan) || !IsPlanOf(plan, "a.ark") || IsPlanOf(plan, "b.ark") || plan == NewPlan("a.ark") || IsPlan("plan-b.ark") {
 		t.Errorf("%s is no plan of a.ark alone", plan)
+	}
+}
+
+func TestACodeThatAWordListWouldFindIsRefused(t *testing.T) {
+	knownbug.Expect(t, "epp-code-is-a-public-key", "is taken as a code")
+	if code := "Summer-Holiday-2026-Password!"; CheckCode(code) == nil {
+		t.Errorf("%s is taken as a code", code)
 	}
 }

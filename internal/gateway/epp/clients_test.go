@@ -1,0 +1,52 @@
+package epp_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+)
+
+// issue returns a certificate for a name. It is an authority's own if there is no issuer.
+func issue(name string, issuer *tls.Certificate) tls.Certificate {
+	public, key, _ := ed25519.GenerateKey(rand.Reader)
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), BasicConstraintsValid: true, IsCA: issuer == nil,
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	raw := must(x509.CreateCertificate(rand.Reader, template, issuer.Leaf, public, issuer.PrivateKey))
+	return tls.Certificate{Certificate: [][]byte{raw}, Leaf: must(x509.ParseCertificate(raw)), PrivateKey: key}
+}
+
+func TestAnAuthorityVouchesOnlyForAgreedNames(t *testing.T) {
+	authority := issue("Authority", nil)
+	r := newRegistrar(t, func(r *registrar) {
+		file := must(os.OpenFile(filepath.Join(r.Dir, epp.ClientCertificateFile), os.O_APPEND|os.O_WRONLY, 0))
+		defer file.Close()
+		for _, listed := range []tls.Certificate{authority, issue("shop.acme.example", &authority)} {
+			must(0, pem.Encode(file, &pem.Block{Type: "CERTIFICATE", Bytes: listed.Leaf.Raw}))
+		}
+	})
+	for name, isAgreed := range map[string]bool{"ACME": true, "shop.acme.example": true, "stranger.example": false, "Authority": false, "": false} {
+		config := must(r.TLS())
+		config.Certificates = []tls.Certificate{issue(name, &authority)}
+		conn, err := tls.Dial("tcp", r.Addr, config)
+		if err == nil {
+			_, err = epptest.Session{Conn: conn}.Receive()
+		}
+		if (err == nil) != isAgreed {
+			t.Errorf("a certificate for %q gets the error %v", name, err)
+		}
+	}
+}

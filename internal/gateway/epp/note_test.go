@@ -1,0 +1,122 @@
+package epp_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/record"
+)
+
+// backUp copies the gateway's store, and returns a function that restarts the gateway with that copy.
+func (r *registrar) backUp() (restore func()) {
+	backup, store := r.TempDir(), filepath.Join(r.Dir, "objects")
+	r.restart(func() { must(0, os.CopyFS(backup, os.DirFS(store))) })
+	return func() { r.restart(func() { r.loseDisk(); must(0, os.CopyFS(store, os.DirFS(backup))) }) }
+}
+
+func (r *registrar) awaitNote(name string) {
+	r.Helper()
+	dnstest.Eventually(r.TB.(*testing.T), "the ledger has the note", func() bool { return bytes.Contains(r.record(name).Data, []byte("clientHold")) })
+}
+
+func TestLocksAndHoldsOutliveTheGatewaysDisk(t *testing.T) {
+	r := newRegistrar(t)
+	r.holdShop()
+	r.entrust("blog.ark")
+	r.want(1000, domain("update", "blog.ark", add(`<status s="clientUpdateProhibited">Unpaid</status>`), add(dsData("8"))))
+	r.want(1000, domain("create", "wiki.ark", servers("a.example.net")))
+	r.want(1000, host("create", "ns.wiki.ark", "<addr>192.0.2.2</addr>"))
+	r.want(1000, host("update", "ns.wiki.ark", add(`<status s="clientDeleteProhibited">Unpaid</status>`)))
+	if data := r.record("wiki.ark").Data; bytes.Contains(data, []byte("Unpaid")) {
+		t.Errorf("the ledger has the reason: %s", data)
+	}
+
+	r.restart(r.loseDisk)
+	r.want(2304, domain("delete", "shop.ark", ""))
+	r.want(2304, domain("update", "blog.ark", add(servers("a.example.net"))))
+	r.want(1000, domain("info", "blog.ark", ""), "keyTag=8")
+	r.want(2305, domain("delete", "wiki.ark", ""))
+	r.wantHeldShop()
+	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
+	r.wantServed("shop.ark", "shop.ark. NS ns.shop.ark.", "ns.shop.ark. A 192.0.2.1", "shop.ark. DS 7 13 2 "+digest)
+}
+
+func TestABackupBringsBackNoOldLocksOrHeldServers(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net")))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))))
+	r.want(1000, domain("update", "blog.ark", add(status("clientHold"))))
+	restore := r.backUp()
+	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net")+status("clientDeleteProhibited"))+rem(servers("a.example.net"))))
+	r.want(1000, domain("update", "blog.ark", rem(status("clientHold"))))
+
+	restore()
+	r.want(2304, domain("delete", "shop.ark", ""))
+	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
+	r.wantServed("shop.ark", "shop.ark. NS b.example.net.")
+	r.want(1000, domain("info", "blog.ark", ""), "status@s=inactive")
+}
+
+func TestANoteThatAnotherProgramHasRemovedIsWrittenAgain(t *testing.T) {
+	r := newRegistrar(t)
+	r.holdShop()
+	must(r.reader.Set(t.Context(), r.record("shop.ark"), nil, r.cfg.Key))
+	r.awaitNote("shop.ark")
+	r.wantHeldShop()
+	r.wantMessage("shop.ark has been changed outside", "msgQ@count=1")
+	r.restart(r.loseDisk)
+	r.wantHeldShop()
+	r.wantVersion("shop.ark", 4)
+}
+
+func TestTheLocksInAStoreOfTheFirstFormatReachTheLedger(t *testing.T) {
+	r := newRegistrar(t)
+	r.restart(func() { r.restoreFirstFormat() })
+	r.awaitNote("shop.ark")
+	r.restart(r.loseDisk)
+	r.want(1000, domain("info", "shop.ark", ""), "status@s=clientDeleteProhibited clientHold clientTransferProhibited", "hostObj=a.example.net b.example.net")
+}
+
+func TestANoteBindsNoOtherRegistrar(t *testing.T) {
+	loser := newRegistrar(t)
+	r := join(t, loser.cluster, "zenith")
+	for _, name := range []string{"shop.ark", "gift.ark"} {
+		loser.want(1000, domain("create", name, withCode))
+		loser.want(1000, domain("update", name, add(status("clientDeleteProhibited"))))
+	}
+	if r.want(1000, domain(request, "shop.ark", withCode)); len(r.record("shop.ark").Data) > 0 {
+		t.Errorf("the data is %q", r.record("shop.ark").Data)
+	}
+	must(r.reader.Transfer(t.Context(), r.record("gift.ark"), record.Sole(r.cfg.Key.Public()), loser.cfg.Key))
+	r.want(1000, domain("delete", "gift.ark", ""))
+
+	forged := handover.WithNote(nil, r.cfg.Key.Public(), []byte(`{"n":1,"statuses":["clientHold"],"servers":["a.net.\n@ TXT injected"]}`))
+	must(r.reader.Set(t.Context(), r.record("shop.ark"), forged, r.cfg.Key))
+	r.want(1000, domain("info", "shop.ark", ""), "status@s=inactive")
+}
+
+func TestALockThatTheLedgerHasNoRoomForIsRefused(t *testing.T) {
+	r := newRegistrar(t)
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), []byte(strings.Repeat(";", record.MaxData)), r.cfg.Key))
+	r.want(2306, domain("update", "shop.ark", add(status("clientDeleteProhibited"))))
+}
+
+func TestAContactOutlivesTheGatewaysDisk(t *testing.T) {
+	knownbug.Expect(t, "epp-contacts-only-on-one-disk", `email is "ada@example.org"`)
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	restore := r.backUp()
+	r.want(1000, contact("update", "ada", chg("<email>new@example.org</email>")))
+	restore()
+	if reply := must(r.session.Send(contact("info", "ada", ""))); reply.Code == 1000 {
+		r.wantIn(reply, "email=new@example.org")
+	}
+}
