@@ -27,6 +27,20 @@ With 24 sessions and 7,200 commands, the process was killed 534 times, which cut
 Three things were wrong at first. A stopping server kept the locks of its unfinished writes. A write restored from a backup could claim a name that had been deleted since. And an unlock after a restore could publish a code that had been withdrawn.
 The last one took [a second fix](bugs/withdrawn-code-from-a-backup.md), for a code that is withdrawn while the name is locked.
 
+## Locks in the ledger
+
+A gateway that returned with an old or empty disk [deleted locked names](bugs/epp-locks-vanish.md).
+
+| Option | Verdict |
+|---|---|
+| Refuse what a store may have forgotten | It cannot tell a lost store from a name that came by `ark bulk`, and a lock that makes no version leaves a backup looking current. |
+| Replicate the store | Every registrar would need a second machine. |
+| An encrypted comment in the name's data | A key in an agent cannot decrypt, and a secret in the directory is lost with it. |
+| **A plain comment in the name's data** | Chosen. Other registries publish statuses and held servers too. |
+
+The note has a serial, and the newer of the store and the ledger wins. If the ledger always won, an `ark set` would unlock a name. If the store's locks were always kept, a backup would bring old holds back.
+The gateway writes a note unasked when the ledger lacks it, or locks that were set before the upgrade would stay on one disk.
+
 ## Transfer codes
 
 A code is a second key in the record, so a transfer needs no change of protocol. Three things follow.

@@ -63,7 +63,6 @@ So with such a key the gateway first looks up a name that it has a receipt for, 
 | Each object has a `roid` of its own. | derives a domain's from its name, and that of a host which no `create` has made | Every gateway must give a domain the same one. |
 | A code is hashed with a random salt, and other registrars cannot tell that one is set (9154, sections 4.3 and 5.3). | derives a key from the code, the registry and the name, and publishes that | Whoever has the code must find the key with no gateway's help. |
 | A wrong password for a contact gets 2202 (9154, section 5.3). | keeps no such password | No other registrar can reach a contact. |
-| A client certificate's name is compared with an agreed one (5734, section 8). | takes any that `client.crt` vouches for | That file is the agreement. It should hold no authority that also signs for strangers. |
 | TLS 1.2 has its mandatory cipher suite (5734, section 9). | has Go's defaults | That suite has no forward secrecy. |
 
 RFC 5731 is of two minds about an update that removes `clientUpdateProhibited` and changes more. Section 2.3 seems to forbid it, and the example in section 3.2.5 does it. The gateway refuses, and says to send two commands.

@@ -174,11 +174,12 @@ func (w *writer) heldRecord(name string) (*record.Record, error) {
 // planFor gives a registrar a plan with a name's records, unless it has one, and returns the data with which the name includes the plan.
 // A plan does nothing until it is included, so one that a failure leaves behind is not kept track of.
 func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]byte, error) {
-	if include, found := zone.IncludeOf(current.Name, current.Data); found {
-		plan, err := w.heldRecord(include.Name)
-		if err != nil && exit.Of(err) != exit.NoOwner {
-			return nil, err
-		} else if err != nil || !handover.IsPlanOf(plan.Name, current.Name) || !plan.Owner.Equal(record.Sole(registrar)) {
+	ctx, cancel := w.limit(w.ctx)
+	defer cancel()
+	if include, err := zone.NewReader(w.client).Follow(ctx, current.Name, current.Data); err != nil {
+		return nil, &owner.ReadError{Name: current.Name, Cause: err}
+	} else if include != nil {
+		if !include.InForce || !handover.IsPlanOf(include.Name, current.Name) || !include.Record.Owner.Equal(record.Sole(registrar)) {
 			return nil, exit.Errorf(exit.Refused, "nothing was written: %s has a manager already, in %s. Its owner can end that with \"ark dismiss\".", current.Name, include.Name)
 		}
 		return current.Data, nil

@@ -42,3 +42,13 @@ func TestARedeemedNameKeepsNoIncludeThatDoesNotCountYet(t *testing.T) {
 		t.Errorf("the name has the data %q", data)
 	}
 }
+
+func TestAPlanThatHasLapsedDoesNotCountAsEntrusted(t *testing.T) {
+	u, registrar, plan := clitest.NewUser(t), record.GenerateKey(), handover.NewPlan("shop.ark")
+	c, theirs := u.Cluster.Client(), record.Sole(registrar.Public())
+	first := clitest.Must(c.Claim(t.Context(), plan, theirs, nil, registrar)).Certified.Record
+	u.Want(exit.OK, "claim", "shop", "$INCLUDE "+plan+" 1")
+	clitest.Must(c.Release(t.Context(), first, registrar))
+	clitest.Must(c.Reclaim(t.Context(), plan, 2, theirs, nil, registrar))
+	u.Want(exit.Refused, "entrust", "shop", registrar.Public().Checksummed())
+}

@@ -148,6 +148,9 @@ func (c *command) createDomain() (*reply, error) {
 			return nil, err
 		}
 		d.Created, d.Registrant, d.Owned = c.now, registrant, true
+		if release := v.record(); release != nil {
+			d.Version = release.Version
+		}
 		if err := cmp.Or(d.edit(parts{}, added, c.now), c.setCode(d, code)); err != nil {
 			return nil, err
 		}
@@ -156,10 +159,7 @@ func (c *command) createDomain() (*reply, error) {
 		if err == nil {
 			data, err = c.withNote(d, data)
 		}
-		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data}
-		if release := v.record(); release != nil {
-			claim.From = release.Version
-		}
+		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data, From: d.Version}
 		return &write{Change: claim, After: d, Reply: r, admit: admit}, err
 	})
 }

@@ -94,7 +94,8 @@ func (s *Server) isNoted(d *domain, data []byte) bool {
 func (s *Server) withNote(d *domain, data []byte) ([]byte, error) {
 	if !s.isNoted(d, data) {
 		n := d.note()
-		n.Serial = d.Noted + 1
+		// The name's version keeps the serial growing when a domain is deleted and created anew. A plan can change while that stands still.
+		n.Serial = max(d.Noted, 1000*d.Version) + 1
 		text, err := json.Marshal(n)
 		if err != nil {
 			return nil, err

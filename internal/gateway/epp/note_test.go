@@ -120,3 +120,15 @@ func TestAContactOutlivesTheGatewaysDisk(t *testing.T) {
 		r.wantIn(reply, "email=new@example.org")
 	}
 }
+
+func TestABackupLearnsTheLocksOfADomainThatWasCreatedAnew(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("update", "shop.ark", add(status("clientRenewProhibited"))))
+	restore := r.backUp()
+	r.want(1000, domain("delete", "shop.ark", ""))
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("update", "shop.ark", add(status("clientDeleteProhibited"))))
+	restore()
+	r.want(2304, domain("delete", "shop.ark", ""))
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -164,4 +165,35 @@ func TestADSRecordInAChangeIsRefused(t *testing.T) {
 	r := newRegistrar(t)
 	r.want(1000, domain("create", "shop.ark", servers("a.example.net"), dsData("7")))
 	r.want(2001, domain("update", "shop.ark", "", chg(dsData("8"))))
+}
+
+func TestFramesMayHaveAnyPrefixesAndNameTheirSchemas(t *testing.T) {
+	r := newRegistrar(t)
+	located := func(prefix, schema string) string {
+		const space = "urn:ietf:params:xml:ns:"
+		return " xmlns:" + prefix + `="` + space + schema + `" xsi:schemaLocation="` + space + schema + " " + schema + `.xsd"`
+	}
+	frame := func(body string) string {
+		return `<?xml version="1.0" encoding="UTF-8" standalone="no"?>` + "\r\n" + `<e:epp xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"` +
+			located("e", "epp-1.0") + ">\r\n<!-- a comment --><e:command>" + body + "<e:clTRID>one-for-all</e:clTRID></e:command></e:epp>\r\n"
+	}
+	r.want(1000, frame("<e:create><c:create"+located("c", "contact-1.0")+`><c:id>ada</c:id>
+		<c:postalInfo type="int"><c:name>Ada</c:name><c:org/><c:addr><c:street/><c:city>Leeds</c:city><c:sp/><c:pc/><c:cc>GB</c:cc></c:addr></c:postalInfo>
+		<c:voice x="12">+44.1135550100</c:voice><c:fax/><c:email>ada@example.org</c:email><c:authInfo><c:pw>secret</c:pw></c:authInfo>
+		<c:disclose flag="0"><c:voice/></c:disclose></c:create></e:create>`))
+	r.want(1000, frame("<e:create><d:create"+located("d", "domain-1.0")+"><d:name> shop.ark </d:name><d:registrant>ada</d:registrant></d:create></e:create>"+
+		"<e:extension><s:create"+located("s", "secDNS-1.1")+">"+strings.NewReplacer("</", "</s:", "<", "<s:").Replace(dsData("7"))+"</s:create></e:extension>"))
+	r.want(1000, domain("info", "shop.ark", ""), "registrant=ada", "keyTag=7")
+}
+
+func TestADomainThatIsCreatedAnewHasAnotherRepositoryID(t *testing.T) {
+	knownbug.Expect(t, "epp-departs-from-its-rfcs", "two domains have the id")
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	first := r.want(1000, domain("info", "shop.ark", "")).Get("roid")
+	r.want(1000, domain("delete", "shop.ark", ""))
+	r.want(1000, domain("create", "shop.ark", ""))
+	if r.want(1000, domain("info", "shop.ark", "")).Get("roid") == first {
+		t.Errorf("two domains have the id %s", first)
+	}
 }

@@ -130,7 +130,7 @@ func (c *command) gain(v *view, code string) (*write, error) {
 		return nil, err
 	}
 	d.Owned, d.Transferred, d.Plan, d.PlanDigest = true, c.now, "", record.Digest{}
-	d.Code, d.MayBeSpare = nil, false
+	d.Version, d.Code, d.MayBeSpare = v.record().Version, nil, false
 	d.learn(records)
 	if data, err = c.withNote(d, handover.WithoutNotes(data)); err != nil {
 		return nil, err

@@ -26,3 +26,10 @@ func TestNoEditOfRecordsAppointsAManager(t *testing.T) {
 		t.Error("a removal brings the line into force")
 	}
 }
+
+func TestARemovalBringsNoRecordBeyondTheLimitIntoForce(t *testing.T) {
+	data := bytes.Replace(hiddenInclude, []byte("$INCLUDE backdoor.ark 1"), []byte("@ NS backdoor.example.net."), 1)
+	if _, err := zone.Remove("shop.ark", data, "@ NS a.example.net."); err == nil {
+		t.Error("the record comes into force")
+	}
+}
