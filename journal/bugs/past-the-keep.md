@@ -17,4 +17,4 @@ An attack on [the keep](five-old-disks.md) found these. In each an operator took
 `TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing` shows why a halt with no log does not count.
 A second reader got a blank frame excused by [a start that wrote nothing](idle-start.md).
 
-**What is left.** A frame that goes blank in the power cut that also loses the keep's note of it is still taken for torn. [The threat model](../../docs/security.md#assumptions) says why.
+**What is left.** A frame that goes blank in the power cut that also loses the keep's note of it was still taken for torn, until [a later fix](blank-frame-taken-for-torn.md).

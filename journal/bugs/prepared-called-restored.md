@@ -18,4 +18,4 @@ The tester's case had stalled three times of three, and went on writing in the o
 
 **The cost.** One more small file in the keep, which earlier builds ignore. If it is lost, the directory is called restored, as before.
 
-**Left alone.** If the new key is *started* with the same keep before the old one has retired, the old key's directory counts as restored. The guide says not to start it.
+**Left alone.** If the new key is *started* with the same keep before the old one has retired, the old key's directory counted as restored, until [a later fix](sound-disk-called-restored.md).

@@ -26,4 +26,4 @@ A page that went bad while an operator served stopped that operator when it need
 **An independent attempt to break it** made 3,000 random runs, half of them under the race detector, of eight lives each. They mixed bad bytes, blank sectors, truncation, a damaged checkpoint, failed writes and power cuts with `Repair`, `Reach`, `Fetch`, commits and readers, all at once.
 Every ledger ended as the true one, byte for byte, and none served a false page. It also fixed [bad sectors in every ledger](sector-in-every-ledger.md).
 
-**What is left.** Nothing looks for damage between starts.
+**What is left.** Nothing looked for damage between starts, until [a later fix](rot-unseen.md).

@@ -145,6 +145,7 @@ func (a *App) StatusCommand() *cobra.Command {
 		Short: "Show each operator's state and checkpoint, and who leads",
 		Long: `Show each operator's state, its version, its checkpoint, how far it has caught up, and the peers that
 it cannot reach. WAITING counts the writes that it has taken from clients and not answered.
+An operator that is "cut off" runs, but hears from too few of the others, and does not count as live.
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
 whenever the roster changes or an operator rejoins, as it does after its machine has booted. Until

@@ -278,7 +278,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 				return err
 			}
 		}
-		if err := timeSyncs(data.Dir, s.metrics); err != nil {
+		if err := timeSyncs(data, s.metrics); err != nil {
 			return err
 		}
 		var o *operator.Operator

@@ -5,23 +5,25 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/wal"
 )
 
-// timeSyncs has a data directory report how long each fsync takes. Every vote waits for one of the write-ahead log's.
-func timeSyncs(data *disk.Dir, metrics prometheus.Registerer) error {
+// timeSyncs has a data directory and its keep report how long each fsync takes. Every vote waits for one of the write-ahead log,
+// and one of the keep's note of it, so both count as the log's.
+func timeSyncs(data *custody.Dir, metrics prometheus.Registerer) error {
 	syncs := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "ark_operator_fsync_seconds", Help: "How long an fsync took, of the write-ahead log or of another file.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
 	}, []string{"file"})
 	ofLog, ofOthers := syncs.WithLabelValues("log"), syncs.WithLabelValues("other")
 	data.Synced = func(name string, took time.Duration) {
-		if _, isLog := wal.Segment(name); isLog {
+		if _, isLog := wal.Segment(name); isLog || custody.IsProgress(name) {
 			ofLog.Observe(took.Seconds())
 		} else {
 			ofOthers.Observe(took.Seconds())
 		}
 	}
+	data.Keep.Synced = data.Synced
 	return metrics.Register(syncs)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/custody"
@@ -19,13 +20,18 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A second "init", after a disk was lost with its keep, must not let an empty log vote in a registry that is under way.
-func TestADeclarationLapsesOnceThePeersHaveBegun(t *testing.T) {
-	c := inproc.Start(t, inproc.Options{})
+func awaitCheckpoint(t *testing.T, c *inproc.Cluster) *cert.CertifiedCheckpoint {
 	var begun *cert.CertifiedCheckpoint
 	for reader := c.Client(); begun == nil || begun.Certificate == nil; time.Sleep(50 * time.Millisecond) {
 		begun = reader.Status(t.Context())[0].Checkpoint
 	}
+	return begun
+}
+
+// A second "init", after a disk was lost with its keep, must not let an empty log vote in a registry that is under way.
+func TestADeclarationLapsesOnceThePeersHaveBegun(t *testing.T) {
+	c := inproc.Start(t, inproc.Options{})
+	begun := awaitCheckpoint(t, c)
 	founder, newcomer := c.Keys[0].Public(), record.GenerateKey().Public()
 	for _, test := range []struct {
 		trust   custody.Trust
@@ -43,6 +49,16 @@ func TestADeclarationLapsesOnceThePeersHaveBegun(t *testing.T) {
 		if mayVoteFromDisk(test.trust, cert.NewVerifier(c.Genesis), test.key, test.reached) != test.may {
 			t.Errorf("%+v", test)
 		}
+	}
+}
+
+// Nine founders have begun, and one of them has stopped, before the others first start. No machine has booted since "init".
+func TestAFounderThatStartsLateMayVoteWhenItIsNeeded(t *testing.T) {
+	knownbug.Expect(t, "late-founders-need-a-vouch", "needs a vouch")
+	c := inproc.Start(t, inproc.Options{})
+	begun := awaitCheckpoint(t, c)
+	if !mayVoteFromDisk(custody.Declared, cert.NewVerifier(c.Genesis), c.Keys[3].Public(), begun) {
+		t.Error("a founder that has never run needs a vouch")
 	}
 }
 

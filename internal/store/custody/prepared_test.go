@@ -102,3 +102,48 @@ func TestACopyOfAPreparedDirectoryIsRestoredBesideAnotherKeyToo(t *testing.T) {
 	incoming.recreate(filepath.Join(incoming.Data, "stamp"))
 	incoming.wantFrames(0)
 }
+
+func TestTwoKeysOfAHandoverMayTakeTurnsOnOneKeep(t *testing.T) {
+	outgoing, incoming := beforeAHandover(t)
+	for range 2 {
+		incoming.wantFrames(1)
+		incoming.wantFrames(1)
+		outgoing.wantFrames(3)
+		outgoing.wantFrames(3)
+	}
+}
+
+func TestTheTurnOfAnotherKeyExcusesNoRestore(t *testing.T) {
+	for name, restore := range map[string]func(m, incoming *machine){
+		"a snapshot that lacks a frame": func(m, incoming *machine) {
+			m.start()
+			old := m.backUp(m.Data)
+			m.write(1)
+			m.stop()
+			incoming.run(0)
+			m.rewind(m.Data, old)
+		},
+		"a snapshot from before its next turn": func(m, incoming *machine) {
+			incoming.run(0)
+			old := m.backUp(m.Data)
+			m.run(1)
+			m.rewind(m.Data, old)
+		},
+		"its directory, after it has run on another": func(m, incoming *machine) {
+			incoming.run(0)
+			elsewhere := *m
+			elsewhere.Data = t.TempDir()
+			elsewhere.run(1)
+		},
+		"its directory under the other key": func(m, incoming *machine) {
+			incoming.run(0)
+			m.key = incoming.key
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, incoming := beforeAHandover(t)
+			restore(m, incoming)
+			m.wantFrames(0)
+		})
+	}
+}

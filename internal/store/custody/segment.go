@@ -32,14 +32,14 @@ func (d *Dir) forgetLogIfGone() error {
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
 		return err
 	}
-	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), d.progress.Sync(), forget(d.Dir, openingFormat))
+	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), forget(d.Dir, openingFormat))
 }
 
-// note tells the keep and the memory how far the log has got. It is not synced.
+// note tells the keep and the memory how far the log has got.
 func (d *Dir) note(reached position) error {
 	note, err := progressFormat.Encode(&progress{d.records.stamp.run, reached})
 	if err == nil {
-		_, err = d.progress.WriteAt(note, 0)
+		err = d.progress.Overwrite(note, 0)
 	}
 	return errors.Join(err, d.changeMemo(func(m *memo) { m.position = reached }))
 }
@@ -51,8 +51,8 @@ type segment struct {
 	openingNoted bool
 }
 
-// Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
-// power cut may put it back by as long as the system takes to write it.
+// Sync returns only once the keep's note is durable too. A power cut can blank a frame that had been synced, and without the note
+// that would pass for a write which nobody was told of.
 func (s *segment) Sync() error {
 	if err := s.File.Sync(); err != nil {
 		return err

@@ -1,0 +1,47 @@
+package custody
+
+import (
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// Around a handover two keys may take turns on one keep, each with a directory of its own. The keep notes the progress of only one
+// directory, and each start would make the other look like an old copy. So the note that a start displaces is kept for that other's return.
+
+var pausedFormat = disk.Format{Kind: "paused", Version: 1} // in the keep
+
+// A pause is the progress of the directory that has given way, and the key that it gave way to.
+type pause struct {
+	progress
+	to record.PublicKey
+}
+
+func (p *pause) Code(c *codec.Codec) {
+	p.progress.Code(c)
+	p.to.Code(c)
+}
+
+// resume has the directory that gave way judged by its own progress. It also finds which note, if any, a start would displace.
+func (r *records) resume(key record.PublicKey) {
+	switch {
+	case r.awaitsFirstStart(key):
+		r.displaced = r.progress
+	case r.isOlderThan(r.progress.run) && r.stamp.run == r.paused.run && key != r.paused.to && r.keys.find(key).ranUnder > 0:
+		r.displaced, r.progress = r.progress, r.paused.progress
+	}
+}
+
+// notePause must come before the keep's progress is replaced. Any other key's start ends a pause, since it may be the key that gave way,
+// whose directory then lacks what it signs.
+func (d *Dir) notePause() error {
+	r := d.records
+	switch {
+	case r.displaced.run != 0 && d.Verdict() == Current:
+		r.paused = pause{r.displaced, d.key}
+		return pausedFormat.Write(d.Keep, &r.paused)
+	case r.paused.run != 0 && r.paused.to != d.key:
+		return forget(d.Keep, pausedFormat)
+	}
+	return nil
+}
