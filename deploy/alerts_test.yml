@@ -4,6 +4,16 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ark_operator_lane_bytes_total{instance="any", seat="3"}', values: 0+60000000x10}
+      - {series: 'ark_operator_lane_bytes_total{instance="any", seat="4"}', values: 0+600000x10}
+    promql_expr_test:
+      - expr: count by (alertname, seat) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="ArkSeatFillingLedger", seat="3"}', value: 1}
+
+  - interval: 1m
+    input_series:
       - {series: 'ark_operator_state{instance="waiting", state="recovering"}', values: 1x20}
       - {series: 'ark_operator_catch_up_bytes_total{instance="waiting"}', values: 0x20}
       - {series: 'ark_operator_state{instance="fetching", state="recovering"}', values: 1x20}

@@ -55,7 +55,12 @@ type Log struct {
 func Default() Operator { return Operator{Log: Log{Format: "text"}, Limits: admit.Default()} }
 
 // ReadOperator reads and checks an operator's file. Paths in it are relative to the file, and may use $VARIABLES and begin with ~/.
-func ReadOperator(path string) (Operator, error) {
+func ReadOperator(path string) (Operator, error) { return readOperator(path, true) }
+
+// ReadOperatorWithoutKey is for a command that has no use for the key, and so needs no variable that the key's path has.
+func ReadOperatorWithoutKey(path string) (Operator, error) { return readOperator(path, false) }
+
+func readOperator(path string, needsKey bool) (Operator, error) {
 	c := Default()
 	if err := decode(path, &c); err != nil {
 		return c, err
@@ -63,7 +68,9 @@ func ReadOperator(path string) (Operator, error) {
 	p := problems{path: path}
 	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
 		p.require(*s.value != "", "%s is missing: give its path", s.name)
-		*s.value = p.resolve(s.name, *s.value)
+		if needsKey || s.value != &c.Key {
+			*s.value = p.resolve(s.name, *s.value)
+		}
 	}
 	if c.Sponsors != "" {
 		c.Sponsors = p.resolve("sponsors", c.Sponsors)

@@ -98,7 +98,7 @@ func configuredBy(read func(path string) (*OperatorSetup, error), cmd *cobra.Com
 
 // ReadOperatorSetup reads a configuration file, and the files that it names.
 func ReadOperatorSetup(path string) (*OperatorSetup, error) {
-	s, err := readPublicSetup(path)
+	s, err := readSetup(path, config.ReadOperator)
 	if err != nil {
 		return nil, err
 	}
@@ -110,9 +110,13 @@ func ReadOperatorSetup(path string) (*OperatorSetup, error) {
 }
 
 // readPublicSetup is ReadOperatorSetup for a command that has no use for the key, and whose user need not be able to read that.
-func readPublicSetup(path string) (s *OperatorSetup, err error) {
+func readPublicSetup(path string) (*OperatorSetup, error) {
+	return readSetup(path, config.ReadOperatorWithoutKey)
+}
+
+func readSetup(path string, read func(string) (config.Operator, error)) (s *OperatorSetup, err error) {
 	s = new(OperatorSetup)
-	s.Operator, err = config.ReadOperator(path)
+	s.Operator, err = read(path)
 	if err != nil {
 		return nil, err
 	}
