@@ -18,6 +18,8 @@
 | An owner's `files.db` | all of it, after a commit that the system has failed, and before a process first writes |
 | The EPP store | nothing: a failed sync ends the process, and Pebble writes what it replays to new files before it opens |
 
+That alone cost the tester's operator its memory, since its volume gave errors for the blocks that it had never stored, and the log took those for damage. So a start also cuts off damage that lies wholly beyond the note in memory.
+
 | Other cure | Why not |
 |---|---|
 | Note the failure for the next start | The process may be killed first, and the disk may not take the note |
@@ -26,6 +28,6 @@
 
 **The cost.** A start reads the log's last segment, and up to 8 MiB more than the ledger's end, from the disk. A command that writes to `files.db` finds it uncached. No format changes.
 
-**What is left.** The system keeps a page that another process has mapped. Other systems than Linux are not asked to drop anything.
+**What is left.** The system keeps a page that another process has mapped. After a boot there is no note, so a failed write that reads as an error counts as damage. Other systems than Linux are not asked to drop anything.
 
-**The tests.** `TestFramesThatAreFoundAfterAFailedSyncOutlastAPowerCut` and `TestACheckpointThatIsStoredAfterAFailedSyncOutlastsAPowerCut`, on the simulated disk, whose lost syncs behave as Linux's do. No test gives `files.db` this fault, since that takes a loop device.
+**The tests.** `TestFramesThatAreFoundAfterAFailedSyncOutlastAPowerCut` and `TestACheckpointThatIsStoredAfterAFailedSyncOutlastsAPowerCut`, on the simulated disk, whose lost syncs behave as Linux's do. `TestWhatIsSignedAfterAFailedSyncOutlastsAPowerCut` has whole operators, and `TestOnlyDamageBeyondTheNoteInMemoryIsCutOff` the cut. No test gives `files.db` this fault, since that takes a loop device.
