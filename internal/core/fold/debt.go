@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/store/frozen"
 )
 
 // A Debt is how one seat's allowance stands after one block of the log.
@@ -17,6 +18,9 @@ type Debt struct {
 func (f *Fold) Debt(seat int) Debt {
 	return Debt{f.state.Ended, f.state.Log.Height, f.state.Gate.owed[seat], f.state.Gate.filled}
 }
+
+// DebtsOf returns how far each seat's allowance is from full in an encoded State.
+func DebtsOf(encoded []byte) frozen.Debts { return peek(encoded).Gate.owed }
 
 // Code is the layout on disk.
 func (d *Debt) Code(c *codec.Codec) {

@@ -16,8 +16,10 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
@@ -42,6 +44,8 @@ type Survey struct {
 	// Marked ones are updates that it has marked good, and all that it endorsed under an earlier roster than its checkpoint's.
 	Won, Early, Marked []*record.Record
 	Signature          record.Signature
+	// Fold is the state at the checkpoint, if a seat has spent any of its allowance there. The checkpoint vouches for it, so it is not signed.
+	Fold []byte
 }
 
 func (s *Survey) signed(c *codec.Codec) {
@@ -61,6 +65,9 @@ func (s *Survey) signed(c *codec.Codec) {
 func (s *Survey) Code(c *codec.Codec) {
 	s.signed(c)
 	c.Fixed(s.Signature[:])
+	if len(s.Fold) > 0 || c.Reading() && c.More() {
+		c.Bytes(&s.Fold, math.MaxInt32)
+	}
 }
 
 func (s *Survey) message(registry record.Digest) []byte {
@@ -115,6 +122,9 @@ func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
 // addFrame notes the records in one frame of the log. The ledger has all that truly won under an earlier roster than its own, so the
 // operator stands by no endorsement from then: retired keys may have misled it, before it caught up.
 func (s *Survey) addFrame(v *cert.Verifier, f *signer.Frame) {
+	if k := s.Checkpoint; k != nil && fold.Hash(f.Snapshot) == k.Fold && fold.DebtsOf(f.Snapshot) != (frozen.Debts{}) {
+		s.Fold = f.Snapshot
+	}
 	won, early := &s.Won, &s.Early
 	if f.Roster < s.checkpointsRoster(v) {
 		won, early = &s.Marked, &s.Marked

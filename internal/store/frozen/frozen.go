@@ -73,7 +73,11 @@ func (r Rescue) Name(key Key) string {
 
 // Marker returns the record that a rescue adds for a key.
 func (r Rescue) Marker(registry record.Digest, key Key) (*record.Record, error) {
-	content := record.Content{Name: r.Name(key), Version: 1, Owner: record.Sole(notary.Public())}
+	return r.markerWith(registry, key, nil)
+}
+
+func (r Rescue) markerWith(registry record.Digest, key Key, data []byte) (*record.Record, error) {
+	content := record.Content{Name: r.Name(key), Version: 1, Owner: record.Sole(notary.Public()), Data: data}
 	return content.With([]record.Share{{Signature: notary.Sign(content.Message(registry))}})
 }
 
