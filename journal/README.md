@@ -29,6 +29,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [bytes-by-message](bytes-by-message.md) | where the bytes between operators go at the full rates, and briefs in place of proposals by reference |
 | [lost-packets](lost-packets.md) | forward error correction between operators, for when a quorum has no voter to spare |
 | [opening](opening.md) | a bell, draws and allowances |
+| [window-end](window-end.md) | why updates and lookups waited at the end of a draw's window, and the pacing of its shares and outcomes |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
@@ -118,6 +119,9 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [the-collapse](the-collapse.md) | why four bad leaders had most of a rush refused at the full rate, and what cured it |
 | [at-the-full-rate](at-the-full-rate.md) | every workload on separate machines: readers who were blamed for the ledger's feed, what one shard carries, and what four bad leaders still do |
 | [beside-determined-liars](beside-determined-liars.md) | why four bad leaders had a landrush refused on idle processors, the eleven causes, and the siege that remains |
+| [the-whole-target](the-whole-target.md) | 40 million names, the landrush, liars and a wiped operator in one run; claims against shards, and lookups against mirrors |
+| [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
+| [waiting-for-room](waiting-for-room.md) | why the claims of clients that stay starved beside full seats, and the line in which they wait |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
 | [overload-and-the-road](overload-and-the-road.md) | why the third core collapsed under overload, a dead leader and the crowd, what cured most of that, and what is still wrong |
 | [forty-million-names](forty-million-names.md) | what the target's names take at rest |
@@ -145,12 +149,15 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
 | [attack-on-restarts-and-the-race](attack-on-restarts-and-the-race.md) | an independent attack on restarts, the upgrade, handovers and the judging of leaders |
 | [attack-on-windows-outlines-and-turns](attack-on-windows-outlines-and-turns.md) | an independent attack on draws, the braid, outlines, the work beside the loop and admission: four cures, and two open bugs |
+| [attack-outside-the-core](attack-outside-the-core.md) | an independent attack on readers, mirrors, stores and gateways: lists across a change of roster, EPP's hosts, and one checkpoint for a race |
 | [attack-on-admission-and-sealing](attack-on-admission-and-sealing.md) | an independent attack on sealing at once, admission and the index of keys |
+| [attack-on-sizes-and-restarts](attack-on-sizes-and-restarts.md) | an independent attack on the core: two limits of the links that a draw's window had outgrown |
 | [check-of-protocol-4](check-of-protocol-4.md) | an independent check of every promise on real processes, after the changes of protocol 4 |
 | [check-of-the-registrars-tools](check-of-the-registrars-tools.md) | an independent check of the images, the gateways and the bulk commands, and of the tests that changed with them |
 | [check-of-the-defaults](check-of-the-defaults.md) | an independent check of the safer defaults: what gave, what held, and what remains |
 | [check-of-the-opening](check-of-the-opening.md) | an independent check of the opening, private lookups, the feed and included names on real processes, and every plan once more |
 | [check-of-the-registrars](check-of-the-registrars.md) | an independent check of bulk jobs, EPP, lists, managers and sponsors on real processes, three bugs that it found, and a last pass with two breaches |
+| [last-check](last-check.md) | why two plans had broken timed promises, new seeds of the simulator, and the check of the final code |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |

@@ -73,6 +73,8 @@ So the p99 is not kept on one machine, and the strangers' share is not why. Thir
 
 A first draft put the tickets off, and not the finished outcomes. The checkpoint then overtook them, and they went out as proofs from the ledger, which are larger and state no lot.
 
+A later trace found [the causes, and their cures](window-end.md).
+
 ## What gave
 
 A [restart could forget the gate](bugs/gate-forgotten.md), and [claims could hold up a client's updates](bugs/update-behind-a-draw.md). Three more took new rules: [liars could have a window to themselves](bugs/liars-window.md), [misdealt envelopes held up a draw](bugs/misdealt-window.md), and [several seats could pay for one claim](bugs/lured-and-paid-again.md).

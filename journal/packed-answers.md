@@ -46,6 +46,7 @@ And the mirror sent the Basis only when it had gathered its question. These are 
 | Both, 8 mirrors | 660 | 31 | 845 | 61 |
 
 A million names add 32 bytes, by calculation. **So the goal is met without writes, at about 690, and missed with them, at about 880.** Checkpoints are still several copies each. A reader that is far from its mirror draws one with each ask of that round trip, which may be why.
+A race that met a new checkpoint was [another cause](attack-outside-the-core.md#a-test-that-failed-by-chance).
 
 ## Processor time
 
