@@ -1,6 +1,8 @@
 CORES  := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-GOTEST := go test -timeout 20m
-RACE   := .ci/race -timeout 20m
+# The limit only ends a run that hangs. Under the race detector the tests of ./client alone need some 40 minutes of processor.
+LIMIT  := $(shell echo $$(( $(CORES) < 8 ? 60 : 20 ))m)
+GOTEST := go test -timeout $(LIMIT)
+RACE   := .ci/race -timeout $(LIMIT)
 export PATH := $(PATH):/usr/sbin
 
 # These packages' tests read no real clock, and take every core that they can get.
