@@ -1,0 +1,15 @@
+package fold
+
+import (
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/store/frozen"
+)
+
+// resumeAllowances gives the empty state of a restart the debts that its rescue has carried over.
+func (s *State) resumeAllowances(t *world.Term) {
+	if v := t.Verifier; s.Ended > 0 && s.Ended == v.LastRestart(t.Shard) {
+		var err error
+		s.Gate.owed, err = frozen.Rescue{Version: v.LastRescue(), Shard: t.Shard, Shards: v.Shards()}.DebtsIn(t.Ledger)
+		t.Fail(err)
+	}
+}
