@@ -19,7 +19,7 @@ import (
 // settleClocks is how long a new cluster takes to have a checkpoint with a time.
 const settleClocks = 5 * time.Second
 
-func TestNoLookupFollowsAClaimThatIsWonOrLost(t *testing.T) {
+func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var lookups, won, lost atomic.Int64
 		cluster := inproc.StartSimulated(t, inproc.Options{Operators: 13, Wrap: tapped(func(inproc.Server) tap {
@@ -39,6 +39,9 @@ func TestNoLookupFollowsAClaimThatIsWonOrLost(t *testing.T) {
 				lost.Add(1)
 			}
 		}
+		if must(cluster.Client().Claim(t.Context(), "b.ark", sole(alice), nil, alice)); lookups.Load() != 0 {
+			t.Errorf("a winner has made %d lookups", lookups.Load())
+		}
 		var race sync.WaitGroup
 		for range 5 {
 			c := cluster.Client()
@@ -46,7 +49,7 @@ func TestNoLookupFollowsAClaimThatIsWonOrLost(t *testing.T) {
 		}
 		race.Wait()
 		time.Sleep(time.Minute) // The winner is then shown by a path to a checkpoint.
-		if claim(cluster.Client()); won.Load() != 1 || lost.Load() != 5 || lookups.Load() != 0 {
+		if claim(cluster.Client()); won.Load() != 1 || lost.Load() != 5 {
 			t.Errorf("%d won and %d lost, with %d lookups", won.Load(), lost.Load(), lookups.Load())
 		}
 	})
@@ -99,6 +102,18 @@ func TestAFirstOwnerOfLongAgoKeepsNobodyFromAReleasedName(t *testing.T) {
 				cluster, first := replayVersion1(t, byPath)
 				must(cluster.Client().Release(t.Context(), first, alice))
 				time.Sleep(31 * time.Second)
+				expect(t, cluster, true, 3)(cluster.Client().Claim(t.Context(), "a.ark", sole(bob), nil, bob))
+			})
+		})
+	}
+}
+
+func TestAFirstOwnerOfAMomentAgoKeepsNobodyFromAReleasedName(t *testing.T) {
+	for _, byPath := range []bool{false, true} {
+		t.Run(fmt.Sprint("by a path: ", byPath), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				cluster, first := replayVersion1(t, byPath)
+				must(cluster.Client().Release(t.Context(), first, alice))
 				expect(t, cluster, true, 3)(cluster.Client().Claim(t.Context(), "a.ark", sole(bob), nil, bob))
 			})
 		})

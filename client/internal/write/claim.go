@@ -24,10 +24,8 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 	if err := wr.permitCall(ctx, first); err != nil {
 		return nil, err
 	}
-	sh := wr.ShardOf(first.Slot().Name)
 	ctx, cancel := wr.sender.ThroughDraw(ctx, first.Slot().Name)
 	defer cancel()
-	before := sh.Proof()
 	shown, err := wr.decideFirst(ctx, first)
 	switch {
 	case err != nil:
@@ -35,41 +33,20 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 	case cl.unique && shown.Record.Digest() == first.Digest() && wr.Stands(shown):
 		// Nobody had this record before the call signed it, so the name became the owner's during the call.
 		return &Outcome{Certified: shown}, nil
-	case cl.isRival(shown) && wr.heldLately(shown, before, sh.Proof()) && wr.Stands(shown):
-		return nil, &fault.LostError{Certified: shown, Loser: first}
 	}
 	// The certificate may be of any age. Only a lookup says who has the name now.
-	return cl.pursue(ctx, func() (*cert.Certified, error) { return wr.newestSince(ctx, first, shown) })
+	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return wr.newestSince(ctx, first, shown) })
+	// Only the winner's first certificate states the lot of a draw, and a quick edit must not keep that from the losers.
+	if lost, ok := errors.AsType[*fault.LostError](err); ok && cl.isRival(shown) && wr.Stands(shown) && lost.Certified.Record.Owner.Equal(shown.Record.Owner) {
+		return nil, &fault.LostError{Certified: shown, Loser: first}
+	}
+	return outcome, err
 }
 
-// isRival reports whether a certificate shows a stranger's version 1, and nothing later. If the record has one of the claimant's keys, it
-// may be an earlier call's, and the name may since have become just what is wanted.
+// isRival reports whether a certificate shows that a stranger has won version 1 of a name in a registry that holds draws.
 func (cl *claim) isRival(shown *cert.Certified) bool {
 	isOurs := func(key record.PublicKey) bool { return slices.Contains(cl.wanted.Owner.Keys, key) }
-	return shown.Record.Version == 1 && len(shown.Later) == 0 && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
-}
-
-// heldLately reports whether a verified record is in a recent checkpoint, or was endorsed after the recent checkpoint of one of some
-// proofs. Otherwise a seat could show the first owner of long ago, and so keep a claim from a name that has been released since.
-func (wr *Writer) heldLately(shown *cert.Certified, proofs ...*conn.Proof) bool {
-	if shown.Certificate == nil {
-		return wr.IsRecent(shown.Checkpoint)
-	}
-	return slices.ContainsFunc(proofs, func(p *conn.Proof) bool {
-		return p != nil && wr.IsRecent(p.Checkpoint) && signedSince(shown.Certificate, p.Checkpoint.Certificate) >= wr.Verifier.Size().OneHonest()
-	})
-}
-
-// signedSince counts the operators who have signed both quorums, and the first no earlier than the second.
-func signedSince(q, earlier *cert.Quorum) (operators int) {
-	for _, m := range q.Members {
-		if slices.ContainsFunc(earlier.Members, func(e cert.Member) bool {
-			return e.Header.Seat == m.Header.Seat && e.Header.Roster == m.Header.Roster && e.Header.Compare(m.Header) <= 0
-		}) {
-			operators++
-		}
-	}
-	return operators
+	return cl.isDrawing(shown.Record) && shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0 && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
 }
 
 // Reclaim is Claim for a name whose version released is a release.

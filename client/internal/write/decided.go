@@ -54,6 +54,11 @@ func (wr *Writer) readOutcome(ctx context.Context, r *record.Record) (*cert.Cert
 	return now.Certified(), nil
 }
 
+// isDrawing reports whether a claim may have to wait for a draw.
+func (wr *Writer) isDrawing(claim *record.Record) bool {
+	return wr.Verifier.Roster().Rules.DrawUntil != 0 && wr.Verifier.Roster().Rules.DrawWait(wr.ShardOf(claim.Slot().Name).AgreedTime()) > 0
+}
+
 // decideFirst is decide for the version 1 with which every Claim begins. If the name has been released, that version would wait out the
 // window of a draw in vain, while rivals entered the right one. So during draws the name is read while the claim is sent.
 func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.Certified, error) {
@@ -62,7 +67,7 @@ func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.
 	released := make(chan *cert.Certified, 1)
 	go func() {
 		// A Client may first hear of the draws from the seats that it sends the claim to.
-		for sh := wr.ShardOf(first.Slot().Name); wr.Verifier.Roster().Rules.DrawWait(sh.AgreedTime()) == 0; {
+		for !wr.isDrawing(first) {
 			if wr.Sleep(ctx, limits.RetrySoon) != nil {
 				return
 			}
