@@ -8,7 +8,7 @@ import (
 )
 
 // Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many changes, and has
-// looked all their names up at once. The change must be no claim, and have no Revise. Current is nil for a name that was never claimed.
+// looked all their names up at once. The change must be no claim. Current is nil for a name that was never claimed.
 //
 // Make does not read the name again for a change that has passed. It signs the version after current, and so is Lost if another
 // writer has come between.

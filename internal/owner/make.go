@@ -147,7 +147,9 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 	if ch.Verb == Claim || from.Free() {
 		return nil
 	}
-	if ch.Revise != nil {
+	if ch.Revise != nil && ch.Verb == Transfer && !ch.Always && !canSign {
+		ch.Data = from.Data // The transfer may have been made, so that there is nothing to do.
+	} else if ch.Revise != nil {
 		if !canSign {
 			return &NotOwnerError{ch.Name, from.Owner}
 		}

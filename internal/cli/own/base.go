@@ -26,11 +26,21 @@ type baseFlags struct {
 	force   bool
 }
 
+// register gives --from to a command whose RunE is set.
 func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
 	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
 	// Give it in scripts, whose own lookups renew that memory. No gain was measured; journal/cli.md has the reasoning.
 	cmd.Flags().Var((*versionFlag)(&f.version), "from", "write only if the name is still at this `version`")
+	// With --from, an exit code speaks for all the runs that name the version, and Unavailable would say that none has changed anything.
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if f.version != 0 && !cmd.Flags().Changed("propose") && exit.Of(err) == exit.Unavailable {
+			return exit.Errorf(exit.Unknown, "outcome unknown: another run may have made this change, as version %d.\n(In this run, %v)", f.version+1, err)
+		}
+		return err
+	}
 }
 
 // A versionFlag refuses 0. A script may give that for a version which it has failed to read, and it would switch the check off.

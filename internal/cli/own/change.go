@@ -34,6 +34,9 @@ type change struct {
 
 // request adds to a change what the flags and the home directory say.
 func (w *writer) request(ch change, keys []record.Signer) owner.Change {
+	if ch.requested || ch.unproven {
+		w.dismissOnTransfer(&ch)
+	}
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
 		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
@@ -84,7 +87,7 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 	case ch.Verb == set:
 		shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, next.Data))
 	case !w.flags.yes && w.flags.propose == "":
-		return w.confirmHandover(ch, from)
+		return w.confirmHandover(ch, from, next)
 	}
 	return nil
 }

@@ -107,6 +107,30 @@ Gateways stop serving the manager's records at once, and resolvers forget them w
 	return cmd
 }
 
+// dismissOnTransfer has a transfer make the manager's records the name's own. The seller has chosen that manager, and could otherwise go on
+// deciding what the buyer's name resolves to. The manager stays if one of the owner's keys does.
+func (w *writer) dismissOnTransfer(ch *change) {
+	isKept := func(key record.PublicKey) bool { return slices.Contains(ch.Owner.Keys, key) }
+	ch.revise = func(from *record.Record) ([]byte, error) {
+		include, hasManager := zone.IncludeOf(from.Name, from.Data)
+		if slices.ContainsFunc(from.Owner.Keys, isKept) {
+			return from.Data, nil
+		} else if !hasManager {
+			return zone.WithoutInclude(from.Data), nil // A line that does not count could come into force later.
+		}
+		w.Notef("the transfer dismisses the manager, and copies the records of %s", include.Name)
+		data, err := w.absorb(from)
+		if exit.Of(err) == exit.Refused {
+			err = exit.Errorf(exit.Refused, "nothing was written, since the records of %s do not fit into %s. Run \"ark dismiss %[2]s\" first.", include.Name, from.Name)
+		}
+		return data, err
+	}
+	ch.recognises = func(from *record.Record, data []byte) bool {
+		_, hasManager := zone.IncludeOf(from.Name, data)
+		return bytes.Equal(data, from.Data) || !hasManager && !bytes.Equal(zone.WithoutInclude(from.Data), from.Data)
+	}
+}
+
 // checkInclude fails if data has a new $INCLUDE line that is not in force. If that names a version which does not exist yet, whoever came
 // to write it would be the manager. A line that the data before has too never stops a write, and nor does a failed lookup stop a draft.
 func (a *App) checkInclude(ctx context.Context, f *writeFlags, name string, before, data []byte) error {

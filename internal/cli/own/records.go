@@ -81,7 +81,6 @@ func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte
 func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, lines []string) ([]byte, error)) *cobra.Command {
 	var f writeFlags
 	f.register(cmd)
-	f.base.register(cmd)
 	cmd.Args = cobra.MinimumNArgs(2)
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nIf that is part of a record, put that text in quotes: @ TXT 'v=spf1 -all'", err)
@@ -105,6 +104,7 @@ func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 		}
 		return a.write(cmd.Context(), &f, ch)
 	}
+	f.base.register(cmd)
 	return cmd
 }
 

@@ -32,7 +32,8 @@ type Batch struct {
 
 	keys       []record.Signer
 	owner      record.Owner // for the rows that name none
-	recipients sync.Map     // of func() (record.Owner, error), by the text of a cell
+	isUnproven bool         // as change.unproven, for that owner
+	recipients sync.Map     // of func() (change, error), by the text of a cell
 	asking     sync.Mutex   // held while a passphrase may be asked for
 
 	client *client.Client
@@ -71,7 +72,7 @@ func (b *Batch) Open(rowsNameOwners bool) (err error) {
 	if b.Verb == claim {
 		b.owner, err = b.named.owner(b.keys)
 	} else {
-		b.owner, _, err = b.app.recipient(&b.flags, &b.named, b.unproven)
+		b.owner, b.isUnproven, err = b.app.recipient(&b.flags, &b.named, b.unproven)
 	}
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ type Row struct {
 
 // Prepare understands a row, as far as that needs no registry. The row's warnings go to h. The Row is not nil even after an error.
 func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
-	r := &Row{batch: b, flags: b.flags, change: change{Verb: b.Verb, Owner: b.owner}}
+	r := &Row{batch: b, flags: b.flags, change: change{Verb: b.Verb, Owner: b.owner, unproven: b.isUnproven}}
 	r.flags.yes, r.flags.unshown = true, true // ConfirmAll shows no versions, so a row needs the protection of a run that does not ask.
 	a, ch := New(h), &r.change
 	if ch.Name, err = a.OwnedName(cells.Name); err != nil {
@@ -118,7 +119,7 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 	}
 	var cellErr error
 	if b.Verb == transfer {
-		ch.Owner, cellErr = b.recipientOf(ch.Name, cells)
+		cellErr = b.findRecipient(ch, cells)
 	} else if cells.Data != "" {
 		ch.Data, cellErr = a.readData(new(dataFlags), ch.Name, []string{cells.Data})
 	}
@@ -132,24 +133,28 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 	return r, errors.Join(err, cellErr)
 }
 
-func (b *Batch) recipientOf(name string, cells Cells) (record.Owner, error) {
+func (b *Batch) findRecipient(ch *change, cells Cells) (err error) {
 	switch {
 	case !b.owner.IsNobody():
-		return b.owner, nil
+		return nil
 	case (cells.To == "") == (cells.Request == ""):
-		return record.Owner{}, exit.Errorf(exit.Usage, `name the new owner in one of the columns "to" and "request"`)
+		return exit.Errorf(exit.Usage, `name the new owner in one of the columns "to" and "request"`)
 	case cells.Request != "":
-		return b.app.requester(name, []string{cells.Request})
+		ch.requested = true
+		ch.Owner, err = b.app.requester(ch.Name, []string{cells.Request})
+		return err
 	}
-	once, _ := b.recipients.LoadOrStore(cells.To, sync.OnceValues(func() (record.Owner, error) {
+	once, _ := b.recipients.LoadOrStore(cells.To, sync.OnceValues(func() (to change, err error) {
 		if !b.unproven {
 			b.asking.Lock()
 			defer b.asking.Unlock()
 		}
-		recipient, _, err := b.app.recipient(&b.flags, &ownerFlags{keys: []string{cells.To}}, b.unproven)
-		return recipient, err
+		to.Owner, to.unproven, err = b.app.recipient(&b.flags, &ownerFlags{keys: []string{cells.To}}, b.unproven)
+		return to, err
 	}))
-	return once.(func() (record.Owner, error))()
+	to, err := once.(func() (change, error))()
+	ch.Owner, ch.unproven = to.Owner, to.unproven
+	return err
 }
 
 // Name returns the canonical name, or "" if the row has none.
@@ -214,6 +219,7 @@ func (r *Row) kept(version uint64) *record.Record {
 
 // Check fails if a set or a transfer would be refused for a name whose newest version has just been read. Write then follows that version.
 func (r *Row) Check(ctx context.Context, current *record.Record) error {
+	r.writer.ctx = ctx
 	return r.writer.explain(r.batch.writes.Check(ctx, r.asked(), current))
 }
 
@@ -262,7 +268,7 @@ func (r *Row) Write(ctx context.Context, entry Entry) (err error) {
 	if err := w.settle(); err != nil {
 		return err
 	}
-	result, err := w.make(*asked)
+	result, err := w.turn.Make(w.sending(asked.Verb), *asked)
 	if w.noteAttempt(r.change, r.batch.keys, result, err); err != nil {
 		return errors.Join(w.explain(err), r.batch.writes.Store.Commit(w.target))
 	}

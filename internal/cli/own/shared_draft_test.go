@@ -9,6 +9,42 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 )
 
+func TestACopyThatSharesASignatureWithTheSavedClaimIsItsOwn(t *testing.T) {
+	u := clitest.NewUser(t)
+	saved, late := u.File("saved.json"), u.File("late.json")
+	u.Want(exit.OK, "keygen", u.File("b.key"))
+	u.Want(exit.OK, "keygen", u.File("c.key"))
+	owner := strings.Join([]string{u.File("owner.pub"), u.File("b.pub"), u.File("c.pub")}, ",")
+	u.Want(exit.OK, "claim", "shop", "--owner", owner, "--threshold", "2", "--key", u.File("owner.key"), "--propose", saved)
+	u.Want(exit.OK, "sign", writeText(late, textOf(saved)), "--yes", "--key", u.File("c.key"))
+	u.Want(exit.OK, "sign", saved, "--yes", "--key", u.File("b.key"))
+	u.Want(exit.OK, "submit", saved)
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--key", u.File("b.key"), "--key", u.File("c.key"))
+	u.Want(exit.OK, "submit", late)
+}
+
+func TestAnAgentsDraftThatEqualsAnOldClaimIsNotCalledSaved(t *testing.T) {
+	u := clitest.NewUser(t)
+	keepKeyInAgent(u)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "claim", "shop", "--key", u.File("owner.key"), "--propose", u.File("draft.json"))
+	u.Want(exit.OK, "submit", u.File("draft.json")) // The name is as it asks.
+	u.Want(exit.OK, "release", "shop", "--yes")
+	u.Want(exit.Duplicate, "submit", u.File("draft.json"))
+}
+
+func TestADraftThatDelegatesToAFreeNameIsNotSubmitted(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.1")
+	for _, name := range []string{"early", "late"} {
+		u.Want(exit.OK, "claim", name, "@ NS ns.host.ark.", "--key", u.File("owner.key"), "--propose", u.File(name))
+	}
+	u.Want(exit.OK, "submit", u.File("early"))
+	u.Want(exit.OK, "release", "host", "--yes")
+	u.Want(exit.Usage, "submit", u.File("late"))
+	u.Want(exit.OK, "submit", u.File("early")) // It is saved, and must not be told that nothing was written.
+}
+
 func TestASignerKeepsWhatWasWrittenToTheDraftWhileItWasShown(t *testing.T) {
 	u := clitest.NewUser(t)
 	draft, other := u.File("draft.json"), u.File("other.key")

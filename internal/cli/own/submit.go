@@ -1,13 +1,16 @@
 package own
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
 )
 
 func (a *App) SubmitCommand() *cobra.Command {
@@ -44,6 +47,12 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	}
 	f.wait = f.wait && d.previous.Free() // Only a claim has anything to wait for.
 	return a.writing(ctx, signed.Name, f, func(w *writer) error {
+		if err := w.checkDraft(d); err != nil {
+			return err
+		}
+		if kept, _ := w.KeptRecord(w.client.Verifier(), w.target, 1); kept != nil && kept.Digest() == signed.Digest() {
+			w.ctx = client.Repeated(w.ctx) // The claim need not be paid for again.
+		}
 		result, err := w.turn.Send(w.ctx, d.previous, signed)
 		switch {
 		case err != nil:
@@ -55,16 +64,34 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	})
 }
 
+// checkDraft fails if a draft would leave its name in the hands of whoever claims another. That may not have been readable when the draft
+// was made, or may have been released since. A draft whose version is decided can do no more harm, and is told its outcome.
+func (w *writer) checkDraft(d *draft) error {
+	if w.target == record.RosterName {
+		return nil
+	}
+	err := w.checkServers(w.ctx, w.flags, w.target, cmp.Or(d.previous, new(record.Record)).Data, d.next.Data)
+	if exit.Of(err) == exit.Usage {
+		ctx, cancel := w.limit(w.ctx)
+		defer cancel()
+		if now, _ := w.lookUpQuietly(ctx, w.client, w.target); now != nil && now.Version >= d.next.Version {
+			return nil
+		}
+	}
+	return err
+}
+
 // finishFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state. A draft is made without a
 // lookup, so the name may have been claimed long ago with the same owner and data, and have changed since. Only the signatures tell
 // such a record from the draft's own.
 func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	const again = "Run the same command again. That is safe."
 	mayBeOlder := result.Status != owner.Lost && !d.hasSignaturesOf(result.Certified.Record)
+	mayBeTwin := result.Status != owner.Lost && d.isRepeatable(result.Certified.Record)
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
 	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since version 1 is certified.
-	if err != nil && mayBeOlder {
+	if err != nil && (mayBeOlder || mayBeTwin) {
 		return exit.Errorf(exit.Unknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
 	}
 	if err := w.client.Verifier().Certified(result.Certified); err != nil { // The lookup has brought news of a rescue, or of retired keys.
@@ -82,6 +109,8 @@ func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 		}
 		if mayBeOlder {
 			result.Status = owner.Lost
+		} else if mayBeTwin {
+			result.Status = owner.Duplicate
 		}
 	}
 	return w.finish(result)

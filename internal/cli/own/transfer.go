@@ -1,6 +1,7 @@
 package own
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +34,9 @@ func (a *App) TransferCommand() *cobra.Command {
 		Long: `Hand a name, with its data, to a new owner. Only the new owner can hand it back, so this shows what
 will happen, and asks. The recipient runs "ark request", and you name that file with --request, which
 proves that their keys work. --to is for keys that are at hand: named with --key, in your SSH agent,
-or in a file beside their .pub file, whose passphrase is then asked for.` + handoverHelp + rerunHelp,
+or in a file beside their .pub file, whose passphrase is then asked for.
+
+If the name goes to somebody else, its manager is dismissed, and the manager's records become its own.` + handoverHelp + rerunHelp,
 		Example: "  ark transfer example --request example.request\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -141,7 +144,7 @@ func (f *writeFlags) registerIrreversible(cmd *cobra.Command) {
 }
 
 // confirmHandover shows what a transfer or a release will do to the version from, and asks.
-func (a *App) confirmHandover(ch change, from *record.Record) error {
+func (a *App) confirmHandover(ch change, from *record.Record, next *record.Content) error {
 	question := "Anyone will be able to claim it, and its data will be removed."
 	if ch.Verb == transfer {
 		question = "Only the new owner will be able to change it, or give it back."
@@ -156,6 +159,9 @@ func (a *App) confirmHandover(ch change, from *record.Record) error {
 		shell.PrintField(a.Stderr, "", "has not shown that it can sign. \"ark request\" would.")
 	}
 	shell.PrintField(a.Stderr, "data", string(from.Data))
+	if ch.Verb == transfer && !bytes.Equal(from.Data, next.Data) {
+		shell.PrintField(a.Stderr, "changes", shell.Diff(from.Data, next.Data))
+	}
 	return a.Confirm(question)
 }
 

@@ -168,14 +168,14 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 		}
 		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
-	result, err := w.make(request)
+	result, err := w.turn.Make(w.sending(ch.Verb), request)
 	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && ch.Verb == set && canAsk() {
 		w.Notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
 		if err := w.Confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
 			return err
 		}
 		request.From = repeat.Current
-		result, err = w.make(request)
+		result, err = w.turn.Make(w.ctx, request)
 	}
 	if w.noteAttempt(ch, keys, result, err); err != nil {
 		return err
@@ -186,12 +186,12 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 	return w.finish(result)
 }
 
-// make carries a change out. A name that the home shows to have been claimed is read before it is claimed, since each claim is paid for.
-func (w *writer) make(request owner.Change) (*owner.Result, error) {
-	if request.Verb == claim && w.ShowsClaimed(w.client.Verifier(), w.target) {
-		return w.turn.Make(client.Repeated(w.ctx), request)
+// sending returns the context for a write. Each claim that is sent is paid for, so a name that the home shows to have been claimed is read first.
+func (w *writer) sending(verb owner.Verb) context.Context {
+	if verb == claim && w.ShowsClaimed(w.client.Verifier(), w.target) {
+		return client.Repeated(w.ctx)
 	}
-	return w.turn.Make(w.ctx, request)
+	return w.ctx
 }
 
 // noteAttempt tells the home of a name that a change has made the user's, or may have.

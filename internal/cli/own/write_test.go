@@ -52,7 +52,7 @@ func TestACommandThatAnotherHasFinishedIsNotAppliedAgain(t *testing.T) {
 			again := append(first, fromFlag(t, u.LeavePending(first...))...)
 			u.Want(exit.OK, strings.Fields(test.other)...) // finishes version 3, and saves version 4
 
-			u.Want(exit.Unavailable, append(again, "--timeout", "1ns")...) // A run that gets nowhere must not use up the outcome.
+			u.Want(exit.Unknown, append(again, "--timeout", "1ns")...) // A run that gets nowhere must not use up the outcome.
 			if output := u.Want(exit.OK, again...); !strings.Contains(output, "Saved: shop.ark version 3") {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}

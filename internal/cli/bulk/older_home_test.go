@@ -1,0 +1,52 @@
+package bulk
+
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/store/namefiles"
+	"github.com/ark-registry/ark/record"
+)
+
+// The files have the names and the contents that release 691265f4 gives them.
+func TestAnOlderHomesUnfinishedJobAndPendingWritesAreSettled(t *testing.T) {
+	u := clitest.NewUser(t)
+	ctx, c, key := t.Context(), u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	sign := func(name string, from *record.Record, data string) *record.Record {
+		next := record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public())}
+		if from != nil {
+			next = clitest.Must(client.DraftSet(from, []byte(data)))
+		}
+		return clitest.Must(next.Sign(c.Verifier().ID(), from, key))
+	}
+	save := func(name string, from *record.Record, data string) *record.Record {
+		return clitest.Must(c.Save(ctx, sign(name, from, data))).Certified.Record
+	}
+	h := &home.Home{Dir: u.Dir, Form: namefiles.Packed}
+	store := h.Files(c.Verifier())
+	leave := func(r *record.Record, files ...string) {
+		for _, file := range files {
+			text := fmt.Appendf(nil, `{"format":"ark/pending/1","record":%q,"replaces_data":true}`, base64.StdEncoding.EncodeToString(r.Bytes()))
+			clitest.Must(0, store.Write(r.Name, file, text))
+		}
+	}
+	clitest.Must(0, home.WriteNote(h.RegistryPath(c.Verifier(), "bulk", "189f40034be7a199f1fa9891668ee3ab"), "ark/job/1", []byte("j\n")))
+	save("done.ark", save("done.ark", save("done.ark", nil, ""), "; bulk\n"), "; later\n")
+	clitest.Must(0, store.Write("done.ark", "1234b315a432e335a0dbb054.row", []byte(`{"format":"ark/row/1","result":"saved","version":2}`)))
+	leave(sign("shop.ark", save("shop.ark", nil, ""), "; bulk\n"), "bada72698064d204133e3f030c042c40.request", "pending")
+	leave(save("untold.ark", save("untold.ark", nil, ""), "; locked\n"), "2.untold")
+	leave(sign("fresh.ark", nil, ""), "pending")
+	clitest.Must(0, store.Write("drafted.ark", "wanted", []byte("ark/wanted/1\n")))
+	store.Close()
+
+	wantText(t, run(u, exit.OK, "set", "name,data\ndone,; bulk\nshop,; bulk\n", "--resume", "j", "--force"), "done.ark,saved,2", "shop.ark,saved,2")
+	wantText(t, u.Want(exit.OK, "set", "untold", "; locked", "--from", "1"), "Saved: untold.ark version 2")
+	wantText(t, u.Want(exit.OK, "claim", "fresh"), "Saved: fresh.ark version 1")
+	wantText(t, u.Want(exit.OK, "list"), "drafted.ark", "fresh.ark", "shop.ark")
+}
