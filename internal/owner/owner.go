@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -277,9 +278,10 @@ func (t *Turn) remember(e *entry, request string) error {
 // unwritten only once it is forgotten. Even a store that has failed may have put it in place.
 func (t *Turn) failed(version uint64, request string, err error) error {
 	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
-		stored, _ := t.store.read(pendingFile)
+		stored, unread := t.store.read(pendingFile)
+		isAbsent := stored == nil && (unread == nil || errors.Is(unread, syscall.EISDIR))
 		unremoved := t.store.remove(filesFor(request)...)
-		if err = errors.Join(err, unremoved); unremoved == nil || stored == nil {
+		if err = errors.Join(err, unremoved); unremoved == nil || isAbsent {
 			return err
 		}
 	}

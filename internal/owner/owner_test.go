@@ -180,6 +180,20 @@ func TestARecordThatCannotBeStoredIsNotSent(t *testing.T) {
 	}
 }
 
+// The name's directory is out of reach for a while, as on a failing disk, and the record in it is sent by the next writer.
+func TestARefusedRecordThatCannotBeRemovedHasAnUnknownOutcome(t *testing.T) {
+	w, ch := writerIn(t.TempDir(), start(t)), appending("a.ark", "; refused")
+	must(w.Do(t.Context(), claimOf("a.ark")))
+	dir := w.Store.Path("a.ark", "")
+	ch.Hold = func(_ context.Context, store func() error) error {
+		must(0, errors.Join(store(), os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+		return errors.New("the sync has failed")
+	}
+	if _, err := w.Do(t.Context(), ch); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Error(err)
+	}
+}
+
 func TestAWriterThatGivesUpWaitingLeavesTheQueue(t *testing.T) {
 	impatient, giveUp := context.WithCancel(t.Context())
 	w := &owner.Writer{Notify: func(owner.Event, string, uint64) { giveUp() }}
