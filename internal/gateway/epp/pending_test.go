@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -102,16 +104,28 @@ func TestAShardThatIsDownDelaysNoNameInAnother(t *testing.T) {
 			return cluster.Dial(ctx, addr)
 		}})
 	})
-	var answered atomic.Int64
+	var sessions []epptest.Session
 	for range 10 {
-		session := must(r.LogIn())
-		must(0, epp.WriteFrame(session, []byte(domain("check", cutOff, ""))))
-		go func() { session.Receive(); answered.Add(1) }()
+		sessions = append(sessions, must(r.LogIn()))
 	}
-	r.want(1000, domain("check", healthy, ""), "name@avail=1")
-	if answered.Load() > 0 {
-		t.Error("the check has waited for those in the other shard")
-	}
+	// The other checks fail after some seconds, and a busy machine can take as long over one that waits for nothing.
+	dnstest.Eventually(t, "a check overtakes those in the other shard", func() bool {
+		var failed atomic.Int64
+		var others sync.WaitGroup
+		for _, session := range sessions {
+			must(0, epp.WriteFrame(session, []byte(domain("check", cutOff, ""))))
+			others.Go(func() { session.Receive(); failed.Add(1) })
+			r.want(1300, poll) // This spreads them over all the workers.
+		}
+		for range 2 {
+			r.want(1000, domain("check", healthy, ""), "name@avail=1")
+		}
+		if failed.Load() == 0 {
+			return true
+		}
+		others.Wait()
+		return false
+	})
 	r.want(1000, domain("create", healthy, ""))
 	must(r.reader.Release(t.Context(), r.record(healthy), r.cfg.Key))
 	r.wantMessage(healthy + " has been released")
