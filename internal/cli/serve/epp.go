@@ -10,12 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/store/namefiles"
+	"github.com/ark-registry/ark/record"
 )
 
 type eppFlags struct {
@@ -106,10 +109,16 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 	if err != nil {
 		return err
 	}
+	a.Form = namefiles.Packed
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		keep, err := a.certificateKeeper(c.Verifier())
+		if err != nil {
+			return err
+		}
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
+				Keep: keep,
 			})
 			if err != nil {
 				return explain(err)
@@ -127,4 +136,20 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 			return server.Serve(s.ctx, listener)
 		})
 	})
+}
+
+// certificateKeeper returns a function that stores a write's certificate in the home, where "ark renew" finds it. It first tries the home
+// out, since every write would stay pending if that could not be written.
+func (a *App) certificateKeeper(v *cert.Verifier) (func(*cert.Certified) error, error) {
+	if unlock, err := a.Files(v).TryLock(record.RosterName); err != nil {
+		return nil, exit.Errorf(exit.Usage, "the gateway keeps its writes' certificates in --home, which it cannot write: %w", err)
+	} else if unlock != nil {
+		unlock()
+	}
+	return func(certified *cert.Certified) error {
+		if _, err := a.KeepCertificate(v, certified); err != nil {
+			return err
+		}
+		return a.Files(v).Commit(certified.Record.Name)
+	}, nil
 }

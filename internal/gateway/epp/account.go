@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/x509"
@@ -34,7 +35,8 @@ type account struct {
 	ID     string `json:"id"`
 	Hash   string `json:"password_bcrypt"`
 
-	path string
+	path    string
+	replace func(path string, text []byte, perm fs.FileMode) error // is files.Replace, except in tests of a failing disk
 
 	mu       sync.Mutex
 	accepted []byte                   // the SHA-256 of the password, once it has passed, so that 2,000 sessions need one slow hash
@@ -42,7 +44,7 @@ type account struct {
 }
 
 func readAccount(dir string) (*account, error) {
-	a := &account{path: filepath.Join(dir, AccountFile), failures: map[string]*rate.Limiter{}}
+	a := &account{path: filepath.Join(dir, AccountFile), replace: files.Replace, failures: map[string]*rate.Limiter{}}
 	if err := files.ReadJSON(a.path, a); err != nil {
 		return nil, err
 	}
@@ -72,18 +74,35 @@ func (a *account) logIn(peer *x509.Certificate, id, password, newPassword string
 	if a.accepted = digest[:]; newPassword == "" {
 		return nil
 	}
-	return a.setPassword(newPassword)
+	if err := a.setPassword(newPassword); err != nil {
+		return cmp.Or(a.undoChange(), err)
+	}
+	return nil
 }
 
 func (a *account) setPassword(password string) error {
 	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 	if err != nil {
 		return err
-	}
-	privately := func(path string, text []byte, _ fs.FileMode) error { return files.Replace(path, text, 0o600) }
-	if err := files.WriteJSON(privately, a.path, &account{Format: a.Format, ID: a.ID, Hash: string(hash)}); err != nil {
+	} else if err := a.store(string(hash)); err != nil {
 		return err
 	}
 	a.Hash, a.accepted = string(hash), nil
+	return nil
+}
+
+func (a *account) store(hash string) error {
+	privately := func(path string, text []byte, _ fs.FileMode) error { return a.replace(path, text, 0o600) }
+	return files.WriteJSON(privately, a.path, &account{Format: a.Format, ID: a.ID, Hash: hash})
+}
+
+// undoChange follows a failed change of password. Its file may be in place all the same, and would take effect at the next start.
+func (a *account) undoChange() error {
+	var found account
+	if files.ReadJSON(a.path, &found) == nil && found.Hash == a.Hash {
+		return nil
+	} else if err := a.store(a.Hash); err != nil {
+		return fmt.Errorf("%w: either password may hold after a restart: %w", errNoReply, err)
+	}
 	return nil
 }

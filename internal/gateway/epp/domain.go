@@ -121,6 +121,7 @@ func (t *tx) setDomain(name string, after *domain) {
 	t.voidHostReceipts(before, after)
 	if before == nil && after != nil {
 		t.takeInHosts(after)
+		t.remove(departures.of(name))
 	} else if before != nil && after == nil {
 		t.leaveHosts(before)
 	}

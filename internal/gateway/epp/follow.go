@@ -82,9 +82,8 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 	} else if cursor == nil {
 		return true, s.startFollowing(sh)
 	}
-	ctx, cancel := s.limit(s.life)
-	defer cancel()
-	records, next, err := s.cfg.Client.ChangesIn(ctx, sh.number, *cursor)
+	// The client gives up by itself when nothing arrives. A command's timeout could be too short for any batch to cross a slow link.
+	records, next, err := s.cfg.Client.ChangesIn(s.life, sh.number, *cursor)
 	if errors.Is(err, client.ErrCursorLost) {
 		return true, s.startFollowing(sh)
 	} else if next == *cursor {

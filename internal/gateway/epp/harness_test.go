@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
@@ -82,7 +83,7 @@ func join(t testing.TB, cluster *inproc.Cluster, id string, amend ...func(*regis
 	certificate := must(dns.LoadCertificate(filepath.Join(r.Dir, epp.ServerCertificateFile), filepath.Join(r.Dir, epp.ServerKeyFile)))
 	r.cfg = epp.Config{
 		Client: cluster.Client(), Key: record.GenerateKey(), Dir: r.Dir, Certificate: certificate.Current,
-		Timeout: time.Minute, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Timeout: time.Minute, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Keep: func(*cert.Certified) error { return nil },
 	}
 	for _, amend := range amend {
 		amend(r)

@@ -97,12 +97,15 @@ func hasRepeat(attrs []xml.Attr) bool {
 	return len(names) < len(attrs)
 }
 
+// ianaNames translates what XML libraries declare if they are given Python's name for an encoding.
+var ianaNames = map[string]string{"ascii": "US-ASCII", "utf8": "UTF-8", "utf_8": "UTF-8", "latin-1": "ISO-8859-1", "latin_1": "ISO-8859-1", "cp1252": "windows-1252"}
+
 // decodeAs reads the rest of a frame in the encoding that it declares. UTF-16 has been decoded already, by its byte order mark.
 func decodeAs(label string, rest io.Reader) (io.Reader, error) {
 	if strings.HasPrefix(strings.ToUpper(label), "UTF-16") {
 		return rest, nil
 	}
-	encoding, err := ianaindex.IANA.Encoding(label)
+	encoding, err := ianaindex.IANA.Encoding(cmp.Or(ianaNames[strings.ToLower(label)], label))
 	if err != nil || encoding == nil {
 		return nil, errors.New("that encoding is not known: use UTF-8")
 	}

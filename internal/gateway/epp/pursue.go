@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
@@ -107,6 +108,8 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 	r := w.Reply
 	if refusal != nil {
 		r = s.refusalOf(refusal)
+	} else if err := s.cfg.Keep(saved); err != nil {
+		return err
 	}
 	if err := s.finish(w, saved, r); err != nil {
 		return err
@@ -127,8 +130,8 @@ func mayPass(refusal error) bool {
 	return errors.Is(refusal, record.ErrCannotSign) || errors.As(refusal, new(*owner.ReadError)) || errors.As(refusal, new(*owner.StoreError))
 }
 
-// send returns the record that holds a write's change.
-func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
+// send returns the certified record that holds a write's change.
+func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 	stored := w.Change
 	ch := owner.Change{
 		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
@@ -169,19 +172,19 @@ func (s *Server) send(turn *owner.Turn, w *write) (*record.Record, error) {
 		// The write is from a backup, and that version may be the withdrawal of its code. learnOwner finds a code that the record names.
 		w.After.Code = nil
 	}
-	return result.Certified.Record, nil
+	return result.Certified, nil
 }
 
 func errTaken(name string) error { return refuse(objectExists, "%s has an owner", name) }
 
-// finish stores the outcome of a write, durably. Its record is nil if it has failed.
-func (s *Server) finish(w *write, saved *record.Record, r *reply) error {
+// finish stores the outcome of a write, durably. Its certificate is nil if it has failed.
+func (s *Server) finish(w *write, saved *cert.Certified, r *reply) error {
 	switch {
 	case saved == nil || w.After == nil:
-	case saved.Name == w.Name:
-		w.After.Version, w.After.Digest = saved.Version, saved.Digest()
+	case saved.Record.Name == w.Name:
+		w.After.Version, w.After.Digest = saved.Record.Version, saved.Record.Digest()
 	default:
-		w.After.Plan, w.After.PlanDigest = saved.Name, saved.Digest()
+		w.After.Plan, w.After.PlanDigest = saved.Record.Name, saved.Record.Digest()
 	}
 	err := s.store.do(func(t *tx) error {
 		if t.remove(writes.of(w.Name)); saved != nil {

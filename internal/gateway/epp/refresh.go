@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,8 +36,8 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 	}
 	return v, s.store.do(func(t *tx) error {
 		t.setDomain(name, v.domain)
-		if last := get[transfer](t, transfers.of(name)); last != nil && last.Left != nil { // The domain is back.
-			t.remove(transfers.of(name))
+		if v.domain == nil {
+			t.put(departures.of(name), departure{v.stored, cmp.Or(v.record(), new(record.Record)).Owner})
 		}
 		if v.domain != nil && !s.isNoted(v.domain, v.target().Record.Data) {
 			s.markUnread(t, name)
@@ -70,7 +71,7 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 
 	known := v.stored
 	if known == nil {
-		if known, err = s.movedToThisKey(v.record()); err != nil {
+		if known, err = s.returning(v.record()); err != nil {
 			return nil, err
 		}
 	}
@@ -132,12 +133,20 @@ func (s *Server) staysWithOtherKey(ctx context.Context, stored *domain, r *recor
 	return plan != nil || isHeldBy(stored.Key, r), err
 }
 
-// movedToThisKey returns the domain that left the gateway's last key for a record's owner, or nil. It lacks the contacts that have been
-// deleted since.
-func (s *Server) movedToThisKey(r *record.Record) (d *domain, err error) {
+// A departure is a domain that the ledger has shown to be gone. It is set aside, since it comes back in two cases. The gateway cannot tell
+// a sale from a move to the registrar's next key, with which it may later be started. And "ark renew" may put back a record that a
+// rescue has frozen.
+type departure struct {
+	Domain *domain      `json:"domain"`
+	To     record.Owner `json:"to,omitzero"`
+}
+
+// returning returns the departed domain that a record of the registrar's brings back, or nil. It lacks the contacts that have been deleted
+// since.
+func (s *Server) returning(r *record.Record) (d *domain, err error) {
 	err = s.store.do(func(t *tx) error {
-		if last := get[transfer](t, transfers.of(r.Name)); last != nil && last.Left != nil && last.Left.Key != s.label.Key && last.To == idOf(r.Owner) {
-			d = last.Left
+		if left := get[departure](t, departures.of(r.Name)); left != nil && (left.Domain.Digest == r.Digest() || left.Domain.Key != s.label.Key && left.To.Equal(r.Owner)) {
+			d = left.Domain
 			d.Contacts = slices.DeleteFunc(d.Contacts, func(c role) bool { return !t.has(contacts.of(c.ID)) })
 			if !t.has(contacts.of(d.Registrant)) {
 				d.Registrant = ""
@@ -161,7 +170,7 @@ func (s *Server) announce(t *tx, v *view) {
 	case r.Free():
 		t.post(v.name+" has been released, and has no owner.", nil)
 	case v.domain == nil:
-		left := transfer{Name: v.name, From: s.account.ID, To: idOf(r.Owner), At: time.Now(), Left: v.stored}
+		left := transfer{Name: v.name, From: s.account.ID, To: idOf(r.Owner), At: time.Now()}
 		t.put(transfers.of(v.name), left)
 		if v.stored.Digest == r.Digest() {
 			t.post(v.name+" is no longer managed by this registrar, since its plan has been released or transferred away.", left.node())

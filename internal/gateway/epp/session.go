@@ -57,6 +57,9 @@ func (s *session) run() {
 		if body, isLast = s.answer(frame, err); isLast {
 			s.leave() // A client that has been told that its session is over may log in again at once.
 		}
+		if body == nil {
+			return
+		}
 	}
 }
 
@@ -83,7 +86,10 @@ func (s *session) send(body *node) error {
 	return WriteFrame(s.conn, text)
 }
 
-// answer carries out the command in a frame, unless the frame has been refused already.
+// errNoReply is for a command that may have taken effect, or not. No result code says that, so the gateway hangs up.
+var errNoReply = errors.New("the outcome is unknown")
+
+// answer carries out the command in a frame, unless the frame has been refused already. The body is nil if there is to be no reply.
 func (s *session) answer(frame []byte, refused error) (body *node, isLast bool) {
 	ctx, cancel := s.limit(s.life)
 	defer cancel()
@@ -94,6 +100,8 @@ func (s *session) answer(frame []byte, refused error) (body *node, isLast bool) 
 	}
 	if err == errHello {
 		return greeting(), false
+	} else if errors.Is(err, errNoReply) {
+		return nil, true
 	}
 	if err != nil {
 		r = s.refusalOf(err)
@@ -151,7 +159,7 @@ func (c *command) login() (*reply, error) {
 		if c.strangers.Allow() {
 			c.cfg.Log.Warn("a login failed", "from", c.conn.RemoteAddr().String(), "err", err)
 		}
-		if c.failedLogins++; c.failedLogins == maxFailedLogins {
+		if c.failedLogins++; c.failedLogins == maxFailedLogins && !errors.Is(err, errNoReply) {
 			return nil, refuse(badLoginAndClosing, "%d logins have failed", maxFailedLogins)
 		}
 		return nil, err

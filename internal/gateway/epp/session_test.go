@@ -181,3 +181,17 @@ func TestPrefixesAndEncodingsMakeNoDifference(t *testing.T) {
 		r.want(1000, must(encoding.NewEncoder().String(`<?xml version="1.0" encoding="`+label+`"?>`+frame)), "id=jürgen jürgen", "id@avail=0 0")
 	}
 }
+
+func TestANewPasswordThatIsRefusedNeverTakesEffect(t *testing.T) {
+	r := newRegistrar(t)
+	change := epptest.Login(r.ID, "<pw>"+r.Password+"</pw><newPW>another-password</newPW>")
+	r.server.FailAccountSyncs(1)
+	r.session = must(r.Dial())
+	r.want(2400, change)
+	r.restart(func() {}) // This logs in with the old password.
+
+	r.server.FailAccountSyncs(2)
+	if reply, err := must(r.Dial()).Send(change); err == nil {
+		t.Errorf("a change that could not be undone gets %d", reply.Code)
+	}
+}

@@ -64,7 +64,7 @@ func Init(dir, id string, hosts []string) (password string, err error) {
 		return "", err
 	}
 	password = rand.Text()[:maxPassword]
-	fresh := &account{Format: accountFormat, ID: id, path: filepath.Join(dir, AccountFile)}
+	fresh := &account{Format: accountFormat, ID: id, path: filepath.Join(dir, AccountFile), replace: files.Replace}
 	return password, fresh.setPassword(password)
 }
 

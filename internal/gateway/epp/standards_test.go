@@ -197,3 +197,10 @@ func TestADomainThatIsCreatedAnewHasAnotherRepositoryID(t *testing.T) {
 		t.Errorf("two domains have the id %s", first)
 	}
 }
+
+func TestAnEncodingMayHavePythonsName(t *testing.T) {
+	r := newRegistrar(t)
+	for name, id := range map[string]string{"ASCII": "ad&#233;", "utf8": "adé", "latin-1": "ad\xe9", "cp1252": "ad\xe9"} {
+		r.want(1000, "<?xml version='1.0' encoding='"+name+"'?>\n"+contact("check", id, ""), "id=adé")
+	}
+}

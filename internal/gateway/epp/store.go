@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"iter"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ark-registry/ark/internal/store/files"
 )
@@ -31,6 +34,7 @@ const (
 	planUses    key = "plan-use\x00"    // a plan, the domain that includes it: since when
 	sightings   key = "sighting\x00"    // the host's domain, the host, a name of the registrar's that the feed has shown it to serve: in which version
 	transfers   key = "transfer\x00"    // name: its last transfer
+	departures  key = "departure\x00"   // name: departure
 	deletions   key = "deletion\x00"    // name: the transaction that last deleted it
 	writes      key = "write\x00"       // name: its unfinished write
 	receipts    key = "receipt\x00"     // the key of an object: receipt
@@ -56,12 +60,20 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func openStore(dir string) (*store, error) {
+func openStore(disk vfs.FS, dir string) (*store, error) {
 	if err := files.MakeDir(dir); err != nil { // Pebble would let other users read the contacts.
 		return nil, err
 	}
 	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, CacheSize: 128 << 20, Logger: quietLogger{pebble.DefaultLogger}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most reads are of keys that are not there.
+	options.FS = disk
+	// Pebble repeats a failed flush for ever and with no pause, even within Open.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+			options.Logger.Fatalf("%s cannot be written: %v", dir, err)
+		}
+		options.Logger.Errorf("%s: %v", dir, err)
+	}}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, err

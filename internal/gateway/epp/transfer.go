@@ -16,9 +16,6 @@ type transfer struct {
 	From string    `json:"from"`
 	To   string    `json:"to"`
 	At   time.Time `json:"at"`
-	// Left is the domain as it was when it went away. The gateway cannot tell a sale from a move to the registrar's next key, with which it
-	// may later be started.
-	Left *domain `json:"left,omitempty"`
 }
 
 func (t transfer) node() *node { return t.nodeAs("serverApproved") }

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/record"
+)
+
+// One survey says that the registrar's claim has won, and another that a thief's has. The only ledger that is left has neither.
+func TestRenewPutsBackAGatewaysCreateThatARescueHasFrozen(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	cluster.Stop(0)
+	p := newParty(t, cluster.Genesis)
+	g, kill := p.initGateway("acme"), func() {}
+	restart := func() epptest.Session {
+		g.Addr, kill = p.startGateway()
+		return clitest.Must(g.LogIn())
+	}
+	session := restart()
+	clitest.Must(session.Want(1000, epptest.NewContact("ada")))
+	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "<registrant>ada</registrant>")))
+	kill()
+
+	saved, thief := clitest.Must(cluster.Client().Lookup(t.Context(), "shop.ark")).Record, record.GenerateKey()
+	rival := clitest.Must(record.Content{Name: "shop.ark", Version: 1, Owner: record.Sole(thief.Public())}.Sign(cluster.Genesis.ID(), nil, thief))
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	cluster.RescueFrom(func(seat int, s *rescue.Survey) { s.Won = map[int][]*record.Record{1: {saved}, 3: {rival}}[seat] }, 0, 1, 2, 3)
+	session = restart()
+	info := epptest.Domain("info", "shop.ark", "")
+	dnstest.Eventually(t, "the gateway finds the name gone", func() bool { return clitest.Must(session.Send(info)).Code == 2303 })
+
+	p.ark(exit.OK, "renew")
+	if reply := clitest.Must(session.Send(info)); reply.Get("registrant") != "ada" {
+		t.Errorf("the domain has not come back whole: %s", reply.XML)
+	}
+}
