@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -47,14 +48,18 @@ func (logger) Infof(string, ...any)                {}
 func (logger) Errorf(string, ...any)               {}
 func (l logger) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }
 
-func openStore(ctx context.Context, dir string) (_ *store, err error) {
+func openStore(ctx context.Context, dir string) (*store, error) {
+	return openStoreOn(ctx, vfs.Default, dir)
+}
+
+func openStoreOn(ctx context.Context, fs vfs.FS, dir string) (_ *store, err error) {
 	s := new(store)
 	s.sound, s.fail = context.WithCancelCause(ctx)
 	s.db, err = pebble.Open(dir, &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, MemTableSize: 4 * saveBytes, MaxOpenFiles: 128,
 		// A write that Pebble stalls cannot be called off, and on a full disk would never end. So commit does the waiting.
 		MemTableStopWritesThreshold: 1000, L0StopWritesThreshold: 1000,
-		Logger: logger{s.fail},
+		Logger: logger{s.fail}, FS: manifestGuard{fs, s.fail},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
