@@ -17,7 +17,7 @@ const (
 	Open Phase = iota
 	// Closed is before the roster's opening time. Receipts for envelopes are ignored.
 	Closed
-	// Drawing has the due envelopes wait, sealed, for the end of a window. The epoch cannot close meanwhile, since they would be paid for and lost.
+	// Drawing has the due envelopes wait, sealed, for the end of a window. The roster cannot change meanwhile, since they would be paid for and lost.
 	Drawing
 	// Paused is between two windows, while the epoch closes. Receipts for envelopes are ignored.
 	Paused
