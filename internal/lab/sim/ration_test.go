@@ -14,8 +14,11 @@ func (w *world) keepBusy() {
 	w.after(300*ms, w.keepBusy)
 }
 
-// The liar puts its request into its own first report of each epoch, before any receipt has begun a tally.
-func TestAttackByAskingToRejoinForMinutes(t *testing.T) {
+// The liar gets two ends at once, and then one after 10 checkpoints, and one after every 20.
+func TestAttackByAskingToRejoinForMinutes(t *testing.T) { askToRejoinForMinutes(t, 20) }
+
+// askToRejoinForMinutes has the liar put its request into its own first report of each epoch, before any receipt has begun a tally.
+func askToRejoinForMinutes(t *testing.T, mostEnds int) {
 	s := usual(4, setOf(3))
 	s.rules.RejoinCheckpoints, s.segment = 10, 0
 	play(t, s, func(w *world) {
@@ -32,8 +35,7 @@ func TestAttackByAskingToRejoinForMinutes(t *testing.T) {
 				w.pass(5 * ms)
 			}
 		}
-		// Two at once, and then after 10 checkpoints, and after every 20.
-		if w.assume(ends >= 5); ends > 20 {
+		if w.assume(ends >= 5); ends > mostEnds {
 			w.violate("the liar has ended %d epochs", ends)
 		}
 		w.at(2).crash(0)
