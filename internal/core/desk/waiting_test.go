@@ -9,7 +9,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -76,7 +75,6 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment(t *testing.T) { stallUpdates(t, 40) }
 
 func TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds(t *testing.T) {
-	knownbug.Expect(t, "updates-refused-in-a-stall", "were refused, though the lane")
 	stallUpdates(t, 75)
 }
 
