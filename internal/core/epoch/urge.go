@@ -28,11 +28,12 @@ func (e *Epoch) mayBeUrged(now Moment, current *roster.Roster, size roster.Size)
 		return false
 	}
 	for seat := range e.Rejoining.Seats() {
-		if e.Rations[seat].usedBy(now) < rejoinsAtOnce || now.Checkpoints >= e.Number+e.wait(seat, now, current.Rules) {
+		if e.Rations[seat].usedBy(now) < rejoinsAtOnce {
 			return true
 		}
 	}
-	return e.Rejoining.Len() >= size.OneHonest()
+	now.Idle = false // A window with no tally may still hold claims, and each end makes it longer.
+	return e.isDue(now, current, size)
 }
 
 // Urge has a report urge the rejoins, once, if the epoch would not close without that. It must come before Fill, and counts the requests

@@ -13,7 +13,7 @@ const urgeGo = "epoch/urge.go"
 
 var urging = []mutation{
 	{"a rejoin that waits for the window", epochGo, "^TestAWindowWaitsForAnOperatorThatMustRejoin$", []string{"return e.Urged || ", "return e.Urged && !e.Held || "}},
-	{"a seat whose rejoins others can use up", urgeGo, theAttack("BySpendingTheRejoins"), []string{"e.Rations[seat].usedBy(now) < rejoinsAtOnce || ", ""}},
+	{"a seat whose rejoins others can use up", urgeGo, theAttack("BySpendingTheRejoins"), []string{"e.Rations[seat].usedBy(now) < rejoinsAtOnce", "seat < 0"}},
 	{"closing whenever a liar urges", epochGo, theAttack("ByUrgingEveryRequest"), []string{" && e.mayBeUrged(now, current, v.Size())", ""}},
 	{"a window that counts the checkpoints of short epochs", "fold/absence.go", theAttack("ByEndingEpochsThroughoutAWindow"), []string{"stuckAfter+1, ", "1, "}},
 	{"dropping the waiting bundles with the epoch", "lanes/inherit.go", "^TestAWindowOutlasts$", []string{"l.retain(was.Hand, was.own)", ""}},
