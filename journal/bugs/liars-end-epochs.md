@@ -1,0 +1,13 @@
+# Liars can end epochs again and again, and updates then wait for the leader
+
+**It is open.** Nothing is lost, and no answer is wrong.
+
+**Found by** a model that read the documents, in [the runs beside determined liars](../beside-determined-liars.md#what-liars-can-still-do). The writes that were under way at an end took about 3 s there.
+
+**The cause.** A liar's request to rejoin looks like an honest one. Each liar gets [two ends at once](one-liar-spends-the-rejoins.md) in a day, and after a third they share one in 60 checkpoints. An operator endorses nothing early once the epoch may end, so updates then need the log.
+
+**What was tried.** No cure. In the simulator's landrush, one end beside silent liars and an honest leader added under 0.7 s to the claims' p99. So the 3 s take a full road or a lying leader too.
+
+**What to try next.** Let the next epoch take updates while the last one closes, for the names of which nine operators say that they have nothing unsettled. That would also cure [rejoin-stalls-writes](rejoin-stalls-writes.md) for updates.
+
+**The test.** `TestUpdatesNeedNoLeaderWhileALiarEndsAnEpoch` in the simulator is expected to fail.
