@@ -65,4 +65,4 @@ The DNS gateway was read from the socket to the reply, but still not beside the 
 
 ## Suspected afterwards
 
-A second reading, by a model, suspects one more fault in EPP, which has not been reproduced. `leaveHosts` keeps a host's old receipt. A registrar deletes a foreign host, gains its domain, makes the host again and uses it elsewhere, and then loses the domain. If it repeats the first delete with the same `clTRID`, the gateway would answer 1000 and keep the host. To remove the receipt in `leaveHosts`, as `takeInHosts` does, should cure it.
+A second reading, by a model, suspects one more fault in EPP, which has not been reproduced. `leaveHosts` keeps a host's old receipt. A registrar deletes a foreign host, gains its domain, makes the host again and uses it elsewhere, and then loses the domain. If it repeats the first delete with the same `clTRID`, the gateway would answer 1000 and keep the host. It [cannot happen since each host has one receipt](bugs/epp-host-statuses-suspected.md).

@@ -35,3 +35,17 @@ func TestEachHostRemembersItsOwnLastCommand(t *testing.T) {
 	r.want(1000, create)
 	r.want(1000, host("info", "dns.shop.ark", ""))
 }
+
+func TestAHostsOldDeleteIsNoRepeatOnceItsDomainHasComeAndGone(t *testing.T) {
+	other := newRegistrar(t)
+	r, deletion := join(t, other.cluster, "zenith"), host("delete", "ns.shop.ark", "")
+	other.want(1000, domain("create", "shop.ark", withCode))
+	r.want(1000, host("create", "ns.shop.ark", ""))
+	r.want(1000, deletion)
+	r.want(1000, domain(request, "shop.ark", withCode))
+	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"))
+	r.want(1000, domain("create", "blog.ark", hostObjects("ns.shop.ark")))
+	r.want(1000, domain("update", "shop.ark", chg(withCode)))
+	other.want(1000, domain(request, "shop.ark", withCode))
+	r.want(2305, deletion)
+}
