@@ -8,7 +8,7 @@ from typing import Any
 
 from .client import Client
 from .files import CERTIFICATE, LOOKUP, read
-from .spelling import canonical, checksummed
+from .spelling import canonical, checksummed, claimable
 from .verdicts import Rejected, require
 
 TAKEN = 3  # The exit code that "ark available" has too.
@@ -62,7 +62,7 @@ def main():
     verify.add_argument("--offline", action="store_true", help="do not look the names up, so that a former owner's certificate passes too")
     args = parser.parse_args()
     try:
-        names = [canonical(name) for name in getattr(args, "names", [])]
+        names = [(claimable if args.command == "available" else canonical)(name) for name in getattr(args, "names", [])]
     except ValueError as error:
         parser.error(str(error))
     try:

@@ -15,6 +15,7 @@ from .wire import Reader, ask_for, decode, expect, put_int, put_list
 VERSION = 4
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 MAX_CHANGES = 4096  # In one message.
+READ_CHANGE = 0.01  # Seconds, which is far more than reading a true change takes.
 
 NOT_READY = 1
 RETRY_SOON = 0.25
@@ -88,9 +89,11 @@ def follow_changes(registry, connection, after):
     """Accepts one message of the changes after a version of the roster, and returns the version with which that ends."""
     reply = connection.request(GET_ROSTERS, put_int(after), ROSTERS)
     began = time.monotonic()
-    changes = reply.list(MAX_CHANGES, reply.certified)
+    changes = reply.list(MAX_CHANGES, lambda: reply.certified(most_later=0))
+    read = time.monotonic()
     registry.accept(*changes)
-    connection.deadline += time.monotonic() - began  # The server is not to blame for the time that they take to verify.
+    # The server is not to blame for the time that the chain takes to read and verify. It is to blame for repeating or padding a known change.
+    connection.deadline += min(read - began, READ_CHANGE * len({change.record.version for change in changes})) + time.monotonic() - read
     return changes[-1].record.version if changes else after
 
 
@@ -138,10 +141,12 @@ def ask_server(registry, address, name, patience):
 
 
 def addresses(registry, name):
-    """Yields each mirror and then each operator once. Any of them may show that the operators have moved."""
+    """Yields each mirror, then each seat's relays, and then each operator once. Any of them may show that the others have moved."""
     yield from registry.mirrors
-    shard, tried = registry.shard_of(name_hash(name)), set()
-    while untried := [each.addrs[shard] for each in registry.newest.operators if each.addrs[shard] not in tried]:
+    shard, tried = registry.shard_of(name_hash(name)), {mirror.encode() for mirror in registry.mirrors}
+    # An operator that has relays answers only a few names a second for all strangers together.
+    while untried := ([relay for each in registry.newest.operators for relay in each.relays if relay not in tried]
+                      or [each.addrs[shard] for each in registry.newest.operators if each.addrs[shard] not in tried]):
         address = random.choice(untried)
         tried.add(address)
         yield address.decode(errors="replace")
@@ -181,7 +186,7 @@ def look_up_stale(registry, name, patience=5):
 
 
 def look_up(registry, name, patience=5):
-    """Tries each mirror and then each operator once, until one proves its answer."""
+    """Tries each server once, until one proves its answer."""
     failures = []
     for address in addresses(registry, name):
         try:

@@ -1,6 +1,7 @@
 """Names and keys as people write them (section 2)."""
 
 import base64
+import re
 
 from .hashes import hash_for
 from .wire import NAME, ROSTER
@@ -22,9 +23,25 @@ def to_ascii(typed: str) -> str:
     if "\u1e9e" in typed:
         raise ValueError(f"{typed!r} is not a name: write ß or ss in place of ẞ, which may mean either")
     try:
-        return idna.encode(typed, uts46=True).decode()
+        return ".".join(map(encode_label, idna.uts46_remap(typed, std3_rules=False).split(".")))
     except UnicodeError as error:
         raise ValueError(f"{typed!r} is not a name: {error}") from error
+
+
+def encode_label(label: str) -> str:
+    """Applies IDNA2008 as the operators do. They find the third and fourth places by bytes of UTF-8, where package idna counts characters."""
+    import idna
+
+    text = label[4:].encode("ascii").decode("punycode") if label.startswith("xn--") else label
+    if text == label and label.isascii():
+        return label
+    if text.encode()[2:4] == b"--":
+        raise UnicodeError("it has hyphens in both its third and fourth places")
+    idna.check_label(re.sub("-+", "-", text))
+    encoded = "xn--" + text.encode("punycode").decode()
+    if label not in (text, encoded):
+        raise UnicodeError("what follows xn-- is not the code of an international name")
+    return encoded
 
 
 def claimable(typed: str) -> str:

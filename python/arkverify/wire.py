@@ -219,11 +219,11 @@ class Reader:
         siblings = self.bytes(8192)
         return Struct(siblings=[siblings[at:at + 32] for at in range(0, len(siblings), 32)], end=self.option(self.leaf))
 
-    def certified(self):
-        return self.keeping_bytes(self.certified_fields)
+    def certified(self, most_later: int = 2**20):
+        return self.keeping_bytes(lambda: self.certified_fields(most_later))
 
-    def certified_fields(self):
-        record, later, form = self.record(), self.list(2**20, self.record), self.int(2)
+    def certified_fields(self, most_later: int):
+        record, later, form = self.record(), self.list(most_later, self.record), self.int(2)
         return Struct(record=record, later=later,
                       checkpoint=self.certified_checkpoint() if form == 0 else None, path=self.path() if form == 0 else None,
                       certificate=self.quorum() if form == 1 else None,

@@ -13,7 +13,7 @@ HONEST = "honest.example:1"
 
 
 def seat_at(registry, addresses):
-    registry.newest.operators = [SimpleNamespace(addrs=[address] * registry.newest.shards) for address in addresses]
+    registry.newest.operators = [SimpleNamespace(addrs=[address] * registry.newest.shards, relays=[]) for address in addresses]
 
 
 class Addresses(unittest.TestCase):
@@ -37,3 +37,9 @@ class Addresses(unittest.TestCase):
         seat_at(self.registry, [b"old.example:1"])
         with patch.object(live, "ask_server", ask_server):
             self.assertEqual(live.look_up(self.registry, b"a.ark"), "the record")
+
+    def test_relays_are_asked_after_the_mirrors_and_before_the_operators(self) -> None:
+        self.registry.mirrors = ["both.example:1"]
+        seat_at(self.registry, [b"operator.example:1"])
+        self.registry.newest.operators[0].relays = [b"both.example:1", b"relay.example:1"]
+        self.assertEqual(list(live.addresses(self.registry, b"a.ark")), ["both.example:1", "relay.example:1", "operator.example:1"])
