@@ -23,13 +23,16 @@ export class NoResult extends Error {
  * routes() returns the routes in order, each with an `id`, and is called again after refresh() has run between two tries. The first
  * route has patienceMS to itself. hopeless(failures) ends it all early, and limitMS at the latest. A failure for which passesOn(error) holds
  * counts for nothing until every route has had a turn. If `wide` is set, it begins by having one more than `width` hold the request.
+ * Once `signal` aborts, the open requests are dropped and no more are made.
  */
-export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false }, ask) {
+export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false, signal }, ask) {
   const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
   const failures = [];
   const stop = new AbortController();
   const limit = setTimeout(() => stop.abort(), limitMS);
   const ended = new Promise((end) => stop.signal.addEventListener('abort', end));
+  signal?.addEventListener('abort', () => stop.abort(), { signal: stop.signal });
+  if (signal?.aborted) stop.abort();
   let outcome = null;
   let next = 0;
 

@@ -45,7 +45,7 @@ export const isEncrypted = (text) => text.includes('-----BEGIN AGE ENCRYPTED FIL
  */
 export async function newKeyFile(passphrase = '') {
   const { secretKey, publicKey } = ed25519.keygen();
-  let text = `-----BEGIN PRIVATE KEY-----\n${base64.encode(concat(unhex(PKCS8), secretKey))}\n-----END PRIVATE KEY-----\n`;
+  let text = `-----BEGIN PRIVATE KEY-----\n${base64.encode(concat(unhex(PKCS8), secretKey))}\n-----END PRIVATE KEY-----\nPublic key: ${checksummed(hex(publicKey))}\n`;
   if (passphrase) {
     const encrypter = new Encrypter();
     encrypter.setPassphrase(passphrase);
@@ -60,11 +60,15 @@ export async function newKeyFile(passphrase = '') {
  */
 export async function readKeyFile(text, passphrase = '') {
   const plain = isEncrypted(text) ? await decrypt(text, passphrase) : text;
-  const body = plain.match(/-----BEGIN PRIVATE KEY-----\s+([A-Za-z0-9+/]{64})\s+-----END/)?.[1];
-  const der = body ? hex(base64.decode(body)) : '';
-  if (!der.startsWith(PKCS8)) throw new Error('that is not a private key such as this page or “ark keygen” makes');
+  const [isPEM, wrapped = '', noted = ''] = plain.match(/-----BEGIN PRIVATE KEY-----(.*?)-----END[^-]*-*(?:\s*[Pp]ublic [Kk]ey:\s*(ark1\w*))?/s) ?? [];
+  const body = wrapped.replace(/\s/g, '');
+  const der = /^[A-Za-z0-9+/]{64}$/.test(body) ? hex(base64.decode(body)) : '';
+  if (!der.startsWith(PKCS8)) throw new Error(`that is ${isPEM ? 'damaged, or is ' : ''}not a private key such as this page or “ark keygen” makes`);
   const seed = unhex(der.slice(PKCS8.length));
-  return { publicKey: hex(ed25519.getPublicKey(seed)), sign: (message) => ed25519.sign(message, seed), signUniquely: (message) => signUniquely(message, seed) };
+  const publicKey = hex(ed25519.getPublicKey(seed));
+  // Any 32 bytes are a key, so only the line after the block can show a slip. Other programs write none, and mail may wrap it.
+  if (!checksummed(publicKey).startsWith(noted)) throw new Error('the key is damaged: it does not match the public key that is written under it');
+  return { publicKey, sign: (message) => ed25519.sign(message, seed), signUniquely: (message) => signUniquely(message, seed) };
 }
 
 /**

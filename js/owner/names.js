@@ -5,7 +5,8 @@
 
 import { toASCII, toUnicode } from 'punycode/punycode.es6.js';
 
-import { canonical } from '../src/index.js';
+import { canonical, labelOf } from '../src/record.js';
+import { lacks } from './unicode.js';
 
 const MAX_LABEL = 63;
 
@@ -40,13 +41,16 @@ const GENERAL_RULE = 'use letters, digits and inner hyphens, as in example.ark';
 /**
  * Says why what a person has typed cannot be registered, or returns '' if it can. The text has no capital and no full stop.
  * @param {string} typed
+ * @param {string} [unicode] the version of Unicode in the roster's rules, without which newer letters are let through
  * @returns {string}
  */
-export function nameProblem(typed) {
+export function nameProblem(typed, unicode) {
   const name = canonical(typed);
-  if (!name) return spellingProblem(typed.replace(/\.$/, '').replace(/\.ark$/i, ''));
+  if (!name) return spellingProblem(labelOf(typed));
   try {
-    return letterProblem(toUnicode(name).replace(/\.ark$/, ''));
+    const label = toUnicode(name).replace(/\.ark$/, '');
+    const isTooNew = [...label].some((letter) => lacks(unicode, letter));
+    return letterProblem(label) || (isTooNew ? `it has a character that is not in Unicode ${unicode}, which the registry uses` : '');
   } catch {
     return 'what follows “xn--” is not the code of an international name';
   }
@@ -66,7 +70,25 @@ function letterProblem(label) {
   if (bad) return `${spelled(bad)} cannot stand ${bad in IN_CONTEXT ? 'there' : 'in a name'}: ${GENERAL_RULE}`;
   if (/^\p{M}|^[\u0660-\u0669]/u.test(label)) return 'a name cannot begin with an accent or an Arabic-Indic digit';
   if (/[\u0660-\u0669]/.test(label) && /[\u06f0-\u06f9]/.test(label)) return 'a name cannot mix the two kinds of Arabic-Indic digits';
-  return hyphenProblem(label);
+  return directionProblem(label) || hyphenProblem(label);
+}
+
+// JavaScript cannot ask for a character's direction, but Unicode keeps these blocks for the scripts that run from right to left.
+const RIGHT_TO_LEFT = /[\u0590-\u06ef\u06fa-\u08ff\ufe73\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
+const NEUTRAL = /[-\u02b9\u02ba\u02c6-\u02cf\u02ec\u2e2f\ua717-\ua71f\ua788\p{Cf}\p{Cn}]/u;
+const EUROPEAN_DIGIT = /[0-9\u06f0-\u06f9]/;
+const ARABIC_DIGIT = /[\u0660-\u0669\u{10d30}-\u{10d49}]/u;
+
+/**
+ * Applies RFC 5893, which Node's URL parser does only in part.
+ * @type {(label: string) => string}
+ */
+function directionProblem(label) {
+  const letters = [...label.replace(/\p{Mn}/gu, '')];
+  if (!letters.some((letter) => RIGHT_TO_LEFT.test(letter))) return '';
+  if (!letters.every((letter) => RIGHT_TO_LEFT.test(letter) || EUROPEAN_DIGIT.test(letter) || NEUTRAL.test(letter))) return 'a name cannot mix letters that run in opposite directions';
+  if (!RIGHT_TO_LEFT.test(letters[0]) || ARABIC_DIGIT.test(letters[0])) return 'a name that runs from right to left must begin with a letter';
+  return EUROPEAN_DIGIT.test(label) && ARABIC_DIGIT.test(label) ? 'a name cannot mix Arabic-Indic digits with others' : '';
 }
 
 /** @type {(label: string) => string} */

@@ -3,7 +3,7 @@
 import { h } from './dom.js';
 import { rowProblem } from './fields.js';
 import { visible } from './text.js';
-import { asciiHost, toRows } from './zone.js';
+import { asciiHost, DOTLESS, toRows } from './zone.js';
 
 const LIMIT_MS = 10_000;
 
@@ -40,18 +40,33 @@ export function advise(registry, name, text, before) {
 const wordsOf = (line) => line.replace(/(?<!\\)" "/g, '').replace(/\\(?=["\\])|["'‘’“”\p{Cf}]/gu, '').trim().split(/\s+/).map(asciiHost);
 
 /**
+ * Returns the value of a line's record as it is written, if the line has a record.
+ * @type {(line: string) => string | undefined}
+ */
+const valueOf = (line) => /** @type {{written?: string} | undefined} */ (toRows(line)?.[0]?.read)?.written;
+
+/**
  * Reports whether a mirror's text only spells the owner's new lines differently. An owner could overlook one changed digit in the review, so
- * a mirror may add final dots and quotes, convert hosts and tidy spaces, and nothing else.
+ * a mirror may add final dots and quotes, convert hosts and tidy spaces, and nothing else. It may not respell a value or a target that is saved already.
  * @type {(before: string, typed: string, mended: string) => boolean}
  */
 export function isRespelling(before, typed, mended) {
   const [stored, ours, theirs] = [before, typed, mended].map((text) => text.replace(/\n$/, '').split('\n'));
+  const savedValues = new Set(stored.map(valueOf));
+  const underTheName = new Set([...stored.flatMap(wordsOf), ...ours.map((line) => wordsOf(line)[0]).filter((host) => !/\.ark$/i.test(host))].map((word) => word.toLowerCase()));
+  /** @type {(word: string, place: number, words: string[]) => boolean} */
+  function mayGetDot(word, place, words) {
+    const isHost = place === 0 ? /\.ark$/i.test(word) : !words.slice(0, place).some((type) => /^(TXT|SPF|CAA|URI)$/i.test(type));
+    return isHost && DOTLESS.test(word) && !underTheName.has(word.toLowerCase());
+  }
   return ours.length === theirs.length && ours.every((line, i) => {
     if (line === theirs[i]) return true;
     const [words, respelt] = [line, theirs[i]].map(wordsOf);
     const keepsHost = /^\s/.test(line) || !/^\s/.test(theirs[i]);
     const keepsQuoted = (line.match(/"[^"]*"/g) ?? []).every((quoted) => theirs[i].replace(/(?<!\\)" "/g, '').includes(quoted) || theirs[i].includes(quoted));
-    return !stored.includes(line) && keepsHost && keepsQuoted && words.length === respelt.length && words.every((word, j) => [word, `${word}.`].includes(respelt[j]));
+    const keepsSaved = !stored.includes(line) && (!valueOf(line) || !savedValues.has(valueOf(line)) || valueOf(line) === valueOf(theirs[i]));
+    const keepsWords = words.length === respelt.length && words.every((word, j) => respelt[j] === word || (respelt[j] === `${word}.` && mayGetDot(word, j, words)));
+    return keepsSaved && keepsHost && keepsQuoted && keepsWords;
   });
 }
 

@@ -1,6 +1,7 @@
 // What is wrong with a row of the form, in words for somebody who has never seen a zone file. The mirror's parser is the judge of whether a
 // record can be served, but it speaks of lines and tokens. This covers the types that the form offers, and finds no fault with any other.
 
+import { textProblem } from './txt.js';
 import { asciiHost, EXAMPLES, HOST, masked } from './zone.js';
 
 /** @type {(text: string) => boolean} */
@@ -40,7 +41,7 @@ const VALUES = {
 /** @type {(type: string, value: string) => string} */
 function valueProblem(type, value) {
   if (value === '') return 'This record needs a value.';
-  if (type === 'TXT') return value.startsWith('"') && value.replace(/\\./g, '').split('"').length % 2 === 0 ? 'A quote is not closed.' : '';
+  if (type === 'TXT') return textProblem(value);
   const [bare] = masked(value).split(';');
   // Parentheses, and the generic form of RFC 3597, are for those who know zone files.
   if (!(type in VALUES) || bare.includes('(') || value.startsWith('\\#')) return '';

@@ -65,15 +65,31 @@ export class FoundNames {
     return this.#more();
   }
 
+  /** Looks for names that the keys have got since the last search, if that has come to its end. */
+  searchAgain() {
+    if (this.#busy || this.#places.length + this.#waiting.length > 0) return;
+    this.#searched.clear();
+    this.search();
+  }
+
+  /**
+   * Takes off a name that the keys do not hold. It is found again if it comes back.
+   * @param {string} name
+   */
+  drop(name) {
+    this.#seen.delete(name);
+    this.#rows.get(name)?.remove();
+    this.#rows.delete(name);
+  }
+
   /**
    * Brings the elements up to date, and returns how many rows there are.
    * @param {string[]} listed the names that the browser's own list has
    */
   show(listed) {
     for (const name of listed) {
+      this.drop(name);
       this.#seen.add(name);
-      this.#rows.get(name)?.remove();
-      this.#rows.delete(name);
     }
     element('found').hidden = this.#rows.size === 0;
     element('find-more').hidden = this.#busy || this.#places.length + this.#waiting.length === 0;

@@ -10,9 +10,9 @@ export const keys = [];
 /** Sends the event `change` when a key has been opened. */
 export const keyring = new EventTarget();
 
-let made = null; // the notice of a key that has been made, and that has not been opened yet
+let made = null; // {publicKey, notice} for a key that has been made, and that has not been opened yet
 
-const say = (...what) => $('key-status').replaceChildren(verdict(...what), made ?? '');
+const say = (...what) => $('key-status').replaceChildren(verdict(...what), made?.notice ?? '');
 
 /** Stretching a passphrase stops the page for seconds, so it says so first. */
 function announceWait() {
@@ -31,14 +31,17 @@ $('make-key').onclick = async () => {
   const protection = passphrase ? 'It is locked with your passphrase.' : 'It has no passphrase, so whoever has the file has its names.';
   const next = `Put ${file} somewhere safe, and make a copy. ${protection} Then ${passphrase ? 'type its passphrase again and ' : ''}open it here, to show that it is saved.`;
   const link = download('Save it again', file, text);
-  made = verdict('warn', 'Save it first', next, h('p.actions', link, button('button', 'Start again', () => startAgain(file))));
-  $('key-status').replaceChildren(made);
+  const notice = verdict('warn', 'Save it first', next, h('p.actions', link, button('button', 'Start again', () => startAgain(file))));
+  made = { publicKey, notice };
+  $('key-status').replaceChildren(notice);
   link.click();
   $('open-key').focus();
 };
 
+// The file may have been used in another tab or by the command line, and nothing can prove that a key holds no name.
 async function startAgain(file) {
-  if (!(await ask('Make a different key?', [h('p', `${file} holds no name yet. Delete it, so that you do not take it for the new one.`)], 'Start again', 'warn'))) return;
+  const advice = `Do not take ${file} for the new key. Keep it if it has been used or its public key given out, since a name is lost with its key.`;
+  if (!(await ask('Make a different key?', [h('p', advice)], 'Start again', 'warn'))) return;
   forgetMade();
   $('key-status').replaceChildren();
   $('passphrase').focus();
@@ -57,9 +60,10 @@ $('open-key').onchange = async ({ target }) => {
     if (isEncrypted(text) && !passphrase) throw new Error('type the key’s passphrase first, and then open it again');
     if (isEncrypted(text)) await announceWait();
     const key = await readKeyFile(text, passphrase);
+    checkFileName(target.files[0].name, key);
     if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push(key);
     $('passphrase').value = '';
-    forgetMade();
+    if (made?.publicKey === key.publicKey) forgetMade();
     show();
   } catch (error) {
     say('bad', 'Not opened', `The file was not used: ${error.message}.`);
@@ -67,15 +71,21 @@ $('open-key').onchange = async ({ target }) => {
   target.value = ''; // so that the same file can be chosen again
 };
 
+/** Some key files have no line to check them by. One that this page has made is named after its key. */
+function checkFileName(name, { publicKey }) {
+  if (checksummed(publicKey).startsWith(name.match(/^ark1[a-z2-7]{8}(?=\.key$)/)?.[0] ?? '')) return;
+  throw new Error('it is named after another key than it holds, so it is probably damaged. If only its name is wrong, rename it');
+}
+
 function show() {
   const another = button('button', 'Use another key too', () => {
     $('key-help').hidden = false;
-    $('key-status').replaceChildren();
+    $('key-status').replaceChildren(made?.notice ?? '');
     $('open-key').focus();
   });
   $('keys').replaceChildren(...keys.map(({ publicKey }) => h('li.good', mark('good'), h('code', checksummed(publicKey)))));
-  $('key-help').hidden = true;
+  $('key-help').hidden = !made;
   const about = keys.length > 1 ? 'These can sign together. New names go to the first.' : 'That is your public key, which you can give to anyone.';
-  $('key-status').replaceChildren(h('p', about), h('p.actions', another));
+  $('key-status').replaceChildren(h('p', about), made?.notice ?? h('p.actions', another));
   keyring.dispatchEvent(new Event('change'));
 }

@@ -1,7 +1,7 @@
 // The list of an owner's names.
 
 import { button, h, update } from './dom.js';
-import { canChange } from './standing.js';
+import { canChange, keysHeld } from './standing.js';
 import { unicode } from './text.js';
 
 /** @typedef {{name: string, version: number, owner: {threshold: number, keys: string[]}, claims?: string[]}} Held */
@@ -14,18 +14,36 @@ export class NameList {
   #forgotten = new Map();
 
   /**
+   * The records that refresh has found. A name that has gone keeps its row until it is opened, so that its owner hears of that.
+   * @type {Map<string, Held | null>}
+   */
+  #newest = new Map();
+
+  /**
    * @param {HTMLElement} element
    * @param {import('./holdings.js').Holdings} holdings
+   * @param {import('./sent.js').SentChanges} sent
    * @param {{publicKey: string}[]} keys
    * @param {(name: string) => void} choose
    */
-  constructor(element, holdings, keys, choose) {
+  constructor(element, holdings, sent, keys, choose) {
     this.element = element;
     this.holdings = holdings;
+    this.sent = sent;
     this.keys = keys;
     this.choose = choose;
     /** @type {string | undefined} the name that is being worked on */
     this.current = undefined;
+  }
+
+  /**
+   * Looks the listed names up, but for those whose claims a lookup could give away.
+   * @param {import('../owner/index.js').Client} client
+   */
+  async refresh(client) {
+    const names = this.holdings.of(this.keys).filter(({ version }) => version > 0).map(({ name }) => name);
+    const records = await client.lookupAll(names, { reveal: true });
+    this.#newest = new Map(names.map((name, i) => [name, records[i]]));
   }
 
   /** Brings the element up to date, and returns how many rows it has. */
@@ -39,15 +57,24 @@ export class NameList {
   }
 
   /** @param {Held} held */
+  #state(held) {
+    if (held.version === 0) return 'claim not confirmed';
+    const found = this.#newest.get(held.name);
+    const now = found && found.version > held.version ? found : held;
+    if (keysHeld(now, this.keys) === 0) return 'no longer yours';
+    if (this.sent.of(held.name, this.keys).some(({ version }) => version > now.version)) return 'change not confirmed';
+    return canChange(now, this.keys) ? `version ${now.version}` : `needs ${now.owner.threshold} keys`;
+  }
+
+  /** @param {Held} held */
   #row(held) {
-    const { name, version, owner } = held;
-    const state = version === 0 ? 'claim not confirmed' : canChange(held, this.keys) ? `version ${version}` : `needs ${owner.threshold} keys`;
-    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', state)], () => this.choose(name));
+    const { name } = held;
+    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', this.#state(held))], () => this.choose(name));
     choose.ariaCurrent = String(name === this.current);
     const forget = button('button.forget', 'Forget', () => {
       // The row may be older than the entry, whose claims must come back whole.
       this.#forgotten.set(name, this.holdings.of(this.keys).find((/** @type {Held} */ entry) => entry.name === name) ?? held);
-      this.holdings.forget(name);
+      this.holdings.forget(name, this.keys);
       this.#showAndFocus(name);
     });
     forget.title = 'Take it off this list. The name itself is not affected.';

@@ -15,7 +15,7 @@ import { clock, count, country, lookalike, sentence, short, unicode } from './te
 import { diagnosis, SLOW_MS } from './waiting.js';
 
 const LIMIT_MS = 15_000;
-const OLD_MS = 30_000; // after which an answer is shown as history
+export const OLD_MS = 30_000; // after which an answer is shown as history
 const MOST_UNSERVED = 5; // data that is not zone text has a complaint for each line
 
 const STEPS = {
@@ -54,7 +54,7 @@ export function clearLookup() {
 
 export async function lookUp(registry, typed) {
   const turn = ++latest;
-  const problem = nameProblem(typed);
+  const problem = nameProblem(typed, registry.verifier.roster.rules.unicode);
   if (problem) return showResult(verdict('warn', 'Not a name', sentence(problem)));
   const name = canonical(typed);
   showResult(verdict('idle', 'Asking', `Waiting for the operators’ word on ${unicode(name)}.`));

@@ -46,6 +46,12 @@ $('unpin').onclick = () => {
   location.reload();
 };
 
+/** An owner may have left a slow write for the Look up tab, where its outcome would be missed and an answer may be out of date. */
+function showOutcome() {
+  if (location.hash !== '#own') history.pushState(null, '', '#own');
+  lookUpAddress();
+}
+
 const opening = openRegistry();
 
 opening.then(
@@ -54,7 +60,7 @@ opening.then(
     registry.differs.then((differs) => showTrust(registry, differs));
     findMirrors(registry);
     watch(registry);
-    if (signs) startOwning(registry, clearLookup);
+    if (signs) startOwning(registry, showOutcome);
   },
   (error) => {
     for (const id of ['result', 'outcome']) $(id)?.replaceChildren(verdict('warn', 'No genesis file', `${gateway.host} did not send one that can be used: ${error.message}.`));

@@ -1,6 +1,6 @@
 // The manager of a name: the owner of another name, whose records it includes. That name and its history are verified like any other.
 
-import { advise } from './advice.js';
+import { advise, showUnserved } from './advice.js';
 import { h } from './dom.js';
 import { versionsBefore } from './history.js';
 import { includeOf, mergeRecords } from './include.js';
@@ -44,7 +44,8 @@ async function describe(registry, domain, text, include) {
     return [h('p.warn', 'No records are included: ', other, why)];
   }
   const texts = [text, exactText(newest)];
-  const [own, included] = await Promise.all(texts.map(async (text) => ({ text, invalid: (await advise(registry, domain, text))?.unserved.map(({ line }) => line) })));
+  const advice = await Promise.all(texts.map((text) => advise(registry, domain, text)));
+  const [own, included] = texts.map((text, i) => ({ text, invalid: advice[i]?.unserved.map(({ line }) => line) }));
   const { served, leftOut } = mergeRecords(domain, own, included);
   /** @type {(record: import('./include.js').DNSRecord) => string} */
   const line = ({ host, type, value }) => visible(`${host} ${type} ${value}`);
@@ -54,6 +55,7 @@ async function describe(registry, domain, text, include) {
     h('h3', 'Served, with the manager’s records'),
     h('pre', served.map(line).join('\n') || '(none)'),
     ...leftOut.map((record) => h('p.unserved.warn', h('b', 'Not served by DNS: '), h('code', line(record)), ` ${record.why}.`)),
+    ...(advice[1]?.unserved.map(showUnserved) ?? [h('p.warn', 'No mirror has checked the manager’s records.')]),
   ];
 }
 

@@ -1,6 +1,8 @@
 // What the page remembers between visits. A browser that blocks storage throws at the first touch of localStorage. The page
 // then remembers only until it is closed, and still works.
 
+import { hash, utf8 } from '../src/codec.js';
+
 const unsaved = new Map();
 
 export function stored(key) {
@@ -40,6 +42,50 @@ export function merge(prefix, weigh, summary) {
   }
   const outlastsPage = store(`${prefix}/${crypto.getRandomValues(new Uint32Array(4)).join('-')}`, summary());
   for (const key of read) if (!unsaved.delete(key) && outlastsPage) localStorage.removeItem(key);
+}
+
+export function remove(key) {
+  unsaved.delete(key);
+  try {
+    localStorage.removeItem(key);
+  } catch {
+    // Storage is blocked.
+  }
+}
+
+/** A set of objects that tabs share. Each has a key of its own and is never rewritten, so no tab can erase one that it has not seen. */
+export class Notes {
+  #prefix;
+
+  constructor(place) {
+    this.#prefix = `${place}/`;
+  }
+
+  all() {
+    return keysUnder(this.#prefix).map(storedJSON).filter(Boolean);
+  }
+
+  /** Returns whether the note will outlast the page. */
+  add(note) {
+    return store(this.#keyOf(note), JSON.stringify(note));
+  }
+
+  delete(note) {
+    remove(this.#keyOf(note));
+  }
+
+  #keyOf(note) {
+    return this.#prefix + hash(utf8(JSON.stringify(note))).slice(0, 32);
+  }
+}
+
+/** Returns null if nothing is stored, or what is stored is damaged. */
+export function storedJSON(key) {
+  try {
+    return JSON.parse(stored(key));
+  } catch {
+    return null;
+  }
 }
 
 function keysUnder(prefix) {

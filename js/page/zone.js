@@ -2,6 +2,7 @@
 // that using the form never disturbs a comment, a TTL or the layout. Whether a record is valid is not judged here.
 
 import { canonical } from '../src/index.js';
+import { shownText, writtenText } from './txt.js';
 
 /** The types that the form offers, each with an example of its value. Any other can be written in the zone text. */
 export const EXAMPLES = {
@@ -18,11 +19,17 @@ export const EXAMPLES = {
 /** What may stand in a row's name. Anything else would change how the rest of its line is read. */
 export const HOST = String.raw`[^\s;$"\(\)\\]*`;
 
+/** The end of a host that may be a whole one without its final dot. */
+export const DOTLESS = /\.[a-z][a-z0-9-]*$/i;
+
 const ENDS_IN_A_HOST = ['CNAME', 'DNAME', 'MX', 'NS', 'PTR', 'SRV'];
-const MAX_STRING_BYTES = 255;
 
 const QUOTED_OR_ESCAPED = /"(?:[^"\\]|\\.)*"?|\\./g;
 const RECORD = new RegExp(String.raw`^(${HOST})((?:\s+(?:IN|\d\w*))*)\s+(?!IN\b)([A-Z][A-Z0-9-]*)(?:\s+(.*))?$`, 'i');
+
+const TTL = /\d\w*/;
+
+const setOf = ({ name, type }) => `${name.toLowerCase()} ${type}`;
 
 /** Returns a line with its quoted and escaped parts blanked out, so that only the punctuation which counts is left. */
 export const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.repeat(part.length));
@@ -46,14 +53,17 @@ export function toRows(text) {
       rows.push({ read: { line, name: first } });
       continue;
     }
-    const fields = { name: owner, type: type.toUpperCase(), value: /^TXT$/i.test(type) ? unquoted(written) : written };
-    rows.push({ ...fields, read: { ...fields, line, written, inherits: !first, ttlAndClass: ttlAndClass.trim(), comment: line.slice(bare.length).trim() } });
+    const fields = { name: owner, type: type.toUpperCase(), value: /^TXT$/i.test(type) ? shownText(written) : written };
+    const sharedTTL = rows.find((row) => row.type && setOf(row) === setOf(fields))?.read.ttlAndClass.match(TTL)?.[0];
+    rows.push({ ...fields, read: { ...fields, line, written, sharedTTL, inherits: !first, ttlAndClass: ttlAndClass.trim(), comment: line.slice(bare.length).trim() } });
   }
   return rows;
 }
 
 /** Returns the zone text for the rows of a name. A row with neither a name nor a value is left out. */
 export function toText(rows, domain) {
+  const hosts = rows.filter((row) => row.type).map((row) => relative(row.name.trim(), domain).toLowerCase());
+  const begun = new Set();
   let [text, owner] = ['', '@'];
   for (const row of rows) {
     const { read = {} } = row;
@@ -63,9 +73,13 @@ export function toText(rows, domain) {
     } else if (row.name.trim() || row.value.trim()) {
       const name = row.name === read.name ? row.name : relative(row.name.trim(), domain);
       const sameData = row.type === read.type && row.value === read.value;
+      // The records of one host and type share the TTL of their first line, which must not go with that line.
+      const set = setOf({ name, type: row.type });
+      const ttl = read.sharedTTL && set === setOf(read) && !begun.has(set) && !TTL.test(read.ttlAndClass) && read.sharedTTL;
+      begun.add(set);
       // A line that starts with a space takes its name from the line before, which may have been changed or removed.
-      const asRead = sameData && name === read.name && (!read.inherits || name === owner);
-      const parts = [name, read.ttlAndClass, row.type, sameData ? read.written : spelled(row.type, row.value.trim()), read.comment];
+      const asRead = sameData && !ttl && name === read.name && (!read.inherits || name === owner);
+      const parts = [name, ttl, read.ttlAndClass, row.type, sameData ? read.written : spelled(row, hosts), read.comment];
       text += `${asRead ? read.line : parts.filter(Boolean).join(' ')}\n`;
       owner = name;
     }
@@ -86,21 +100,13 @@ function relative(typed, domain) {
 }
 
 /** Adds what people leave out, since DNS providers' forms add it for them: the quotes of a text, and the final dot of a host. */
-function spelled(type, value) {
-  if (type === 'TXT' && value && !value.startsWith('"')) return quoted(value);
+function spelled({ type, value: typed, read }, hosts) {
+  const value = typed.trim();
+  if (type === 'TXT') return writtenText(value);
   if (!ENDS_IN_A_HOST.includes(type)) return value;
   const end = masked(value).split(';')[0].trimEnd().length; // before a comment
-  return value.slice(0, end).replace(/\S+$/, asciiHost).replace(/\.[a-z][a-z0-9-]*$/i, '$&.') + value.slice(end);
-}
-
-const unquoted = (written) => written.match(/^"(?!\s)([^"\\]+)(?<!\s)"$/)?.[1] ?? written;
-
-/** A long text, such as a DKIM key, has to be written as several strings, which its readers join again. */
-function quoted(text) {
-  const strings = [''];
-  for (const character of text) {
-    if (new TextEncoder().encode(strings.at(-1) + character).length > MAX_STRING_BYTES) strings.push('');
-    strings[strings.length - 1] += character;
-  }
-  return strings.map((string) => `"${string.replace(/["\\]/g, '\\$&')}"`).join(' ');
+  // A dot would turn a host under this name into somebody else's. Such a target has records here, or ends as the row's saved one does.
+  const ending = (host) => host?.match(DOTLESS)?.[0];
+  const isWhole = (host) => ending(host) && ending(host) !== ending(read?.written) && !hosts.includes(host.toLowerCase());
+  return value.slice(0, end).replace(/\S+$/, asciiHost).replace(/\S+$/, (host) => (isWhole(host) ? `${host}.` : host)) + value.slice(end);
 }

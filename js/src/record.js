@@ -26,16 +26,22 @@ function smallOrder(key) {
 
 export const soundKeys = (keys) => new Set(keys).size === keys.length && !keys.some(smallOrder);
 
+/** Returns what a person typed before ".ark". A Chinese or Japanese keyboard has full stops and wide letters of its own. */
+export const labelOf = (typed) => typed.replace(/[。．｡]/g, '.').replace(/\.$/, '').replace(/\.[aａ][rｒ][kｋ]$/i, '');
+
 /** Turns what a person typed into the form that records carry, or null if it is not a name. */
 export function canonical(typed) {
-  const label = typed.replace(/\.$/, '').replace(/\.ark$/i, '');
+  const label = labelOf(typed);
   // UTS #46 mapped the capital sharp s to "ss" until Unicode 15.0, and to the small one since, so clients could take it for different names.
   if (label.includes('\u1e9e')) return null;
   // The URL parser applies UTS #46. It would also find a host inside other text, so ASCII punctuation is kept from it.
-  const url = `http://${label}.ark`;
-  if (!/^(?:[a-zA-Z0-9-]|\P{ASCII})+$/u.test(label) || !URL.canParse(url)) return null;
-  const name = new URL(url).hostname;
-  return NAME.test(name) ? name : null;
+  if (!/^(?:[a-zA-Z0-9-]|\P{ASCII})+$/u.test(label)) return null;
+  try {
+    const name = new URL(`http://${label}.ark`).hostname;
+    return NAME.test(name) ? name : null;
+  } catch {
+    return null; // URL.canParse will not do: in Node 20 it refuses short Latin-1 text once its caller has been optimised.
+  }
 }
 
 export const hashName = (name) => hash(tag('ark/name'), utf8(name));

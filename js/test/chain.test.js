@@ -20,7 +20,7 @@ async function lookUp(t, verifier, changes, padding = '') {
   t.mock.method(globalThis, 'fetch', async (url) => {
     const known = Number(new URL(url).searchParams.get('roster'));
     const news = known > changes.length ? [] : changes.slice(Math.max(known - 2, 0));
-    sent.push(news.length);
+    if (news.length > 0 || !url.includes('/mirrors')) sent.push(news.length);
     return Response.json({ answer: '', roster_changes: news.map((change) => base64.encode(change)), padding });
   });
   await new Client({ verifier, gateway: 'https://gateway', memory: false }).lookup('a.ark', { reveal: true }).catch((error) => assert.ok(verifier.forked, error.message));

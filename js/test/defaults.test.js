@@ -8,7 +8,7 @@ import { afterEach, beforeEach, test } from 'node:test';
 
 import { Client } from '../owner/index.js';
 import { decode, unhex } from '../src/codec.js';
-import { Verifier } from '../src/index.js';
+import { encodeFile, Verifier } from '../src/index.js';
 
 const published = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url), 'utf8'));
 /** @type {string[]} */
@@ -78,4 +78,9 @@ test('no lookup shows a name that has never been claimed', async (t) => {
   assert.deepEqual([await client.lookup('coveted'), isShown()], [null, false]);
   assert.deepEqual([await client.lookupAll(['coveted']), await client.available(['coveted']), isShown()], [[null], [true], false]);
   assert.deepEqual([await client.lookup('coveted', { reveal: true }), isShown()], [null, true]);
+});
+
+test('a change of roster that comes in a file is remembered too', () => {
+  start().verifier.file(encodeFile({ changes: [unhex(published.changes[0])] }));
+  assert.equal(start().verifier.roster.version, 2);
 });

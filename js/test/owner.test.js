@@ -517,3 +517,30 @@ test('a claim stays at home until the operators’ time is the opening’s, what
   assert.ok(calls.length === 0 && Date.now() >= 30_000 && Date.now() < 32_000);
   assert.equal((await claim()).record.digest, mine.digest);
 });
+
+test('a client that has only read turns to a seat’s mirror when its gateway dies', async (t) => {
+  const { client, finish } = simulate(t, () => proof(mine), { shown: 13 });
+  await finish(client.lookup('coveted', { reveal: true }));
+  const served = globalThis.fetch;
+  globalThis.fetch = (url, options) => (url.includes('gateway') ? Promise.reject(new TypeError('fetch failed')) : served(url, options));
+  assert.equal((await finish(client.lookup('coveted', { reveal: true }))).digest, mine.digest);
+});
+
+for (const [what, write] of Object.entries({
+  claim: (client, signal) => client.claim('coveted', me, utf8(''), [owner], { signal }),
+  transfer: (client, signal) => client.transfer(mine, theirs.owner, [owner], { signal }),
+})) {
+  test(`a ${what} that is called off is not sent again`, async (t) => {
+    const { client, calls, finish } = simulate(t, () => refusal(503));
+    const stop = new AbortController();
+    setTimeout(() => stop.abort(), 3000);
+    assert.ok((await finish(write(client, stop.signal))) instanceof UnknownError);
+    assert.ok(calls.length > 0 && calls.every(({ at }) => at <= 3000));
+  });
+}
+
+test('a proxy’s page, and a reply with millions of entries, are failures in plain words', async (t) => {
+  const replies = [new Response('<html>', { status: 502 }), Response.json({ roster_changes: Array(1e6).fill('') })];
+  const { client, finish } = simulate(t, () => replies.shift());
+  for (const words of [/status 502, and not as a mirror does/, /too long/]) assert.match((await finish(client.read('status', (reply) => reply, { limitMS: 10_000 }))).message, words);
+});

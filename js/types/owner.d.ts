@@ -23,6 +23,8 @@ export interface Claimed {
 
 export interface WriteOptions {
   progress?(event: { stage: string }): void;
+  /** Once it aborts, the record is not sent again, and a write that has no outcome yet ends in an UnknownError. */
+  signal?: AbortSignal;
 }
 
 export interface ClaimOptions extends WriteOptions {
@@ -85,6 +87,6 @@ export function parsePublicKey(typed: string): string;
 export function isEncrypted(text: string): boolean;
 export function newKeyFile(passphrase?: string): Promise<{ publicKey: string; text: string }>;
 export function readKeyFile(text: string, passphrase?: string): Promise<Required<Key>>;
-/** Says why a name cannot be registered, or returns '' if it can. */
-export function nameProblem(typed: string): string;
+/** Says why a name cannot be registered, or returns '' if it can. `unicode` is the version of Unicode in the roster's rules. */
+export function nameProblem(typed: string, unicode?: string): string;
 export function soleOwner(key: string): Owner;

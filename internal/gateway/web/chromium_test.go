@@ -17,7 +17,7 @@ type chromium struct {
 }
 
 // openChromium fails the test on any breach of the page's security policy, too.
-func openChromium(t *testing.T, downloadsDir string) driver {
+func openChromium(t *testing.T, downloadsDir string, more ...chromedp.ExecAllocatorOption) driver {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("needs chromium")
@@ -26,9 +26,14 @@ func openChromium(t *testing.T, downloadsDir string) driver {
 	options = append(options, chromedp.IgnoreCertErrors)           // the mirrors' certificates are the test's own
 	options = append(options, chromedp.WSURLReadTimeout(patience)) // Chromium is slow to start from a cold disk
 	options = append(options, chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+elsewhere+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, cancel := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
+	return openTab(t, ctx, downloadsDir)
+}
+
+// openTab opens a tab in the browser that a context has, or is to start.
+func openTab(t *testing.T, ctx context.Context, downloadsDir string) driver {
+	ctx, cancel := chromedp.NewContext(ctx)
 	var listening sync.WaitGroup
 	t.Cleanup(func() { cancel(); listening.Wait() })
 	messages := chromedp.Console(ctx)

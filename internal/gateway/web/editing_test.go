@@ -182,7 +182,7 @@ func TestADoubleClickActsOnce(t *testing.T) {
 		if keys := must(filepath.Glob(filepath.Join(o.downloads, "*.key"))); len(keys) != 1 {
 			t.Fatal("the keys are", keys)
 		}
-		o.agree("#key-status button", "holds no name yet")
+		o.agree("#key-status button", "Keep it if it has been used")
 		o.click("#make-key")
 		o.expect("#key-status", "It has no passphrase")
 	})

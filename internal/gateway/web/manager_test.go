@@ -16,9 +16,13 @@ func TestAManagerIsAppointedShownAndDismissed(t *testing.T) {
 	o.agree("#appoint", `(?s)\+ \$INCLUDE plan.ark 1.*`+manager.Public().Checksummed())
 	o.outcome("Saved")
 	o.hasData("shop", "$INCLUDE plan.ark 1\n"+own)
+	o.fill("recipient", record.GenerateKey().Public().Checksummed())
+	o.click("#review-transfer")
+	o.outcome("Your manager could go on writing")
 
 	o.tap("#to-lookup")
 	o.lookUp("shop", "#result .manager .unserved", "MX 5 evil would join")
+	o.expect("#result .manager", "Not served by DNS: bad A x")
 	o.match("#result .manager pre", `^shop.ark. MX 10 mail\swww.shop.ark. A 192.0.2.1$`)
 	saved(t)(o.other.Release(t.Context(), o.newest("plan"), manager))
 	o.claimElsewhere("plan", "www A 192.0.2.66")

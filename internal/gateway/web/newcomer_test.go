@@ -107,7 +107,7 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 	b.openKey(bobsFile, "#keys", bob.Public().Checksummed())
 	b.match("#names", "^$")
 	b.tap("#key-status button")
-	b.openKey(alicesFile, "#names", "harbour.arkversion 3Forgetlighthouse.arkversion 2")
+	b.openKey(alicesFile, "#names", "harbour.arkno longer yoursForgetlighthouse.arkversion 2")
 	b.fitsTheScreen()
 	b.tap("#names .choose")
 	b.outcome("Not yours")
