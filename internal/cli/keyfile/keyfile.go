@@ -1,6 +1,6 @@
 // Package keyfile stores keys, and finds them.
 //
-// A private key is PKCS #8 in PEM, as OpenSSL writes it. With a passphrase, that text is encrypted as "age -p -a" would do
+// A private key is PKCS #8 in PEM, as OpenSSL writes it, and then a line to check it by. With a passphrase, that text is encrypted as "age -p -a" would do
 // it, so a key can be rescued without this program. A public key is one line, which ends in the key with its checksum:
 //
 //	ark/key/1 ed25519 ark1...
@@ -78,7 +78,7 @@ func encode(path string, key record.PrivateKey, choose Prompt) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return protect(path, pem.EncodeToMemory(&pem.Block{Type: plainType, Bytes: der}), choose)
+	return protect(path, withCheckLine(pem.EncodeToMemory(&pem.Block{Type: plainType, Bytes: der}), key.Public()), choose)
 }
 
 // A file is a key file that has been read, but not yet decoded.
@@ -167,19 +167,23 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 }
 
 // ErrEncrypted means that a public key was wanted of a file that cannot be read without its passphrase.
-var ErrEncrypted = errors.New("it has a passphrase; name its .pub file instead")
+var ErrEncrypted = errors.New(`it has a passphrase; name its .pub file instead, or give what "ark pubkey" prints for it`)
 
 var errNotEd25519 = errors.New("it is not an Ed25519 key")
 
 func parsePKCS8(text []byte) (any, error) {
-	block, _ := pem.Decode(text)
+	block, rest := pem.Decode(text)
 	if block == nil {
 		return nil, errNotEd25519
 	}
 	if err := checkKnown(block.Bytes); err != nil {
 		return nil, err
 	}
-	return x509.ParsePKCS8PrivateKey(block.Bytes)
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if key, ok := parsed.(ed25519.PrivateKey); ok {
+		err = matchCheckLine(key, rest)
+	}
+	return parsed, err
 }
 
 // checkKnown reads the version and the algorithm of a PKCS #8 key. Package x509 pays no heed to the version.

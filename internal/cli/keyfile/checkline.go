@@ -1,0 +1,28 @@
+package keyfile
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// Any 32 bytes are a private key, so a copy with one wrong letter would open as another key. A file therefore gives its public key on the
+// line after its PEM block, which other readers of PEM skip. A file without that line is taken as it is. js/owner/keys.js does the same.
+var checkLine = regexp.MustCompile(`^\s*[Pp]ublic [Kk]ey:\s*(ark1\w*)`)
+
+func withCheckLine(block []byte, key record.PublicKey) []byte {
+	return fmt.Appendln(block, "Public key:", key.Checksummed())
+}
+
+// matchCheckLine compares a key with the text after its block. The start of the public key is enough, since mail may wrap the line.
+func matchCheckLine(key ed25519.PrivateKey, rest []byte) error {
+	public := record.PublicKey(key.Public().(ed25519.PublicKey))
+	if line := checkLine.FindSubmatch(rest); line != nil && !strings.HasPrefix(public.Checksummed(), string(line[1])) {
+		return errors.New("the key is damaged: it does not match the public key that is written under it")
+	}
+	return nil
+}
