@@ -143,7 +143,8 @@ func guardUnsurveyed(s *serve.OperatorSetup, data disk.FS, p *plan, goOn bool) e
 	}
 	return exit.Errorf(exit.Refused, "not every copy of the plan shows that it was made from the present halt of %s, so it may give up writes that are there. It keeps checkpoint %d.\n"+
 		"If it is the plan of a rescue that was called off, let no client or operator see it, and tell the other parties.\n"+
-		"If they confirm that it is of this rescue, as when you have halted too late for it, add --despite-unsurveyed.", s.Data, p.change.Rescue.Restarts[s.Shard].From)
+		"If the directory is from a backup, and this key may have run since the rescue, do not apply: delete the file \"halted\", and start the operator.\n"+
+		"If the parties confirm that it is of this rescue, as when you have halted too late for it, add --despite-unsurveyed.", s.Data, p.change.Rescue.Restarts[s.Shard].From)
 }
 
 func sameFile(a, b string) bool {

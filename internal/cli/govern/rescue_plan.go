@@ -137,7 +137,7 @@ func (a *App) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certifi
 		if err != nil {
 			return nil, err
 		}
-		certificates := append(file.Certificates, certificatesIn(file.Lookups)...)
+		certificates := append(file.Certificates, certfile.CertificatesIn(file.Lookups)...)
 		if len(certificates) == 0 {
 			a.Notef("warning: %s has no name's record, so nothing but its changes of roster can be used", path)
 		}
@@ -148,18 +148,6 @@ func (a *App) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certifi
 		sources.Certificates = append(sources.Certificates, certificates...)
 	}
 	return origins, nil
-}
-
-// certificatesIn returns the records in some lookups, each with what certifies it. The lookups need not have been verified.
-func certificatesIn(lookups []*cert.Lookup) (certificates []*cert.Certified) {
-	for _, l := range lookups {
-		for _, item := range l.Answer.Items {
-			if c := l.Answer.Certified(&item); c != nil {
-				certificates = append(certificates, c)
-			}
-		}
-	}
-	return certificates
 }
 
 // findSeats returns the seats of some operators, each given by its name or its number.

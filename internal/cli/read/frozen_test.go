@@ -87,3 +87,22 @@ func TestOwnersThawAVersionForWhichNoCertificateExists(t *testing.T) {
 		}
 	}
 }
+
+func TestASavedLookupPutsBackAFrozenWrite(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Cluster.Stop(0)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "lookup", "shop", "--proof", u.File("shop.lookup"))
+	saved, thief := certfile.CertificatesIn(clitest.Must(certfile.Parse(u.File("shop.lookup"))).Lookups)[0].Record, record.GenerateKey()
+	rival := clitest.Must(record.Content{Name: "shop.ark", Version: 1, Owner: record.Sole(thief.Public())}.Sign(u.Cluster.Genesis.ID(), nil, thief))
+	for seat := 1; seat < 4; seat++ {
+		u.Cluster.Wipe(seat)
+	}
+	u.Cluster.RescueFrom(func(seat int, s *rescue.Survey) { s.Won = map[int][]*record.Record{1: {saved}, 3: {rival}}[seat] }, 0, 1, 2, 3)
+	c := u.Cluster.Client()
+	for _, err := c.Lookup(t.Context(), "shop"); err != nil; _, err = c.Lookup(t.Context(), "shop") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	u.Want(exit.OK, "renew", u.File("shop.lookup"))
+	u.WantVersion(c, 1)
+}

@@ -35,7 +35,8 @@ older one, name its file.
 
 The name itself is never affected: names do not expire. A rescue of the registry also ends every
 certificate, and may have left out the last writes before it. This puts back each that the rescue has
-frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.`,
+frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.
+A saved lookup from before the rescue puts its write back too, and stays as it is.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			a.Form = namefiles.Packed
@@ -190,6 +191,10 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 	if err != nil {
 		return nil, err
 	}
+	isLookup := len(file.Certificates) == 0
+	if isLookup { // It may be its owner's only proof of a frozen write.
+		file.Certificates = slices.DeleteFunc(certfile.CertificatesIn(file.Lookups), func(c *cert.Certified) bool { return !errors.Is(v.Certified(c), cert.ErrRescued) })
+	}
 	if len(file.Certificates) == 0 {
 		return nil, exit.Errorf(exit.Usage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
 	}
@@ -225,7 +230,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		}
 		changed = true
 	}
-	if !changed {
+	if !changed || isLookup {
 		return &r.Current, nil
 	}
 	return &r.Renewed, r.write(path, file)

@@ -74,6 +74,8 @@ func newTally(v *cert.Verifier, l *ledger.Ledger) *tally {
 	}
 }
 
+func (t *tally) isFrozen(r *record.Record) bool { return t.frozen.Since(r) != 0 }
+
 func (t *tally) raise(digest record.Digest, to rank) { t.ranks[digest] = max(t.ranks[digest], to) }
 
 // add notes that a record has at least some rank.
@@ -370,12 +372,14 @@ func (t *tally) carry(l *ledger.Ledger, a *Account) (carried []*record.Record, _
 func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account) *record.Record {
 	first := rivals[0]
 	orphans := slices.ContainsFunc(rivals, func(r *record.Record) bool { return r.Follows(prev) != nil })
-	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool {
-		// Unless an honest operator has endorsed a frozen record, nothing shows that its certificate was ever brought.
-		return r.Verify(t.verifier.ID(), prev) != nil || t.frozen.Since(r) != 0 && t.ranks[r.Digest()] < earlyInDoubt
-	})
+	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool { return r.Verify(t.verifier.ID(), prev) != nil })
+	valid := len(rivals)
+	// Unless an honest operator has endorsed a frozen record, nothing shows that its certificate was ever brought.
+	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool { return t.isFrozen(r) && t.ranks[r.Digest()] < earlyInDoubt })
 	if len(rivals) == 0 {
-		if orphans {
+		if valid > 0 {
+			a.giveUp(first, "an earlier rescue has frozen it, and nothing shows that it was restored")
+		} else if orphans {
 			a.giveUp(first, "the version before it is not carried over")
 		}
 		return nil

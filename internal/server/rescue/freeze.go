@@ -103,8 +103,10 @@ func (t *tally) freezeName(kept *record.Record, records []*record.Record) (holds
 	// Both are by the record that is followed.
 	atStake, heirs := map[record.Digest]hold{}, map[record.Digest]owners{}
 	var beyondGap owners // may be the heirs of any earlier record
+	// A record in a sound page would have been carried over, but for an earlier rescue's hold on the name.
+	wasFrozen := slices.ContainsFunc(records, t.isFrozen)
 	for _, r := range slices.Backward(records) {
-		if t.ranks[r.Digest()] < endorsed {
+		if t.ranks[r.Digest()] < endorsed && !(wasFrozen && t.copies[r.Digest()] > 0) {
 			continue
 		}
 		atStake[r.Prev] = hold{name: r.Name, version: r.Version, prev: r.Prev}

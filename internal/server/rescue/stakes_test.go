@@ -1,12 +1,15 @@
 package rescue_test
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -159,5 +162,52 @@ func TestForgedSurveysNeitherLoseASavedWriteNorBlockItsName(t *testing.T) {
 			t.Fatalf("seed %d: the name is frozen, though its owners have released all stakes", seed)
 		}
 		l.Close()
+	}
+}
+
+func TestNobodyCanTakeAMarkerByItsPublicSeed(t *testing.T) {
+	s := newScene()
+	s.apply()
+	stamp := must(frozen.Rescue{Version: 2, Shards: 1}.Marker(s.v.ID(), frozen.Stamp))
+	taken := stamp.Next()
+	taken.Owner = record.Sole(record.GenerateKey().Public())
+	if s.frozen(t).Since(must(taken.Sign(s.v.ID(), stamp, record.KeyFromSeed(sha256.Sum256([]byte("ark/marker")))))) == 0 {
+		t.Error("the operators would take a stranger's version of the stamp")
+	}
+}
+
+// An owner has restored a frozen update, and saved another. The second rescue has only a page of those.
+func TestASecondRescueFreezesWhatWasSavedAfterARestoredWrite(t *testing.T) {
+	f := newFamily()
+	restored := f.child(f.root, "restored", false)
+	later := f.child(restored, "later", false)
+	f.say(won, restored, 0)
+	f.say(won, f.child(f.root, "rival", false), liars...)
+	f.apply()
+	pages := f.Ledgers[0].(*faultfs.Memory).Clone()
+	l := must(ledger.Open(pages, f.v, 0))
+	f.commit(l, restored)
+	f.commit(l, later)
+	must(0, errors.Join(l.Close(), pages.Remove("ledger-checkpoint")))
+
+	f.Ledgers, f.Despite.NewerCheckpoint = append(f.Ledgers, pages), true
+	if p := f.apply(); !lists(p, restored) || f.frozen(t).Since(later) != 3 {
+		t.Errorf("the plan has %+v", p.Accounts[0].GivenUp)
+	}
+}
+
+func TestAMissingVersionHasAStake(t *testing.T) {
+	f := newFamily()
+	missing := f.child(f.root, "second", false)
+	f.handIn(f.child(missing, "third", false), quorum)
+	stakes := f.apply().Accounts[0].Stakes
+	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
+	defer l.Close()
+	set := frozen.In(l, f.v, 0)
+	if len(stakes) != 1 || set.Since(missing) == 0 {
+		t.Fatalf("the version is not frozen, or its stakes are %+v", stakes)
+	}
+	if f.release(l, stakes[0]); set.Since(missing) != 0 {
+		t.Error("the owner cannot make its change again")
 	}
 }

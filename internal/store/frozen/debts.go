@@ -26,7 +26,7 @@ func (r Rescue) DebtsMarker(registry record.Digest, debts Debts) (*record.Record
 	return r.markerWith(registry, debtsKey, append([]byte(comment), list...))
 }
 
-// DebtsIn returns those that the rescue has carried over into a ledger. Only the marker's first version counts, since anyone can sign another.
+// DebtsIn returns those that the rescue has carried over into a ledger.
 func (r Rescue) DebtsIn(l *ledger.Ledger) (debts Debts, _ error) {
 	marker, err := l.History(record.Slot{Name: record.HashName(r.Name(debtsKey)), Version: 1}, 1)
 	if len(marker) == 0 {

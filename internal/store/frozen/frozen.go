@@ -123,11 +123,12 @@ func IsMarker(name string) bool {
 type Set struct {
 	ledger  *ledger.Ledger
 	rescues []Rescue // that have frozen anything, oldest first
+	last    uint64   // the version of the last rescue
 }
 
 // In returns the Set of a ledger.
 func In(l *ledger.Ledger, v *cert.Verifier, shard int) Set {
-	s := Set{ledger: l}
+	s := Set{ledger: l, last: v.LastRescue()}
 	for _, change := range v.Rescues() {
 		if r := (Rescue{change.Record.Version, shard, v.Shards()}); r.IsIn(l, Some) {
 			s.rescues = append(s.rescues, r)
@@ -138,6 +139,9 @@ func In(l *ledger.Ledger, v *cert.Verifier, shard int) Set {
 
 // Since returns the version of the first rescue that keeps a record frozen, or 0 if none does.
 func (s Set) Since(r *record.Record) uint64 {
+	if r.Version == stakeGiven && IsMarker(r.Name) { // Anyone can sign as the notary, and only a rescue may give a marker away.
+		return s.last
+	}
 	for _, rescue := range s.rescues {
 		if rescue.holds(s.ledger, Slot(r.Slot(), r.Prev)) || rescue.IsIn(s.ledger, Record(r)) {
 			return rescue.Version
