@@ -55,8 +55,8 @@ func (a *App) halt(s *serve.OperatorSetup, out string) error {
 		return s.ExplainCustody(custody.ErrLeft)
 	}
 	survey, err := rescue.Halt(data, s.Registry, s.Shard, s.PrivateKey)
-	if err == nil && data.Verdict() == custody.Current {
-		err = data.Begin() // No copy from before the halt may pass for this directory.
+	if err == nil {
+		err = data.NoteHalt()
 	}
 	if err != nil {
 		return err

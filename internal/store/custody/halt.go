@@ -1,0 +1,44 @@
+package custody
+
+import (
+	"errors"
+
+	"github.com/ark-registry/ark/internal/store/members"
+)
+
+// NoteHalt must follow a halt of the data directory, so that the key runs from no other.
+//
+// A directory without a log may stand in for a volume that is only absent. That one must not become an old copy, since the halt may be
+// called off. So the keep holds the halt for it, until it returns or another run begins.
+func (d *Dir) NoteHalt() error {
+	if d.Verdict() == Current {
+		return d.Begin() // No copy from before the halt may pass for this directory.
+	}
+	return members.Halt(d.Keep, members.HaltNote{})
+}
+
+// settleHalt halts a directory that was absent when its key halted, and voids the survey of a halted one that has been restored, whose key
+// may have run since. Neither then has a survey that any plan was made from.
+func (d *Dir) settleHalt() error {
+	var halted error
+	switch d.Verdict() {
+	case Copied:
+		halted = members.CheckNotHalted(d.Dir)
+	case Current:
+		halted = members.CheckNotHalted(d.Keep)
+	}
+	if !errors.Is(halted, members.ErrHalted) {
+		return halted
+	}
+	if err := members.Halt(d.Dir, members.HaltNote{}); err != nil {
+		return err
+	}
+	return d.forgetHalt()
+}
+
+func (d *Dir) forgetHalt() error {
+	if err := members.CheckNotHalted(d.Keep); !errors.Is(err, members.ErrHalted) {
+		return err
+	}
+	return members.Release(d.Keep)
+}
