@@ -28,6 +28,8 @@ var (
 	once sync.Once
 	// floor is a size that the heap may always grow to.
 	floor atomic.Int64
+	// givenLimit is what GOMEMLIMIT allows.
+	givenLimit = debug.SetMemoryLimit(-1)
 )
 
 // Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more. It does nothing if GOGC is set.
@@ -49,6 +51,7 @@ func Reserve(bytes int) {
 	runtime.GC()
 	live, _ := heap()
 	floor.Store(live + int64(bytes))
+	debug.SetMemoryLimit(givenLimit) // Under the last ceiling, the runtime would give the room back.
 	room := make([]byte, bytes)
 	adviseHugePages(room)
 	for i := 0; i < len(room); i += os.Getpagesize() {
@@ -66,7 +69,18 @@ func heap() (live, traced int64) {
 // adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
 	debug.SetGCPercent(percent())
+	setCeiling()
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
+}
+
+// setCeiling forces a collection at twice the size that the heap is meant to reach. A small heap's percentage is in the thousands, and
+// still applies after a collection that has found the heap grown. A burst of 130 MB could so be followed by gigabytes of garbage.
+func setCeiling() {
+	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(stacks)
+	live, _ := heap()
+	meant := max(live, smallestHeap) * int64(100+percent()) / 100
+	debug.SetMemoryLimit(min(givenLimit, 2*(meant+int64(stacks[0].Value.Uint64()))))
 }
 
 func percent() int {

@@ -57,7 +57,11 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/names/{name}/records", only(http.MethodGet, endpoint(a.records)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
-	endpoints.Handle("/v1/lookups", only(http.MethodPost, endpoint(a.lookupBatch)))
+	endpoints.Handle("/v1/lookups", only(http.MethodPost, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := a.lookupBatch(w, r); err != nil {
+			fail(w, r, err)
+		}
+	})))
 	endpoints.Handle("/v1/names/{name}/dates/{version}", only(http.MethodGet, endpoint(a.dates)))
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -24,26 +23,6 @@ const (
 	// read and some hashes.
 	namesPerRequest = 2
 )
-
-type batchView struct {
-	Results       []resultView `json:"results,omitzero"`
-	Answers       []proofView  `json:"answers"`
-	Nonce         string       `json:"nonce"`
-	RosterChanges [][]byte     `json:"roster_changes"`
-}
-
-type resultView struct {
-	Name   string      `json:"name"`
-	State  string      `json:"state"`
-	Record *recordView `json:"record,omitempty"`
-}
-
-// A proofView names its ask by places in the caller's list, so that the caller builds the ask from nothing but its own nonce and names.
-type proofView struct {
-	Asked      []int  `json:"asked"`
-	Checkpoint []byte `json:"checkpoint"`
-	Packed     []byte `json:"packed"`
-}
 
 // A batch is a caller's list of names.
 type batch struct {
@@ -82,34 +61,46 @@ func readBatch(r *http.Request) (*batch, error) {
 	return b, nil
 }
 
-func (a *api) lookupBatch(r *http.Request) (any, error) {
+// lookupBatch serves a reply that can be thousands of times the size of its request. So the proofs are counted in the server's buffers
+// before the batch gives up its place, and the reply is encoded only as fast as the caller reads it.
+func (a *api) lookupBatch(w http.ResponseWriter, r *http.Request) error {
 	known, rosterErr := rosterKnown(r)
 	nonce, nonceErr := nonceIn(r.URL.Query())
 	onlyProofs, packedErr := packedIn(r.URL.Query())
 	if err := cmp.Or(rosterErr, nonceErr, packedErr); err != nil {
-		return nil, err
+		return err
 	}
 	b, err := readBatch(r)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	proofs, err := inTurn(ctx, a.batches, func() ([]forwarding.Proof, error) {
+	reply := batchReply{nonce: nonce}
+	release, err := inTurn(ctx, a.batches, func() (func(), error) {
 		if err := a.batched.WaitFor(ctx, len(b.distinct)); err != nil {
 			return nil, errBusy
 		}
-		return forwarding.Through(a.client).LookupBatch(ctx, b.distinct, nonce)
+		proofs, err := forwarding.Through(a.client).LookupBatch(ctx, b.distinct, nonce)
+		if err != nil {
+			return nil, err
+		}
+		if reply.answers, err = b.viewProofs(proofs); err != nil {
+			return nil, err
+		}
+		if !onlyProofs {
+			reply.names, reply.found = b.names, recordsIn(proofs)
+		}
+		reply.rosterChanges = a.rosterChanges(known)
+		return holdFor(r, reply.size()), nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	view := batchView{Nonce: hex.EncodeToString(nonce[:]), RosterChanges: a.rosterChanges(known)}
-	if !onlyProofs {
-		view.Results = b.viewResults(proofs)
-	}
-	view.Answers, err = b.viewProofs(proofs)
-	return view, err
+	defer release()
+	w.Header().Set("Content-Type", "application/json")
+	reply.writeTo(w)
+	return nil
 }
 
 func (b *batch) viewProofs(proofs []forwarding.Proof) ([]proofView, error) {
@@ -127,7 +118,7 @@ func (b *batch) viewProofs(proofs []forwarding.Proof) ([]proofView, error) {
 	return views, nil
 }
 
-func (b *batch) viewResults(proofs []forwarding.Proof) []resultView {
+func recordsIn(proofs []forwarding.Proof) map[string]*record.Record {
 	found := map[string]*record.Record{}
 	for _, proof := range proofs {
 		for _, item := range proof.Answer.Items {
@@ -136,10 +127,5 @@ func (b *batch) viewResults(proofs []forwarding.Proof) []resultView {
 			}
 		}
 	}
-	views := make([]resultView, len(b.names))
-	for i, name := range b.names {
-		state, shown := viewState(found[name])
-		views[i] = resultView{name, state, shown}
-	}
-	return views
+	return found
 }

@@ -21,6 +21,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+type batchView struct {
+	Results       []resultView `json:"results,omitzero"`
+	Answers       []proofView  `json:"answers"`
+	Nonce         string       `json:"nonce"`
+	RosterChanges [][]byte     `json:"roster_changes"`
+}
+
 func freeNames(count int) (names []string) {
 	for i := range count {
 		names = append(names, fmt.Sprintf("free-%d.ark", i))

@@ -1,0 +1,13 @@
+# A few small batches of lookups took gigabytes of a mirror's memory
+
+**It is fixed.** A tester, a model, found it.
+
+**How it showed.** A name with 4 KiB of `<`, listed 1,000 times in one `POST /v1/lookups`, draws 30 MB for a request of 7 kB. One address that sent 150 of those took a mirror from 35 MiB to 5.3 GiB.
+
+**The cause.** A batch gave up its place before its reply was built, and the whole reply was encoded before the server's buffers counted it.
+
+**The fix.** A batch's proofs are counted in the buffers before it gives up its place. The reply is then encoded one result at a time, as fast as the caller reads, and each part is charged to the caller as it leaves.
+With that alone, 600 such requests still took 3.4 GiB, as garbage. A server sets the collector's percentage so that a small heap may grow by 256 MiB, and that percentage still applied to a heap that had grown. So it also sets a ceiling, of twice the size that it means the heap to reach.
+The other endpoints still encode a reply before it is counted. The largest of those, a page of history, has about a megabyte, and is paid for beforehand.
+
+**The test.** `TestBatchesThatNobodyReadsAreNeitherEncodedNorHeldBeyondTheBuffers` and `TestASmallHeapsPercentageCannotCarryItToGigabytes`.
