@@ -80,6 +80,10 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	genesis := governing.GenesisCommand()
 	genesis.AddCommand(bulk.ReserveCommand(h))
 	add("Govern:", genesis, governing.RosterCommand(), governing.RescueCommand())
+	for _, path := range [][]string{{"operator", "run"}, {"mirror"}, {"dns"}, {"updates"}, {"epp"}, {"zone", "serve"}} {
+		server, _, _ := root.Find(path)
+		shell.MarkServer(server)
+	}
 	h.MarkBeginnings(root)
 	return root
 }

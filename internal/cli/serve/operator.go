@@ -253,7 +253,6 @@ func copyFile(from string, to io.Writer) error {
 }
 
 func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
-	a.SpoolOutput()
 	data, err := a.OpenData(setup)
 	if err != nil {
 		return err

@@ -32,7 +32,6 @@ type service struct {
 
 // serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
 func (a *App) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
-	a.SpoolOutput()
 	options := &slog.HandlerOptions{Level: settings.Level}
 	s := &service{log: slog.New(slog.NewTextHandler(a.Stderr, options)), metrics: prometheus.NewRegistry()}
 	if a.JSON || settings.Format == "json" {

@@ -5,16 +5,12 @@ package shell
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -64,6 +60,9 @@ func (sh *Shell) MarkBeginnings(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			sh.began = true
+			if cmd.Annotations[serverNote] != "" {
+				sh.becomeServer()
+			}
 			err := run(cmd, args)
 			return cmp.Or(err, sh.Unprinted)
 		}
@@ -169,32 +168,4 @@ func CheckFormat(path, named, known string) error {
 		return nil
 	}
 	return exit.Errorf(exit.Error, "%s has the format %q, and this program knows only %q. The file has been left as it is.", path, named, known)
-}
-
-// SpoolOutput keeps whoever reads the command's output from ending it by going away, and from holding it up by reading no more.
-func (sh *Shell) SpoolOutput() {
-	if sh.spools != nil {
-		return
-	}
-	// Go would end the process at the first line that nobody reads, and by a signal that systemd takes for a clean exit.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	stdout, stderr := spool.New(sh.Stdout), spool.New(sh.Stderr)
-	sh.Stdout, sh.Stderr, sh.spools = stdout, stderr, []*spool.Writer{stdout, stderr}
-}
-
-// flushOutput does not wait long, since a server that has failed is started again only once it has exited.
-func (sh *Shell) flushOutput() {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	for _, s := range sh.spools {
-		s.Flush(ctx)
-	}
-}
-
-// DroppedLines counts the lines of a server's output that were lost because nobody read them.
-func (sh *Shell) DroppedLines() (count float64) {
-	for _, s := range sh.spools {
-		count += float64(s.Dropped())
-	}
-	return count
 }
