@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"time"
+
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/keyindex"
@@ -33,7 +35,8 @@ func (l *lister) names(source *admit.Source, m *wire.GetNames) wire.Message {
 	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
-	if _, err := l.service.Standing(); err != nil { // An old disk's index would pass for a whole list.
+	// The reply states no age, so the index of an old disk, or of a mirror that is cut off, would pass for a whole list.
+	if current, err := l.service.Standing(); err != nil || time.Since(current) > silentAfter {
 		return refusal(m.ID, wire.NotReady)
 	}
 	l.turns <- struct{}{}

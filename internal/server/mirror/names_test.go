@@ -61,3 +61,23 @@ func TestTheIndexFollowsARescueThatGivesANameUp(t *testing.T) {
 	cluster.Rescue(0, 1, 2, 3)
 	claim("new.ark", "kept.ark", "new.ark")
 }
+
+func TestAMirrorThatHearsNoOperatorStopsListingNames(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{Mirrors: 1, IndexDir: t.TempDir()})
+	conn := must(transport.Dialer{Registry: cluster.Genesis.ID(), TCP: cluster.Dial}.Dial(t.Context(), cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+	defer conn.Close()
+	await := func(listing bool) {
+		for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+			conn.Send(&wire.GetNames{Limit: 1})
+			if _, lists := must(conn.Recv()).(*wire.Names); lists == listing {
+				return
+			} else if time.Since(began) > time.Minute {
+				t.Fatal("after a minute, whether the mirror lists names is still", lists)
+			}
+		}
+	}
+	await(true)
+	cluster.Stop(0, 1, 2, 3)
+	await(false)
+}
