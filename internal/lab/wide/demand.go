@@ -114,10 +114,20 @@ func (l *load) claimApart(name string, owner record.Owner) *record.Record {
 	return r
 }
 
+// await is until, for something that one server must do. If that server has exited by itself, it says so and gives up at once.
+func (l *load) await(n *node, limit time.Duration, try func() bool) (took time.Duration, ok bool) {
+	took, ok = l.until(limit, func() bool { return n.crash.Load() != nil || try() })
+	if crash := n.crash.Load(); crash != nil {
+		fmt.Fprintf(os.Stderr, "%s has exited by itself: %v\n", n.name, *crash)
+		return took, false
+	}
+	return took, ok
+}
+
 // demandLive waits until each of some operators says, at its own admin address, that it is live.
 func (l *load) demandLive(p promise, when string, nodes ...*node) bool {
 	return all(honest(nodes), func(n *node) bool {
-		took, ok := l.until(stall+stall/2, n.ready)
+		took, ok := l.await(n, stall+stall/2, n.ready)
 		l.rec.check(p, ok && took <= stall, took, "%s took %.1f s to be live (%t) %s", n.name, took.Seconds(), ok, when)
 		return ok
 	})
@@ -126,7 +136,7 @@ func (l *load) demandLive(p promise, when string, nodes ...*node) bool {
 // demandService waits until every honest mirror and gateway answers for every shard.
 func (l *load) demandService(p promise, when string) bool {
 	return all(honest(l.readers()), func(n *node) bool {
-		took, ok := l.until(stall, func() bool { return l.serves(n) })
+		took, ok := l.await(n, stall, func() bool { return l.serves(n) })
 		return l.rec.check(p, ok, took, "%s took %.1f s to serve %s", n.name, took.Seconds(), when)
 	})
 }

@@ -275,20 +275,9 @@ func (j *judge) write(h *timeline, e *event) {
 		j.require(certifiedOutcomes, err == nil, "%v: %v", e, err)
 	}
 	if e.Call == "Claim" {
-		moment := e.Start
-		if e.Outcome == lost && slices.Equal(h.shown[e], []int{1}) && !sharesAKey(h.offerOf(e), h.versions[1].Record) {
-			moment -= rivalIsRecentFor
-		}
-		j.noOlderThan(claimIsCurrent, h, e, moment)
+		j.noOlderThan(claimIsCurrent, h, e, e.Start)
 	}
 }
-
-func sharesAKey(claim, rival *record.Record) bool {
-	return claim != nil && slices.ContainsFunc(claim.Owner.Keys, func(key record.PublicKey) bool { return slices.Contains(rival.Owner.Keys, key) })
-}
-
-// rivalIsRecentFor is how long before a call of Claim a stranger's version 1 that it loses to may have been replaced.
-const rivalIsRecentFor = 30 * time.Second
 
 // certificate checks the proof that came with "saved" or "lost": it verifies, and it is of the write itself or of a rival.
 func (j *judge) certificate(e *event) error {

@@ -25,8 +25,6 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 
-		"Claim loses to a version 1 that has only just been replaced": claimLoses(40, 1),
-
 		"a feed that begins late lacks the earlier versions":         fed(45, 3, 4, 5),
 		"a released name is called free":                             asked(105, event{Call: callAvailable, Unowned: true}),
 		"a release has ended an inclusion":                           asked(120, event{Via: viaIncluded, IncludedFrom: 2}),
@@ -238,6 +236,7 @@ var lies = []lie{
 		s.events["update"].Outcome, s.events["news"], s.events["old"] = unknown, s.read(82, viaDNS, 3), s.read(84, viaGo, 2)
 	}},
 	{"Claim loses to a record that has been replaced", promises(claimIsCurrent), claimLoses(85, 2)},
+	{"Claim loses to a version 1 that has only just been replaced", promises(claimIsCurrent), claimLoses(40, 1)},
 	{"Claim loses to a version 1 that was replaced long ago", promises(claimIsCurrent), claimLoses(85, 1)},
 	{"a mirror answers from an old disk", promises(mirrorsCatchUpFirst), func(s *story) { s.events["caught up"].Got = raw(s.v[2]) }},
 	{"a mirror that is alone calls an old disk new", promises(mirrorsCatchUpFirst), aloneOnAnOldDisk(seconds(90))},
