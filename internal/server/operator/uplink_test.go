@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -39,6 +40,15 @@ const (
 // the seat's votes meet. Both leave out the first seconds. One ask is 28 ms of the narrowest link, so single votes may wait much longer
 // than the median, but nine in ten must stay within what a leader may be late by.
 func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request wire.Message) (drawn float64, delay time.Duration) {
+	drawn, delays := queuesBehindMob(t, c, queue, request)
+	if delays[90] > 250*time.Millisecond {
+		t.Errorf("a tenth of the votes waited for %v", delays[90])
+	}
+	return drawn, delays[50]
+}
+
+// queuesBehindMob is mobOf, but returns a hundred readings of the queue, in order of length.
+func queuesBehindMob(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request wire.Message) (drawn float64, _ []time.Duration) {
 	const settling, seconds = 2 * time.Second, 2
 	var mob sync.WaitGroup
 	var bytes atomic.Int64
@@ -57,10 +67,22 @@ func mobOf(t *testing.T, c *inproc.Cluster, queue func() time.Duration, request 
 		delays[i] = queue()
 	}
 	mob.Wait()
-	if slices.Sort(delays); delays[90] > 250*time.Millisecond {
-		t.Errorf("a tenth of the votes waited for %v", delays[90])
+	slices.Sort(delays)
+	return float64(bytes.Load()) / seconds, delays
+}
+
+// The queue depends on how the strangers' asks happen to fall together, so one run shows little.
+func TestNineVotesInTenPassStrangersOnANarrowLinkWithin50Milliseconds(t *testing.T) {
+	knownbug.Expect(t, "narrow-link-queue", "a tenth of the votes waited")
+	for run := 0; run < 200 && !t.Failed(); run++ {
+		synctest.Test(t, func(t *testing.T) {
+			c, queue := smallRules(t, 500_000, 0)
+			writeHistory(t, c, "popular", 1, 1000)
+			if _, delays := queuesBehindMob(t, c, queue, askFor("popular.ark", 10)); delays[90] > 50*time.Millisecond {
+				t.Errorf("in run %d, a tenth of the votes waited for %v", run, delays[90])
+			}
+		})
 	}
-	return float64(bytes.Load()) / seconds, delays[50]
 }
 
 // Beside four silent liars every write waits for this operator's votes, and those wait behind whatever it sends to strangers. The first link is
