@@ -23,6 +23,7 @@ func Mend(name string, before, typed []byte) (data []byte, warnings []string, er
 	}
 	m.had, _ = Parse(name, before)
 	m.mend()
+	m.keepTTLs(name, before)
 	warnings, unclear := m.report()
 	if unclear != nil {
 		return nil, warnings, unclear
@@ -124,6 +125,8 @@ type mender struct {
 	open    map[string]bool // the hosts under which any name may exist, by a wildcard, a delegation or a DNAME
 	octal   bool            // the text comes from Route 53
 	foreign bool            // the text has hosts of a domain that it does not name
+
+	baseUnknown bool // the text is a provider's file, which does not show whether its escapes are decimal or octal
 }
 
 // newMender cuts a text into entries, of which there may be at most limit.

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -246,9 +245,7 @@ func (m *mender) mendSpelling(e *typedEntry, at int, isMailbox bool) {
 	if word, ok := strings.CutSuffix(e.words[at], ".@"); ok && word != "" {
 		e.words[at] = word // "@" is the origin, which is added to a relative name anyway.
 	}
-	if word, ok := m.fromOctal(e.words[at]); ok {
-		m.replace(e, at, word, "the escapes in %.255s are octal, as Route 53 writes them", e.words[at])
-	}
+	m.mendEscapes(e, at)
 	word := strings.ToLower(e.words[at])
 	if unescaped, _ := canonical(word + "x."); strings.Contains(word, `\`) && spelled(word) && plain(unescaped) {
 		e.words[at] = strings.TrimSuffix(unescaped, "x.")
@@ -283,27 +280,6 @@ func asciiName(name string) string {
 		}
 	}
 	return strings.Join(labels, ".")
-}
-
-// fromOctal rewrites a name whose escapes are octal. RFC 1035 has them decimal, so \052 would be "4", and not "*". But no program escapes a
-// letter or a digit, so that reading gives an octal escape away, as does one above 255.
-func (m *mender) fromOctal(name string) (_ string, isOctal bool) {
-	needsEscape := func(b uint64) bool { return b > unicode.MaxASCII || isUnusual(unicode.ToLower(rune(b))) }
-	possible := true
-	name = numericEscape.ReplaceAllStringFunc(name, func(escape string) string {
-		decimal, err := strconv.ParseUint(escape[1:], 10, 16)
-		if err != nil {
-			return escape
-		}
-		octal, err := strconv.ParseUint(escape[1:], 8, 8)
-		possible = possible && err == nil && octal >= ' '
-		isOctal = isOctal || decimal > 255 || needsEscape(octal) && (m.octal || !needsEscape(decimal))
-		return fmt.Sprintf(`\%03d`, octal)
-	})
-	if rest, ok := strings.CutPrefix(name, `\042`); ok && (rest == "" || rest[0] == '.') {
-		name = "*" + rest
-	}
-	return name, isOctal && possible
 }
 
 // movedHost returns the way to write a host under top that it had under origin. It is relative, unless Mend would take that for a slip.
