@@ -5,7 +5,10 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -20,30 +23,70 @@ const (
 
 // A Pacer keeps one included name from filling every increment. A write of 4 KiB can change a hundred records in each of a million names,
 // and every other owner's change would wait behind those. So a name's first change goes out at once, and its next waits in proportion.
+// Names that wait at the same time share one pace, or a manager could spread its customers over many.
 // The zero Pacer is ready for use, by one goroutine.
 type Pacer struct {
-	due map[string]time.Time // of each name that has to wait
+	waits map[string]wait // of each name that has to wait
+}
+
+type wait struct {
+	cost int // of the name's last change, in records
+	due  time.Time
+}
+
+// shares returns, by cost, how long a change takes to pay for if all the names that wait pay at an equal rate. So a small change is not
+// held for the whole of a large one's time.
+func (p *Pacer) shares() map[int]time.Duration {
+	var costs []int
+	for _, w := range p.waits {
+		costs = append(costs, w.cost)
+	}
+	slices.Sort(costs)
+	shares, ofCheaper := map[int]time.Duration{}, 0
+	for i, cost := range costs {
+		shares[cost] = min(time.Duration(ofCheaper+cost*(len(costs)-i))*timePerRecord, maxWait)
+		ofCheaper += cost
+	}
+	return shares
 }
 
 // Next returns the snapshot of some pages that is to follow the last one. Call Sent if it is published.
 func (p *Pacer) Next(x *Index, last Snapshot, pages []uint64, now time.Time) Snapshot {
-	maps.DeleteFunc(p.due, func(_ string, due time.Time) bool { return !now.Before(due) })
+	maps.DeleteFunc(p.waits, func(_ string, w wait) bool { return !now.Before(w.due) })
 	next := Snapshot{Pages: pages, Held: map[string]uint64{}}
 	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for name := range p.due {
+	for name := range p.waits {
 		if t := x.timelines[name]; t != nil && t.lent(last) != t.at(pages).version {
 			next.Held[name] = t.lent(last)
 		}
 	}
+	x.mu.RUnlock()
+	if x.holdsOthersUp(last, next) {
+		clear(next.Held)
+	}
 	return next
+}
+
+// holdsOthersUp reports whether the next snapshot's hold would keep other names' writes back too. A snapshot with a hold takes the serial
+// before that of its pages. If it is one page after a snapshot with none, that serial is taken, and it cannot be published.
+func (x *Index) holdsOthersUp(last, next Snapshot) bool {
+	if len(last.Held) > 0 || len(next.Held) == 0 {
+		return false
+	}
+	added := slices.Collect(places(last.Pages, next.Pages, forwards))
+	if len(added) != 1 {
+		return false
+	}
+	page, _ := x.page(added[0]) // Extend has just read it.
+	return slices.ContainsFunc(page, func(r *record.Record) bool { return next.Held[r.Name] == 0 })
 }
 
 // Sent starts the wait of each name whose change the next snapshot has passed on.
 func (p *Pacer) Sent(ctx context.Context, x *Index, last, next Snapshot, now time.Time) error {
-	if p.due == nil {
-		p.due = map[string]time.Time{}
+	if p.waits == nil {
+		p.waits = map[string]wait{}
 	}
+	costs := map[string]int{}
 	for _, r := range x.ripples(last, next) {
 		// A name with few includers can do little more harm than they could by themselves.
 		if len(r.reaches) <= sampled || next.Held[r.name] != 0 {
@@ -58,8 +101,12 @@ func (p *Pacer) Sent(ctx context.Context, x *Index, last, next Snapshot, now tim
 		if err := cmp.Or(err, otherErr); err != nil {
 			return err
 		}
-		cost := len(r.reaches) * (sampled + len(deleted) + len(added)) / sampled
-		p.due[r.name] = now.Add(min(time.Duration(cost)*timePerRecord, maxWait))
+		costs[r.name] = len(r.reaches) * (sampled + len(deleted) + len(added)) / sampled
+		p.waits[r.name] = wait{cost: costs[r.name]}
+	}
+	shares := p.shares()
+	for name, cost := range costs {
+		p.waits[name] = wait{cost, now.Add(shares[cost])}
 	}
 	return nil
 }
