@@ -48,6 +48,7 @@ type timeline struct {
 	name      string
 	shard     int
 	steps     []step
+	knownFrom uint64             // with fewer pages than this in its shard, the name may have had an earlier version than its first step's
 	includers map[*timeline]bool // all that have ever included the name
 }
 
@@ -189,7 +190,7 @@ func (x *Index) findStarts(ctx context.Context, fresh []*timeline, pages []uint6
 	defer x.mu.Unlock()
 	for _, t := range fresh {
 		if version := starts[t.name]; version > 0 {
-			t.steps = slices.Insert(t.steps, 0, step{version: version})
+			t.steps, t.knownFrom = slices.Insert(t.steps, 0, step{version: version}), x.pages[t.shard]
 		}
 	}
 	return err

@@ -95,20 +95,38 @@ func (p *Primary) fill(ctx context.Context, out *stream) error {
 	case r.OverUDP():
 		out.add(p.soa(now))
 	case isKnown:
-		p.incremental.Add(1)
-		out.add(p.soa(now), p.soa(held), p.tag(held))
-		out.addAll(ctx, export.Deleted, served.index, held.snapshot(), now.snapshot())
-		out.add(p.soa(now), p.tag(now))
-		out.addAll(ctx, export.Added, served.index, held.snapshot(), now.snapshot())
-		out.add(p.soa(now))
+		return p.addChanges(ctx, out, served.index, held, now)
 	default:
-		p.full.Add(1)
-		out.add(p.apex(now)...)
-		out.add(p.tag(now))
-		out.addAll(ctx, export.Added, served.index, served.index.Start(), now.snapshot())
-		out.add(p.soa(now))
+		p.addZone(ctx, out, served.index, now)
 	}
 	return nil
+}
+
+// addChanges adds the increment between two editions to out, or the whole zone if no increment would do.
+func (p *Primary) addChanges(ctx context.Context, out *stream, index *export.Index, held, now edition) error {
+	hasIncrement, err := index.HasIncrement(ctx, held.snapshot(), now.snapshot())
+	if err != nil {
+		return err
+	} else if !hasIncrement {
+		p.addZone(ctx, out, index, now)
+		return nil
+	}
+	p.incremental.Add(1)
+	out.add(p.soa(now), p.soa(held), p.tag(held))
+	out.addAll(ctx, export.Deleted, index, held.snapshot(), now.snapshot())
+	out.add(p.soa(now), p.tag(now))
+	out.addAll(ctx, export.Added, index, held.snapshot(), now.snapshot())
+	out.add(p.soa(now))
+	return nil
+}
+
+// addZone adds all of an edition to out.
+func (p *Primary) addZone(ctx context.Context, out *stream, index *export.Index, e edition) {
+	p.full.Add(1)
+	out.add(p.apex(e)...)
+	out.add(p.tag(e))
+	out.addAll(ctx, export.Added, index, index.Start(), e.snapshot())
+	out.add(p.soa(e))
 }
 
 // A stream is a reply of one or more messages. After its first error it sends nothing, so that a transfer with a gap in it

@@ -32,7 +32,7 @@ func Exported(name string, data, included []byte) (_ Records, whole bool) {
 	own := read(name, data)
 	records, err := own.merge(name, included)
 	all := len(records)
-	records = slices.DeleteFunc(records, func(rr dns.RR) bool { return !portable(rr) })
+	records = withFewTypes(slices.DeleteFunc(records, func(rr dns.RR) bool { return !portable(rr) }))
 	return records, len(own.problems) == 0 && err == nil && len(records) == all
 }
 

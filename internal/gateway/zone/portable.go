@@ -27,6 +27,29 @@ var (
 // The types for private use will never have rules (RFC 6895).
 const firstPrivateType, lastPrivateType = 65280, 65534
 
+// maxPrivateTypes is how many of those a host is exported with. BIND refuses a whole zone in which a host has over 100 types. When it loads
+// a signed zone, each type's signatures count as another. So there is room for 50: NSEC, the 21 other portable types, and this many.
+const maxPrivateTypes = 28
+
+func isPrivateType(rrtype uint16) bool {
+	return rrtype >= firstPrivateType && rrtype <= lastPrivateType
+}
+
+// withFewTypes keeps each host's first maxPrivateTypes types for private use. An owner's records come before a manager's.
+func withFewTypes(records Records) Records {
+	kept := map[string][]uint16{}
+	return slices.DeleteFunc(records, func(rr dns.RR) bool {
+		h := rr.Header()
+		if !isPrivateType(h.Rrtype) || slices.Contains(kept[h.Name], h.Rrtype) {
+			return false
+		} else if len(kept[h.Name]) == maxPrivateTypes {
+			return true
+		}
+		kept[h.Name] = append(kept[h.Name], h.Rrtype)
+		return false
+	})
+}
+
 // portable reports whether a record that Parse has kept is safe to give to another server.
 func portable(rr dns.RR) bool {
 	switch rr := rr.(type) {
@@ -52,7 +75,7 @@ func portable(rr dns.RR) bool {
 	if _, isOpaque := rr.(*dns.RFC3597); isOpaque && rrtype == dns.TypeCAA {
 		return Rdata(rr)[1] <= maxUsualTag
 	}
-	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || rrtype >= firstPrivateType && rrtype <= lastPrivateType && len(Rdata(rr)) > 0
+	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || isPrivateType(rrtype) && len(Rdata(rr)) > 0
 }
 
 func unusualParameter(p dns.SVCBKeyValue) bool {

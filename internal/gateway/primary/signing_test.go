@@ -1,0 +1,73 @@
+package primary
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+)
+
+// A write gives a name some data.
+type write struct{ name, data string }
+
+// expectSecondariesOutlast makes each write in an edition of its own. After each, a bystander's change must reach BIND, NSD and Knot, and
+// a BIND and a Knot that sign the zone.
+func expectSecondariesOutlast(t *testing.T, writes ...write) {
+	const signingBIND, signingKnot = "127.0.0.7", "127.0.0.8"
+	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), map[string]*record.Record{}
+	c, cfg := cluster.Client(), local(t, cluster, addr)
+	save := func(name, data string) {
+		if saved[name] == nil {
+			saved[name] = must(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte(data), key)).Certified.Record
+		} else {
+			saved[name] = must(c.Set(t.Context(), saved[name], []byte(data), key)).Certified.Record
+		}
+	}
+	cfg.Secondaries = append(realAddresses(), netip.MustParseAddrPort(signingBIND+":53"), netip.MustParseAddrPort(signingKnot+":53"))
+	expectFollowed := func(step string) {
+		save("bystander", "@ TXT "+step)
+		for i, secondary := range cfg.Secondaries {
+			dnstest.Eventually(t, fmt.Sprint(secondary, " follows after ", step), func() bool {
+				reply, err := dns.Exchange(new(dns.Msg).SetQuestion("bystander.ark.", dns.TypeTXT).SetEdns0(1232, true), secondary.String())
+				signs := i >= len(realSecondaries)
+				return err == nil && strings.Contains(fmt.Sprint(reply.Answer), step) && strings.Contains(fmt.Sprint(reply.Answer), "RRSIG") == signs
+			})
+		}
+	}
+	run(t, cfg)
+	startSecondaries(t)
+	recipe := func(program string, more ...string) string {
+		return dnstest.Recipe(t, program+" as a secondary", append(more, "192.0.2.10", "127.0.0.5", "192.0.2.20", "127.0.0.6", "SECRET", secret)...)
+	}
+	dnstest.BIND(t, signingBIND, recipe("BIND", "type secondary;", "type secondary; dnssec-policy default; inline-signing yes;"))
+	dnstest.Knot(t, signingKnot, recipe("Knot")+"    dnssec-signing: on\n")
+	expectFollowed("the-start")
+	for i, w := range writes {
+		save(w.name, w.data)
+		expectFollowed(fmt.Sprint("write-", i+1))
+	}
+}
+
+func TestManyTypesAtAHostStopNoSecondary(t *testing.T) {
+	dnstest.Isolated(t, func(t *testing.T) {
+		types := func(first int) (text string) {
+			for i := range 51 {
+				text += fmt.Sprintf("@ TYPE%d \\# 1 00\n", 65280+first+i)
+			}
+			return text
+		}
+		expectSecondariesOutlast(t, write{"plan", types(0)}, write{"example", "$INCLUDE plan.ark 1\n" + types(60)}, write{"example", types(120)})
+	})
+}
+
+func TestADNAMEInPlaceOfAHostStopsNoSecondary(t *testing.T) {
+	dnstest.Isolated(t, func(t *testing.T) {
+		expectSecondariesOutlast(t, write{"example", "www A 192.0.2.1"}, write{"example", "@ DNAME example.net."})
+	})
+}
