@@ -56,7 +56,7 @@ func Serve(ctx context.Context, addr string, keys Keys, limits admit.Limits, han
 	defer udp.Close()
 	listening(tcp.Addr().String())
 	servers, ctx := errgroup.WithContext(ctx)
-	gated := admit.NewGate(limits).Listen(ctx, tcp)
+	gated := impatientListener{admit.NewGate(limits).Listen(ctx, tcp)}
 	for _, server := range []*dns.Server{{PacketConn: udp, UDPSize: maxDatagram}, {Listener: gated, MaxTCPQueries: -1}} {
 		server.DecorateReader = func(r dns.Reader) dns.Reader { return pointers.StrictGuard(masking{r}) }
 		server.MsgAcceptFunc, server.TsigProvider = acceptRequests, unmasking{keys}
@@ -125,6 +125,8 @@ func (ks Keys) authenticate(m *dns.Msg, verified error) (*Key, error) {
 	t := m.IsTsig()
 	isStray := func(rr dns.RR) bool { other, ok := rr.(*dns.TSIG); return ok && other != t }
 	switch now := uint64(time.Now().Unix()); {
+	case len(m.Question) == 0 && len(m.Answer) == 1: // The guard has passed on only the type of the record that is at fault.
+		return nil, Refuse(dns.RcodeFormatError, "a record of the type %v cannot be read", dns.Type(m.Answer[0].Header().Rrtype))
 	case len(m.Question) == 0: // The guard has passed on only the header.
 		return nil, Refuse(dns.RcodeFormatError, "the message is malformed, or has a record that cannot be read")
 	case len(m.Question) > 1 || slices.ContainsFunc(slices.Concat(m.Answer, m.Ns, m.Extra), isStray):

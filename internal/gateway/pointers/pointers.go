@@ -52,7 +52,7 @@ func Unpack(m *dns.Msg, packet []byte) error {
 
 // StrictGuard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack, or that the library cannot read, it passes on
 // the header alone, so the handler gets a request with no question. The library would answer the latter by itself, and as if it had been
-// a query. The price is that each message is unpacked twice.
+// a query. The price is that each message is unpacked twice. If a record is at fault, the request has an empty answer of its type.
 func StrictGuard(r dns.Reader) dns.Reader { return guard{r} }
 
 type guard struct{ inner dns.Reader }
@@ -68,10 +68,30 @@ func (g guard) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.S
 }
 
 func (g guard) safePartOf(packet []byte) []byte {
-	if Unpack(new(dns.Msg), packet) != nil {
+	if check(packet) != nil {
+		return headerOf(packet)
+	} else if new(dns.Msg).Unpack(packet) == nil {
+		return packet
+	}
+	rrtype, found := unreadableType(packet)
+	if !found {
 		return headerOf(packet)
 	}
-	return packet
+	notice, _ := (&dns.Msg{Answer: []dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: ".", Rrtype: rrtype}}}}).Pack()
+	copy(notice, packet[:4]) // the id and the flags
+	return notice
+}
+
+// unreadableType returns the type of the first record that the library cannot read, in a message that is safe to unpack.
+func unreadableType(packet []byte) (rrtype uint16, found bool) {
+	w := walker{packet: packet, memoryLeft: memoryAllowed(packet)}
+	w.visit = func(recordAt, typeAt int) {
+		if _, _, err := dns.UnpackRR(packet, recordAt); err != nil && !found {
+			rrtype, found = uint16(uint16At(packet, typeAt)), true
+		}
+	}
+	w.message()
+	return rrtype, found
 }
 
 func headerOf(packet []byte) []byte { return packet[:min(len(packet), headerSize)] }
@@ -99,7 +119,10 @@ func Measure(packet []byte, limit int) (memory int, err error) {
 // followed by others.
 func Retype(packet []byte, change func(rrtype uint16) uint16) {
 	if check(packet) == nil {
-		w := walker{packet: packet, memoryLeft: memoryAllowed(packet), retype: change}
+		w := walker{packet: packet, memoryLeft: memoryAllowed(packet)}
+		w.visit = func(_, typeAt int) {
+			binary.BigEndian.PutUint16(packet[typeAt:], change(uint16(uint16At(packet, typeAt))))
+		}
 		w.message()
 	}
 }
@@ -108,7 +131,7 @@ func Retype(packet []byte, change func(rrtype uint16) uint16) {
 type walker struct {
 	packet     []byte
 	memoryLeft int
-	retype     func(uint16) uint16 // may be nil
+	visit      func(recordAt, typeAt int) // is given the offsets of each record and its type; may be nil
 }
 
 // message pays for the names and lists in the whole message, and returns how many questions and records it has. It refuses whatever it
@@ -132,6 +155,7 @@ func (w *walker) message() (entries int, err error) {
 
 // record pays for the names and lists in a record, and returns the offset after it.
 func (w *walker) record(at int) (end int, err error) {
+	recordAt := at
 	if at, err = w.name(at); err != nil {
 		return 0, err
 	}
@@ -143,8 +167,8 @@ func (w *walker) record(at int) (end int, err error) {
 		return 0, errMalformed
 	}
 	rrtype := uint16(uint16At(w.packet, at))
-	if w.retype != nil {
-		binary.BigEndian.PutUint16(w.packet[at:], w.retype(rrtype))
+	if w.visit != nil {
+		w.visit(recordAt, at)
 	}
 	if w.memoryLeft -= itemSize * itemsIn(rrtype, w.packet[start:end]); w.memoryLeft < 0 {
 		return 0, errTooLarge

@@ -72,7 +72,7 @@ type Server struct {
 	writer  owner.Writer
 	reader  *zone.Reader
 	names   map[string]bool
-	// stamps has, for each name that has been edited, the signingTimes that its history had after the start.
+	// stamps has, for each name that has been edited, its stampsRead.
 	stamps   sync.Map
 	answered *prometheus.CounterVec
 	clashes  prometheus.Counter

@@ -654,7 +654,7 @@ func TestARecordThatCannotBeServedIsRefusedWithAllOfItsUpdate(t *testing.T) {
 func TestAnUpdateThatCannotBeReadIsAnsweredAsAnUpdateAndLogged(t *testing.T) {
 	w, logged := newWorld(t), make(logLines, 1)
 	addr, _ := w.serve(Config{Log: slog.New(slog.NewTextHandler(logged, nil))})
-	for network, rrtype := range map[string]uint16{"udp": dns.TypeAAAA, "tcp": dns.TypeAAAA, "udp4": dns.TypeAMTRELAY} {
+	for network, rrtype := range map[string]uint16{"udp": dns.TypeAAAA, "tcp": dns.TypeAAAA, "udp4": dns.TypeAMTRELAY, "tcp4": dns.TypeAMTRELAY} {
 		m, conn := adding(), dial(t, network, addr)
 		m.Insert([]dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: rrtype, Ttl: 5}, Rdata: "0a81cb0071"}})
 		must(conn.Write(signed(m, "all")))
@@ -662,7 +662,7 @@ func TestAnUpdateThatCannotBeReadIsAnsweredAsAnUpdateAndLogged(t *testing.T) {
 		if must(0, reply.Unpack(must(conn.ReadMsgHeader(nil)))); reply.Opcode != dns.OpcodeUpdate || reply.Rcode != dns.RcodeFormatError {
 			t.Fatalf("over %s the reply is %v", network, &reply.MsgHdr)
 		}
-		if line := <-logged; !strings.Contains(line, "cannot be read") || rrtype == dns.TypeAMTRELAY && !strings.Contains(line, "AMTRELAY") {
+		if line := <-logged; !strings.Contains(line, "cannot be read") || !strings.Contains(line, dns.TypeToString[rrtype]) {
 			t.Errorf("the log says: %s", line)
 		}
 	}
