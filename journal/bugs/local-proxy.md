@@ -1,4 +1,8 @@
-# Behind a proxy on its own machine, a mirror limited no HTTP caller
+# An undeclared proxy in front of `ark dns --upstream` on loopback makes an open resolver
+
+**It is open.** `TestAnUndeclaredProxyMakesNoOpenResolver` is expected to fail. [No default closes it](#why-no-default-closes-that) without breaking the recipe for a laptop. The cases that could be told apart are fixed.
+
+## Behind a proxy on its own machine, a mirror limited no HTTP caller
 
 **Found by** the review of d98578b, in its part on the runbook.
 

@@ -66,11 +66,11 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.StringVar(&f.data, "data", "", "keep a copy of all names in this `directory`, to answer more queries a second")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
-	// because an answer is then no longer proven fresh, and a full cache can take 400 MB (journal/bugs/dns-unlimited.md). Turn it on, for a
+	// because an answer is then no longer proven fresh, and a full cache holds up to 100 MB of data (journal/bugs/dns-unlimited.md). Turn it on, for a
 	// few seconds, where the same names are asked for often and such an age does no harm. Its gain was not measured: the rates in
 	// journal/dns.md are without it.
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
-	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold")
+	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold; each KiB of data counts as one more")
 	// --upstream lets the gateway be a machine's only name server, with no resolver in front. It is off because the upstream is the user's
 	// choice, and the gateway does not validate an owner's signed zone. Give it on a laptop. In single runs over loopback it passed 79,407
 	// queries a second upstream, and followed a delegation 7,756 times a second (journal/dns.md).

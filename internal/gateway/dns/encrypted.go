@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -120,12 +121,13 @@ func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // the client has gone
 	}
-	defer unread.release(len(reply))
 	if !s.keep(unread, from, len(reply)) {
 		http.Error(w, "too many replies are unread", http.StatusTooManyRequests)
 		return
 	}
+	defer s.release(unread, len(reply))
 	w.Header().Set("Content-Type", dohType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(reply))) // dig reads no reply without it.
 	w.Header().Set("Cache-Control", fmt.Sprintf("max-age=%d", shortestTTL(reply)))
 	w.Write(reply)
 }

@@ -90,6 +90,19 @@ func TestTLSAndHTTPS(t *testing.T) {
 	})
 }
 
+// dig reads no reply that lacks a Content-Length, which net/http adds by itself only up to 4 kB.
+func TestALargeAnswerOverHTTPSHasItsLength(t *testing.T) {
+	dnstest.Isolated(t, func(t *testing.T) {
+		const doh = "127.0.0.1:443"
+		path, services := dnstest.File(t, "pem", string(selfSigned("gateway.test"))), ""
+		for i := range 95 {
+			services += fmt.Sprintf("@ SRV 1 1 1 server-with-a-long-name-%d\n", i)
+		}
+		start(t, Config{Client: &fake{more: map[string]string{"many.ark": services}}, HTTPSAddr: doh, Certificate: must(LoadCertificate(path, path))})
+		expect(t, "dig", doh, "+https many.ark SRV", "ANSWER: 95")
+	})
+}
+
 func TestAKeyFilePastItsLimitIsNotRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "image")
 	must(0, os.WriteFile(path, make([]byte, files.MaxSmall+1), 0o600))

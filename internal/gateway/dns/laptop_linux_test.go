@@ -137,11 +137,11 @@ func TestOtherServersCannotSpeakForTheRegistry(t *testing.T) {
 		}}
 		addr := start(t, Config{Client: registry, Upstream: []string{liar}})
 		for question, want := range map[string]string{
-			"other.$":           "NOERROR | other.$ 3600 CNAME other.ARK. other.ark. 60 A 192.0.2.9",
-			"absent.$":          "NXDOMAIN | absent.$ 3600 CNAME absent.ARK. | SOA",
+			"other.$":           "NOERROR | other.$ 60 CNAME other.ARK. other.ark. 60 A 192.0.2.9",
+			"absent.$":          "NXDOMAIN | absent.$ 60 CNAME absent.ARK. | SOA",
 			"unproven.$":        "SERVFAIL",
-			"deny.$":            "NOERROR | deny.$ 3600 CNAME other.ark. other.ark. 60 A 192.0.2.9",
-			"extra.$":           "NOERROR | extra.$ 3600 A 192.0.2.5",
+			"deny.$":            "NOERROR | deny.$ 60 CNAME other.ark. other.ark. 60 A 192.0.2.9",
+			"extra.$":           "NOERROR | extra.$ 60 A 192.0.2.5",
 			"endless.$":         "SERVFAIL",
 			"upward.liar.ark.":  "SERVFAIL",
 			"silent.liar.ark.":  "SERVFAIL",

@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -54,16 +53,6 @@ func Listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
 	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
 }
-
-// A backlog counts the bytes of the replies that one connection has yet to take.
-type backlog struct{ bytes atomic.Int64 }
-
-// keep counts a reply's bytes until they are released, and reports whether there is room for them.
-func (s *server) keep(b *backlog, to origin, size int) bool {
-	return b.bytes.Add(int64(size)) <= maxUnread || s.isClient(to)
-}
-
-func (b *backlog) release(size int) { b.bytes.Add(-int64(size)) }
 
 // A pipeline holds the replies of one connection until its writer takes them, and holds up its reader while too many are owed.
 type pipeline struct {
@@ -133,6 +122,7 @@ func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	defer s.abandon(unread)
 	context.AfterFunc(ctx, func() { p.change(func() { p.broken = true }) })
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	send := func(reply []byte) {
@@ -159,7 +149,7 @@ func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 				return
 			}
 		}
-		unread.release(len(framed) - 2*replies)
+		s.release(unread, len(framed)-2*replies)
 		p.change(func() { p.owed -= replies })
 	}
 }

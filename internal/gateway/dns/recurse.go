@@ -43,7 +43,7 @@ func (s *server) recurse(ctx context.Context, q *query) {
 			q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, err.Error())
 		} else {
 			q.reply.Rcode, q.reply.Authoritative = whole.Rcode, false
-			q.reply.Answer, q.reply.Ns, q.reply.Extra = whole.Answer, whole.Ns, nil
+			q.reply.Answer, q.reply.Ns, q.reply.Extra = s.capped(whole.Answer), s.capped(whole.Ns), nil
 		}
 		s.handBack(q)
 		<-s.resolving

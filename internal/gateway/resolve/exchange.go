@@ -55,12 +55,12 @@ type outcome struct {
 
 // exchange returns the first useful reply from any of addrs, or from a server that has to be looked up. It takes the next turn whenever one
 // fails or is slow, and listens for the slow ones for as long as the query lasts.
-func (t *task) exchange(m *dns.Msg, addrs []netip.AddrPort, unglued []string, useful func(*dns.Msg) bool) (*dns.Msg, error) {
+func (t *task) exchange(m *dns.Msg, addrs []netip.AddrPort, lookups []Question, useful func(*dns.Msg) bool) (*dns.Msg, error) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	turns, outcomes, err := turnsAt(addrs, m), make(chan outcome), errNoServer
-	for _, host := range unglued {
-		turns = append(turns, turn{lookup: Question{Name: host, Type: dns.TypeA}}, turn{lookup: Question{Name: host, Type: dns.TypeAAAA}})
+	for _, q := range lookups {
+		turns = append(turns, turn{lookup: q})
 	}
 	for waiting := 0; len(turns) > 0 || waiting > 0; {
 		var hedge <-chan time.Time
@@ -162,14 +162,19 @@ func (b *budget) exchangeOver(ctx context.Context, network string, m *dns.Msg, a
 	if err := conn.WriteMsg(m); err != nil {
 		return nil, err
 	}
-	for {
+	if network == "tcp" {
+		packet, err := b.readFramed(socket)
+		if err != nil || len(packet) < headerSize || uint16At(packet, 0) != m.Id {
+			return nil, cmp.Or(err, dns.ErrId)
+		}
+		return b.unpack(packet, len(packet))
+	}
+	for { // A datagram with another id may be a forger's guess, and the true reply is still to come.
 		switch packet, err := conn.ReadMsgHeader(nil); {
 		case err != nil && err != dns.ErrShortRead:
 			return nil, err
 		case err == nil && uint16At(packet, 0) == m.Id:
-			return b.unpack(packet)
-		case network == "tcp": // Over UDP it may be a forger's guess, and the true reply is still to come.
-			return nil, cmp.Or(err, dns.ErrId)
+			return b.unpack(packet, 0)
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"io"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/miekg/dns"
@@ -18,6 +20,12 @@ import (
 // It admits the largest reply of addresses, over 4,000 of them, at a name of 75 characters.
 const maxMemory = 640 << 10
 
+// A thousand queries may wait at once, and their budgets would add up to 640 MiB. So only maxLarge of them may take more than usualMemory.
+const (
+	usualMemory = 64 << 10
+	maxLarge    = 128
+)
+
 const headerSize = 12
 
 var (
@@ -26,18 +34,58 @@ var (
 )
 
 // A budget counts one query's replies against maxMemory. Nothing is given back. It is safe for concurrent use.
-type budget struct{ spent atomic.Int64 }
+type budget struct {
+	spent atomic.Int64
+
+	large   *atomic.Int32 // counts the queries that have passed usualMemory; nil if this is the only query
+	growing sync.Once
+	isLarge bool // this query is among those
+}
+
+// pay counts some bytes, and reports whether the query may keep them.
+func (b *budget) pay(size int) bool {
+	spent := b.spent.Add(int64(size))
+	if spent <= usualMemory || spent > maxMemory || b.large == nil {
+		return spent <= maxMemory
+	}
+	b.growing.Do(func() {
+		if b.isLarge = b.large.Add(1) <= maxLarge; !b.isLarge {
+			b.large.Add(-1)
+		}
+	})
+	return b.isLarge
+}
+
+// close gives up the query's place among the large ones, and keeps a late reply from taking one.
+func (b *budget) close() {
+	if b.growing.Do(func() {}); b.isLarge {
+		b.large.Add(-1)
+	}
+}
+
+// readFramed reads a reply from a TCP connection. It pays first, since a server may announce 64 KiB and never send the last byte.
+func (b *budget) readFramed(conn io.Reader) ([]byte, error) {
+	var size uint16
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return nil, err
+	} else if !b.pay(int(size)) {
+		return nil, errTooLarge
+	}
+	packet := make([]byte, size)
+	_, err := io.ReadFull(conn, packet)
+	return packet, err
+}
 
 // unpacking has a place for each processor. A large reply grows tenfold when it is unpacked, so while the processors are busy, replies
 // wait in their raw form.
 var unpacking = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-// unpack pays for a reply and reads it. It returns the header even beside an error.
-func (b *budget) unpack(packet []byte) (*dns.Msg, error) {
+// unpack pays for a reply, less what is paid already, and reads it. It returns the header even beside an error.
+func (b *budget) unpack(packet []byte, paid int) (*dns.Msg, error) {
 	unpacking <- struct{}{}
 	defer func() { <-unpacking }()
-	memory, err := pointers.Measure(packet, maxMemory-int(b.spent.Load()))
-	if b.spent.Add(int64(memory)) > maxMemory {
+	memory, err := pointers.Measure(packet, maxMemory-int(b.spent.Load())+paid)
+	if !b.pay(memory - paid) {
 		err = errTooLarge
 	}
 	if err != nil {

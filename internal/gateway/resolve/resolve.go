@@ -39,6 +39,8 @@ type Resolver struct {
 	// Gateway answers a query under .ark from the registry, as an authoritative server does.
 	Gateway  func(context.Context, *dns.Msg) (*dns.Msg, error)
 	Upstream Upstream
+
+	large atomic.Int32 // see budget
 }
 
 // A Question is what a client wants to know.
@@ -47,6 +49,10 @@ type Question struct {
 	Type             uint16
 	DNSSEC           bool // the DO bit
 	CheckingDisabled bool
+
+	// neededBy has the zones that wait for this answer, if it is the address of a name server. Their servers are being sought already, so
+	// to look up a host in one of them would only go round in a circle, and use up the steps that another server needs.
+	neededBy []string
 }
 
 // Resolve returns a message whose code, answer and authority sections are the whole answer to q. If the caller has the
@@ -54,7 +60,8 @@ type Question struct {
 func (r *Resolver) Resolve(ctx context.Context, q Question, first *dns.Msg) (*dns.Msg, error) {
 	ctx, cancel := context.WithCancel(ctx) // It ends the lookups of servers that were not needed after all.
 	defer cancel()
-	t := task{Resolver: r, ctx: ctx}
+	t := task{Resolver: r, ctx: ctx, budget: budget{large: &r.large}}
+	defer t.budget.close()
 	return t.resolve(q, first)
 }
 
@@ -180,14 +187,21 @@ func referral(reply *dns.Msg, cut, name string) string {
 func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dns.Msg, error) {
 	useful := func(reply *dns.Msg) bool { return reply.Authoritative || referral(reply, cut, q.Name) != "" }
 	glue, unglued := serversOf(referring, parent, cut)
-	reply, err := t.exchange(q.message(false), glue, unglued, useful)
+	var lookups []Question
+	neededBy := append(slices.Clip(q.neededBy), cut)
+	for _, host := range unglued {
+		if !slices.ContainsFunc(neededBy, func(waiting string) bool { return zone.Within(host, waiting) }) {
+			lookups = append(lookups, Question{Name: host, Type: dns.TypeA, neededBy: neededBy}, Question{Name: host, Type: dns.TypeAAAA, neededBy: neededBy})
+		}
+	}
+	reply, err := t.exchange(q.message(false), glue, lookups, useful)
 	if err != nil {
 		return nil, fmt.Errorf("the servers of %s: %w", cut, err)
 	}
 	return reply, nil
 }
 
-// serversOf returns the addresses that a referral gives for the servers of the zone cut, and the servers that must be looked up.
+// serversOf returns the addresses that a referral gives for the servers of the zone cut, and the servers that it gives none for.
 func serversOf(referring *dns.Msg, parent, cut string) (glue []netip.AddrPort, unglued []string) {
 	var hosts []string
 	for _, rr := range referring.Ns {
@@ -204,7 +218,7 @@ func serversOf(referring *dns.Msg, parent, cut string) (glue []netip.AddrPort, u
 	for _, host := range hosts {
 		if len(known[host]) > 0 && zone.Within(host, parent) {
 			glue = append(glue, servers(known[host])...)
-		} else if !zone.Within(host, cut) {
+		} else {
 			unglued = append(unglued, host)
 		}
 	}
