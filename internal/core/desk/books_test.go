@@ -84,3 +84,17 @@ func billedAfterAnAbsence(t *testing.T, owed, seconds uint64) uint64 {
 	r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: owed * secondsInADay, Filled: 1 + seconds})
 	return r.account(acme).Claims
 }
+
+func TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers(t *testing.T) {
+	for owed, each := range []uint64{0, 0, 1} {
+		r := newRationedRig(t, 100, Quota{acme, 10}, Quota{zenith, 10})
+		for _, key := range []Sponsor{acme, zenith} {
+			r.submit(&sponsorClient{key: key}, r.envelope())
+			r.bundled()
+		}
+		r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: uint64(owed) * secondsInADay})
+		if first, second := r.account(acme).Claims, r.account(zenith).Claims; first != each || second != each {
+			t.Errorf("the seat has paid for %d of their two claims, and bills them %d and %d", owed, first, second)
+		}
+	}
+}

@@ -19,7 +19,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
@@ -44,7 +43,7 @@ type Survey struct {
 	// Marked ones are updates that it has marked good, and all that it endorsed under an earlier roster than its checkpoint's.
 	Won, Early, Marked []*record.Record
 	Signature          record.Signature
-	// Fold is the state at the checkpoint, if a seat has spent any of its allowance there. The checkpoint vouches for it, so it is not signed.
+	// Fold is the state at the checkpoint, if claims are rationed. The checkpoint vouches for it, so it is not signed.
 	Fold []byte
 }
 
@@ -122,7 +121,7 @@ func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
 // addFrame notes the records in one frame of the log. The ledger has all that truly won under an earlier roster than its own, so the
 // operator stands by no endorsement from then: retired keys may have misled it, before it caught up.
 func (s *Survey) addFrame(v *cert.Verifier, f *signer.Frame) {
-	if k := s.Checkpoint; k != nil && fold.Hash(f.Snapshot) == k.Fold && fold.DebtsOf(f.Snapshot) != (frozen.Debts{}) {
+	if k := s.Checkpoint; k != nil && v.Roster().Rules.Rationed() && fold.Hash(f.Snapshot) == k.Fold {
 		s.Fold = f.Snapshot
 	}
 	won, early := &s.Won, &s.Early
