@@ -25,9 +25,9 @@ func TestTheKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 // The test above would also pass if it found nothing on either side.
 func TestRowsAndMarksAreFound(t *testing.T) {
 	project := fstest.MapFS{
-		"docs/known-issues.md": {Data: []byte("# Known issues\n\n| Bug |\n|---|\n| `b` |\n| [`a`](a.md) |\n\n## Limits\n\n| `c` |\n")},
-		"p/one_test.go":        {Data: []byte("knownbug." + `Expect(t, "b", "lost")`)},
-		"p/two_test.go":        {Data: []byte("knownbug." + `Expect(t, "a", "stale")`)},
+		"README.md":     {Data: []byte("| `d` |\n\n## Known issues\n\n| Bug |\n|---|\n| `b` |\n| [`a`](a.md) |\n\n## Limits\n\n| `c` |\n")},
+		"p/one_test.go": {Data: []byte("knownbug." + `Expect(t, "b", "lost")`)},
+		"p/two_test.go": {Data: []byte("knownbug." + `Expect(t, "a", "stale")`)},
 	}
 	want := []string{"a", "b"}
 	if listed, expected := listedBugs(t, project), expectedBugs(t, project); !slices.Equal(listed, want) || !slices.Equal(expected, want) {
@@ -37,11 +37,12 @@ func TestRowsAndMarksAreFound(t *testing.T) {
 
 // listedBugs returns the names with which the rows of the known issues begin.
 func listedBugs(t *testing.T, project fs.FS) []string {
-	page, err := fs.ReadFile(project, "docs/known-issues.md")
+	page, err := fs.ReadFile(project, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	section, _, _ := strings.Cut(string(page), "\n## ")
+	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
 	return namesIn(section, row)
 }
 

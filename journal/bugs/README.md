@@ -5,19 +5,130 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 ## Open
 
-[The known issues](../../docs/known-issues.md) say what a user can do about these.
+[The known issues](../../README.md#known-issues) list these.
+
+## Closed since 691265f4
+
+These are in the order of their names.
 
 | | |
 |---|---|
-| [determined-liars](determined-liars.md) | Four determined liars hold up a landrush for many seconds |
+| [abandoned-job-ends-the-checks](abandoned-job-ends-the-checks.md) | After a killed job, later jobs no longer checked its names before they wrote |
+| [anyone-takes-a-rescue-marker](anyone-takes-a-rescue-marker.md) | A stranger could take a rescue's marker, and have its records served |
+| [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
+| [appoint-saved-exits-as-lost](appoint-saved-exits-as-lost.md) | A saved `ark appoint --from` exited with 3 when it was repeated after the manager had written |
+| [batches-exhaust-a-mirror](batches-exhaust-a-mirror.md) | A few small batches of lookups took gigabytes of a mirror's memory |
+| [billed-twice](billed-twice.md) | A claim that was handed in again after the operator's restart was billed again |
+| [blank-frame-taken-for-torn](blank-frame-taken-for-torn.md) | A synced frame that a power cut had blanked passed for a torn write |
+| [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Liars won a draw's names if one honest machine booted in its window |
+| [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
+| [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
+| [cold-key-name-is-never-watched](cold-key-name-is-never-watched.md) | `ark list` and `ark watch` left out a name whose key is kept on another machine |
+| [corrected-back-row-called-saved](corrected-back-row-called-saved.md) | A bulk row that was corrected and then put back was called saved, and not written |
+| [crash-bills-the-wrong-sponsor](crash-bills-the-wrong-sponsor.md) | After a catch-up, one sponsor could be billed for another's claim |
+| [crossed-secondaries-never-resolve](crossed-secondaries-never-resolve.md) | Two names with a name server in each other got SERVFAIL |
+| [cut-off-mirror-lists-as-whole](cut-off-mirror-lists-as-whole.md) | A mirror that was cut off gave an old list of a key's names as whole |
+| [cut-off-operators-count-as-live](cut-off-operators-count-as-live.md) | Operators that could reach no quorum counted as live and ready |
+| [default-keep-runs-a-shard-twice](default-keep-runs-a-shard-twice.md) | With the default keep, one machine could run a shard twice under one key |
+| [dname-stops-a-signing-knot](dname-stops-a-signing-knot.md) | One owner's DNAME froze a Knot secondary that signs the zone |
+| [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
+| [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
+| [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
+| [draw-window-lengthened](draw-window-lengthened.md) | The test of a change of roster during draws had been given a longer window |
+| [echo-of-retired-keys](echo-of-retired-keys.md) | After a draw, a claimant could be sent a certificate of retired keys |
+| [edit-loses-a-ttl](edit-loses-a-ttl.md) | Removing a set's first line in an editor changed the TTL of the others |
+| [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
+| [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
+| [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
+| [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
+| [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
+| [epp-failed-delete-is-sent-later](epp-failed-delete-is-sent-later.md) | An EPP `delete` that was told "nothing was changed" was sent by the next update |
+| [epp-hold-only-on-one-disk](epp-hold-only-on-one-disk.md) | An EPP gateway with an old or empty disk lost the name servers of a domain on hold |
+| [epp-host-resend-refused](epp-host-resend-refused.md) | A saved EPP command on a host was refused when it was sent again |
+| [epp-host-statuses-suspected](epp-host-statuses-suspected.md) | An EPP host lost its statuses when its domain came to the gateway, and showed the wrong one while it was being deleted |
+| [epp-info-shows-a-strangers-name-as-ours](epp-info-shows-a-strangers-name-as-ours.md) | While an EPP create waited, `info` showed a stranger's name as the registrar's |
+| [epp-keeps-no-certificate](epp-keeps-no-certificate.md) | An EPP write that a rescue froze could never be put back |
+| [epp-locks-vanish](epp-locks-vanish.md) | An EPP gateway with an old or empty disk deleted locked domains |
+| [epp-lost-create-eats-the-quota](epp-lost-create-eats-the-quota.md) | An EPP create of a taken name never ended, and used up the sponsor's quota |
+| [epp-one-shard-stops-checks](epp-one-shard-stops-checks.md) | One shard's outage stopped an EPP gateway's checks in all shards |
+| [epp-other-key-erases-domains](epp-other-key-erases-domains.md) | An EPP gateway that was started with another key erased its domains |
+| [epp-pending-create-given-up](epp-pending-create-given-up.md) | An EPP create in an outage got 1001, and was given up at once |
+| [epp-pending-create-stops-poll](epp-pending-create-stops-poll.md) | A waiting EPP create whose name was taken stopped all messages about changes |
+| [epp-plan-change-not-polled](epp-plan-change-not-polled.md) | EPP's `poll` did not tell of changes to a managed name's plan |
+| [epp-refused-password-takes-effect](epp-refused-password-takes-effect.md) | A new EPP password that got 2400 took effect at the next restart |
+| [epp-refuses-lxmls-encoding](epp-refuses-lxmls-encoding.md) | An EPP frame that declared the encoding `ASCII` or `utf8` got 2001 |
+| [epp-resend-told-nothing-changed](epp-resend-told-nothing-changed.md) | A saved EPP command that was sent again in an outage was told that nothing had changed |
+| [epp-restart-in-a-draw-bills-again](epp-restart-in-a-draw-bills-again.md) | A restart of the EPP gateway during a draw billed its creates again |
+| [epp-spare-key-removed](epp-spare-key-removed.md) | An EPP lock or a new transfer code silently removed a name's spare key |
+| [epp-spins-on-a-full-disk](epp-spins-on-a-full-disk.md) | On a full disk, `ark epp` neither started nor ended, and flooded its log |
+| [epp-update-hides-a-managers-records](epp-update-hides-a-managers-records.md) | An EPP update could take a manager's records out of service |
+| [epp-waiting-creates-stop-all-writes](epp-waiting-creates-stop-all-writes.md) | EPP creates that waited for a quota could stop every other change |
+| [epp-won-name-stays-pending](epp-won-name-stays-pending.md) | An EPP create that had won stayed pending until the quota had filled again |
+| [failed-init-cannot-be-repeated](failed-init-cannot-be-repeated.md) | After an interrupted `init`, both `init` and `run` refused the directory |
+| [failed-sync-forgotten](failed-sync-forgotten.md) | After a failed sync and a restart, a server relied on bytes that its disk had never stored |
+| [firefox-cuts-waiting-requests](firefox-cuts-waiting-requests.md) | The page's test of a hanging mirror failed when the machine's network changed |
+| [flipped-bit-changes-a-date](flipped-bit-changes-a-date.md) | One flipped bit in a ledger gave names a false date |
+| [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
+| [frozen-for-good](frozen-for-good.md) | After a rescue, a name could be frozen for good |
+| [frozen-update-lost](frozen-update-lost.md) | After a rescue, an old draft could take the place of a saved update |
+| [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
+| [halt-misses-an-absent-volume](halt-misses-an-absent-volume.md) | An operator that had halted on an empty directory voted again once its volume was back |
+| [handed-in-lookup-locks-a-name](handed-in-lookup-locks-a-name.md) | An owner who handed a rescue a saved lookup could lose the use of its name |
+| [hangup-kills-a-server](hangup-kills-a-server.md) | SIGHUP ended every server |
+| [hidden-include-outlives-a-transfer](hidden-include-outlives-a-transfer.md) | A losing registrar could hide a manager in a name that it gave up |
+| [import-misreads-octal](import-misreads-octal.md) | `ark import` could give a record to another host than the file meant |
+| [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
+| [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
+| [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
+| [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
+| [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
+| [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
+| [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
+| [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
+| [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
+| [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
+| [pacer-is-by-name](pacer-is-by-name.md) | Many included names evaded the primary's pacing, and a hold could delay another owner's write |
+| [paid-at-two-seats](paid-at-two-seats.md) | Two sponsoring seats could both bill one claim |
+| [passphrase-destroys-other-keys](passphrase-destroys-other-keys.md) | `ark passphrase` deleted all but the first key of a file |
+| [passphrase-not-changed](passphrase-not-changed.md) | `ark passphrase` kept the old passphrase if `$ARK_PASSPHRASE_FILE` was set |
+| [power-cut-and-wipe-hangs](power-cut-and-wipe-hangs.md) | The wide check sometimes waited in vain for an operator that had exited |
+| [primary-never-mends-its-copy](primary-never-mends-its-copy.md) | One damaged page made every full transfer of `ark zone serve` fail |
+| [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
+| [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
+| [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
+| [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
+| [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
+| [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
+| [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
+| [root-misses-the-note](root-misses-the-note.md) | A rescue that root applied on new disks waited for vouches |
+| [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
+| [rot-unseen](rot-unseen.md) | Nothing checked unread pages between starts |
+| [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
+| [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
+| [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
+| [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
+| [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
+| [spare-without-a-network-does-not-wait](spare-without-a-network-does-not-wait.md) | A spare machine whose network came up late ran beside the first |
+| [sponsor-shares-the-queue](sponsor-shares-the-queue.md) | A mob delays a sponsor's claims, and a stranger at its address its new connections |
+| [stalled-transfers-never-end](stalled-transfers-never-end.md) | Transfers that nobody read shut a secondary out |
+| [statement-needs-the-keys-variable](statement-needs-the-keys-variable.md) | `ark operator statement` failed unless `$CREDENTIALS_DIRECTORY` was set |
+| [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
+| [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read did not end on SIGTERM |
+| [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
+| [third-boot-calls-for-a-person](third-boot-calls-for-a-person.md) | An operator that only waited its turn to rejoin called for a vouch |
+| [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
+| [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
+| [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
-| [favoured-mob](favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused |
+| [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
+| [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
-| [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log |
-| [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates cannot be read while the log stands still |
-| [change-in-a-window](change-in-a-window.md) | During draws, a change of roster can stop lookups for one window |
-| [slow-disk-stays-behind](slow-disk-stays-behind.md) | A wiped operator with a very slow disk does not catch up with a busy shard that has no need of it |
-| [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link has lookups refused |
+| [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
+| [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
+| [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
+| [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
+| [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
+| [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |
 
 ## Lost writes and wrong answers
 
