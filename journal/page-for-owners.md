@@ -34,7 +34,7 @@ One case needs another ancestor. If the winner is the page's own earlier write, 
 ## Mending zone text
 
 A second copy of `zone.Mend` in JavaScript would drift from the first. Signing whatever text the mirror sends back would let a liar change one digit, and rely on the owner's eye. So the mirror mends, and the page takes its text only if that
-adds dots and quotes, converts hosts or tidies spaces, on lines that the owner has typed. A liar can still add a dot that is not wanted, which the review shows.
+adds dots and quotes, converts hosts or tidies spaces, on lines that the owner has typed. [What a liar can still do](bugs/page-trusts-the-mirrors-mending.md) has its own page.
 
 ## What is a name
 

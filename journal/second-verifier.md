@@ -45,7 +45,7 @@ checkpoint. After any seat had changed hands, anyone could put an old checkpoint
 "is in order, but was signed by a key that has left the roster", with exit code 9 in place of 8. It never exited with 0. A change with a retired certificate hid the rest of a file in the same way,
 and did so in Python too. All three now call both invalid, and three new vectors fail without that. Taking rules out of the verifiers could not have found this, since the rule was never in.
 
-One difference is left. Go also applies IDNA2008 to the name of a saved lookup, where the document asks a reader to check only the prefix. It can therefore refuse a lookup that the others accept.
+One difference was left. Go also applied IDNA2008 to the name of a saved lookup, where the document asks a reader to check only the prefix. [That has gone since](bugs/verifiers-differ.md).
 
 ## Choices
 

@@ -12,6 +12,6 @@
 
 **The cost.** None.
 
-**What is left.** The page remembers an edit with no outcome only until it is closed. It looks the name up afresh when it is opened again.
+**What was left.** The page [remembered an edit with no outcome only until it was closed](page-forgets-a-pending-edit.md).
 
 **Tried against it.** A tester of the fix found two more places. After an edit with no known outcome, choosing a name said that the changes "have not been saved". The page now says that they may be, and that dropping them does not take back what was sent. And the claim of a name that was on the list already, and had been released since, left the old version listed, so choosing it looked the name up. Every claim now lists its name as not confirmed, and one that is refused puts the old entry back. The tests are `TestAnEditWhoseOutcomeIsNotKnownIsNotCalledUnsaved` and `TestAClaimOfANameThatIsListedAlreadyIsListedAsNotConfirmed`.
