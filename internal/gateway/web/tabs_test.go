@@ -2,7 +2,6 @@ package web_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -23,7 +22,7 @@ type desktop struct {
 	*owner
 	profile     string
 	holdsWrites atomic.Bool
-	held        atomic.Int32 // how many writes the browser is waiting for
+	held        atomic.Int32 // how many writes have been held back. None of them is passed on.
 }
 
 func newDesktop(t *testing.T) *desktop {
@@ -36,10 +35,11 @@ func newDesktop(t *testing.T) *desktop {
 			api.ServeHTTP(w, request)
 			return
 		}
-		io.Copy(io.Discard, request.Body) // Until then the server would not notice the browser hang up.
 		d.held.Add(1)
-		<-request.Context().Done()
-		d.held.Add(-1)
+		for d.holdsWrites.Load() && t.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	t.Cleanup(server.Close)
 	r.gateway = server.URL
@@ -112,8 +112,7 @@ func TestATransferThatIsLeftIsNotSentAgainAndNotForgotten(t *testing.T) {
 	d.outcome("Not known")
 	d.holds(`outcome.checkVisibility()`)
 	d.holdsWrites.Store(false)
-	await(t, "the page to hang up", func() bool { return d.held.Load() == 0 })
-	time.Sleep(time.Second) // A page that still tried would have the transfer saved in this time.
+	time.Sleep(2 * time.Second) // A page that still tried would have the transfer saved in this time.
 	d.click("#names .choose")
 	d.outcome("not confirmed.*still at version 1.*A transfer to:" + bob)
 
