@@ -46,8 +46,20 @@ const wordsOf = (line) => line.replace(/(?<!\\)" "/g, '').replace(/\\(?=["\\])|[
 const valueOf = (line) => /** @type {{written?: string} | undefined} */ (toRows(line)?.[0]?.read)?.written;
 
 /**
+ * Reports whether mending only writes into a saved line the TTL that it has shared with the first line of its host and type.
+ * @type {(before: string, typed: string, mended: string, line: number) => boolean}
+ */
+function keepsSharedTTL(before, typed, mended, line) {
+  const [saved, ours, theirs] = [before, typed, mended].map((text) => /** @type {Record<string, unknown>[]} */ (toRows(text)?.map((row) => row.read) ?? []));
+  /** @param {Record<string, unknown> | undefined} other */
+  const isOurs = (other) => ['name', 'type', 'written', 'comment'].every((field) => other?.[field] === ours[line]?.[field]);
+  const ttl = saved.find(isOurs)?.sharedTTL;
+  return Boolean(ttl) && isOurs(theirs[line]) && !/\d/.test(String(ours[line].ttlAndClass)) && theirs[line].ttlAndClass === `${ttl} ${ours[line].ttlAndClass}`.trim();
+}
+
+/**
  * Reports whether a mirror's text only spells the owner's new lines differently. An owner could overlook one changed digit in the review, so
- * a mirror may add final dots and quotes, convert hosts and tidy spaces, and nothing else. It may not respell a value or a target that is saved already.
+ * a mirror may add final dots and quotes, convert hosts, tidy spaces and keep a TTL, and nothing else. It may not respell a value or a target that is saved already.
  * @type {(before: string, typed: string, mended: string) => boolean}
  */
 export function isRespelling(before, typed, mended) {
@@ -60,7 +72,7 @@ export function isRespelling(before, typed, mended) {
     return isHost && DOTLESS.test(word) && !underTheName.has(word.toLowerCase());
   }
   return ours.length === theirs.length && ours.every((line, i) => {
-    if (line === theirs[i]) return true;
+    if (line === theirs[i] || keepsSharedTTL(before, typed, mended, i)) return true;
     const [words, respelt] = [line, theirs[i]].map(wordsOf);
     const keepsHost = /^\s/.test(line) || !/^\s/.test(theirs[i]);
     const keepsQuoted = (line.match(/"[^"]*"/g) ?? []).every((quoted) => theirs[i].replace(/(?<!\\)" "/g, '').includes(quoted) || theirs[i].includes(quoted));

@@ -31,3 +31,9 @@ test('a mirror may change nothing else', () => {
     assert.ok(!isRespelling('old CNAME example.net\n', typed, mended), mended);
   }
 });
+
+test('a mirror may give a line the TTL that it shared with a removed one, and no other', () => {
+  const [before, typed] = ['www 30 A 192.0.2.1\nwww A 192.0.2.2\n', 'www A 192.0.2.2\n'];
+  assert.ok(isRespelling(before, typed, 'www 30 A 192.0.2.2\n'));
+  for (const mended of ['www 31 A 192.0.2.2\n', 'www 30 A 192.0.2.3\n', 'ftp 30 A 192.0.2.2\n']) assert.ok(!isRespelling(before, typed, mended), mended);
+});
