@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**The test.** js/test/warrants.test.js, and the last test of js/test/owner.test.js.
+**The test.** js/test/warrants.test.js, and "a proxy’s page, and a reply with millions of entries, are failures in plain words" in js/test/owner.test.js.

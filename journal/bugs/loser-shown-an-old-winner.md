@@ -8,8 +8,8 @@
 
 **The cause.** It took a stranger's recent version 1 for the answer, to save a lookup.
 
-**The fix.** A lookup follows every loss. During draws the loser is still given version 1, which states the lot, if that lookup shows the same owner. This is the Go client, and so the commands and EPP. The JavaScript client has its own copy of the shortcut, `heldLately`.
+**The fix.** A lookup follows every loss. During draws the loser is still given version 1, which states the lot, if that lookup shows the same owner. This is the Go client, and so the commands and EPP. The JavaScript client, and so the page, also looks the name up, and gives the lot only while version 1 is the newest.
 
 **The cost.** A loser waits for the lookup, and its outcome is unknown while none is answered. [An earlier measurement](../the-clients-path.md) of that lookup gave losers a median of 725 ms, against 532 ms without. It has not been measured again.
 
-**The test.** `TestAFirstOwnerOfAMomentAgoKeepsNobodyFromAReleasedName` in client. `TestNoLookupFollowsAClaimThatIsWon` replaces the test that demanded the shortcut.
+**The test.** `TestAFirstOwnerOfAMomentAgoKeepsNobodyFromAReleasedName` in client. `TestNoLookupFollowsAClaimThatIsWon` replaces the test that demanded the shortcut. In js/test/owner.test.js, "a first owner of a moment ago does not hide that the name has been released" replaces the two tests of its shortcut.

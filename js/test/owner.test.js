@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { createPublicKey, verify } from 'node:crypto';
+import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { x25519 } from '@noble/curves/ed25519.js';
 import { base64 } from '@scure/base';
@@ -9,8 +10,9 @@ import { base64 } from '@scure/base';
 import { ClaimedBeforeError, Client, LostError, newKeyFile, NoAllowanceError, NotOpenError, readKeyFile, RefusedError, ReleasedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
 import { signRecord } from '../owner/sign.js';
-import { concat, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
+import { concat, decode, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
 import { parseRecord } from '../src/index.js';
+import * as layout from '../src/layout.js';
 
 const newKey = async () => readKeyFile((await newKeyFile()).text);
 const [owner, ...operators] = await Promise.all(Array.from({ length: 14 }, newKey));
@@ -543,4 +545,15 @@ test('a proxy’s page, and a reply with millions of entries, are failures in pl
   const replies = [new Response('<html>', { status: 502 }), Response.json({ roster_changes: Array(1e6).fill('') })];
   const { client, finish } = simulate(t, () => replies.shift());
   for (const words of [/status 502, and not as a mirror does/, /too long/]) assert.match((await finish(client.read('status', (reply) => reply, { limitMS: 10_000 }))).message, words);
+});
+
+test('a first owner of a moment ago does not hide that the name has been released', async (t) => {
+  const { vectors } = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url)));
+  const timeOf = (bytes) => decode(bytes, layout.certified).checkpoint?.time;
+  const bytes = vectors.filter(({ type, verdict }) => type === 'certified' && verdict === 'ok').map((vector) => unhex(vector.bytes)).find(timeOf);
+  const theirRelease = await sign('coveted.ark', nobody, theirs, operators[0]);
+  const { client, claim } = simulate(t, ({ path }) => proof(path === 'claims' ? { bytes } : theirRelease), { greet: () => greeting(0) });
+  t.mock.timers.setTime(timeOf(bytes)); // The published proof, whose checkpoint is then new, stands in for that of their claim.
+  client.verifier.certified = () => theirs;
+  assert.ok((await claim()) instanceof ReleasedError);
 });
