@@ -2,7 +2,6 @@ package custody
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -77,11 +76,10 @@ func (s *segment) noteOpening() error {
 // that for damage, and the operator would lose its memory. The note in memory must describe the log: nobody was told of what follows it.
 func (d *Dir) cutFailedWrite() error {
 	r := d.records
-	told := r.end()
-	name := wal.SegmentName(told.segment)
-	if contents, err := os.ReadFile(filepath.Join(r.Data, name)); !disk.Unreadable(err) && !wal.IsDamaged(contents) {
+	if !r.logIsDamaged() {
 		return nil
 	}
+	told := r.end()
 	told.size = 0
 	for _, noted := range []position{r.memo.position, r.progress.position} {
 		if noted.segment == told.segment {
@@ -91,7 +89,7 @@ func (d *Dir) cutFailedWrite() error {
 	if told.size >= r.end().size {
 		return nil
 	}
-	file, err := d.Dir.Open(name)
+	file, err := d.Dir.Open(wal.SegmentName(told.segment))
 	if err != nil {
 		return err
 	}

@@ -53,8 +53,9 @@ func (r *records) finding(key record.PublicKey) Finding {
 }
 
 // unfinished reports whether Prepare has been called for this directory, and its log has yet to be begun or declared.
+// A damaged log is left to the start, which sets it aside.
 func (r *records) unfinished(key record.PublicKey) bool {
-	if !r.awaitsFirstStart(key) {
+	if !r.awaitsFirstStart(key) || r.logIsDamaged() {
 		return false
 	}
 	_, begun := readOpening(r.Data, 0)
