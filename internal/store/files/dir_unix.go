@@ -11,6 +11,14 @@ import (
 	"syscall"
 )
 
+// keepOwner gives a new file to the owner of the one that it is to replace, whom root would otherwise lock out.
+func keepOwner(file *os.File, replaced string) {
+	if info, err := os.Lstat(replaced); err == nil && info.Mode().IsRegular() && os.Geteuid() == 0 {
+		owner := info.Sys().(*syscall.Stat_t)
+		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // FAT has no owners, and a confined root may give nothing away.
+	}
+}
+
 // makeDir creates a directory whose parent exists.
 func makeDir(dir string) error {
 	if os.Geteuid() != 0 {

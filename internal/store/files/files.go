@@ -98,6 +98,7 @@ func writeFrom(path string, fill func(io.Writer) error, perm os.FileMode, place 
 	}
 	defer os.Remove(temp.Name())
 	err = fill(temp)
+	keepOwner(temp, path)
 	_ = temp.Chmod(perm) // FAT has no permissions either. Anywhere else, a failure leaves the file to its owner alone.
 	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err
