@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	_ "time/tzdata" // The container's image has no zones, and nor has Windows.
 )
 
 var (

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-	_ "time/tzdata" // The machine that runs the tests may have no zones.
 )
 
 func TestATimeIsReadAsPeopleTypeIt(t *testing.T) {
