@@ -13,6 +13,8 @@ const (
 	// maxHistoryLookups bounds the lookups' worth of history that an operator serves to strangers in a second, which may take a
 	// quarter of a core.
 	maxHistoryLookups = 20_000
+	// hashedBytes is how much of a page counts as one lookup, when the page is hashed to check its date.
+	hashedBytes = 16 << 10
 )
 
 // handleLarge serves a request for history or leaves. Its source pays for as many lookups as serve says that the reply is worth.
@@ -70,7 +72,8 @@ func (s *Service) dates(m *wire.GetDates) (_ wire.Message, lookups int) {
 	}
 	from.Version = min(from.Version, newest[0].Version)
 	reads := s.Ledger.HistoryReads(from, wire.MaxHistory)
-	records, times, err := s.Ledger.DatedHistory(from, wire.MaxHistory)
+	records, times, hashed, err := s.Ledger.DatedHistory(from, wire.MaxHistory)
+	reads += hashed / hashedBytes
 	if err != nil {
 		return refusal(m.ID, wire.NotReady), reads
 	}

@@ -25,18 +25,18 @@ func (l *Ledger) Time(slot record.Slot) (uint64, error) {
 	return l.PageTime(page)
 }
 
-// DatedHistory is History, and also returns what Time would for each version.
-func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, _ error) {
+// DatedHistory is History, and also returns what Time would for each version, and how many bytes of pages it has hashed for that.
+func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, hashed int, _ error) {
 	history, places, err := l.history(from, limit)
 	for _, at := range places {
 		offset, _ := span(at)
-		time, err := l.PageTime(l.log.pageAt(offset))
-		if err != nil {
-			return nil, nil, err
+		time, size, err := l.checkedTime(l.log.pageAt(offset))
+		if hashed += size; err != nil {
+			return nil, nil, hashed, err
 		}
 		times = append(times, time)
 	}
-	return history, times, err
+	return history, times, hashed, err
 }
 
 // PageOf returns the number of the page that holds a version. That page, with its proof from Pages, shows the version's time to anyone.
@@ -51,22 +51,27 @@ func (l *Ledger) PageOf(slot record.Slot) (page uint64, found bool, _ error) {
 
 // PageTime returns the time of every record in one page of the checkpoint, or 0 if they have none.
 func (l *Ledger) PageTime(i uint64) (uint64, error) {
+	time, _, err := l.checkedTime(i)
+	return time, err
+}
+
+func (l *Ledger) checkedTime(i uint64) (time uint64, hashed int, _ error) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	if !l.covers(i) {
-		return 0, ErrIncomplete
+		return 0, 0, ErrIncomplete
 	}
 	_, _, hash := l.log.entry(i)
 	cached := &l.times[i%uint64(len(l.times))]
 	if known := cached.Load(); known != nil && known.hash == hash {
-		return known.time, nil
+		return known.time, 0, nil
 	}
 	rows, err := l.log.readPage(nil, i) // Only the hash of the whole page covers its stamp.
-	time, _ := cutStamp(rows)
+	time, _ = cutStamp(rows)
 	if len(rows) > smallPage {
 		cached.Store(&pageTime{hash, time})
 	}
-	return time, err
+	return time, len(rows), err
 }
 
 // Page returns the records in one page of the checkpoint, oldest first.

@@ -83,7 +83,7 @@ func TestADamagedStampGivesAHistoryNoFalseDate(t *testing.T) {
 				l.DatedHistory(claims[0].Slot(), 1)
 			}
 			fs.Flip(pagesFile, int64(strings.Index(fs.Contents()[pagesFile], string(binary.AppendUvarint(nil, noon)))))
-			_, times, err := l.DatedHistory(claims[0].Slot(), 1)
+			_, times, _, err := l.DatedHistory(claims[0].Slot(), 1)
 			if gaps, _ := l.Gaps(); err == nil && times[0] != noon || err != nil && len(gaps) != 1 {
 				t.Errorf("in a page of %d names the times are %d (%v), and the gaps %v", names, times, err, gaps)
 			}
