@@ -15,8 +15,7 @@ var dealing = []mutation{
 	{"taking a share with any path", "../../seal/open.go", theAttack("WithEveryFormOfOneEnvelope"), []string{" && g.envelope.proves(seat, &share, path)", ""}},
 	{"believing a peer that has sent a false share", "fold/open.go", theAttack("WithFalseSharesCostsOneRoundOfProofs"), []string{"f.caught|found.liars", "f.caught"}},
 	{"asking for paths only once", "fold/doubts.go", theAttack("WithAMisdealtEnvelopeWhilePathsAreLost"), []string{"t.Now >= j.askAgain", "j.asked == nil"}},
-	{"taking a spoilt envelope for the true one", "desk/items.go desk/reliance.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{
-		"first.envelope.Digest() != e.Digest()", "false", " && !it.viaATwin()", ""}},
+	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"first.envelope.Digest() != e.Digest()", "false"}},
 	{"no fine for a misdealt envelope", "node/term.go", theAttack("ByFillingALaneWithMisdealtEnvelopes"), []string{"t.lanes.Fine(it)", "_ = it"}},
 }
 

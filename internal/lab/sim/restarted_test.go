@@ -12,7 +12,17 @@ import (
 // Liars who give no statement for a name make its readers need all nine honest operators. One of those restarts. The liars pulse as if
 // they could end the epoch without it, and do nothing more. A lookup is refused after five seconds.
 func TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars(t *testing.T) {
+	restartBesideLiars(t, 20*ms)
+}
+
+func TestARestartedOperatorVouchesWithinALookupsTimeOnLongLinks(t *testing.T) {
+	knownbug.Expect(t, "unread-after-a-restart", "still gives no statement")
+	restartBesideLiars(t, 120*ms)
+}
+
+func restartBesideLiars(t *testing.T, latency time.Duration) {
 	attack(t, followers, func(w *world) {
+		w.network.latency = latency
 		w.claimed("a.ark")
 		victim, epoch := w.at(1), w.at(0).status().Epoch
 		victim.crash(0)
