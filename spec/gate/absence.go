@@ -24,6 +24,7 @@ type absence struct {
 	awaited       [2]uint8 // by seat
 	away          bool
 	unproven      bool  // it has booted, and gives no receipt until an epoch has ended
+	urged         bool  // it is back and has asked for that, which the liars can put off for any time
 	tally         uint8 // 1 more than the age of the honest claim's, or 0 if it has none
 
 	// The rest is the judge's own.
@@ -40,8 +41,11 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 		return
 	}
 	if n := s; s.unproven {
-		if n.unproven = false; m.keeps("wait: an epoch ends in a window for a rejoin") || s.age+s.extended == 0 && !s.owed {
+		if n.urged = !s.urged; s.urged {
+			n.unproven = false
 			to(m.endEpoch(n), search.Step{Actor: "the log", Verb: "ends", Object: "an epoch for the operator", Owed: true})
+		} else if m.keeps("wait: an epoch ends in a window for a rejoin") || s.age+s.extended == 0 && !s.owed {
+			to(n, search.Step{Actor: "the log", Verb: "takes", Object: "the operator's request, and an urge", Owed: true})
 		}
 	} else if s.away {
 		n.away, n.owed, n.tally = false, s.owed && s.tally == 0, 0
@@ -55,7 +59,10 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 		n.owed, n.tally = true, 1
 		to(n, search.Step{Actor: "an honest seat", Verb: "bundles", Object: "a claim"})
 	}
-	if s.away && s.beenAway >= longestAbsence && (!s.unproven || m.keeps("wait: an epoch ends in a window for a rejoin")) {
+	if s.urged && m.keeps("wait: no checkpoint counts while the epoch is urged") {
+		return
+	}
+	if s.away && !s.urged && s.beenAway >= longestAbsence && (!s.unproven || m.keeps("wait: an epoch ends in a window for a rejoin")) {
 		return
 	}
 	if s.extended < mostExtension { // Beyond that, the end of an epoch is just another checkpoint.
@@ -150,6 +157,7 @@ func absenceCases() []search.Case {
 		without("wait: a lying lane cannot make a seat seem missed", ShutOut),
 		without("wait: an epoch ends in a window for a rejoin", ShutOut),
 		without("wait: the end of an epoch sets the window back", ShutOut),
+		without("wait: no checkpoint counts while the epoch is urged", ShutOut),
 		without("wait: seats do not share their bounds", ShutOut),
 		without("wait: each window has a bound", Prolonged),
 		without("wait: each seat has a bound", Prolonged),

@@ -141,6 +141,11 @@ func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most in
 func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	g, rules, now := &s.Gate, current.Rules.Opening, int64(s.Clocks.Time/1000)
 	if g.Phase == Drawing {
+		// Beside an operator that is rejoining, the epoch cannot end without a liar's done. If the window ran on meanwhile, the liars
+		// could keep that back until they had won the draw.
+		if s.Epoch.Urged {
+			g.Began++
+		}
 		if s.extendWindow(current.Size()); s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
 			return nil
 		}

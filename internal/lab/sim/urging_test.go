@@ -7,12 +7,14 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 const urgeGo = "epoch/urge.go"
 
 var urging = []mutation{
-	{"a rejoin that waits for the window", epochGo, "^TestAWindowWaitsForAnOperatorThatMustRejoin$", []string{"return e.Urged || ", "return e.Urged && !e.Held || "}},
+	{"a rejoin that waits for the window", urgeGo, "^TestAWindowWaitsForAnOperatorThatMustRejoin$", []string{"if !now.Timed ||", "if e.Held ||"}},
+	{"a window that runs on while its epoch closes", gateGo, theAttack("ByNeverLettingAnOperatorRejoinInAWindow"), []string{"if s.Epoch.Urged {", "if false {"}},
 	{"a seat whose rejoins others can use up", urgeGo, theAttack("BySpendingTheRejoins"), []string{"e.Rations[seat].usedBy(now) < rejoinsAtOnce", "seat < 0"}},
 	{"closing whenever a liar urges", epochGo, theAttack("ByUrgingEveryRequest"), []string{" && e.mayBeUrged(now, current, v.Size())", ""}},
 	{"a window that counts the checkpoints of short epochs", "fold/absence.go", theAttack("ByEndingEpochsThroughoutAWindow"), []string{"stuckAfter+1, ", "1, "}},
@@ -62,6 +64,32 @@ func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
 			raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, trouble)
 		})
 	}
+}
+
+// The liar votes, but none of its reports gets out once its friend has entered, so the epoch lacks a done. The operator is vouched for only
+// when a window would long have stopped waiting for it.
+func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
+	s := usual(4, setOf(3))
+	s.rules.Opening = draws
+	s.rules.DrawCheckpoints = roster.DefaultDrawCheckpoints
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		booted, liar, mute := w.at(2), w.machines[3], w.now+time.Second
+		booted.bootUnvouched(2 * time.Second)
+		w.drop(func(from, to *machine, m wire.Message) bool {
+			return to.lies && is[*wire.Bundle](m) || from.lies && is[*wire.Reports](m) && w.now > mute
+		})
+		liar.turn(0, func() { liar.node.Submit(new(entrant), []seal.Envelope{w.seal(w.sign("a.ark", nil))}, nil) })
+		w.enter(0, "a.ark")
+		if w.pass(100 * time.Second); len(w.referee.shown) > 0 {
+			w.violate("the liar has had the draw to itself")
+		}
+		booted.doubtful = false
+		w.enter(0, "a.ark")
+		if w.until(func() bool { return w.at(0).node.Stats().Due > 0 }); w.at(0).node.Stats().Due < 2 {
+			w.violate("the window has ended before an honest claim could enter")
+		}
+	})
 }
 
 // No tally outlasts an epoch, so none of these epochs is long enough to show that the honest claim is stuck.
