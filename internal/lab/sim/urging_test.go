@@ -84,6 +84,9 @@ func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
 		if w.pass(100 * time.Second); len(w.referee.shown) > 0 {
 			w.violate("the liar has had the draw to itself")
 		}
+		if booted.status().Awaits != wire.AVouch {
+			w.violate("%v does not ask for a vouch", booted)
+		}
 		booted.doubtful = false
 		w.enter(0, "a.ark")
 		if w.until(func() bool { return w.at(0).node.Stats().Due > 0 }); w.at(0).node.Stats().Due < 2 {
