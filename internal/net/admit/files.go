@@ -1,6 +1,19 @@
 package admit
 
+import (
+	"net"
+	"syscall"
+)
+
 const unlimitedFiles = 1 << 30
+
+// filesOf returns how many files a connection takes, as it comes from the system's listener or from a simulated network.
+func filesOf(raw net.Conn) int64 {
+	if _, isSocket := raw.(syscall.Conn); isSocket {
+		return 1
+	}
+	return 0
+}
 
 // mostSockets returns how many connections a server may accept, trusted ones included, if it may have so many files open. The
 // rest are for its disk and its own links: an operator that cannot open its next file must stop.
