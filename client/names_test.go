@@ -166,3 +166,17 @@ func TestAnOutageEndsAListOfAnyLength(t *testing.T) {
 		}
 	})
 }
+
+// A mirror moves a name from one list to the other a second or two after the key has signed for it, which may be in the middle of a listing.
+func TestANameThatMovesBetweenAMirrorsListsIsFound(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var moved atomic.Bool
+		cluster, key := withIndexes(t, func(m *wire.GetNames) []string {
+			if moved.Swap(true) {
+				return listing(signedFor, merelyGiven)(m)
+			}
+			return listing("claimed.ark joint.ark", "edited.ark "+merelyGiven)(m)
+		})
+		wantListing(t, must(cluster.Client().NamesOf(t.Context(), key, 10)), signedFor, merelyGiven)
+	})
+}

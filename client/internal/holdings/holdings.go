@@ -59,8 +59,13 @@ func (fd *Finder) NamesOf(ctx context.Context, key record.PublicKey, maxGiven in
 
 func (fd *Finder) namesOf(ctx context.Context, key record.PublicKey, maxGiven int) (*Listing, error) {
 	s := &search{judge: fd.newJudge(key), listing: Listing{Mirrors: indexesAsked}}
+	for _, sh := range fd.reader.Shards {
+		s.indexes = append(s.indexes, indexes(sh))
+	}
 	var err error
-	for _, given := range []bool{false, true} {
+	// A given name moves to the other list when the key signs for it. If that happened between the two readings, the name would be in
+	// neither, so the signed names are read once more. They also come first, so that junk cannot use up the caller's time before them.
+	for _, given := range []bool{false, true, false} {
 		for _, sh := range fd.reader.Shards {
 			err = cmp.Or(err, s.read(ctx, sh, given, maxGiven))
 		}
@@ -81,12 +86,13 @@ func (fd *Finder) namesOf(ctx context.Context, key record.PublicKey, maxGiven in
 type search struct {
 	*judge
 	listing Listing
-	silent  []*conn.Server // the mirrors that have failed, and are not waited for again
+	indexes [][]*conn.Server // by shard; each list is asked of the same mirrors, since they move a name at different times
+	silent  []*conn.Server   // the mirrors that have failed, and are not waited for again
 }
 
 // read takes one of the key's two lists from the mirrors of a shard, and proves its names.
 func (s *search) read(ctx context.Context, sh *conn.Shard, given bool, maxGiven int) error {
-	untried := slices.DeleteFunc(indexes(sh), func(m *conn.Server) bool { return slices.Contains(s.silent, m) })
+	untried := slices.DeleteFunc(slices.Clone(s.indexes[sh.Number]), func(m *conn.Server) bool { return slices.Contains(s.silent, m) })
 	var open []*cursor
 	whole, failure := 0, fault.ErrNoIndex
 	for {
