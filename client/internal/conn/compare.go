@@ -21,9 +21,14 @@ type comparison struct {
 //
 // The whole chain from every server would fill a slow link. So it asks only for the last two, whose hash links cover the rest. Those do not
 // cover the restarts of a rescue.
-func (s *Server) compareRosters() (asked bool) {
+func (s *Server) compareRosters() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.beginComparison()
+}
+
+// beginComparison is compareRosters for a caller that holds s.mu. It reports whether there was anything to ask.
+func (s *Server) beginComparison() (asked bool) {
 	v := s.Shard.Verifier
 	newest, after := v.Roster().Version(), v.Handed()
 	if s.conn == nil || s.conn == s.compared.conn || newest == after {

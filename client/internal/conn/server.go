@@ -79,13 +79,17 @@ func NewServer(sh *Shard, seat int, addr string) *Server {
 // TakesWrites reports whether the server is the way by which writes reach a seat.
 func (s *Server) TakesWrites() bool { return s.Seat != NoSeat && !s.Direct }
 
-// Attach takes a new connection.
+// Attach takes a new connection. It asks for the changes of roster before anybody else can send a request, so that an honest server's
+// news comes ahead of any reply.
 func (s *Server) Attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conn, s.dialErr, s.roundTrip, s.ticks, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0, 0
 	s.unheard.Store(false)
 	s.abridger.Store(nil)
+	if asked := s.beginComparison(); !asked && conn != nil {
+		conn.Send(s.requestForNews())
+	}
 }
 
 // Abridge asks the server, once on each connection, to leave out of its outcomes the signatures that it has sent before.
@@ -110,9 +114,6 @@ func (s *Server) use(conn transport.Conn) error {
 	defer conn.Close()
 	defer context.AfterFunc(s.Shard.Ctx, func() { conn.Close() })()
 	s.checkSeat()
-	if asked := s.compareRosters(); !asked {
-		s.askRosters() // If the server is honest, the news comes ahead of any reply.
-	}
 	s.mu.Lock()
 	s.ticker = time.AfterFunc(pingEvery, func() { s.Tick(conn) })
 	s.mu.Unlock()
@@ -273,8 +274,11 @@ func (s *Server) QuietFor(now time.Time) time.Duration {
 // MarkUsed keeps the connection from being dropped as idle.
 func (s *Server) MarkUsed() { s.used.Store(true) }
 
-func (s *Server) askRosters() {
-	s.Send(&wire.GetRosters{ID: s.Shard.NextID(), After: s.Shard.Verifier.Roster().Version()})
+func (s *Server) askRosters() { s.Send(s.requestForNews()) }
+
+// requestForNews needs no ID, since no call waits for its reply.
+func (s *Server) requestForNews() *wire.GetRosters {
+	return &wire.GetRosters{After: s.Shard.Verifier.Roster().Version()}
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
