@@ -55,8 +55,15 @@ func (s *Server) shakeHands(ctx context.Context, raw net.Conn, way route, roundT
 	return dialer.DialSeat(ctx, addr, sh.Number, sh.Verifier.Roster().Operators[s.Seat].Key)
 }
 
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: limits.ConnectTimeout}).DialContext(ctx, "tcp", addr)
+// DialTCP makes every TCP connection of the Pool. A server that is being dialled is not dialled again, and the kernel's pause between
+// SYNs grows to a minute, so a dial with no limit would keep a server out of reach long after an outage.
+func (p *Pool) DialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, limits.ConnectTimeout)
+	defer cancel()
+	if p.dial != nil {
+		return p.dial(ctx, addr)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
 // DialAlone makes a connection to a seat that only its caller reads. It goes the way that the shared connection has found.

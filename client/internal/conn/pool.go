@@ -30,10 +30,11 @@ type Config struct {
 // A Pool is a Client's connections to every shard, with the roster that it knows and the goroutines that it runs.
 type Pool struct {
 	Verifier *cert.Verifier
-	DialTCP  func(ctx context.Context, addr string) (net.Conn, error)
 	Sponsor  Sponsorship
 	Shards   []*Shard
 	Ctx      context.Context // ends when the Pool is closed
+
+	dial func(ctx context.Context, addr string) (net.Conn, error) // nil for the system's dialer
 
 	lastID                      atomic.Uint64
 	era                         atomic.Pointer[Era]
@@ -46,10 +47,7 @@ type Pool struct {
 
 // NewPool makes no connection. Each of its shards must be given its Reads and Writes before it is used.
 func NewPool(ctx context.Context, cfg Config) *Pool {
-	p := &Pool{Verifier: cfg.Verifier, DialTCP: cfg.Dial, Sponsor: cfg.Sponsor}
-	if p.DialTCP == nil {
-		p.DialTCP = dialTCP
-	}
+	p := &Pool{Verifier: cfg.Verifier, dial: cfg.Dial, Sponsor: cfg.Sponsor}
 	p.era.Store(newEra(p.Verifier.Roster()))
 	p.askingAround.turns = rand.IntN(1 << 20) // so that a crowd does not begin with one seat
 	p.Ctx, p.cancel = context.WithCancel(context.WithoutCancel(ctx))
