@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -61,8 +63,43 @@ func TestAProgramRemembersTheRostersByDefault(t *testing.T) {
 		if err := run().Verifier().Certified(old); !errors.Is(err, cert.ErrRetired) {
 			t.Errorf("after a restart, a certificate of the retired key gives %v", err)
 		}
+	})
+}
 
-		check(t, os.Setenv("ARK_HOME", filepath.Join(os.DevNull, "none")))
-		must(run().Lookup(ctx, "a.ark"))
+func TestAProgramThatCouldNotRememberTheRostersDoesNotStart(t *testing.T) {
+	unmounted := filepath.Join(t.TempDir(), "home") // It reads as empty, and not even root can write there.
+	check(t, os.Symlink("missing", unmounted))
+	t.Setenv("HOME", "")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster, _ := start(t, inproc.Options{})
+		for _, home := range []string{"", filepath.Join(os.DevNull, "none"), unmounted} {
+			t.Setenv("ARK_HOME", home)
+			c, err := client.Dial(ctx, client.Config{Genesis: cluster.Genesis, Dial: cluster.Dial})
+			if err == nil {
+				c.Close()
+			}
+			if err == nil || !strings.Contains(err.Error(), "Config.Memory") {
+				t.Errorf("with the home %q, Dial gives %v", home, err)
+			}
+			must(cluster.ClientWith(client.Config{Memory: client.NoMemory}).Lookup(ctx, "a.ark"))
+		}
+	})
+}
+
+func TestARosterThatCouldNotBeStoredIsStoredOnceTheDiskWorks(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, other := start(t, inproc.Options{})
+		cfg := client.Config{Memory: filepath.Join(t.TempDir(), "state")}
+		c := cluster.ClientWith(cfg)
+		check(t, os.RemoveAll(cfg.Memory))
+		check(t, os.WriteFile(cfg.Memory, nil, 0o600))
+		cluster.Rekey(ctx, other, 1)
+		must(c.Lookup(ctx, "a.ark"))
+
+		check(t, os.Remove(cfg.Memory))
+		time.Sleep(10 * time.Second)
+		if version := cluster.ClientWith(cfg).Verifier().Roster().Version(); version != 2 { // The first has not been closed.
+			t.Errorf("a program that is killed now restarts with roster %d", version)
+		}
 	})
 }

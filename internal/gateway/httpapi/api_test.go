@@ -123,7 +123,7 @@ func cutOff() *client.Client {
 			Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"127.0.0.1:1"},
 		})
 	}
-	c := must(client.Dial(context.Background(), client.Config{Genesis: &roster.Genesis{Roster: must(roster.New("test", operators))}}))
+	c := must(client.Dial(context.Background(), client.Config{Genesis: &roster.Genesis{Roster: must(roster.New("test", operators))}, Memory: client.NoMemory}))
 	c.Close()
 	return c
 }

@@ -37,6 +37,19 @@ func Dir(root string, registry record.Digest) string {
 	return filepath.Join(root, registry.String()[:16])
 }
 
+// CheckWritable returns why changes could not be stored under root. It leaves nothing behind, not even a directory.
+func CheckWritable(root string, registry record.Digest) error {
+	dir := Dir(root, registry)
+	for _, err := os.Lstat(dir); errors.Is(err, os.ErrNotExist) && dir != filepath.Dir(dir); _, err = os.Lstat(dir) {
+		dir = filepath.Dir(dir)
+	}
+	probe, err := os.CreateTemp(dir, ".ark-probe.*")
+	if err != nil {
+		return &os.PathError{Op: "write to", Path: dir, Err: errors.Unwrap(err)}
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
 // A Memory is what a directory held at one moment.
 type Memory struct {
 	verifier *cert.Verifier
