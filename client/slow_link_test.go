@@ -276,3 +276,17 @@ func TestALookupWaitsForALongChainOfRostersToCrossASlowLink(t *testing.T) {
 		}
 	})
 }
+
+// One copy of this history takes under 10 s at 250 kbit/s.
+func TestAHistoryCrossesASlowLinkInTwiceTheTimeOfItsBytes(t *testing.T) {
+	knownbug.Expect(t, "history-on-a-slow-link", "the history does not arrive")
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 3})
+		writeLargeHistory(ctx, owner)
+		time.Sleep(3 * time.Second)
+		reader := cluster.ClientWith(client.Config{Dial: overSlowLink(cluster, 250)})
+		if history, err := reader.History(within(t, 20*time.Second), "a.ark"); err != nil || len(history) != largeVersions {
+			t.Errorf("the history does not arrive: %d versions, and %v", len(history), err)
+		}
+	})
+}

@@ -1,4 +1,9 @@
-# Over a slow link a history could never be read
+# Over a slow link a history takes several times as long as its bytes do, and may time out
+
+**It is open.** A model that read the documents listed what the fix below has left: each page crosses the link three to five times. At 250 kbit/s a history of 70 large versions, one copy of which takes under 10 s, is refused after 20 s.
+`TestAHistoryCrossesASlowLinkInTwiceTheTimeOfItsBytes` shows it. Smaller pages, or asking one server first, might fix it. Neither has been tried.
+
+## The part that is fixed: it could never be read
 
 **Found by** a tester of the clients, at 6567bc0e, with no liar and no fault. Only the client's downlink was slow.
 

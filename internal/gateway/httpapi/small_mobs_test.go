@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/record"
+)
+
+// A gateway allows each caller as many claims as a seat allows the whole gateway. Both rates are scaled down here, to keep the test small.
+func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
+	knownbug.Expect(t, "small-mobs-stop-gateways", "callers with one claim each were refused")
+	simulate(t, func(t *testing.T) {
+		const mob, modest = 8, 10
+		limits := admit.Default()
+		limits.Claims = 4
+		cluster := inproc.StartSimulated(t, inproc.Options{Limits: &limits})
+		network, c, key := new(wan.Memory), cluster.ClientWith(client.Config{Dial: cluster.DialFrom(2)}), record.GenerateKey()
+		listener := network.Listen()
+		go Serve(t.Context(), listener, New(c, nil), limits, nil)
+		var names, refused atomic.Int64
+		claimFrom := func(host byte) (saved bool) {
+			caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return network.Dial(ctx, netip.AddrFrom4([4]byte{127, 0, 2, host}), listener.Addr().String())
+			}}}
+			body := sealed(c.Verifier(), newClaim(c.Verifier(), fmt.Sprintf("n%d.ark", names.Add(1)), key), `, "seat": 0`)
+			response := must(caller.Post("http://gateway/v1/claims", "", strings.NewReader(body)))
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusOK
+		}
+		claimModestly := func() {
+			for host := range byte(modest) {
+				if time.Sleep(530 * time.Millisecond); !claimFrom(100 + host) {
+					refused.Add(1)
+				}
+			}
+		}
+		if claimModestly(); refused.Load() > 0 {
+			t.Fatal("claims fail without a mob")
+		}
+
+		pressing, stop := context.WithCancel(t.Context())
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		defer stop()
+		callers.Go(func() {
+			for n := 0; pressing.Err() == nil; n++ {
+				callers.Go(func() { claimFrom(byte(1 + n%mob)) })
+				time.Sleep(time.Second / time.Duration(mob*limits.Claims))
+			}
+		})
+		if claimModestly(); refused.Load() > 0 {
+			t.Errorf("%d of %d callers with one claim each were refused", refused.Load(), modest)
+		}
+	})
+}
