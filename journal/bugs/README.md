@@ -23,12 +23,17 @@ These are in the order of their names.
 | [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Liars won a draw's names if one honest machine booted in its window |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
+| [clients-judge-names-differently](clients-judge-names-differently.md) | Go, JavaScript and Python differed on which typed names can be claimed |
 | [cold-key-name-is-never-watched](cold-key-name-is-never-watched.md) | `ark list` and `ark watch` left out a name whose key is kept on another machine |
+| [container-has-no-time-zones](container-has-no-time-zones.md) | A time in `Europe/Zurich` was refused in the container |
 | [corrected-back-row-called-saved](corrected-back-row-called-saved.md) | A bulk row that was corrected and then put back was called saved, and not written |
 | [crash-bills-the-wrong-sponsor](crash-bills-the-wrong-sponsor.md) | After a catch-up, one sponsor could be billed for another's claim |
 | [crossed-secondaries-never-resolve](crossed-secondaries-never-resolve.md) | Two names with a name server in each other got SERVFAIL |
 | [cut-off-mirror-lists-as-whole](cut-off-mirror-lists-as-whole.md) | A mirror that was cut off gave an old list of a key's names as whole |
 | [cut-off-operators-count-as-live](cut-off-operators-count-as-live.md) | Operators that could reach no quorum counted as live and ready |
+| [damaged-first-log-wedges-init-and-run](damaged-first-log-wedges-init-and-run.md) | A log that was damaged before the first start stopped both `init` and `run` |
+| [damaged-key-opens-as-another](damaged-key-opens-as-another.md) | A key file with one wrong letter opened as another key |
+| [dates-are-charged-too-little](dates-are-charged-too-little.md) | A request for dates cost a server more than its sender was charged |
 | [default-keep-runs-a-shard-twice](default-keep-runs-a-shard-twice.md) | With the default keep, one machine could run a shard twice under one key |
 | [dname-stops-a-signing-knot](dname-stops-a-signing-knot.md) | One owner's DNAME froze a Knot secondary that signs the zone |
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
@@ -78,35 +83,58 @@ These are in the order of their names.
 | [hidden-include-outlives-a-transfer](hidden-include-outlives-a-transfer.md) | A losing registrar could hide a manager in a name that it gave up |
 | [import-misreads-octal](import-misreads-octal.md) | `ark import` could give a record to another host than the file meant |
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
+| [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
+| [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
+| [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
+| [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
+| [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
+| [list-misses-a-moving-name](list-misses-a-moving-name.md) | A list of a key's names missed one that the key had just signed for |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
+| [move-back-loses-the-log](move-back-loses-the-log.md) | Moving back from a place that never started cost the operator its log |
+| [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
+| [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
 | [pacer-is-by-name](pacer-is-by-name.md) | Many included names evaded the primary's pacing, and a hold could delay another owner's write |
+| [page-forgets-a-pending-edit](page-forgets-a-pending-edit.md) | The page forgot an edit or a transfer with no outcome when its tab closed |
+| [page-form-changes-a-target](page-form-changes-a-target.md) | Editing a record's priority in the form changed its target |
+| [page-form-fuses-strings](page-form-fuses-strings.md) | Editing a TXT record in the form joined its strings into one |
+| [page-list-loses-names](page-list-loses-names.md) | The page's list lost names, and with them the only note of an unconfirmed claim |
+| [page-pasted-dkim-broken](page-pasted-dkim-broken.md) | A DKIM key that was pasted into the form was saved with its parentheses, quotes or backslashes |
+| [page-says-delete-a-key-in-use](page-says-delete-a-key-in-use.md) | The page told an owner to delete a key that held a name |
+| [page-sends-after-stop-waiting](page-sends-after-stop-waiting.md) | After *Stop waiting*, the page went on sending a transfer, and still said *Yours* |
+| [page-stale-tab-told-saved](page-stale-tab-told-saved.md) | A stale tab said *Saved* of a change that had been made and undone elsewhere |
+| [page-untrue-words](page-untrue-words.md) | The page said several small things that were not true, and left others unsaid |
 | [paid-at-two-seats](paid-at-two-seats.md) | Two sponsoring seats could both bill one claim |
 | [passphrase-destroys-other-keys](passphrase-destroys-other-keys.md) | `ark passphrase` deleted all but the first key of a file |
 | [passphrase-not-changed](passphrase-not-changed.md) | `ark passphrase` kept the old passphrase if `$ARK_PASSPHRASE_FILE` was set |
 | [power-cut-and-wipe-hangs](power-cut-and-wipe-hangs.md) | The wide check sometimes waited in vain for an operator that had exited |
 | [primary-never-mends-its-copy](primary-never-mends-its-copy.md) | One damaged page made every full transfer of `ark zone serve` fail |
+| [python-ignores-relays](python-ignores-relays.md) | Python could not read a list from a registry that has relays and no mirrors |
+| [python-waits-for-a-padding-mirror](python-waits-for-a-padding-mirror.md) | One lying mirror made every Python lookup take over half a minute |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
+| [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
 | [root-misses-the-note](root-misses-the-note.md) | A rescue that root applied on new disks waited for vouches |
+| [root-takes-a-replaced-file](root-takes-a-replaced-file.md) | `ark passphrase` run by root left the key unreadable to its owner |
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
 | [rot-unseen](rot-unseen.md) | Nothing checked unread pages between starts |
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
+| [simulated-connections-count-as-files](simulated-connections-count-as-files.md) | Simulated tests failed at random on a machine with many cores |
 | [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
 | [spare-without-a-network-does-not-wait](spare-without-a-network-does-not-wait.md) | A spare machine whose network came up late ran beside the first |
 | [sponsor-shares-the-queue](sponsor-shares-the-queue.md) | A mob delays a sponsor's claims, and a stranger at its address its new connections |
@@ -119,12 +147,12 @@ These are in the order of their names.
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
-| [unread-after-a-restart](unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
+| [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
 | [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |

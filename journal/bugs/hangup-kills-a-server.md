@@ -8,4 +8,4 @@
 
 **The fix.** The six commands that serve catch it from their beginning, and go on. `ark dev` still ends with its terminal.
 
-**The test.** cmd/ark/testdata/signals.txtar.
+**The test.** cmd/ark/testdata/hangup.txtar.

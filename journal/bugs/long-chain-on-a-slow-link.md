@@ -1,6 +1,6 @@
 # A long chain of rosters on a slow link has lookups refused
 
-**Open.**
+**It is open.**
 
 **Found by** looking for [history-on-a-slow-link](history-on-a-slow-link.md) in the client's other large replies. [chain-too-long-to-send](chain-too-long-to-send.md) had foreseen it.
 

@@ -1,11 +1,9 @@
-# A server whose log nobody read did not end on SIGTERM
+# A server whose log nobody read seemed not to end on SIGTERM
 
-**It is fixed.** A tester, a model, found it.
+**It is no bug.** A tester, a model, reported it of `ark dns` and `ark mirror`, with standard error on a full pipe.
 
-**How it showed.** With standard error on a full pipe, `ark dns` and `ark mirror` went on serving, but were reported not to end.
+At 691265f4 both ended within 6 s of the signal, in one run each. An ending server gives its reader five seconds to take its last lines, and then goes.
 
-**The cause.** A server began to spool its output only once it had been set up, so any earlier line could wait for ever. An ending server also gives its reader five seconds, which may be what was seen.
+The spooling began only once a server had been set up, so an earlier warning could have held up its start. It begins before the first line.
 
-**The fix.** A server spools its output from before its first line. It still waits five seconds at most for its last lines.
-
-**The test.** cmd/ark/testdata/signals.txtar.
+**The test.** cmd/ark/testdata/hangup.txtar fills the pipe, and demands that the server ends.
