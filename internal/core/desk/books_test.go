@@ -98,3 +98,16 @@ func TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnseenPaymentIsFoundThoughAnOlderBundleWasNeverEntered(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	for _, claims := range []int{2, 1, 5} {
+		for range claims {
+			r.submit(&sponsorClient{key: acme}, r.envelope())
+		}
+		r.bundled()
+	}
+	if r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: 6 * secondsInADay}); r.account(acme).Claims != 6 || r.account(acme).Held != 2 {
+		t.Errorf("the seat has paid for the last six claims, and the account is %+v", r.account(acme))
+	}
+}
