@@ -212,7 +212,7 @@ func (a *App) printAccount(r *roster.Roster, restart cert.Restart, account rescu
 		a.Field("", shell.OneLine(fmt.Sprintf("%s version %d: %s%s", loss.Name, loss.Version, loss.Why, fate)))
 	}
 	for _, s := range account.Stakes {
-		a.Field("stake", shell.OneLine(fmt.Sprintf("in %s version %d, for %v to release if no certificate comes: %s", s.Name, s.Version, s.Holder.Keys, s.Stake)))
+		a.Field("stake", shell.OneLine(fmt.Sprintf("in %s version %d, for %v to release if no certificate comes: %s", s.Name, s.Version, shell.DescribeOwner(&s.Holder), s.Stake)))
 	}
 	a.Field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
 	for _, checkpoint := range account.PassedOver {

@@ -124,7 +124,7 @@ func (a *App) ReleaseCommand() *cobra.Command {
 		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it. This asks first." + handoverHelp + rerunHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.OwnedName(args[0])
+			name, err := a.NameToRelease(args[0])
 			if err != nil {
 				return err
 			}

@@ -74,6 +74,7 @@ func TestOwnersThawAVersionForWhichNoCertificateExists(t *testing.T) {
 		if output := u.Want(exit.Refused, set...); !strings.Contains(output, "stakes") {
 			t.Errorf("the owner is not told of the way out:\n%s", output)
 		}
+		u.Want(exit.Usage, "set", this.Name(frozen.Stake(slot, number)), "; by a slip", "--key", key, "--force")
 		u.Want(exit.OK, "release", this.Name(frozen.Stake(slot, number)), "--key", key, "--yes")
 	}
 	// A release counts from the next checkpoint.

@@ -1,6 +1,8 @@
 package shell
 
 import (
+	"fmt"
+
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/internal/store/frozen"
@@ -17,10 +19,24 @@ func (sh *Shell) OwnedName(typed string) (string, error) {
 
 // Name makes what was typed canonical, and warns if it could be taken for another name.
 func (sh *Shell) Name(typed string) (string, error) {
-	if name, err := record.Readable(typed); err == nil && frozen.IsMarker(name) { // Nobody can claim it, but a rescue may have given it as a stake.
-		return name, nil
+	if name, isMarker := markerName(typed); isMarker { // A change to all of a key's names must not give up a frozen write.
+		return "", fmt.Errorf(`%w %q: it is a rescue's. If it is your stake in a frozen version, run "ark renew" first; only "ark release" gives it up`, record.ErrBadName, name)
 	}
 	return sh.nameBy(record.Canonical, typed)
+}
+
+// NameToRelease is OwnedName, but also takes a stake that a rescue has given.
+func (sh *Shell) NameToRelease(typed string) (string, error) {
+	if name, isMarker := markerName(typed); isMarker {
+		sh.Notef(`warning: this gives up any write that was saved in a frozen version. Run "ark renew" first, in every home.`)
+		return name, nil
+	}
+	return sh.OwnedName(typed)
+}
+
+func markerName(typed string) (name string, isMarker bool) {
+	name, err := record.Readable(typed)
+	return name, err == nil && frozen.IsMarker(name)
 }
 
 // NameToRead is Name for one that may be newer than this program's tables of Unicode.
