@@ -22,3 +22,5 @@ Two cures were weighed: to grant no wait in a window's last five checkpoints, an
 Nor was a third: reports could say that a change has been marked good, so that the log hears of it sooner. That changes the reports and the fold's state, and helps neither with other shards nor with liars who keep their good bits back.
 
 **The tests.** `TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster` is expected to fail. The others are `TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly`, `TestAWindowWaitsForNobodyOnceTheRosterHasChanged` and `TestAChangeOfRosterOutlastsAWindow`.
+
+**What to try next.** [An epoch can now end in a window](booted-operator-loses-the-draw.md), but only under the same roster. A change that replaces no key, as in the test, could take over there too, if the fold went on opening what was sealed for the roster before. It has not been built.

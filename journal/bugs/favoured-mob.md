@@ -41,3 +41,5 @@ By arithmetic, a mob that took care not to be refused would hold the windows at 
 against up to twice that a quick one widens it. With that, 27% of the honest claims had no answer in the same test, and the rest took 7.2 s. By arithmetic a weight of eight would close it, and would let one liar and a mob with a fifth of the rush throttle the rest.
 
 `TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` shows what is open, and is expected to fail.
+
+**What to try next.** For updates, [a bundle that eight have stored takes no time of the road](updates-refused-in-a-stall.md#the-fix). That is untried for claims, and by reading would not help here, since the link is what is full. The slow operator could ask its peers to send first the bundles that are in doubt without it.

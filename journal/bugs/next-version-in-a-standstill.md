@@ -24,3 +24,5 @@ The first is worse than the bug, and the third shows that a cure would have to p
 But liars can use another bundle for each of the five, and still make a certificate. To fetch on one endorsement would let each liar choose what the others fetch.
 
 **The test.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` in the simulator, which is expected to fail.
+
+**What to try next.** A client knows the record that its update follows, and could send that record's certificate with it. A seat that lacks the record would pass both on in its own lane, so that the lane bounds the cost. It has not been built.

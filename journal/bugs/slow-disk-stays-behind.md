@@ -18,3 +18,5 @@ To store a checkpoint took eleven syncs, of which six served nothing, so it take
 An operator that needs longer to store a checkpoint than the shard needs to make one cannot keep up, however it gets there. It would have to store only every few.
 
 **The test.** `TestAWipedOperatorWithASlowDiskReturnsToABusyShard` in the simulator is expected to fail. Each leap there takes 5 s, and it passes with an ordinary disk.
+
+**What to try next.** Let the ledger commit several certified checkpoints with one set of syncs, and let an operator fold on while it stores a leap. Neither has been built.

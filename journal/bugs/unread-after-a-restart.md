@@ -1,4 +1,4 @@
-# After one restart, liars can keep a name from being read for some seconds
+# After one reboot, liars can keep a name from being read for some seconds
 
 **It is open.** Nothing is lost, and no answer is wrong.
 
@@ -12,6 +12,11 @@ Under the load and the attacks of `thieves.json`, on 8 busy cores, those names c
 **What was weighed.** An operator that gave statements at once would let one old disk, four liars and four laggards pass an old record off as fresh. That is the bug which this rule has fixed, and it is the worse one.
 One that gave them as soon as it votes from its disk would still be silent for the first 4 s, and an old disk would then need no vote to do harm. Nothing but the log can show that a disk is current, and liars can slow the log. So neither was built.
 
-**The test.** `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` in the simulator, which is expected to fail.
+**The test.** In the simulator, `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` passes on links of 20 ms. `TestARestartedOperatorVouchesWithinALookupsTimeOnLongLinks` is expected to fail.
 
 **It has shrunk.** A process that is merely restarted [needs no rejoin](../restarts.md), and gives statements at once. This is now about a reboot, or a minute's absence.
+
+The rejoin no longer waits for [a ration that liars have spent](one-liar-spends-the-rejoins.md), or for [a draw's window](booted-operator-loses-the-draw.md). An operator that helps to end the epoch says `done` after 0.3 s, where it waited 1.2 to 4.2 s.
+On real processes with the delays of wan.json, in one run, the victims' names were read again about 8 s after a boot with a prompt vouch. A tester had seen 24 s, and over 40. That is still beyond the 5 s of a lookup.
+
+**What to try next.** Four of those seconds are `RejoinWithin`. An operator that a person has vouched for could help at once. That was not built, since a false vouch would then do harm even while nine others are well. Lying leaders can add their own time either way.

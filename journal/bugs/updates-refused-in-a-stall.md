@@ -1,6 +1,6 @@
-# Updates are refused when a needed operator is slow for a moment
+# Updates were refused long after a needed operator had been slow for a moment
 
-**It is open, and has shrunk.** A cure was built, and undone. Nothing is lost, and no answer is wrong. `ark` and the Go client's `Save` try again by themselves, but `Submit` and `Update` give up.
+**It is fixed.** [The fix](#the-fix) came after several cures that failed, and a road that is nearly full still recovers slowly. Nothing was lost, and no answer was wrong. `ark` and the Go client's `Save` try again by themselves, but `Submit` and `Update` give up.
 
 **Found by** [the short siege](siege.md), which failed at 0f1c99e by one of the victims' 88 updates. In that run 19 of 1,800 updates were refused.
 
@@ -37,6 +37,34 @@ Beside all of `delay`, on a simulated clock, no update of 2,000 a second was ref
 
 So **the refusals outlast the stall**, and had not ended 15 s after it. A count of what seats bundled showed why. The road stayed full, at 420 items a second, of which only 130 were first copies, where owners offered 196. The rest were hedges and repairs.
 By reading, the operator that was cut off serves its lanes no faster than they fill, so its receipts stay late, and that brings more copies. Beside all of `delay` the same load was still being refused 5 to 10 s after the attack, with either cure or none. Both were dropped.
-Charging the road only the length of an update that an operator has already marked has not been tried.
 
-**The tests.** In internal/core/desk, `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` passes, and `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds` is expected to fail.
+## The fix
+
+A trace confirmed that reading. The slow operator's lanes stayed full for as long as the load lasted, and it dropped 180 bundles a second. There are three new rules.
+
+- **Eight.** A bundle of updates that eight have stored takes no time of its lane or the road.
+- **Length.** An update that needs no check takes only its length.
+- **Room.** In a stall, updates that have left the seat take none of its room, up to what a peer's queue holds.
+
+These are single runs of prototypes, on the simulated clock as above. About 1,000 updates were sent from 10 to 15 s after the stall, which is 47% of the road.
+
+| Rules | Cut off | Refused then | Median, s |
+|---|--:|--:|--:|
+| None | 1 | 170 | 3.4 |
+| Room, and a busy seat relies on its peers' bundles for longer | 1 | 108 | 3.9 |
+| Length | 1 | 0 | 1.7, and rising |
+| Eight | 1 | 0 | 1.1 |
+| Eight and room | 1 | 0 | 0.45 |
+| Eight and room | 3 | 101 | 3.6 |
+| **All three** | 1 | 0 | 0.44 |
+| **All three** | 3 | 0 | 0.66 |
+| All three, at 76% of the road | 1 | 0 | 1.4 |
+| All three, at 91% | 1 | 57 of 2,083, and falling | 1.9 |
+
+On real processes at 47%, in one run, none was refused, and the median of the 14 s after the pause was 0.5 s.
+
+**The cost.** By arithmetic, liars who show different bundles to each four honest operators can have the others check 2.25 times what their lanes of updates carry. A lane also carries about three times as many copies of small updates.
+
+**What is left.** At 91% of the road, refusals outlast the stall by more than 15 s. Next, try having a seat bundle first copies before hedges and repairs.
+
+**The tests.** In internal/core/desk, `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForAMoment` and `TestUpdatesAreNotRefusedWhileANeededOperatorIsSlowForSixSeconds`. In the simulator, `TestUpdatesRecoverFromAPauseBesideSilentLiars`, with a mutation for each of the first two rules.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
@@ -90,7 +91,18 @@ func TestRushBesideADistantOperator(t *testing.T) {
 
 // The same with 400 ms, at which a landrush needs more than the windows' first size, and claims take longer than Leeway allows for.
 func TestRushBesideAMoreDistantOperator(t *testing.T) {
-	playRush(t, followers, func(r *rush) {
+	rushBesideAMoreDistantOperator(t, usual(13, followers))
+}
+
+func TestRushInNarrowerLanesBesideAMoreDistantOperator(t *testing.T) {
+	knownbug.Expect(t, "rushes-got-room", "the rest took")
+	s := usual(13, followers)
+	s.rules.ClaimBytes = 4_000_000
+	rushBesideAMoreDistantOperator(t, s)
+}
+
+func rushBesideAMoreDistantOperator(t *testing.T, s setting) {
+	playRushIn(t, s, (*adversary).silence, func(r *rush) {
 		r.hinder(200*ms, func(from, to *machine, _ wire.Message) bool { return from.seat == 8 || to.seat == 8 })
 		r.pass(4 * time.Second)
 		r.mustAnswer(6*time.Second, 2200*ms)

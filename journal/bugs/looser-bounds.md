@@ -1,0 +1,17 @@
+# A peer can draw more copies of small claims than their cost allows
+
+**It is open.** The bytes that it draws are still within `HelpBytes`.
+
+**Found by** a model that read the documents. Three tests had been eased.
+
+| Test | Its earlier form |
+|---|---|
+| `TestFloodsLeaveMemoryBounded` | Passes with the earlier lanes and 144 MiB, and is still its first case. The 168 MiB are for lanes three times as wide |
+| `TestModestCallersShareTheirPartOfTheCores` | Read its bound from a variable that is gone, so it cannot be run, and never demanded a half. The present form states five eighths itself |
+| `TestWhatAPeerCanDrawByAskingIsBounded` | Fails |
+
+**The cause.** A copy is charged its length, and no longer its cost, which for a small claim is over twice as much. That was changed on purpose, with [the cures for a full road](../beside-determined-liars.md).
+
+**What to try next.** Charge the cost again, and run the sieges. If they get worse, the present bound is the right one, and this is no bug.
+
+**The test.** `TestWhatAPeerCanDrawByAskingIsBoundedByItsCost` in internal/core/lanes is the earlier form, and is expected to fail.

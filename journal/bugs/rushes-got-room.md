@@ -1,0 +1,18 @@
+# With lanes of 4,000,000 bytes a second, a landrush is slow beside a distant operator or after a pause
+
+**It is open.** The default lanes have 5,000,000, and pass.
+
+**Found by** a model that read the documents. The default had been raised, which gave every rush in the simulator more room for the same load.
+
+**How it shows.** All the `TestRush` tests were run with the earlier lanes. Nineteen pass, the two that are expected to fail still do, and two more fail.
+
+| Test | Unanswered | p99 | Its limit |
+|---|--:|--:|--:|
+| `TestRushBesideAMoreDistantOperator` | 0.7% | 2.62 s | 2.2 s |
+| `TestRushAfterAPause` | 1% | 2.24 s | 2 s |
+
+**The cause** has not been traced. A window's sizes are times of its lane, and were shortened when the default grew, so narrower lanes have smaller windows than they had.
+
+**What to try next.** Give those sizes a floor in claims. Then put the rushes back on the earlier lanes, and run the mutations that they judge. The nineteen still take the default, since those mutations have not been run with the earlier lanes.
+
+**The test.** `TestRushInNarrowerLanesBesideAMoreDistantOperator` in the simulator is expected to fail.
