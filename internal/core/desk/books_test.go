@@ -111,3 +111,19 @@ func TestAnUnseenPaymentIsFoundThoughAnOlderBundleWasNeverEntered(t *testing.T) 
 		t.Errorf("the seat has paid for the last six claims, and the account is %+v", r.account(acme))
 	}
 }
+
+// The unseen payment was the second bundle's, and the first is entered only afterwards.
+func TestAWrongGuessAtAnUnseenPaymentStaysWithItsSponsorsQuota(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	for range 2 {
+		r.submit(&sponsorClient{key: acme}, r.envelope())
+		r.bundled()
+	}
+	first := r.desk.tabs[0].Bundle
+	r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: secondsInADay})
+	r.decide(first, wire.All(1))
+	r.bundled()
+	if r.bundled(); r.account(acme).level() != 8 {
+		t.Errorf("the seat has paid for two claims, and the account is %+v", r.account(acme))
+	}
+}

@@ -52,7 +52,8 @@ type account struct {
 type quotas struct {
 	accounts  []*account // the public's first
 	bySponsor map[Sponsor]*account
-	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
+	capped    bool  // the public has a quota of its own, in place of what the sponsors' leave
+	guessed   []tab // those that have been charged for blocks which the operator has not seen
 	filled    uint64
 	followed  bucket // the seat's, when the accounts were last fitted to it
 }

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"math/big"
+	"slices"
 
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -33,10 +34,26 @@ func (d *Desk) chargeUnseen(now fold.Debt) {
 	for i, paid := range likeliest(doubtful, min(least, total), min(most, total)) {
 		if paid {
 			d.charge(doubtful[i], now, isCertain)
+			d.quotas.guessed = append(d.quotas.guessed, doubtful[i])
 		} else {
 			d.tabs = append(d.tabs, doubtful[i])
 		}
 	}
+}
+
+// correctGuesses charges a tab's quotas again if the log enters its bundle after it was taken for paid. The unseen payment was then for another
+// bundle, and would otherwise come out of the quotas of sponsors who had nothing under way.
+func (d *Desk) correctGuesses(now fold.Debt) {
+	d.quotas.guessed = slices.DeleteFunc(d.quotas.guessed, func(t tab) bool {
+		b := d.parts.Lanes.Known(t.Bundle)
+		if !isPaid(b) {
+			return b == nil && now.Checkpoints >= t.until
+		}
+		for _, c := range t.Charges {
+			d.quotas.open(c.Payer).Owed += uint64(c.Price) * secondsInADay
+		}
+		return true
+	})
 }
 
 // likeliest picks the tabs whose prices add up to the lowest sum between two bounds, or else to the highest below them. Bundles are entered in
