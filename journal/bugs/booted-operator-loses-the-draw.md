@@ -22,7 +22,7 @@
 - The end sets the window back by four checkpoints. No tally outlasts an epoch, so without that a liar who ended one after another hid the stuck claim, and won the draw in the simulator.
 
 **The cost.** Liars can end epochs during draws too, within their ration. Each end makes a window longer by the time that it takes, and by up to four checkpoints. A report has a new flag, and a pulse and the fold's state each a new last field.
-An operator that has yet to upgrade when nine have cannot follow an epoch that has been urged, and has to resume from a later one. That has not been run with the two releases.
+An operator that has yet to upgrade when nine have cannot follow an epoch that has been urged, which [can stop the log](urge-stops-a-half-upgraded-log.md).
 
 **On real processes**, with one run each. With no updates in the load, the operator was back in 1.8 s, and the liars won 19 of 60 names with 29% of the entries.
 With updates, some had been endorsed early just as the operator went, and could not be settled without a ninth receipt. So the epoch did not end, and no name was drawn before the claimants gave up.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -199,9 +200,16 @@ func TestARosterDoesNotChangeWithAnEpochThatEndsInAWindow(t *testing.T) {
 	})
 }
 
-// Two of the four operators pulse as a release that cannot read a report which urges.
-func TestNobodyUrgesUntilNineHaveUpgraded(t *testing.T) {
-	s, upgraded := usual(4, 0), setOf(0, 1)
+func TestNobodyUrgesUntilNineHaveUpgraded(t *testing.T) { rejoinInAnUpgrade(t, setOf(0, 1)) }
+
+func TestNobodyUrgesWhileTheNinthToHaveUpgradedCannotVote(t *testing.T) {
+	knownbug.Expect(t, "urge-stops-a-half-upgraded-log", "too few can read that")
+	rejoinInAnUpgrade(t, setOf(0, 1, 2))
+}
+
+// rejoinInAnUpgrade has seat 1 boot, while those that have not upgraded pulse as a release that cannot read a report which urges.
+func rejoinInAnUpgrade(t *testing.T, upgraded roster.Set) {
+	s := usual(4, 0)
 	s.rules.Opening = draws
 	play(t, s, func(w *world) {
 		w.drop(func(from, _ *machine, message wire.Message) bool {
@@ -219,7 +227,7 @@ func TestNobodyUrgesUntilNineHaveUpgraded(t *testing.T) {
 		})
 		w.await(w.absent)
 		w.pass(time.Second)
-		w.at(1).crash(0)
+		w.at(1).bootUnvouched(0)
 		w.until(w.at(1).answers)
 	})
 }
