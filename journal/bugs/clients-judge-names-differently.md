@@ -15,3 +15,5 @@
 **What is left.** Of 847,104 generated names, neither library takes one that Go refuses. Each still refuses, with an error, some names with letters that its platform's tables lack: 595 under Node 20, and 13,293 with a package idna of Unicode 14.
 
 **The test.** All three read record/testdata/typed-names.json: `TestTypedNamesAreJudgedAsInTheOtherLibraries`, js/test/names.test.js and python/tests/test_spelling.py.
+
+**A lead.** A tester, a model, tried 158,235 other spellings. Python accepted 219 that Go refuses, and JavaScript refused 327 that Go accepts. Those have not been traced.

@@ -13,3 +13,5 @@
 **What was not tried.** Writing a version for each refusal would close the rest, but any error but SERVFAIL promises that nothing changed.
 
 **The tests.** `TestAnUpdateThatOneServerHasSavedIsNotAppliedByAnother` passes. `TestAnUpdateThatOneServerHasRefusedIsNotAppliedByAnother` is expected to fail.
+
+**What the partial fix costs.** A tester, a model, found that a dynamic update waits for a checkpoint if another writer has made two versions since the server last looked. With four seats paused the median was 0.3 to 1.1 s, against 0.07 s, and the longest 3.1 s. None failed.
