@@ -88,6 +88,7 @@ These are in the order of their names.
 | [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
 | [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
 | [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
+| [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
@@ -96,6 +97,7 @@ These are in the order of their names.
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
 | [move-back-loses-the-log](move-back-loses-the-log.md) | Moving back from a place that never started cost the operator its log |
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
+| [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
@@ -112,6 +114,7 @@ These are in the order of their names.
 | [page-stale-tab-told-saved](page-stale-tab-told-saved.md) | A stale tab said *Saved* of a change that had been made and undone elsewhere |
 | [page-untrue-words](page-untrue-words.md) | The page said several small things that were not true, and left others unsaid |
 | [paid-at-two-seats](paid-at-two-seats.md) | Two sponsoring seats could both bill one claim |
+| [paired-mutations](paired-mutations.md) | Four mutations each removed two guards, so neither guard was shown to be needed |
 | [passphrase-destroys-other-keys](passphrase-destroys-other-keys.md) | `ark passphrase` deleted all but the first key of a file |
 | [passphrase-not-changed](passphrase-not-changed.md) | `ark passphrase` kept the old passphrase if `$ARK_PASSPHRASE_FILE` was set |
 | [power-cut-and-wipe-hangs](power-cut-and-wipe-hangs.md) | The wide check sometimes waited in vain for an operator that had exited |
@@ -141,7 +144,7 @@ These are in the order of their names.
 | [stalled-transfers-never-end](stalled-transfers-never-end.md) | Transfers that nobody read shut a secondary out |
 | [statement-needs-the-keys-variable](statement-needs-the-keys-variable.md) | `ark operator statement` failed unless `$CREDENTIALS_DIRECTORY` was set |
 | [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
-| [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read did not end on SIGTERM |
+| [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read seemed not to end on SIGTERM |
 | [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
 | [third-boot-calls-for-a-person](third-boot-calls-for-a-person.md) | An operator that only waited its turn to rejoin called for a vouch |
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
@@ -149,7 +152,7 @@ These are in the order of their names.
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
-| [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates are refused when a needed operator is slow for a moment |
+| [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
 | [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
