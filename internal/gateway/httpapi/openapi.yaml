@@ -1,11 +1,11 @@
 openapi: 3.0.3
 info:
   title: The .ark mirror API
-  version: "2"
+  version: "4"
   description: |
     Served by every mirror. A mirror is trusted for nothing, so every answer carries its proof: base64 of the binary
     encodings in docs/protocol.md. Check those against your own copy of the genesis file. Everything else is the mirror's
-    reading of them, for convenience. This describes version 2 of the protocol; `/v1/` names the shape of the paths.
+    reading of them, for convenience. This describes version 4 of the protocol; `/v1/` names the shape of the paths.
 
     Any origin may call it. Answers are never cacheable. RDAP is served beside it, under `/rdap/`.
 paths:
