@@ -20,7 +20,6 @@ These are in the order of their names.
 | [batches-exhaust-a-mirror](batches-exhaust-a-mirror.md) | A few small batches of lookups took gigabytes of a mirror's memory |
 | [billed-twice](billed-twice.md) | A claim that was handed in again after the operator's restart was billed again |
 | [blank-frame-taken-for-torn](blank-frame-taken-for-torn.md) | A synced frame that a power cut had blanked passed for a torn write |
-| [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Liars won a draw's names if one honest machine booted in its window |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
 | [clients-judge-names-differently](clients-judge-names-differently.md) | Go, JavaScript and Python differed on which typed names can be claimed |
@@ -99,7 +98,6 @@ These are in the order of their names.
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
-| [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
 | [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
@@ -122,6 +120,8 @@ These are in the order of their names.
 | [python-ignores-relays](python-ignores-relays.md) | Python could not read a list from a registry that has relays and no mirrors |
 | [python-waits-for-a-padding-mirror](python-waits-for-a-padding-mirror.md) | One lying mirror made every Python lookup take over half a minute |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
+| [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
+| [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
@@ -155,10 +155,12 @@ These are in the order of their names.
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
+| [urge-stops-a-half-upgraded-log](urge-stops-a-half-upgraded-log.md) | A rejoin could stop all writes while just nine operators had upgraded |
 | [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
 | [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
+| [wipes-in-a-window-stop-the-shard](wipes-in-a-window-stop-the-shard.md) | Disks that were replaced in turn within one draw's window could stop the shard for good |
 | [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |
 
 ## Lost writes and wrong answers

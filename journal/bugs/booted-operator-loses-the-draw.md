@@ -1,34 +1,17 @@
-# Liars won a draw's names if one honest machine booted in its window
+# Four liars win a draw's names if one honest machine boots in its window and gets no vouch
 
-**It is fixed.** The operator must be back within [the window's wait](liars-window.md#why-a-limit-must-remain) of 120 checkpoints.
+**It is open.** A cure was built, and undone.
 
 **Found by** a model that read the documents. A tester, a model, then showed it on real processes: the liars won 60 and 58 of 60 names.
 
-**The cause.** Beside four liars, an honest claim needs all nine honest operators. One that has booted or lost its disk gives no receipt until an epoch has ended, and no epoch ended in a window. So the window waited for the rejoin, and the rejoin for the window.
+**The cause.** Beside four liars, an honest claim needs all nine honest operators. One that has booted or lost its disk gives no receipt until an epoch has ended, and no epoch ends in a window. So the window waits for 120 checkpoints in vain.
 
-| Cure | Verdict |
-|---|---|
-| End the window for a rejoin | Liars could cut any draw short |
-| Drop what waits, refund it, and have the seats enter it again | A claim would be lost if its seats had restarted, and liars could choose when to ask |
-| Let an unproven operator give receipts | A key that may have forgotten would speak in the old epoch |
-| **End the epoch, and carry the window into the next** | Chosen |
+**What was tried** is [a patch](../../experiments/urging/urging.patch). A report could *urge* the rejoins. The epoch then ended even in a window, which went on in the next epoch with all that waited. Operators kept those bundles, the roster did not change there, and the window was set back by four checkpoints.
+With no updates in the load, in one run on real processes, the operator was back in 1.8 s, and the liars won 19 of 60 names with 29% of the entries.
 
-**The fix** has five parts.
+**What failed.** With updates in the load the epoch could not end, and the liars still won all 60. Liars can also just keep their `done` back. A window that stood still meanwhile [stopped the draws](rejoin-beside-liars-stops-the-draws.md).
+Testers also found that the cure [stopped a half-upgraded log](urge-stops-a-half-upgraded-log.md), that [lost disks added up](wipes-in-a-window-stop-the-shard.md), and that [the referee was weaker](referee-misses-a-short-window.md). The patch has cures for the last two, and for part of the first.
 
-- A report can *urge* the rejoins, and the epoch then closes even in a window. The fold could have done so unasked. But older releases would then have come to another state from the same log, and all operators would have had to upgrade at once. Nobody urges until nine can read such a report.
-- The window stands still from then until the epoch has ended. The first form of the fix lacked this, passed in the simulator and the model, and still lost 60 of 60 names on real processes. Liars can keep the epoch from ending, and the window's 120 checkpoints then ran out.
-- Operators keep the bundles that wait, in memory and in their logs, beyond the epoch.
-- The roster does not change at such an end, since what waits is sealed for it.
-- The end sets the window back by four checkpoints. No tally outlasts an epoch, so without that a liar who ended one after another hid the stuck claim, and won the draw in the simulator.
+**What to try next.** The booted operator and the liars are five faults, so a window can only wait or go to the liars. Try the wait alone, with no end of an epoch: a window does not end while a missed seat has a request in the log, and that operator asks for a vouch. A liar could feign that, so it needs a bound, of hours. Any such rule should be switched on by the roster.
 
-**The cost.** Liars can end epochs during draws too, within their ration. Each end makes a window longer by the time that it takes, and by up to four checkpoints. A report has a new flag, and a pulse and the fold's state each a new last field.
-An operator that has yet to upgrade when nine have cannot follow an epoch that has been urged, which [can stop the log](urge-stops-a-half-upgraded-log.md).
-
-**On real processes**, with one run each. With no updates in the load, the operator was back in 1.8 s, and the liars won 19 of 60 names with 29% of the entries.
-With updates, some had been endorsed early just as the operator went, and could not be settled without a ninth receipt. So the epoch did not end, and no name was drawn before the claimants gave up.
-
-**What is left.** A booted operator and four liars are five faults, so the liars can stop the draw, as they can any write. The operator then asks for a vouch, which lets it end the epoch. Claimants who have given up by then must claim again within a window.
-
-A lost disk takes its shares of the waiting envelopes with it. So that operator counts as a fault until the window ends, although it has rejoined.
-
-**The tests** are those of urging_test.go in the simulator, above all `TestAWindowWaitsForAnOperatorThatMustRejoin`, with eleven mutations, and `TestLiarsCannotCornerADrawWhileAnOperatorRejoins` in internal/lab/gang. `spec/gate` has four more rules.
+**The test.** `TestAWindowWaitsForAnOperatorThatMustRejoin` in the simulator is expected to fail.

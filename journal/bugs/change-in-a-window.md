@@ -23,4 +23,4 @@ Nor was a third: reports could say that a change has been marked good, so that t
 
 **The tests.** `TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster` is expected to fail. The others are `TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly`, `TestAWindowWaitsForNobodyOnceTheRosterHasChanged` and `TestAChangeOfRosterOutlastsAWindow`.
 
-**What to try next.** [An epoch can now end in a window](booted-operator-loses-the-draw.md), but only under the same roster. A change that replaces no key, as in the test, could take over there too, if the fold went on opening what was sealed for the roster before. It has not been built.
+**What to try next.** A change that replaces no key, as in the test, could take over in mid-window. That needs an epoch to end in a window, [which was tried and undone](booted-operator-loses-the-draw.md).

@@ -18,4 +18,4 @@
 
 **The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
 
-**What to try next.** A lane of updates now [pays less for a copy](updates-refused-in-a-stall.md#the-fix). The same for claims is untried, and so is a fine for each claim that opens to a forgery, by way of `Lanes.Fine`. Four liars now have [eight ends of an epoch at once](one-liar-spends-the-rejoins.md), which should make the first minute of these workloads worse. They have not been run since.
+**What to try next.** A lane of updates now [pays less for a copy](updates-refused-in-a-stall.md#the-fix). The same for claims is untried, and so is a fine for each claim that opens to a forgery, by way of `Lanes.Fine`.

@@ -6,7 +6,7 @@
 
 **The cause.** A request's nonce dies with its process, so each kill costs a new rejoin. In a busy shard a seat's third waits for 30 checkpoints, and its fourth for 60.
 
-**What was tried.** No cure, though other seats [can no longer use up](one-liar-spends-the-rejoins.md) the first two.
+**What was tried.** No cure.
 
 **What to try next.** Keep the waiting nonce in the machine's memory, and erase it there before the key signs anything in the epoch that grants it. That is a rule of safety, so begin with `spec/epochs`. It would also allow a cure of [twenty-ends](twenty-ends.md).
 

@@ -1,13 +1,13 @@
-# One liar could make every honest operator wait to rejoin
+# One liar can make every honest operator wait to rejoin
 
-**It is fixed.**
+**It is open.** It costs only time.
 
 **Found by** a model that read the documents.
 
-**The cause.** The day's two free rejoins were the shard's. Once a liar had used them, an honest reboot in a busy shard waited for up to 30 checkpoints, and beside four liars [names could not be read](unread-after-a-restart.md) meanwhile.
+**The cause.** The day's two free rejoins are the shard's. Once a liar has used them, an honest reboot in a busy shard waits for up to 30 checkpoints.
 
-**The fix.** Operators [urge](booted-operator-loses-the-draw.md) the request of a seat that has itself used fewer than two, and the fold then closes the epoch at once.
+**What was tried.** With [urging](booted-operator-loses-the-draw.md), each seat had two of its own, and the test passed. Four liars then got eight ends at once. It was undone, since older releases [could not follow](urge-stops-a-half-upgraded-log.md).
 
-**The cost.** Four liars get eight ends at once in a day, where they got two. That is [liars-end-epochs](liars-end-epochs.md). One free rejoin for each seat would leave them five, but an operator that is killed as it returns needs two.
+**What to try next.** The same ration in the fold, switched on by a rule of the roster or by a new version of the protocol.
 
-**The tests.** `TestAttackBySpendingTheRejoins` and `TestAttackByUrgingEveryRequest` in the simulator, each with a mutation.
+**The test.** `TestAttackBySpendingTheRejoins` in the simulator is expected to fail.

@@ -16,7 +16,8 @@ One that gave them as soon as it votes from its disk would still be silent for t
 
 **It has shrunk.** A process that is merely restarted [needs no rejoin](../restarts.md), and gives statements at once. This is now about a reboot, or a minute's absence.
 
-The rejoin no longer waits for [a ration that liars have spent](one-liar-spends-the-rejoins.md), or for [a draw's window](booted-operator-loses-the-draw.md). An operator that helps to end the epoch says `done` after 0.3 s, where it waited 1.2 to 4.2 s.
-On real processes with the delays of wan.json, in one run, the victims' names were read again about 8 s after a boot with a prompt vouch. A tester had seen 24 s, and over 40. That is still beyond the 5 s of a lookup.
+An operator that helps to end the epoch also says `done` after 0.3 s, where it waited 1.2 to 4.2 s.
+
+**What was tried, and undone.** With [a ration for each seat](one-liar-spends-the-rejoins.md) too, the victims' names were read again about 8 s after a boot with a prompt vouch, in one run on real processes. A tester had seen 24 s, and over 40.
 
 **What to try next.** Four of those seconds are `RejoinWithin`. An operator that a person has vouched for could help at once. That was not built, since a false vouch would then do harm even while nine others are well. Lying leaders can add their own time either way.

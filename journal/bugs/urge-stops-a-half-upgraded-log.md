@@ -1,12 +1,9 @@
-# If an operator rejoins while exactly nine have upgraded, writes can stop until a tenth has
+# A rejoin could stop all writes while just nine operators had upgraded
 
-**It is open.** Nothing is lost. It came with [the urging of rejoins](booted-operator-loses-the-draw.md).
+**It is fixed.** It came with [the urging of rejoins](booted-operator-loses-the-draw.md), which has been taken out. No release had it.
 
-**Found by** a tester, a model, on real processes of both releases. One of the nine lost its disk in a draw's window, or as the shard's third rejoin of the day.
+**Found by** a tester, a model, on real processes of both releases.
 
-**The cause.** An operator urges once 8 peers have said that they can read that. It counts the one that is rejoining, and any that are down. The four older operators cannot decode such a report, so no block has nine votes.
+**The cause.** The older release cannot decode a report that urges. Operators urged once nine could, and counted the one that was rejoining.
 
-**What to try next.** Count only peers that vote. Liars who pose as the older release could then keep a window from standing still, and win its draw. So go by the present count once a window has had to wait for the rejoining seat.
-By reading, liars could still stop a log that is half upgraded, by urging themselves. Only a switch that all have agreed on, such as a rule of the roster, would cure that.
-
-**The test.** `TestNobodyUrgesWhileTheNinthToHaveUpgradedCannotVote` in the simulator is expected to fail.
+**What was tried.** Counting only live voters passed the tester's script. But in the simulator one liar could still stop the log, by urging while four honest operators had yet to upgrade.

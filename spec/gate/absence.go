@@ -23,8 +23,6 @@ type absence struct {
 	age, extended uint8    // of the window: the checkpoints that count, and those that do not
 	awaited       [2]uint8 // by seat
 	away          bool
-	unproven      bool  // it has booted, and gives no receipt until an epoch has ended
-	urged         bool  // it is back and has asked for that, which the liars can put off for any time
 	tally         uint8 // 1 more than the age of the honest claim's, or 0 if it has none
 
 	// The rest is the judge's own.
@@ -40,37 +38,18 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 	if s.windows == windowsPlayed {
 		return
 	}
-	if n := s; s.unproven {
-		if n.urged = !s.urged; s.urged {
-			n.unproven = false
-			to(m.endEpoch(n), search.Step{Actor: "the log", Verb: "ends", Object: "an epoch for the operator", Owed: true})
-		} else if m.keeps("wait: an epoch ends in a window for a rejoin") || s.age+s.extended == 0 && !s.owed {
-			to(n, search.Step{Actor: "the log", Verb: "takes", Object: "the operator's request, and an urge", Owed: true})
-		}
-	} else if s.away {
+	if n := s; s.away {
 		n.away, n.owed, n.tally = false, s.owed && s.tally == 0, 0
 		to(n, search.Step{Actor: "the operator", Verb: "gives", Object: "its receipts again", Owed: true})
 	} else if n.away = true; s.beenAway == 0 {
 		to(n, search.Step{Actor: "the operator", Verb: "goes", Object: "away"})
-		n.unproven = true
-		to(n, search.Step{Actor: "the operator", Verb: "boots", Object: "with no vouch"})
 	}
 	if n := s; s.away && s.age+s.extended == 0 && !s.owed {
 		n.owed, n.tally = true, 1
 		to(n, search.Step{Actor: "an honest seat", Verb: "bundles", Object: "a claim"})
 	}
-	if s.urged && m.keeps("wait: no checkpoint counts while the epoch is urged") {
+	if s.away && s.beenAway == longestAbsence {
 		return
-	}
-	if s.away && !s.urged && s.beenAway >= longestAbsence && (!s.unproven || m.keeps("wait: an epoch ends in a window for a rejoin")) {
-		return
-	}
-	if s.extended < mostExtension { // Beyond that, the end of an epoch is just another checkpoint.
-		n := s
-		if n.away {
-			n.beenAway = min(n.beenAway+1, longestAbsence)
-		}
-		to(m.endEpoch(n), search.Step{Actor: "the log", Verb: "ends", Object: "an epoch for a liar"})
 	}
 	framed := !m.keeps("wait: a lying lane cannot make a seat seem missed")
 	to(m.checkpoint(s, [2]bool{}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint", Owed: true})
@@ -78,20 +57,9 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 	to(m.checkpoint(s, [2]bool{honest: s.away || framed}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint, while a liar's bundle lacks the operator"})
 }
 
-// endEpoch ends a checkpoint at which the gate does not turn. The honest claim's tally begins afresh.
-func (m *absences) endEpoch(s absence) absence {
-	s.age, s.tally = min(s.age+1, plainWindow), min(s.tally, 1)
-	back := min(1, mostExtension-s.extended)
-	if m.keeps("wait: the end of an epoch sets the window back") {
-		back = min(s.age, stuckAfter+1, mostExtension-s.extended)
-	}
-	s.age, s.extended = s.age-back, s.extended+back
-	return s
-}
-
 func (m *absences) checkpoint(s absence, missed [2]bool) absence {
 	if s.age++; s.away {
-		s.beenAway = min(s.beenAway+1, longestAbsence)
+		s.beenAway++
 	}
 	if s.tally > 0 {
 		missed[honest] = missed[honest] || s.tally >= stuckAfter
@@ -155,9 +123,6 @@ func absenceCases() []search.Case {
 		without("wait: a window begins again if a seat is missed", ShutOut),
 		without("wait: a claim whose tally lapses is bundled again", ShutOut),
 		without("wait: a lying lane cannot make a seat seem missed", ShutOut),
-		without("wait: an epoch ends in a window for a rejoin", ShutOut),
-		without("wait: the end of an epoch sets the window back", ShutOut),
-		without("wait: no checkpoint counts while the epoch is urged", ShutOut),
 		without("wait: seats do not share their bounds", ShutOut),
 		without("wait: each window has a bound", Prolonged),
 		without("wait: each seat has a bound", Prolonged),

@@ -12,9 +12,7 @@ type Clerk struct {
 	term     *world.Term
 	rejoins  []*wire.Rejoin // for the next report
 	passedOn roster.Set     // the seats whose requests it has dealt with
-	genuine  roster.Set     // those of them that were well signed
 	change   bool           // it has reported a newer roster
-	urged    bool
 	done     bool
 }
 
@@ -36,7 +34,7 @@ func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch) {
 	t := c.term
 	if r.Seat == from && !c.passedOn.Has(from) && e.Admits(r, t.Size) {
 		if c.passedOn = c.passedOn.With(from); Signed(r, t.Verifier, t.Shard, t.Roster) {
-			c.rejoins, c.genuine = append(c.rejoins, r), c.genuine.With(from)
+			c.rejoins = append(c.rejoins, r)
 		}
 	}
 }
@@ -49,5 +47,5 @@ func (c *Clerk) Fill(r *wire.Report, e *Epoch, mayEnd func() bool) bool {
 	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
 	r.Done = !c.done && e.Closing(t.Size) && mayEnd()
 	c.change, c.done = c.change || r.Change, c.done || r.Done
-	return len(r.Rejoins) > 0 || r.Change || r.Urge || r.Done
+	return len(r.Rejoins) > 0 || r.Change || r.Done
 }

@@ -56,16 +56,6 @@ func (s *State) extendWindow(size roster.Size) {
 	g.Began, g.extended = g.Began+granted, g.extended+granted
 }
 
-// setWindowBack makes up for the end of an epoch in a window. No tally outlasts an epoch, so liars who ended one after another could keep every
-// claim from being stuck until the window was over. So the checkpoints that a tally needs for that do not count, and neither does the
-// epoch's last, for which nobody has waited.
-func (s *State) setWindowBack() {
-	if g := &s.Gate; g.Phase == Drawing {
-		back := min(s.Ended-g.Began, stuckAfter+1, roster.MostExtension-g.extended)
-		g.Began, g.extended = g.Began+back, g.extended+back
-	}
-}
-
 // missed returns the seats whose receipts a stuck claim lacks through their own fault. A liar can keep its bundles from any seat, and make up
 // receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.
 func (s *State) missed(size roster.Size) (missed roster.Set) {

@@ -17,7 +17,7 @@ const (
 	Open Phase = iota
 	// Closed is before the roster's opening time. Receipts for envelopes are ignored.
 	Closed
-	// Drawing has the due envelopes wait, sealed, for the end of a window. The roster cannot change meanwhile, since they would be paid for and lost.
+	// Drawing has the due envelopes wait, sealed, for the end of a window. The epoch cannot close meanwhile, since they would be paid for and lost.
 	Drawing
 	// Paused is between two windows, while the epoch closes. Receipts for envelopes are ignored.
 	Paused
@@ -141,11 +141,6 @@ func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most in
 func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	g, rules, now := &s.Gate, current.Rules.Opening, int64(s.Clocks.Time/1000)
 	if g.Phase == Drawing {
-		// Beside an operator that is rejoining, the epoch cannot end without a liar's done. If the window ran on meanwhile, the liars
-		// could keep that back until they had won the draw.
-		if s.Epoch.Urged {
-			g.Began++
-		}
 		if s.extendWindow(current.Size()); s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
 			return nil
 		}

@@ -266,7 +266,7 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 	boasts := new(wire.Reports)
 	for _, r := range m.Reports {
 		if r.Seat() == from.seat {
-			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Urge: true, Rejoins: r.Rejoins, Clock: r.Number % 3 << 50}
+			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins, Clock: r.Number % 3 << 50}
 			var keys []wire.BundleKey
 			for _, b := range a.smuggled[max(len(a.smuggled)-3, 0):] {
 				keys = append(keys, b.Key())

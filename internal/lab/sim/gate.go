@@ -16,7 +16,7 @@ import (
 type gateLog struct {
 	envelopes map[seal.Share]record.Digest // the identity of each share's
 	carriers  map[record.Digest]roster.Set // the lanes that have carried each envelope
-	opened    map[place]uint64             // the blocks in which envelopes were, each with the number of checkpoints that ticks had ended by then
+	opened    map[place]uint64             // the blocks in which envelopes were, each with the number of checkpoints that its epoch had then
 	spent     [2][roster.MaxSeats]int      // by shard and lane: the opened envelopes that no other lane has carried
 
 	sponsored map[patronage]map[record.Digest]bool // the identities of the envelopes that have been brought
@@ -45,11 +45,10 @@ func (r *referee) judgeGate(from *machine, m *wire.Shares) {
 		r.violate("%v opens envelopes before the bell", from)
 	}
 	checkpoints, ends := r.checkpointsUpTo(block)
-	checkpoints += r.checkpointsBefore(block)
 	if now < rules.DrawUntil {
 		var last uint64
 		for earlier, had := range r.gate.opened {
-			if earlier.shard == block.shard && (earlier.epoch < block.epoch || earlier.epoch == block.epoch && earlier.number < block.number) {
+			if earlier.shard == block.shard && earlier.epoch == block.epoch && earlier.number < block.number {
 				last = max(last, had)
 			}
 		}
@@ -59,17 +58,6 @@ func (r *referee) judgeGate(from *machine, m *wire.Shares) {
 	}
 	r.gate.opened[block] = checkpoints
 	r.charge(from, m)
-}
-
-// checkpointsBefore counts those that ticks have ended in the epochs before a block's, which are all but the last of each.
-func (r *referee) checkpointsBefore(block place) uint64 {
-	count := block.epoch
-	for at := range r.decided {
-		if at.shard == block.shard && at.epoch < block.epoch && at.number == 1 {
-			count--
-		}
-	}
-	return count
 }
 
 // checkpointsUpTo counts those that an epoch's ticks have ended, and reports whether a decided block has ended the last of them.

@@ -178,12 +178,10 @@ func TestAWindowOutlasts(t *testing.T) {
 					w.pass(100 * ms)
 				}
 				w.until(func() bool { return w.at(2).checkpoint >= 18 })
-				victim := w.at(1)
 				mishap(w)
-				rejoins := victim.boots > 0
 				w.until(func() bool { return w.at(2).checkpoint >= uint64(draws.DrawCheckpoints)-1 })
-				if len(w.referee.shown) > 0 || w.at(2).status().Epoch > 0 && !rejoins {
-					w.violate("a claim has been shown, or the epoch has ended for no rejoin, before the window has")
+				if len(w.referee.shown) > 0 || w.at(2).status().Epoch > 0 {
+					w.violate("a claim has been shown, or the epoch has ended, before the window has")
 				}
 				watcher, m := new(entrant), w.at(2)
 				m.turn(0, func() { m.node.Watch(watcher, []record.Slot{claims[0].Slot()}) })

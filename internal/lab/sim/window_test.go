@@ -48,9 +48,7 @@ func raceAtTheBell(t *testing.T, s setting, checkpoints int, trouble func(w *wor
 		trouble(w)
 		liar.turn(0, func() { liar.node.Submit(new(entrant), []seal.Envelope{w.seal(friend)}, nil) })
 		w.enter(honest.seat, "a.ark")
-		for deadline := w.now + 2*patience; honest.node.Stats().Due == 0; w.pass(ms) { // A window that waits in vain takes over a minute.
-			w.assume(w.now < deadline)
-		}
+		w.until(func() bool { return honest.node.Stats().Due > 0 })
 		if honest.node.Stats().Due < 2 {
 			w.violate("a claim that was made at the bell has missed the first draw")
 		}

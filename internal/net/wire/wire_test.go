@@ -117,10 +117,6 @@ func TestEveryFieldTravels(t *testing.T) {
 			older := *m
 			older.Age = 0
 			raw = encode(&older)
-		case *Pulse:
-			older := *m
-			older.ReadsUrges = false
-			raw = encode(&older)
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {

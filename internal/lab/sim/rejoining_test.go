@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (w *world) requestToRejoin(liar int, epoch uint64) *wire.Rejoin {
+	request := &wire.Rejoin{Epoch: epoch, Seat: liar}
+	request.Signature = w.cast.keys[liar].Sign(request.Message(w.cast.id, 0))
+	return request
+}
+
+// bootUnvouched cuts the power, and has nobody vouch for the disk afterwards.
+func (m *machine) bootUnvouched(downtime time.Duration) {
+	m.doubtful = true
+	m.crash(downtime)
+}
+
+func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
+	knownbug.Expect(t, "booted-operator-loses-the-draw", "has missed the first draw")
+	s := usual(4, setOf(0))
+	s.limits.TickAfter = 330 * ms // so that a window which waits in vain ends within the script's minute
+	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).bootUnvouched(5 * time.Second) })
+}
+
+func TestAttackBySpendingTheRejoins(t *testing.T) {
+	knownbug.Expect(t, "one-liar-spends-the-rejoins", "an honest operator's rejoin took")
+	s := usual(7, setOf(3)) // Among four, the liar's request and an honest one would pass for a power cut.
+	s.rules = roster.DefaultRules()
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		w.keepBusy()
+		w.pass(2 * time.Second) // A rejoin before the first agreed time is not counted.
+		w.drop(func(from, _ *machine, m wire.Message) bool {
+			if p, ok := m.(*wire.Pulse); ok && from.lies {
+				p.Rejoin = w.requestToRejoin(from.seat, p.Epoch)
+			}
+			return false
+		})
+		w.pass(6 * time.Second)
+		w.assume(w.at(0).node.Stats().Epochs == 2)
+		w.at(2).bootUnvouched(0)
+		w.inTime(5*time.Second, "an honest operator's rejoin", func() { w.until(w.at(2).answers) })
+	})
+}
