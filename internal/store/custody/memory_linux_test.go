@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
@@ -375,5 +376,20 @@ func TestOnlyDamageBeyondTheNoteInMemoryIsCutOff(t *testing.T) {
 			m.wantFrames(3)
 			m.want(Intact, true)
 		}
+	}
+}
+
+func TestTheMemoryKnowsThatAKeyHasRunAfterAMoveIn(t *testing.T) {
+	knownbug.Expect(t, "move-lets-init-run-again", "a key that has run passes for unused")
+	m := withOneFrameOn(newMachineWithMemory(t), (*Dir).Prepare, (*Dir).Declare)
+	restore := m.snapshot()
+	m.start()
+	m.write(1)
+	m.check(m.dir.NoteProven(&aGrant))
+	m.stop()
+	restore()
+	m.check(errors.Join(m.do((*Dir).MoveIn), os.RemoveAll(m.Data)))
+	if err := m.do((*Dir).Prepare); !errors.Is(err, ErrHasRun) {
+		t.Errorf("a key that has run passes for unused: %v", err)
 	}
 }

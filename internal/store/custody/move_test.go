@@ -1,8 +1,12 @@
 package custody
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 // move takes steps such as "out A, in B". A is this place, and B is another with the same keep.
@@ -57,5 +61,47 @@ func TestNoMoveExcusesASnapshotThatLacksAFrame(t *testing.T) {
 			m.move("in A")
 			m.wantFrames(0)
 		})
+	}
+}
+
+// cuts are what an interrupted copy may leave of the log's file: nothing, or its beginning.
+var cuts = []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 200) }}
+
+// moveInCutShort returns a new machine, on which an interrupted copy has been moved in and then deleted.
+func moveInCutShort(t *testing.T, carried backup, cut func(string) error) *machine {
+	m := newMachine(t)
+	m.rewind(m.Data, carried)
+	m.check(errors.Join(cut(m.firstSegment()), m.do((*Dir).MoveIn), os.RemoveAll(m.Data)))
+	return m
+}
+
+func TestACopyThatWasCutShortMayBeMadeAndMovedInAgain(t *testing.T) {
+	knownbug.Expect(t, "second-move-in-loses-the-log", "the operator finds 0 frames, want 3")
+	for _, cut := range cuts {
+		_, carried := moveOut(t)
+		m := moveInCutShort(t, carried, cut)
+		for _, want := range []int{3, 0} { // The first start makes that copy an old one.
+			m.rewind(m.Data, carried)
+			m.check(m.do((*Dir).MoveIn))
+			m.wantFrames(want)
+		}
+	}
+}
+
+func TestACopyThatWasCutShortExcusesNoShorterLog(t *testing.T) {
+	for _, cut := range cuts {
+		old := newMachine(t)
+		old.start()
+		old.write(2)
+		shorter := old.backUp(old.Data)
+		old.write(1)
+		old.stop()
+		old.check(old.do((*Dir).MoveOut))
+		m := moveInCutShort(t, old.backUp(old.Data), cut)
+		m.rewind(m.Data, shorter)
+		// The keep must show it, since not every file system shows that files are copies.
+		if found, err := Inspect(m.Paths, m.key); err != nil || found.Verdict() != Copied || strings.Contains(found.Restored, "cop") {
+			t.Errorf("%+v, %v", found, err)
+		}
 	}
 }
