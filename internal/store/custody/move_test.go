@@ -5,8 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 // move takes steps such as "out A, in B". A is this place, and B is another with the same keep.
@@ -76,7 +74,6 @@ func moveInCutShort(t *testing.T, carried backup, cut func(string) error) *machi
 }
 
 func TestACopyThatWasCutShortMayBeMadeAndMovedInAgain(t *testing.T) {
-	knownbug.Expect(t, "second-move-in-loses-the-log", "the operator finds 0 frames, want 3")
 	for _, cut := range cuts {
 		_, carried := moveOut(t)
 		m := moveInCutShort(t, carried, cut)
