@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -31,7 +32,7 @@ var fairness = []mutation{
 	{"taking a bare copy of a priced bundle", "lanes/copies.go", theAttack("ByCuttingAPricedBundle"), []string{" && !l.isCut(m.Bundle)", ""}},
 	{"holders that give up on a liar together", hedgesGo, "^TestALuredClaimIsPaidForOnce$", []string{"d.world.Now < it.hedge.asked+wait", "wait < 0"}},
 	{"a sponsor's wait that a liar can start", hedgesGo, theAttack("OnASponsorsBill"), []string{" || bySponsor && !h.sponsored", ""}},
-	{"paying for the twin of a claim that is entered", hedgesGo, theAttack("OnASponsorsBill"), []string{"if first.entered {", "if false {"}},
+	{"paying for the twin of a claim that is entered", hedgesGo, theAttack("OnASponsorsQuotaWithATwin"), []string{"if first.entered {", "if false {"}},
 }
 
 // raceAtTheBell has an honest claimant and the liars' friend enter as the first window begins. The liars' machines run, and give honest bundles no
@@ -173,6 +174,31 @@ func TestALuredClaimIsPaidForOnce(t *testing.T) {
 		w.pass(4 * time.Second)
 		if paid := slices.DeleteFunc(w.at(0).node.Stats().Allowances, func(left int) bool { return left == draws.ClaimsBurst }); len(paid) != 1 {
 			w.violate("%d seats have paid for one claim", len(paid))
+		}
+	})
+}
+
+// A liar hands four seats a spoilt copy before the sponsor comes. Only one of them may then spend the sponsor's quota on the true envelope.
+func TestAttackOnASponsorsQuotaWithATwin(t *testing.T) {
+	s, next := usual(13, followers), setOf(0, 1, 2, 4)
+	s.rules.Opening = draws
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		c := w.newClient(w.sign("a.ark", nil))
+		posed := &client{world: w, record: c.record, envelope: w.spoil(c.envelope, w.size.All()&^next), spoilt: true}
+		w.tell(next, 3, &wire.Bundle{Seat: 3, Priced: true, Envelopes: []seal.Envelope{posed.envelope}})
+		w.pass(50 * ms)
+		posed.send(next)
+		c.sponsor = sponsors[0]
+		for seat := range next.Seats() {
+			w.at(seat).node.SetQuotas([]desk.Quota{{Sponsor: c.sponsor, PerDay: draws.ClaimsPerDay}})
+			w.after(time.Duration(1+seat)*250*ms, func() { c.send(setOf(seat)) })
+		}
+		w.pass(4 * time.Second)
+		charged := slices.DeleteFunc(slices.Collect(next.Seats()), func(seat int) bool { return w.at(seat).node.Stats().Books.Accounts[1].Owed == 0 })
+		if len(charged) != 1 {
+			w.violate("%d seats have spent the sponsor's quota on one claim", len(charged))
 		}
 	})
 }
