@@ -40,7 +40,7 @@ func TestAttackByDrainingTheSeatOfASponsor(t *testing.T) {
 	})
 }
 
-// A sponsor's first seat lies. It tries to have the other four each bill the sponsor for the claim.
+// A sponsor's first seat lies. It tries to have the other four each bill the sponsor for the claim, or take it out of the sponsor's quota.
 func TestAttackOnASponsorsBill(t *testing.T) {
 	next := setOf(0, 1, 2, 4)
 	lure := func(w *world, liar int, c *client) {
@@ -82,9 +82,16 @@ func TestAttackOnASponsorsBill(t *testing.T) {
 					c.send(setOf(seat))
 				}
 				w.pass(3 * time.Second)
-				var bills uint64
+				var bills, charged uint64
 				for seat := range next.Seats() {
-					bills += w.at(seat).node.Stats().Books.Accounts[1].Claims
+					account := w.at(seat).node.Stats().Books.Accounts[1]
+					bills += account.Claims
+					if account.Left() < account.Burst {
+						charged++
+					}
+				}
+				if charged != 1 {
+					w.violate("%d seats have taken one claim out of the sponsor's quota", charged)
 				}
 				if bills != 1 {
 					w.violate("%d seats have billed the sponsor for one claim", bills)
