@@ -160,6 +160,7 @@ These are in the order of their names.
 | [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
 | [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
+| [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
 | [wipes-in-a-window-stop-the-shard](wipes-in-a-window-stop-the-shard.md) | Disks that were replaced in turn within one draw's window could stop the shard for good |
 | [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |

@@ -1,5 +1,7 @@
 # In a process that was short of processors, calls ended seconds after their deadline
 
+**It is fixed**, for calls that block. Calls that were late again on too few cores [were in time on eight](wide-check-failing-plans.md).
+
 **Found by** [the check of the promises](../wide-check.md), in three runs. It broke P38, by one call of 25,845 in the last of them.
 
 **How it showed.** As a backlog drained, a few calls of the Go client ended over 3 s late. We could repeat that by running the episode `rescue`, with all its processes, on two cores.
