@@ -227,7 +227,7 @@ func dropping(drops func(inproc.Server, wire.Message) bool) func(*inproc.Cluster
 func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	core := limits.Default()
-	c := startWithOneCheckpoint(t, inproc.Options{Core: &core})
+	c, checkpoint := startWithOneCheckpoint(t, inproc.Options{Core: &core})
 	owner := c.Client()
 	c.Stop(3)
 	saved := claimAll(t, owner, "late")
@@ -263,7 +263,7 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	must(0, members.SaveEvidence(c.Disks[0][0], []*cert.Evidence{lie}))
 
 	plan := c.Rescue(0, 1, 2)
-	if a := plan.Accounts[0]; plan.Restarts[0].From != 1 || a.Certified != 1 || a.Remembered != 1 {
+	if a := plan.Accounts[0]; plan.Restarts[0].From != checkpoint || a.Certified != 1 || a.Remembered != 1 {
 		t.Errorf("from checkpoint %d: %+v", plan.Restarts[0].From, a)
 	}
 	awaitRecords(t, owner, saved...)
@@ -284,7 +284,7 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 
 func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 	t.Parallel()
-	c := startWithOneCheckpoint(t, inproc.Options{Mirrors: 1, Core: new(limits.Default())})
+	c, _ := startWithOneCheckpoint(t, inproc.Options{Mirrors: 1, Core: new(limits.Default())})
 	c.Stop(0)
 	lost, reader := claimAll(t, c.Client(), "lost"), mirrorOnly(c, 0)
 	awaitRecords(t, reader, lost...)
@@ -303,17 +303,22 @@ func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 
 // startWithOneCheckpoint returns a cluster that has made the checkpoint for which operators ask as they start. It changes
 // options.Core, so that they ask for no other for as long as a test can last.
-func startWithOneCheckpoint(t *testing.T, options inproc.Options) *inproc.Cluster {
+// The number is 1, unless a founder was late and its rejoin has ended the first epoch.
+func startWithOneCheckpoint(t *testing.T, options inproc.Options) (_ *inproc.Cluster, number uint64) {
 	options.Core.TickAfter = time.Hour
 	c := inproc.Start(t, options)
 	watcher := c.Client()
 	eventually(t, func(ctx context.Context) error {
-		for _, s := range watcher.Status(ctx) {
-			if s.Checkpoint == nil || s.Checkpoint.Number == 0 {
-				return fmt.Errorf("operator %d has made no checkpoint", s.Seat)
+		all := watcher.Status(ctx)
+		for _, s := range all {
+			if s.State != "live" || s.Checkpoint == nil || s.Checkpoint.Number <= s.Epoch {
+				return fmt.Errorf("operator %d has made no checkpoint in its epoch", s.Seat)
+			}
+			if number = all[0].Checkpoint.Number; s.Checkpoint.Number != number {
+				return fmt.Errorf("operator %d is not at checkpoint %d", s.Seat, number)
 			}
 		}
 		return nil
 	})
-	return c
+	return c, number
 }
