@@ -23,7 +23,8 @@ import (
 type App struct {
 	*home.Home
 	job  string
-	verb owner.Verb // of a command that writes
+	jobs func() []string // all that the home has
+	verb owner.Verb      // of a command that writes
 }
 
 // A row is one row of the file, and what has become of it.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,7 @@ func (a *App) jobPath(v *cert.Verifier) string {
 
 // chooseJob reports whether the job has been begun before.
 func (a *App) chooseJob(v *cert.Verifier, cmd *cobra.Command) (resumed bool, _ error) {
+	a.jobs = sync.OnceValue(func() []string { return a.readJobs(v) })
 	mustResume := cmd.Flags().Changed("resume")
 	if !mustResume && !cmd.Flags().Changed("job") {
 		a.job = strings.ToLower(rand.Text()[:13])
@@ -109,7 +111,8 @@ func (a *App) beginRow(v *cert.Verifier, r *row, turn *owner.Turn) (done bool, _
 	}
 	err = a.stageEntry(v, r, storedRow{Open: true})
 	if err == nil && stored != nil && stored.Fingerprint != r.change.Fingerprint() {
-		err = turn.ForgetRequest(a.request(stored.Fingerprint))
+		// An older home may still have the record of an earlier row that asked the same as this one.
+		err = errors.Join(turn.ForgetRequest(a.request(r.change.Fingerprint())), turn.ForgetRequest(a.request(stored.Fingerprint)))
 	}
 	return false, err
 }
@@ -137,11 +140,15 @@ func (a *App) stageEntry(v *cert.Verifier, r *row, stored storedRow) error {
 
 // readEntry returns nil if the job has no entry for the row's name.
 func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
-	stored := &storedRow{Fingerprint: r.change.Fingerprint()}
-	text, err := a.Files(v).Read(r.name, a.entryFile())
-	if errors.Is(err, fs.ErrNotExist) { // In homes of release 691265f4, the fingerprint is in the file's name.
-		text, err = a.Files(v).Read(r.name, rowFile(a.request(stored.Fingerprint)))
+	if stored, err := a.readRowFile(v, r, a.entryFile()); stored != nil || err != nil {
+		return stored, err
 	}
+	return a.olderEntry(v, r)
+}
+
+func (a *App) readRowFile(v *cert.Verifier, r *row, file string) (*storedRow, error) {
+	stored := &storedRow{Fingerprint: r.change.Fingerprint()}
+	text, err := a.Files(v).Read(r.name, file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"testing"
@@ -49,4 +50,43 @@ func TestAnOlderHomesUnfinishedJobAndPendingWritesAreSettled(t *testing.T) {
 	wantText(t, u.Want(exit.OK, "set", "untold", "; locked", "--from", "1"), "Saved: untold.ark version 2")
 	wantText(t, u.Want(exit.OK, "claim", "fresh"), "Saved: fresh.ark version 1")
 	wantText(t, u.Want(exit.OK, "list"), "drafted.ark", "fresh.ark", "shop.ark")
+}
+
+// Release 691265f4 has run the row "; a" in job j, and then a row that has saved "; b".
+func TestARowThatIsCorrectedBackInAnOlderHomesJobIsNotCalledSaved(t *testing.T) {
+	u := clitest.NewUser(t)
+	ctx, c, key := t.Context(), u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
+	h := &home.Home{Dir: u.Dir}
+	runOlder := func(from *record.Record, job, cell, data string, killed bool) *record.Record {
+		saved := clitest.Must(c.Set(ctx, from, []byte(data), key)).Certified
+		fingerprint := sha256.Sum256(fmt.Appendf(nil, "set %s 0 0 [] %s\n", from.Name, cell))
+		hash := sha256.Sum256(fmt.Appendf(nil, "%s %x", job, fingerprint))
+		file, text := fmt.Sprintf("%.12x.row", hash), fmt.Sprintf(`{"format":"ark/row/1","result":"saved","version":%d}`, saved.Record.Version)
+		if killed {
+			file, text = fmt.Sprintf("%.16x.request", hash), fmt.Sprintf(`{"format":"ark/pending/1","record":%q}`, base64.StdEncoding.EncodeToString(saved.Record.Bytes()))
+		} else {
+			clitest.Must(h.KeepCertificate(c.Verifier(), saved))
+		}
+		clitest.Must(0, h.Files(c.Verifier()).Write(from.Name, file, []byte(text)))
+		clitest.Must(0, home.WriteNote(h.RegistryPath(c.Verifier(), "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(job)))), "ark/job/1", []byte(job+"\n")))
+		return saved.Record
+	}
+	for name, test := range map[string]struct {
+		job, cell string // of the second row
+		killed    int    // which row has no result
+		code      exit.Code
+		want      string
+	}{
+		"same-job":      {"j", "; b", 0, exit.OK, "saved,4"},
+		"first-killed":  {"j", "; b", 1, exit.OK, "saved,4"},
+		"second-killed": {"j", "; b", 2, exit.OK, "saved,4"},
+		"another-job":   {"k", "; b", 0, exit.OK, "saved,2"},
+		"mended-cell":   {"j", "; b\r\n", 0, exit.Lost, "give it a new job"},
+	} {
+		claimed := clitest.Must(c.Claim(ctx, name, record.Sole(key.Public()), nil, key)).Certified.Record
+		runOlder(runOlder(claimed, "j", "; a", "; a\n", test.killed == 1), test.job, test.cell, "; b\n", test.killed == 2)
+		for range 2 {
+			wantText(t, run(u, test.code, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), test.want)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package own
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -129,7 +128,7 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 		}
 	}
 	// The cell stands for the data, since another release may mend it otherwise, and must still know the row when it resumes a job.
-	r.fingerprint = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, b.Verb, ch.Name, r.flags.base.version, ch.Owner.Threshold, ch.Owner.Keys, cells.Data)))
+	r.fingerprint = fingerprint(b.Verb, ch.Name, r.flags.base.version, ch.Owner, cells.Data)
 	return r, errors.Join(err, cellErr)
 }
 
