@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
 
 	"github.com/ark-registry/ark/internal/store/files"
@@ -135,14 +134,9 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 	if f.kind != plainType && f.kind != encryptedType && f.kind != sshType {
 		return record.PrivateKey{}, fmt.Errorf("%s is not a private key, such as \"ark keygen\" writes", f.path)
 	}
-	info, err := os.Stat(f.path)
+	err := checkAccess(f.path)
 	if err != nil {
 		return record.PrivateKey{}, err
-	}
-	// The group's bits may only show an access list, as systemd's credentials have. Windows has only access lists,
-	// and reports every file as open to all.
-	if runtime.GOOS != "windows" && info.Mode().Perm()&0o007 != 0 {
-		return record.PrivateKey{}, fmt.Errorf("%s is open to every user of this machine; run: chmod 600 %[1]s", f.path)
 	}
 	var parsed any
 	switch f.kind {

@@ -15,7 +15,7 @@ import (
 
 // Create durably writes a new file. If there is one already, the error is fs.ErrExist and the file is untouched.
 func Create(path string, data []byte, perm os.FileMode) error {
-	return write(path, data, perm, placeNew(os.Link))
+	return write(path, data, perm, placeUnlessTaken)
 }
 
 // CreateFrom is Create for contents that take long to make. It does not call fill if the path is taken already.
@@ -23,7 +23,7 @@ func CreateFrom(path string, fill func(io.Writer) error, perm os.FileMode) error
 	if _, err := os.Lstat(path); err == nil {
 		return &os.PathError{Op: "write", Path: path, Err: syscall.EEXIST}
 	}
-	return writeFrom(path, fill, perm, placeNew(os.Link))
+	return writeFrom(path, fill, perm, placeUnlessTaken)
 }
 
 // placeNew returns a way to give a file a name that is not taken. A hard link does that in one step, but the FAT of a USB stick has
@@ -49,7 +49,7 @@ func placeNew(link func(from, to string) error) func(from, to string) error {
 // Replace durably writes a file, whether or not there is one. It is for a path that the program has chosen, or a file that it
 // has just read. A path that a person has typed calls for Create or Update.
 func Replace(path string, data []byte, perm os.FileMode) error {
-	return write(path, data, perm, os.Rename)
+	return write(path, data, perm, placeOver)
 }
 
 // Update durably writes a file that a command may write again and again, such as a certificate. If there is a file already,
@@ -92,7 +92,7 @@ func writeFrom(path string, fill func(io.Writer) error, perm os.FileMode, place 
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	temp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	temp, err := createTemp(path, perm)
 	if err != nil {
 		return err
 	}
