@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,36 +22,43 @@ const settleClocks = 5 * time.Second
 
 func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var lookups, won, lost atomic.Int64
-		cluster := inproc.StartSimulated(t, inproc.Options{Operators: 13, Wrap: tapped(func(inproc.Server) tap {
-			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+		const claimants, seats = 6, 13
+		var asks [claimants]atomic.Int64
+		var won, lost atomic.Int64
+		cluster := inproc.StartSimulated(t, inproc.Options{Operators: seats, Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 				if _, isAsk := m.(*wire.Ask); isAsk && !seeksProof(m) {
-					lookups.Add(1)
+					asks[netip.MustParseAddrPort(conn.Remote().Addr.String()).Addr().As4()[3]].Add(1)
 				}
 				return m
 			}}
 		})})
 		time.Sleep(settleClocks)
-		claim := func(c *client.Client) {
-			key := record.GenerateKey()
-			if _, err := c.Claim(t.Context(), "a.ark", sole(key), nil, key); err == nil {
-				won.Add(1)
-			} else if errors.Is(err, client.ErrLost) {
-				lost.Add(1)
+		var mayAsk [claimants]int64
+		claim := func(host byte) func() {
+			c, key := cluster.ClientWith(client.Config{Dial: cluster.DialFrom(host)}), record.GenerateKey()
+			return func() {
+				if _, err := c.Claim(t.Context(), "a.ark", sole(key), nil, key); err == nil {
+					won.Add(1)
+				} else if errors.Is(err, client.ErrLost) {
+					lost.Add(1)
+					mayAsk[host] = seats // one lookup
+				}
 			}
 		}
-		if must(cluster.Client().Claim(t.Context(), "b.ark", sole(alice), nil, alice)); lookups.Load() != 0 {
-			t.Errorf("a winner has made %d lookups", lookups.Load())
-		}
 		var race sync.WaitGroup
-		for range 5 {
-			c := cluster.Client()
-			race.Go(func() { claim(c) })
+		for host := range byte(claimants - 1) {
+			race.Go(claim(host))
 		}
 		race.Wait()
 		time.Sleep(time.Minute) // The winner is then shown by a path to a checkpoint.
-		if claim(cluster.Client()); won.Load() != 1 || lost.Load() != 5 {
-			t.Errorf("%d won and %d lost, with %d lookups", won.Load(), lost.Load(), lookups.Load())
+		if claim(claimants - 1)(); won.Load() != 1 || lost.Load() != claimants-1 {
+			t.Errorf("%d won and %d lost", won.Load(), lost.Load())
+		}
+		for host := range claimants {
+			if asked := asks[host].Load(); asked > mayAsk[host] || asked == 0 && mayAsk[host] > 0 {
+				t.Errorf("claimant %d has asked %d times, and may ask %d times", host, asked, mayAsk[host])
+			}
 		}
 	})
 }

@@ -60,13 +60,9 @@ func (r request) newest() state {
 	return state{last.Version, last.Digest}
 }
 
-// fresh reports whether r was answered with a claim to be the newest. Claim shows a loser the newest record, or else a version 1
-// that has none of the loser's keys.
+// fresh reports whether r was answered with a claim to be the newest. Claim shows a loser the newest record.
 func (r request) fresh() bool {
-	if r.isLostClaim() {
-		return r.newest().version > 1 || slices.ContainsFunc(r.got, r.sent.SharesAKey)
-	}
-	return r.Outcome == history.Answered && r.Kind != history.Stale
+	return r.isLostClaim() || r.Outcome == history.Answered && r.Kind != history.Stale
 }
 
 func (r request) isLostClaim() bool {

@@ -327,8 +327,7 @@ func TestALoserIsShownOnlyWhatClaimPromises(t *testing.T) {
 	}{
 		{"the newest version", after, true, bob, "", 3, ""},
 		{"a version that has been replaced", after, true, bob, "", 2, Fresh},
-		{"a stranger's version 1 of 29 s ago", 29 * time.Second, true, bob, "", 1, ""},
-		{"a stranger's version 1 of 31 s ago", 31 * time.Second, true, bob, "", 1, Fresh},
+		{"a stranger's version 1 that has been replaced", after, true, bob, "", 1, Fresh},
 		{"its own key's version 1 that has been replaced", after, true, alice, "other", 1, Fresh},
 		{"the very owner and data that it wants", after, true, alice, "2", 3, Certified},
 		{"version 1 of any age, after Submit", time.Hour, false, bob, "", 1, ""},

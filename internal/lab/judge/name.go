@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/proof"
@@ -21,7 +20,6 @@ func (j *judge) name(name string, requests []request) {
 	j.certified(requests, records)
 	j.refusals(requests, records)
 	j.freshness(requests)
-	j.recentRivals(requests)
 	j.durable(name, requests)
 	j.linearizable(name, requests, records)
 }
@@ -124,24 +122,6 @@ func (j *judge) freshness(requests []request) {
 		}
 		if r.fresh() && r.Kind != history.Write && !r.Fresh {
 			j.require(Fresh, false, "%v is not marked fresh, and was not refused", r)
-		}
-	}
-}
-
-// rivalIsRecentFor is how long before a call of Claim a stranger's version 1 that it loses to may have been replaced.
-const rivalIsRecentFor = 30 * time.Second
-
-// recentRivals is for the one answer of Claim that need not be fresh.
-func (j *judge) recentRivals(requests []request) {
-	var replaced request // the first to show a later version
-	for _, r := range requests {
-		if r.newest().version > 1 && (replaced.Event == nil || r.End < replaced.End) {
-			replaced = r
-		}
-	}
-	for _, r := range requests {
-		if r.isLostClaim() && !r.fresh() && replaced.Event != nil {
-			j.require(Fresh, r.Start <= replaced.End+rivalIsRecentFor, "%v came more than %v after %v", r, rivalIsRecentFor, replaced)
 		}
 	}
 }

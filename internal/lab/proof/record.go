@@ -120,13 +120,6 @@ func ParseRecord(raw []byte) (*Record, error) {
 // Unowned reports whether the version after r is a claim. A nil r is a name that was never claimed.
 func (r *Record) Unowned() bool { return r == nil || len(r.keys) == 0 }
 
-// SharesAKey reports whether some key is in the owners of both records.
-func (r *Record) SharesAKey(other *Record) bool {
-	return slices.ContainsFunc(r.keys, func(key []byte) bool {
-		return slices.ContainsFunc(other.keys, func(its []byte) bool { return bytes.Equal(key, its) })
-	})
-}
-
 // SameState reports whether two records have the same owner and the same data.
 func (r *Record) SameState(other *Record) bool {
 	return r.threshold == other.threshold && slices.EqualFunc(r.keys, other.keys, bytes.Equal) && bytes.Equal(r.data, other.data)
