@@ -2,7 +2,7 @@
 // test cases. It reads only hosts and types, so whether a record's value is valid is not judged here.
 
 const MAX_ENTRIES = 100;
-const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'CNAME', 15: 'MX', 16: 'TXT', 28: 'AAAA', 39: 'DNAME', 43: 'DS', 257: 'CAA' });
+const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'CNAME', 15: 'MX', 16: 'TXT', 28: 'AAAA', 39: 'DNAME', 43: 'DS', 64: 'SVCB', 65: 'HTTPS', 257: 'CAA' });
 
 /** @typedef {{name: string, since: number}} Include */
 /** @typedef {{words: string[], first: number, end: number}} Entry its first word is '' if it begins with a space, and it has the lines from first up to end */
@@ -127,13 +127,15 @@ function objection(owners, record, top) {
   const { host, type } = record;
   /** @type {(name: string) => boolean} */
   const exists = (name) => owners.some((own) => own.type !== 'DS' && within(own.host, name));
-  const hasAddress = owners.some((own) => own.host === host && isAddress(own));
+  const diverted = ['HTTPS', 'SVCB'].includes(type) ? host.replace(/^(_[\w-]*\.)*/, '') : isAddress(record) && host;
   for (const own of owners) {
     const [sameHost, isAbove] = [own.host === host, within(own.host, host)];
     if (sameHost && own.type === type) return 'would join the owner’s records';
     if (sameHost && (own.type === 'CNAME' || type === 'CNAME')) return 'would put a CNAME beside another record';
     if (isAbove && ((type === 'NS' && !(sameHost && own.type === 'DS')) || (type === 'DNAME' && !sameHost))) return 'would hide the owner’s records';
-    if (own.type === 'NS' && (within(host, own.host) || (own.server === host && isAddress(record) && hasAddress))) return 'would join the owner’s delegation';
+    if (own.type === 'NS' && within(host, own.host)) return 'would join the owner’s delegation';
+    if (isAddress(own) && own.host === diverted) return 'would take visitors from the owner’s address';
+    if (own.type === 'CAA' && within(host, own.host) && ['CAA', 'CNAME'].includes(type) && owners.some((other) => within(other.host, host))) return 'would take the place of the owner’s CAA record';
   }
   let encloser = host;
   while (encloser !== top && !exists(encloser)) encloser = encloser.slice(encloser.indexOf('.') + 1);

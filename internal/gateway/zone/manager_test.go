@@ -13,7 +13,6 @@ import (
 
 // Browsers prefer AAAA and HTTPS records to A, and an authority obeys the nearest CAA record.
 func TestAManagerCannotDivertTheVisitorsOfAnOwnersHost(t *testing.T) {
-	knownbug.Expect(t, "manager-overrides-the-owner", "is served beside the owner's")
 	const own = "@ CAA 0 issue \"ca.example\"\nwww A 192.0.2.1"
 	for _, included := range []string{"www AAAA 2001:db8::66", "www HTTPS 1 elsewhere.example.", `www CAA 0 issue "other.example"`} {
 		if served, _ := Merge("a.ark", []byte(own), []byte(included)); len(served) != 2 {

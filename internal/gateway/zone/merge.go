@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -68,7 +69,6 @@ func (rs Records) objection(h *dns.RR_Header) string {
 	for _, rr := range rs {
 		own := rr.Header()
 		sameHost, isAbove, isBelow := own.Name == h.Name, Within(own.Name, h.Name), Within(h.Name, own.Name)
-		ns, delegates := rr.(*dns.NS)
 		switch {
 		case sameHost && own.Rrtype == h.Rrtype:
 			return "would join the owner's"
@@ -76,11 +76,26 @@ func (rs Records) objection(h *dns.RR_Header) string {
 			return "would put a CNAME beside another record, of which one is the owner's"
 		case h.Rrtype == dns.TypeNS && isAbove && !(sameHost && own.Rrtype == dns.TypeDS), h.Rrtype == dns.TypeDNAME && isAbove && !sameHost:
 			return "would hide the owner's records of " + own.Name
-		case delegates && (isBelow || ns.Ns == h.Name && isAddress(h) && len(rs.Addresses(h.Name)) > 0):
+		case own.Rrtype == dns.TypeNS && isBelow:
 			return "would join the owner's delegation of " + own.Name
+		case isAddress(own) && diverts(h, own.Name):
+			return "would take visitors from the owner's address of " + own.Name
+		case own.Rrtype == dns.TypeCAA && isBelow && (h.Rrtype == dns.TypeCAA || h.Rrtype == dns.TypeCNAME) && rs.Exists(h.Name):
+			return "would take the place of the owner's CAA record of " + own.Name // An authority obeys the nearest, and follows aliases.
 		}
 	}
 	return ""
+}
+
+// servicePrefix matches the labels that name a port and a scheme of a host (RFC 9460, section 2.3).
+var servicePrefix = regexp.MustCompile(`^(_[\w-]*\.)*`)
+
+// diverts reports whether a record tells the visitors of a host where to connect.
+func diverts(h *dns.RR_Header, host string) bool {
+	if h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB {
+		return servicePrefix.ReplaceAllString(h.Name, "") == host
+	}
+	return isAddress(h) && h.Name == host
 }
 
 // objectionOfWildcard is objection for the owner's wildcards. One answers only for hosts that do not exist, so any record at or under such
