@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -16,17 +17,17 @@ import (
 // A write gives a name some data.
 type write struct{ name, data string }
 
-// expectSecondariesOutlast makes each write in an edition of its own. After each, a bystander's change must reach BIND, NSD and Knot, and
+// expectSecondariesOutlast makes the writes round by round. After each round, a bystander's change must reach BIND, NSD and Knot, and
 // a BIND and a Knot that sign the zone.
-func expectSecondariesOutlast(t *testing.T, writes ...write) {
+func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	const signingBIND, signingKnot = "127.0.0.7", "127.0.0.8"
-	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), map[string]*record.Record{}
+	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), new(sync.Map)
 	c, cfg := cluster.Client(), local(t, cluster, addr)
 	save := func(name, data string) {
-		if saved[name] == nil {
-			saved[name] = must(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte(data), key)).Certified.Record
+		if last, ok := saved.Load(name); ok {
+			saved.Store(name, must(c.Set(t.Context(), last.(*record.Record), []byte(data), key)).Certified.Record)
 		} else {
-			saved[name] = must(c.Set(t.Context(), saved[name], []byte(data), key)).Certified.Record
+			saved.Store(name, must(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte(data), key)).Certified.Record)
 		}
 	}
 	cfg.Secondaries = append(realAddresses(), netip.MustParseAddrPort(signingBIND+":53"), netip.MustParseAddrPort(signingKnot+":53"))
@@ -48,8 +49,12 @@ func expectSecondariesOutlast(t *testing.T, writes ...write) {
 	dnstest.BIND(t, signingBIND, recipe("BIND", "type secondary;", "type secondary; dnssec-policy default; inline-signing yes;"))
 	dnstest.Knot(t, signingKnot, recipe("Knot")+"    dnssec-signing: on\n")
 	expectFollowed("the-start")
-	for i, w := range writes {
-		save(w.name, w.data)
+	for i, writes := range rounds {
+		var writers sync.WaitGroup
+		for _, w := range writes {
+			writers.Go(func() { save(w.name, w.data) })
+		}
+		writers.Wait()
 		expectFollowed(fmt.Sprint("write-", i+1))
 	}
 }
@@ -62,12 +67,12 @@ func TestManyTypesAtAHostStopNoSecondary(t *testing.T) {
 			}
 			return text
 		}
-		expectSecondariesOutlast(t, write{"plan", types(0)}, write{"example", "$INCLUDE plan.ark 1\n" + types(60)}, write{"example", types(120)})
+		expectSecondariesOutlast(t, []write{{"plan", types(0)}}, []write{{"example", "$INCLUDE plan.ark 1\n" + types(60)}}, []write{{"example", types(120)}})
 	})
 }
 
 func TestADNAMEInPlaceOfAHostStopsNoSecondary(t *testing.T) {
 	dnstest.Isolated(t, func(t *testing.T) {
-		expectSecondariesOutlast(t, write{"example", "www A 192.0.2.1"}, write{"example", "@ DNAME example.net."})
+		expectSecondariesOutlast(t, []write{{"example", "www A 192.0.2.1"}}, []write{{"example", "@ DNAME example.net."}})
 	})
 }

@@ -179,7 +179,7 @@ func TestNsupdate(t *testing.T) {
 		{"all", "add X.A.ark 5 MX 1 Mail.A.ark", base + "x 5 MX 1 mail.a.ark.\n"},
 		{"all", `add x.a.ark 5 TXT "a;\"(\010$" b`, base + `x 5 TXT "a;\"(\010$" "b"` + "\n"},
 		{"all", `add *.a.ark 5 TYPE4000 \# 2 beef`, base + `* 5 TYPE4000 \# 2 beef` + "\n"},
-		{"all", `add x.a.ark 5 TYPE4000 \# 0`, base + `x 5 TYPE4000 \# 0` + "\n"},
+		{"all", `add x.a.ark 5 TYPE4000 \# 0`, "REFUSED"},
 		{"all", "add www.a.ark 60 A 192.0.2.2", base},
 		{"all", "add www.a.ark 9 A 192.0.2.3", top + alias + "www 9 A 192.0.2.1\nwww 9 A 192.0.2.2 ; spare\nwww 9 A 192.0.2.3\n"},
 		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2 ; spare\n"},
@@ -599,34 +599,44 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 func TestRecordsThatTheLibraryMisreadsAreSavedExactly(t *testing.T) {
 	w := newWorld(t)
 	addr, _ := w.serve(Config{})
-	records := func() (all []dns.RR) {
-		for rrtype, values := range map[uint16][]string{
-			dns.TypeURI:      {"00010001615c62", "00010001" + strings.Repeat("78", 1100)},
-			dns.TypeCAA:      {"0001615c2200", "000161" + strings.Repeat("78", 300), "0010" + strings.Repeat("61", 17)},
-			dns.TypeAMTRELAY: {"0a81cb00710f", "0a83016100"},
-			dns.TypeHTTPS:    {"0001000003000201bb0006001000000000000000000000ffffc0000201"},
-			dns.TypeAPL:      {""},
-			dns.TypeNULL:     {""},
-		} {
-			for _, value := range values {
-				all = append(all, &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: rrtype, Ttl: 5}, Rdata: value})
+	records := func(sets ...map[uint16][]string) (all []dns.RR) {
+		for _, set := range sets {
+			for rrtype, values := range set {
+				for _, value := range values {
+					all = append(all, &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: rrtype, Ttl: 5}, Rdata: value})
+				}
 			}
 		}
 		return all
 	}
+	portable := map[uint16][]string{
+		dns.TypeURI:      {"00010001615c62", "00010001" + strings.Repeat("78", 1100)},
+		dns.TypeCAA:      {"0001615c2200", "000161" + strings.Repeat("78", 300)},
+		dns.TypeAMTRELAY: {"0a81cb00710f", "0a83016100"},
+		dns.TypeHTTPS:    {"0001000003000201bb0006001000000000000000000000ffffc0000201"},
+	}
+	unportable := map[uint16][]string{dns.TypeCAA: {"0010" + strings.Repeat("61", 17)}, dns.TypeAPL: {""}, dns.TypeNULL: {""}}
 	for _, network := range []string{"udp", "tcp"} {
 		m := adding()
-		m.Insert(records())
+		m.Insert(records(portable))
 		w.expect(dial(t, network, addr), signed(m, "all"), "NOERROR")
 		saved := must(zone.Parse("a.ark", w.newest().Data))
-		for _, rr := range records() {
-			if !saved.Has(rr) || len(saved) != len(records()) {
+		for _, rr := range records(portable) {
+			if !saved.Has(rr) || len(saved) != len(records(portable)) {
 				t.Errorf("over %s, %.100s is not in, or not alone with the others in:\n%s", network, rr, w.data())
 			}
 		}
+		data := string(w.newest().Data)
+		for _, rr := range records(unportable) { // An update cannot add these, but can remove them.
+			data += zone.Line(rr) + "\n"
+			m = adding()
+			m.Insert([]dns.RR{rr})
+			w.expect(dial(t, network, addr), signed(m, "all"), "REFUSED")
+		}
+		w.set(data)
 		m = adding()
-		m.Used(records())
-		m.Remove(records())
+		m.Used(records(portable, unportable))
+		m.Remove(records(portable, unportable))
 		w.expect(dial(t, network, addr), signed(m, "all"), "NOERROR")
 		w.expectData("")
 	}

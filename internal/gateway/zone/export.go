@@ -32,8 +32,13 @@ func Exported(name string, data, included []byte) (_ Records, whole bool) {
 	own := read(name, data)
 	records, err := own.merge(name, included)
 	all := len(records)
-	records = withFewTypes(slices.DeleteFunc(records, func(rr dns.RR) bool { return !portable(rr) }))
+	records = records.exportable()
 	return records, len(own.problems) == 0 && err == nil && len(records) == all
+}
+
+// exportable deletes the records that other servers are not given.
+func (rs Records) exportable() Records {
+	return withFewTypes(slices.DeleteFunc(rs, func(rr dns.RR) bool { return !portable(rr) }))
 }
 
 // AppendName adds a name's lines to the zone's file. It writes what it has parsed, and never the owner's own text.

@@ -49,7 +49,11 @@ func expectRdata(t *testing.T, value, want string) {
 		"stored": rdataOf(line, nil), "typed": rdataOf(mended, mendErr), "imported": rdataOf(imported.Data, err),
 		"updated": rdataOf(Rewrite("a.ark", nil, records)),
 	} {
-		if got != want {
+		if (way == "typed" || way == "imported") && unportableRareRecord.MatchString(value) {
+			if !strings.Contains(fmt.Sprint(mendErr), errUnportable.Error()) || len(imported.Omissions) != 1 || imported.Omissions[0].Why != errUnportable {
+				t.Errorf("%.60s is refused with %v, and left out of an import with %v", value, mendErr, imported.Omissions)
+			}
+		} else if got != want {
 			t.Errorf("%.60s, %s, is %.200s, want %.80s", value, way, got, want)
 		}
 	}
@@ -161,6 +165,10 @@ func TestAnImportMovesTheTargetsOfEveryType(t *testing.T) {
 			imported, err := Import("a.ark", line(written), "example.com")
 			if err != nil {
 				t.Errorf("%s: %v", line(written), err)
+			} else if value == "MD %s" || value == "MF %s" { // BIND loads no zone that has one.
+				if len(imported.Omissions) != 1 || imported.Omissions[0].Why != errUnportable {
+					t.Errorf("%q is imported as %q, without %v", line(written), imported.Data, imported.Omissions)
+				}
 			} else if got, want := rdataOf(imported.Data, nil), rdataOf(line(moved), nil); got != want || Check("a.ark", line(moved)) != nil {
 				t.Errorf("%q is imported as %q, which is %s, want %s", line(written), imported.Data, got, want)
 			}
@@ -197,3 +205,6 @@ func FuzzFromRdata(f *testing.F) {
 		}
 	})
 }
+
+// unportableRareRecord matches those of rareRecords that are read from stored data, and refused in a write.
+var unportableRareRecord = regexp.MustCompile(`^(APL|(APL|NULL) \\# 0|CAA (0 \w{16}|\\# 18 0010).*|AMTRELAY \\# 2 0084)$`)

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,8 +15,24 @@ import (
 // that are known to be safe.
 
 var (
-	alpn       = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
-	naptrFlags = regexp.MustCompile(`^[a-zA-Z0-9]*$`)
+	alpn         = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
+	naptrFlags   = regexp.MustCompile(`^[a-zA-Z0-9]*$`)
+	mailboxLabel = regexp.MustCompile(`^([\w+=-]|\\\.)+\.$`)
+	dialled      = regexp.MustCompile(`^[0-9]{4,}$`)
+	plainDoHPath = regexp.MustCompile(`^/[\w/.-]*\{\?dns\}$`)
+
+	// substitution is a plain part of what RFC 3402 allows in a NAPTR record: it has no group within a group, and nothing empty.
+	substitution = func() *regexp.Regexp {
+		const (
+			atom  = `(?:[\w:@/=,;.-]|\\[+.*?/]|\[\^?(?:0-9|a-z|A-Z|[\w@/?#+]|\\\.)+\])`
+			times = `(?:[*+?]|\{[1-9]\d?(?:,(?:[1-9]\d?)?)?\})?`
+			run   = `(?:` + atom + times + `)+`
+			group = `\(` + run + `(?:\|` + run + `)*\)`
+		)
+		return regexp.MustCompile(`^!(\^?(?:(?:` + atom + `|` + group + `)` + times + `)+\$?)!((?:[ "-\[\]-~]|\\[1-9])*)!i?$`)
+	}()
+
+	usualDigests = []uint8{dns.SHA1, dns.SHA256, dns.SHA384}
 
 	// plainTypes are those whose text every server reads alike.
 	plainTypes = []uint16{
@@ -24,25 +41,31 @@ var (
 	}
 )
 
-// The types for private use will never have rules (RFC 6895).
-const firstPrivateType, lastPrivateType = 65280, 65534
+// groupsKey is the SVCB parameter tls-supported-groups, a list of two-byte numbers.
+const groupsKey = 9
 
-// maxPrivateTypes is how many of those a host is exported with. BIND refuses a whole zone in which a host has over 100 types. When it loads
-// a signed zone, each type's signatures count as another. So there is room for 50: NSEC, the 21 other portable types, and this many.
-const maxPrivateTypes = 28
+// maxRareTypes is how many types a host is exported with that have no rules or are in layouts. BIND refuses a whole zone in which a host
+// has over 100 types. When it loads a signed zone, each type's signatures count as another. So there is room for 50: NSEC, the 21 other
+// portable types, and this many.
+const maxRareTypes = 28
 
-func isPrivateType(rrtype uint16) bool {
-	return rrtype >= firstPrivateType && rrtype <= lastPrivateType
+// errUnportable is why a record that a gateway could serve is not saved.
+var errUnportable = errors.New("the zone's secondary servers would not be given it, since one that dislikes its type or value refuses the whole zone")
+
+// hasNoRules reports whether the number of a type, or of an SVCB parameter, is for private use (RFC 6895 and 9460), or is far beyond those
+// that are being assigned.
+func hasNoRules(number uint16) bool {
+	return 65280 <= number && number <= 65534 || 512 <= number && number < 32768
 }
 
-// withFewTypes keeps each host's first maxPrivateTypes types for private use. An owner's records come before a manager's.
+// withFewTypes keeps each host's first maxRareTypes rare types. An owner's records come before a manager's.
 func withFewTypes(records Records) Records {
 	kept := map[string][]uint16{}
 	return slices.DeleteFunc(records, func(rr dns.RR) bool {
 		h := rr.Header()
-		if !isPrivateType(h.Rrtype) || slices.Contains(kept[h.Name], h.Rrtype) {
+		if !hasNoRules(h.Rrtype) && layouts[h.Rrtype] == nil || slices.Contains(kept[h.Name], h.Rrtype) {
 			return false
-		} else if len(kept[h.Name]) == maxPrivateTypes {
+		} else if len(kept[h.Name]) == maxRareTypes {
 			return true
 		}
 		kept[h.Name] = append(kept[h.Name], h.Rrtype)
@@ -54,16 +77,15 @@ func withFewTypes(records Records) Records {
 func portable(rr dns.RR) bool {
 	switch rr := rr.(type) {
 	case *dns.DS:
-		return slices.Contains([]uint8{dns.SHA1, dns.SHA256, dns.SHA384}, rr.DigestType)
+		return slices.Contains(usualDigests, rr.DigestType)
 	case *dns.SSHFP:
 		return sshfpDigits[rr.Type] > 0
 	case *dns.HTTPS:
-		return !slices.ContainsFunc(rr.Value, unusualParameter)
+		return hasUsualParameters(&rr.SVCB)
 	case *dns.SVCB:
-		// BIND has further rules for the records that describe resolvers (RFC 9461).
-		return !slices.ContainsFunc(rr.Value, unusualParameter) && !strings.Contains(rr.Hdr.Name, "_dns.")
+		return hasUsualParameters(rr) && (!strings.Contains(rr.Hdr.Name, "_dns.") || describesAResolver(rr))
 	case *dns.NAPTR:
-		return rr.Regexp == "" && naptrFlags.MatchString(rr.Flags) // BIND compiles the expression
+		return naptrFlags.MatchString(rr.Flags) && (rr.Regexp == "" || hasPlainSubstitution(rr))
 	case *dns.URI:
 		return rr.Target != ""
 	case *dns.SMIMEA:
@@ -71,21 +93,75 @@ func portable(rr dns.RR) bool {
 	case *dns.HINFO, *dns.SPF, *dns.OPENPGPKEY:
 		return true
 	}
-	rrtype := rr.Header().Rrtype
+	rrtype, host := rr.Header().Rrtype, rr.Header().Name
+	if layout := layouts[rrtype]; layout != nil {
+		misplaced := (rrtype == typeWKS || rrtype == typeA6) && !isHost(strings.TrimPrefix(host, "*.")) ||
+			(rrtype == dns.TypeMB || rrtype == dns.TypeMG) && !isMailboxName(host)
+		return !misplaced && fits(layout, Rdata(rr))
+	}
 	if _, isOpaque := rr.(*dns.RFC3597); isOpaque && rrtype == dns.TypeCAA {
 		return Rdata(rr)[1] <= maxUsualTag
 	}
-	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || isPrivateType(rrtype) && len(Rdata(rr)) > 0
+	return slices.Contains(plainTypes, rrtype) || rrtype == dns.TypeURI || hasNoRules(rrtype) && len(Rdata(rr)) > 0
 }
 
-func unusualParameter(p dns.SVCBKeyValue) bool {
-	switch p.Key() {
-	case dns.SVCB_ALPN:
-		return !alpn.MatchString(p.String())
-	case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
-		return p.String() == "" || isMappedHint(p)
+func hasUsualParameters(rr *dns.SVCB) bool {
+	return !slices.ContainsFunc(rr.Value, func(p dns.SVCBKeyValue) bool {
+		if mandatory, ok := p.(*dns.SVCBMandatory); ok {
+			keys := slices.Sorted(slices.Values(mandatory.Code))
+			return len(keys) == 0 || keys[0] == dns.SVCB_MANDATORY || len(slices.Compact(keys)) < len(keys)
+		}
+		switch p.Key() {
+		case dns.SVCB_ALPN:
+			return !alpn.MatchString(p.String())
+		case dns.SVCB_NO_DEFAULT_ALPN:
+			return parameter(rr, dns.SVCB_ALPN) == ""
+		case dns.SVCB_DOHPATH:
+			return !plainDoHPath.MatchString(p.String())
+		case dns.SVCB_OHTTP:
+			return false
+		case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
+			return p.String() == ""
+		case groupsKey:
+			groups, ok := p.(*dns.SVCBLocal)
+			return !ok || len(groups.Data) == 0 || len(groups.Data)%2 != 0
+		}
+		return !hasNoRules(uint16(p.Key()))
+	})
+}
+
+// parameter returns the text of a parameter, or "" if the record has none.
+func parameter(rr *dns.SVCB, key dns.SVCBKey) string {
+	if at := slices.IndexFunc(rr.Value, func(p dns.SVCBKeyValue) bool { return p.Key() == key }); at >= 0 {
+		return rr.Value[at].String()
 	}
-	return true
+	return ""
+}
+
+// describesAResolver checks what BIND demands under _dns: a protocol, and a path if that is HTTP (RFC 9461).
+func describesAResolver(rr *dns.SVCB) bool {
+	protocols := parameter(rr, dns.SVCB_ALPN)
+	return rr.Priority == 0 || protocols != "" && (!strings.Contains(","+protocols, ",h") || parameter(rr, dns.SVCB_DOHPATH) != "")
+}
+
+// hasPlainSubstitution reports whether BIND is sure to compile a record's expression, and to find each group that the replacement names.
+func hasPlainSubstitution(rr *dns.NAPTR) bool {
+	f := &fields{data: Rdata(rr)[4:]}
+	f.string() // the flags
+	f.string() // the service
+	parts := substitution.FindStringSubmatch(string(f.string()))
+	if parts == nil || rr.Replacement != "." {
+		return false
+	}
+	expression, err := regexp.CompilePOSIX(parts[1])
+	references := strings.Split(parts[2], `\`)[1:]
+	return err == nil && !slices.ContainsFunc(references, func(from string) bool { return int(from[0]-'0') > expression.NumSubexp() })
+}
+
+// isMailboxName reports whether a canonical name is the root, or a printable label before a host name.
+func isMailboxName(name string) bool {
+	domain, isLast := dns.NextLabel(name, 0)
+	return name == "." || !isLast && mailboxLabel.MatchString(name[:domain]) && isHost(name[domain:])
 }
 
 // Line returns a record as a line of a zone file. Servers' parsers disagree about the text of the less common types, so

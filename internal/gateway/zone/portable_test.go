@@ -2,9 +2,10 @@ package zone
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 )
 
 func TestAHostIsExportedWithItsOwnersPrivateTypesFirst(t *testing.T) {
@@ -21,13 +22,30 @@ func TestAHostIsExportedWithItsOwnersPrivateTypesFirst(t *testing.T) {
 }
 
 func TestWhatAGatewayServesIsExported(t *testing.T) {
-	knownbug.Expect(t, "export-drops-records", "is saved and served, but not exported")
-	for _, line := range []string{
-		"@ LOC 52 22 23 N 4 53 32 E 0m", `@ NAPTR 1 1 "u" "E2U+sip" "!^.*$!sip:a@example.org!" .`, "@ HTTPS 1 . alpn=h2 no-default-alpn",
-	} {
-		_, refusal := Review("a.ark", nil, []byte(line))
-		if _, whole := Exported("a.ark", []byte(line), nil); !whole && refusal == nil {
-			t.Errorf("%s is saved and served, but not exported", line)
+	for _, value := range dnstest.RareRecords {
+		_, refusal := Review("a.ark", nil, []byte("x "+value))
+		if records, whole := Exported("a.ark", []byte("x "+value), nil); !whole || len(records) != 1 || refusal != nil {
+			t.Errorf("%s is exported as %v: %v", value, records, refusal)
 		}
+	}
+}
+
+func TestAWriteIsRefusedIfItWouldNotBeExported(t *testing.T) {
+	random, refusals := rand.New(rand.NewPCG(3, 4)), 0
+	for range 10_000 {
+		line := []byte(dnstest.MangledRecord(random))
+		_, refusal := Review("a.ark", nil, line)
+		if _, whole := Exported("a.ark", line, nil); whole != (refusal == nil) {
+			t.Fatalf("%s is exported: %v, and its refusal is %v", line, whole, refusal)
+		} else if whole || Check("a.ark", line) != nil {
+			continue
+		}
+		refusals++
+		if _, err := Review("a.ark", line, append(line, "other A 192.0.2.1"...)); err != nil {
+			t.Fatalf("a name that has %s cannot be changed: %v", line, err)
+		}
+	}
+	if refusals == 0 {
+		t.Error("every record that can be served is exported")
 	}
 }

@@ -31,7 +31,8 @@ func Review(name string, before, data []byte) (warnings []string, err error) {
 	return warnings, records.CheckResolvable(name, had)
 }
 
-// CheckResolvable returns an error if a name's records have a delegation or an alias that could never be resolved, and those before had not.
+// CheckResolvable returns an error if a name's records have a delegation or an alias that could never be resolved, or a record that
+// secondaries would lack, and those before had not.
 func (rs Records) CheckResolvable(name string, before Records) (err error) {
 	old := before.flaws(name + ".")
 	for _, f := range rs.flaws(name + ".") {
@@ -50,8 +51,15 @@ type flaw struct {
 
 // flaws takes the records of the name top.
 func (rs Records) flaws(top string) (flaws []flaw) {
-	reachable, aliases := rs.reachableCuts(top), map[string]string{}
+	reachable, aliases, exported := rs.reachableCuts(top), map[string]string{}, slices.Clone(rs).exportable()
 	for _, rr := range rs {
+		if h := rr.Header(); !slices.Contains(exported, rr) {
+			why := errUnportable
+			if portable(rr) {
+				why = fmt.Errorf("a host can have %d rare types, since BIND refuses a whole zone for a host with too many", maxRareTypes)
+			}
+			flaws = append(flaws, flaw{fmt.Sprintf("%s %s %s: %v", h.Name, typeName(h.Rrtype), valueOf(rr), why), true})
+		}
 		if alias, ok := rr.(*dns.CNAME); ok {
 			aliases[alias.Hdr.Name] = alias.Target
 		}

@@ -83,6 +83,9 @@ func hostileData() (all []string) {
 		}
 		all = append(all, string(data))
 	}
+	for range 30_000 {
+		all = append(all, dnstest.MangledRecord(random))
+	}
 	largest := "$ORIGIN " + strings.Repeat("x.", 110) + "ark.\n"
 	for i := range maxEntries {
 		largest += fmt.Sprintf("n%d.ark. MX %d x\n", len(all), i)
@@ -108,6 +111,9 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 			want = append(want, records...)
 		}
 		path := dnstest.File(t, "ark.zone", zone.String())
+		for _, rrtype := range Fragile { // The library then keeps their bytes. This test has its process to itself.
+			delete(dns.TypeToRR, rrtype)
+		}
 		for name, program := range map[string]dnstest.Program{"BIND": dnstest.BIND, "NSD": dnstest.NSD, "Knot": dnstest.Knot} {
 			t.Run(name, func(t *testing.T) {
 				program(t, "127.0.0.2", dnstest.Recipe(t, "Serving the file with "+name, "/var/lib/ark/ark.zone", path))
@@ -150,14 +156,6 @@ func sameRecords(t *testing.T, got, want []dns.RR) {
 		}
 		if len(odd) > 0 {
 			t.Errorf("%d records are %s, such as:\n%s", len(odd), what, strings.Join(odd[:min(len(odd), 10)], "\n"))
-		}
-	}
-	for _, rr := range got { // The library unpacks these values as bytes, and packs them as text with escapes.
-		switch rr := rr.(type) {
-		case *dns.CAA:
-			rr.Value = strings.ReplaceAll(rr.Value, `\`, `\\`)
-		case *dns.URI:
-			rr.Target = strings.ReplaceAll(rr.Target, `\`, `\\`)
 		}
 	}
 	served, written := index(got), index(want)
