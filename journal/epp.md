@@ -38,8 +38,21 @@ A gateway that returned with an old or empty disk [deleted locked names](bugs/ep
 | An encrypted comment in the name's data | A key in an agent cannot decrypt, and a secret in the directory is lost with it. |
 | **A plain comment in the name's data** | Chosen. Other registries publish statuses and held servers too. |
 
-The note has a serial, and the newer of the store and the ledger wins. If the ledger always won, an `ark set` would unlock a name. If the store's locks were always kept, a backup would bring old holds back.
 The gateway writes a note unasked when the ledger lacks it, or locks that were set before the upgrade would stay on one disk.
+
+### Which is right, the store or the ledger
+
+| Rule | Verdict |
+|---|---|
+| The newest version | `ark set` would unlock a name. |
+| The store | A backup would bring old holds back. |
+| Whichever has the note with the higher serial | Built, and replaced. A version with no note may have lost it or be a new domain, and an empty store has nothing to compare. A tester found [a lost lock](bugs/epp-new-store-mends-no-note.md) and [a revived hold](bugs/epp-restore-revives-a-deleted-domains-hold.md). |
+| **The name's history** | Chosen. The store is the history as of one version, and catches up by replaying the rest. A note names the record before its own, so a copy of it counts for nothing. |
+
+A domain begins anew at a release, or when a transfer code is used. To begin anew at every key that the store did not know as the registrar's was tried first: the seeded test then lost a lock when a note was removed, the key changed and the disk lost in turn.
+So a name that leaves and returns by plain transfers keeps its locks.
+
+The history is fetched only if the store is two or more versions behind, or lacks a domain whose newest version has no note of its own. A walk ends after 1,000 versions, and takes the copy of the note that it finds there.
 
 ## Transfer codes
 

@@ -6,6 +6,6 @@
 
 **The cause.** Only the gateway's store had them.
 
-**The fix.** The statuses of a domain and its hosts are kept in a [note in the ledger](../epp.md#locks-in-the-ledger). So they are public, take some of a name's 4,096 bytes, and cost a version for each change. A backup can still bring back a lock too many, if the domain has since been created anew and has never had a note.
+**The fix.** The statuses of a domain and its hosts are kept in a [note in the ledger](../epp.md#locks-in-the-ledger). So they are public, take some of a name's 4,096 bytes, and cost a version for each change.
 
 **The test.** Those in `epp/note_test.go`.

@@ -58,6 +58,16 @@ func readDS(parent *field) []ds {
 
 // learn makes the domain agree with the records that it publishes.
 func (d *domain) learn(records zone.Records) {
+	d.learnDelegation(records)
+	for _, server := range d.Servers {
+		if _, known := d.Hosts[server]; !known && parentOf(server) == d.Name {
+			d.Hosts[server] = host{object{Created: time.Now()}, each(records.Addresses(server+"."), addressOf)}
+		}
+	}
+}
+
+// learnDelegation is learn for the records of a past version. It makes no host, since that may have been deleted since.
+func (d *domain) learnDelegation(records zone.Records) {
 	switch servers := records.Set(d.Name+".", dns.TypeNS); {
 	case len(servers) > 0:
 		d.Servers = each(servers, func(rr dns.RR) string { return strings.TrimSuffix(rr.(*dns.NS).Ns, ".") })
@@ -68,11 +78,6 @@ func (d *domain) learn(records zone.Records) {
 		delete(d.Statuses, clientHold)
 	case len(d.Servers) > 0 && !d.has(clientHold):
 		d.Servers, d.DS = nil, nil
-	}
-	for _, server := range d.Servers {
-		if _, known := d.Hosts[server]; !known && parentOf(server) == d.Name {
-			d.Hosts[server] = host{object: object{Created: time.Now()}}
-		}
 	}
 	for name, h := range d.Hosts {
 		if d.publishes(name) {

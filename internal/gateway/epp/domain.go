@@ -28,8 +28,6 @@ type domain struct {
 	Code *record.PublicKey `json:"code,omitempty"`
 	// MayBeSpare is set if the store has no memory of setting Code. That key may then be one that was added by hand, for recovery.
 	MayBeSpare bool `json:"may_be_spare,omitempty"`
-	// Noted is the Serial of the newest note that the domain has written or taken over.
-	Noted uint64 `json:"noted,omitempty"`
 
 	// Owned is set if the name is the registrar's to give away, and not only to manage.
 	Owned bool `json:"owned,omitempty"`
@@ -43,6 +41,8 @@ type domain struct {
 	// a domain that came from a store of the first format.
 	Key record.PublicKey `json:"key,omitzero"`
 }
+
+func (d *domain) lacksKey() bool { return d.Key == record.PublicKey{} }
 
 // A role is a contact of a domain.
 type role struct {

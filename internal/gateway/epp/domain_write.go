@@ -157,7 +157,7 @@ func (c *command) createDomain() (*reply, error) {
 		admit := c.references(d, added)
 		data, err := c.dataFor(d, &domain{Name: name}, nil)
 		if err == nil {
-			data, err = c.withNote(d, data)
+			data, err = c.withNote(new(domain), d, nil, data)
 		}
 		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data, From: d.Version}
 		return &write{Change: claim, After: d, Reply: r, admit: admit}, err
@@ -260,6 +260,8 @@ func (c *command) deleteDomain() (*reply, error) {
 	name := c.object.one("name").domainName()
 	if err := c.check(); err != nil {
 		return nil, err
+	} else if err := c.lookAtUsers(c.ctx, hostUses.of(name), name); err != nil {
+		return c.answerFromStore(subject{Name: name}, err)
 	}
 	return c.write(subject{Name: name}, func(v *view) (*write, error) {
 		if err := v.refuseStranger(); err != nil {

@@ -13,25 +13,37 @@ import (
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
+// feedLag is how long a saved update may take to reach the feed, which has it only with the next checkpoint. A gateway that has just
+// started waits that long before it trusts the feed to show what its last run confirmed, since its disk may lack that.
+const feedLag = 3 * time.Second
+
 // follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and sightings.go, so no name can
 // hold it up.
 func (s *Server) follow(sh *shard) {
 	var awaited []chan struct{}
-	for failing := false; ; {
+	for started, failing, hasCaughtUp := time.Now(), false, false; s.life.Err() == nil; {
+		isTooSoon := time.Since(started) < feedLag
 		more, err := s.followOnce(sh)
-		if err != nil && !failing && s.life.Err() == nil {
-			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late and deletes will fail", "shard", sh.number, "err", err)
+		if err == nil {
+			hasCaughtUp = !more && !isTooSoon
+		} else if !failing && s.life.Err() == nil {
+			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
-		if failing = err != nil; failing {
+		failing = err != nil
+		if sh.isDown.Store(failing && hasCaughtUp); failing {
 			s.rest()
-		} else if !more {
+		}
+		if failing && hasCaughtUp {
+			awaited = sh.gatherAwaited(awaited)
+		}
+		if hasCaughtUp {
 			for _, done := range awaited {
 				close(done)
 			}
-			awaited = s.restUntilAwaited(sh)
+			awaited = nil
 		}
-		if s.life.Err() != nil {
-			return
+		if !failing && !more {
+			awaited = append(awaited, s.restUntilAwaited(sh)...)
 		}
 	}
 }
@@ -44,6 +56,11 @@ func (s *Server) restUntilAwaited(sh *shard) (awaited []chan struct{}) {
 	case <-time.After(time.Second):
 	case <-s.life.Done():
 	}
+	return sh.gatherAwaited(awaited)
+}
+
+// gatherAwaited adds the channels of the commands that are waiting for the feed to some others.
+func (sh *shard) gatherAwaited(awaited []chan struct{}) []chan struct{} {
 	for {
 		select {
 		case done := <-sh.awaited:
@@ -54,10 +71,15 @@ func (s *Server) restUntilAwaited(sh *shard) (awaited []chan struct{}) {
 	}
 }
 
-// awaitFeeds returns once every shard's feed has been read as far as it went when the call began.
+// awaitFeeds returns once every shard's feed has been read as far as it went when the call began. A shard that is down takes no
+// writes, so it is enough to have read its feed until it went down.
 func (s *Server) awaitFeeds(ctx context.Context) error {
 	read := each(s.shards, func(sh *shard) chan struct{} {
 		done := make(chan struct{})
+		if sh.isDown.Load() {
+			close(done)
+			return done
+		}
 		select {
 		case sh.awaited <- done:
 		case <-ctx.Done():

@@ -174,6 +174,8 @@ func (c *command) deleteHost() (*reply, error) {
 	name := c.object.one("name").hostName()
 	if err := c.check(); err != nil {
 		return nil, err
+	} else if err := c.lookAtUsers(c.ctx, usesOfHost(name), parentOf(name)); err != nil {
+		return c.answerFromStore(subject{parentOf(name), name}, err)
 	}
 	return c.changeHost(done(nil), hostChange{from: name, edit: func(h *host) error { return h.unless(clientDeleteProhibited) }})
 }

@@ -28,6 +28,7 @@ func (s *Server) relabel(t *tx) error {
 	case found.Format == firstFormat:
 		t.migrate()
 	case found.Key != s.label.Key:
+		t.takeBack(s.label.Key)
 		s.cfg.Log.Warn("the gateway last ran with another key, and cannot change the domains that are still that key's", "was", found.Key.Checksummed(), "is", s.label.Key.Checksummed())
 		for _, sh := range s.shards {
 			t.remove(sh.in(cursors))

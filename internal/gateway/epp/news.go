@@ -92,10 +92,10 @@ func (s *Server) beginMending(ctx context.Context, name string) (*write, error) 
 		return nil, err
 	}
 	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
-	data, err := s.withNote(w.After, v.target().Record.Data)
-	if err != nil {
-		s.cfg.Log.Warn("a domain's statuses are only on this disk until its data is shorter", "err", err)
-		return nil, nil
+	data, err := s.withNote(v.domain, w.After, v.target().Record, v.target().Record.Data)
+	if err != nil || !s.isNoted(w.After, data) {
+		s.cfg.Log.Warn("a domain's data has no room for its note, so its statuses may be only on this disk", "name", name)
+		return nil, err
 	}
 	w.Change = changeAfter(v.target(), owner.Set, record.Owner{}, data)
 	return w, s.enter(w, v)

@@ -2,10 +2,12 @@ package epp
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
@@ -16,96 +18,131 @@ import (
 // gateway would delete a locked name, or publish outdated servers when a hold ends. So it is kept in the ledger, as a comment beside the
 // domain's records. It is public, and so has no contact and none of the reasons that a client gives for a status.
 type note struct {
-	// Serial grows with each change. The store takes a note over only if it is newer, so "ark set" and "ark revert" unlock nothing.
-	Serial   uint64               `json:"n"`
-	Statuses []string             `json:"statuses,omitempty"`
-	Servers  []string             `json:"servers,omitempty"`
-	DS       []ds                 `json:"ds,omitempty"`
-	Hosts    map[string]notedHost `json:"hosts,omitempty"` // those that have statuses, or whose addresses a hold keeps back
+	// By is the registrar's id, by which a gateway with a new key and an empty disk knows the old key's notes.
+	By string `json:"by"`
+	// After is the stamp of the record before the one for which the note was written. It tells a note from its copies.
+	After string `json:"after,omitempty"`
+	facts
+
+	isOtherKeys bool
 }
 
-type notedHost struct {
-	Statuses  []string     `json:"statuses,omitempty"`
-	Addresses []netip.Addr `json:"ip,omitempty"`
+// facts are what a note says of a domain. To save room, a host's name lacks the domain's.
+type facts struct {
+	Statuses []string                `json:"statuses,omitempty"`
+	Servers  []string                `json:"servers,omitempty"`
+	DS       []ds                    `json:"ds,omitempty"`
+	Locked   map[string][]string     `json:"locked,omitempty"` // the hosts that have each status
+	Glue     map[string][]netip.Addr `json:"glue,omitempty"`   // of hosts that a hold keeps back, or that are locked and not published
 }
 
-// note returns what the ledger should have of the domain, but for the Serial.
-func (d *domain) note() note {
-	n := note{Statuses: slices.Sorted(maps.Keys(d.Statuses)), Hosts: map[string]notedHost{}}
+func (d *domain) facts() facts {
+	f := facts{Statuses: slices.Sorted(maps.Keys(d.Statuses)), Locked: map[string][]string{}, Glue: map[string][]netip.Addr{}}
 	if d.has(clientHold) || len(d.Servers) == 0 {
-		n.Servers, n.DS = d.Servers, d.DS
+		f.Servers, f.DS = d.Servers, d.DS
 	}
-	for name, h := range d.Hosts {
-		if noted := (notedHost{Statuses: slices.Sorted(maps.Keys(h.Statuses))}); len(h.Statuses) > 0 || d.has(clientHold) && d.wouldPublish(name) {
-			if !d.publishes(name) {
-				noted.Addresses = h.Addresses
-			}
-			n.Hosts[name] = noted
+	for _, name := range slices.Sorted(maps.Keys(d.Hosts)) {
+		h, short := d.Hosts[name], strings.TrimSuffix(name, d.Name)
+		for status := range h.Statuses {
+			f.Locked[status] = append(f.Locked[status], short)
+		}
+		if !d.publishes(name) && (len(h.Statuses) > 0 || d.wouldPublish(name)) {
+			f.Glue[short] = append([]netip.Addr{}, h.Addresses...)
 		}
 	}
-	return n
+	return f
 }
 
-// noteIn returns the gateway's note in some data. It is empty if there is none, or if it has what no command could have set: anybody can
-// write a comment, and then give the name to the registrar.
-func (s *Server) noteIn(data []byte) (n note) {
-	isBadHost := func(name string) bool { canonical, err := canonicalHost(name); return err != nil || canonical != name }
+// list returns each fact by itself.
+func (f facts) list() []string {
+	list := slices.Concat(f.Statuses, f.Servers, each(f.DS, ds.String))
+	for status, hosts := range f.Locked {
+		list = append(list, each(hosts, func(host string) string { return host + " " + status })...)
+	}
+	for host, addresses := range f.Glue {
+		list = append(list, each(addresses, func(a netip.Addr) string { return host + " " + a.String() })...)
+	}
+	return list
+}
+
+func stampOf(digest record.Digest) string { return hex.EncodeToString(digest[:8]) }
+
+// isOf reports whether a note, which may be nil, was written for the record that has it.
+func (n *note) isOf(r *record.Record) bool { return n != nil && n.After == stampOf(r.Prev) }
+
+// noteIn returns the registrar's note in some data, or nil.
+func (s *Server) noteIn(data []byte) (found *note) {
+	for text, isOfKey := range handover.Notes(data, s.label.Key) {
+		if n := (&note{isOtherKeys: !isOfKey}); json.Unmarshal(text, n) != nil || !n.isValid() {
+			continue
+		} else if isOfKey {
+			return n
+		} else if n.By == s.account.ID {
+			found = cmp.Or(found, n)
+		}
+	}
+	return found
+}
+
+// isValid reports whether commands could have set all the facts. Anybody can write a comment, and then give the name to the registrar.
+func (f facts) isValid() bool {
 	isBadAddress := func(a netip.Addr) bool { return !a.IsValid() || a.Zone() != "" || a.Is4In6() }
-	if json.Unmarshal(handover.NoteOf(data, s.label.Key), &n) != nil || n.Serial >= 1<<53 ||
-		len(without(n.Statuses, domainStatuses)) > 0 || slices.ContainsFunc(n.Servers, isBadHost) {
-		return note{}
-	}
-	for name, h := range n.Hosts {
-		if isBadHost(name) || len(without(h.Statuses, hostStatuses)) > 0 || slices.ContainsFunc(h.Addresses, isBadAddress) {
-			return note{}
-		}
-	}
-	return n
+	return len(without(f.Statuses, domainStatuses)) == 0 && len(without(slices.Collect(maps.Keys(f.Locked)), hostStatuses)) == 0 &&
+		!slices.ContainsFunc(f.Servers, isBadHost) && !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(f.Glue))...), isBadAddress)
 }
 
-// learnNote takes over a note that the store has missed. The caller then has the domain learn what is published.
-func (d *domain) learnNote(n note) {
-	if n.Serial <= d.Noted {
-		return
-	}
-	d.Noted, d.Servers, d.DS = n.Serial, n.Servers, n.DS
+func isBadHost(name string) bool {
+	canonical, err := canonicalHost(name)
+	return err != nil || canonical != name
+}
+
+// learnNote takes over a note. The caller then has the domain learn what is published.
+func (d *domain) learnNote(n *note) {
+	d.Servers, d.DS = n.Servers, n.DS
 	d.setStatuses(n.Statuses)
-	for name, noted := range n.Hosts {
-		if h := d.Hosts[name]; parentOf(name) == d.Name {
-			h.Created, h.Addresses = cmp.Or(h.Created, time.Now()), noted.Addresses
+	for _, short := range slices.AppendSeq(slices.Concat(slices.Collect(maps.Values(n.Locked))...), maps.Keys(n.Glue)) {
+		if name := short + d.Name; !isBadHost(name) && parentOf(name) == d.Name {
+			h := d.Hosts[name]
+			h.Created, h.Addresses = cmp.Or(h.Created, time.Now()), n.Glue[short]
 			d.Hosts[name] = h
 		}
 	}
 	for name, h := range d.Hosts {
-		h.setStatuses(n.Hosts[name].Statuses)
+		lacks := func(status string) bool { return !slices.Contains(n.Locked[status], strings.TrimSuffix(name, d.Name)) }
+		h.setStatuses(slices.DeleteFunc(slices.Clone(hostStatuses), lacks))
 		d.Hosts[name] = h
 	}
 }
 
-// isNoted reports whether some data has all that a domain's note should say, and no more.
+// isNoted reports whether some data has all of a domain's facts and no others, under the gateway's key.
 func (s *Server) isNoted(d *domain, data []byte) bool {
-	found := s.noteIn(data)
-	found.Serial = 0
-	return sameJSON(found, d.note())
+	found := cmp.Or(s.noteIn(data), new(note))
+	return !found.isOtherKeys && sameJSON(found.facts, d.facts())
 }
 
-// withNote returns some data with a domain's note, and gives the domain that note's serial. A note that has become empty stays, so that a
-// store from a backup learns that its locks have been removed.
-func (s *Server) withNote(d *domain, data []byte) ([]byte, error) {
-	if !s.isNoted(d, data) {
-		n := d.note()
-		// The name's version keeps the serial growing when a domain is deleted and created anew. A plan can change while that stands still.
-		n.Serial = max(d.Noted, 1000*d.Version) + 1
+// withNote returns the data for the version that makes a domain from before into after. It follows the record last, or nil for a claim.
+// A domain that leaves its plan gets a note in any case, since nobody will replay the plan's history again.
+func (s *Server) withNote(before, after *domain, last *record.Record, data []byte) ([]byte, error) {
+	noted := data
+	if n := (note{By: s.account.ID, facts: after.facts()}); !sameJSON(n.facts, before.facts()) || !s.isNoted(after, data) || before.Plan != after.Plan {
+		if last != nil {
+			n.After = stampOf(last.Digest())
+		}
 		text, err := json.Marshal(n)
 		if err != nil {
 			return nil, err
-		} else if d.Owned {
-			data = handover.WithoutNotes(data)
+		} else if after.Owned {
+			noted = handover.WithoutNotes(noted)
 		}
-		data, d.Noted = handover.WithNote(data, s.label.Key, text), n.Serial
+		noted = handover.WithNote(noted, s.label.Key, text)
 	}
-	if len(data) > record.MaxData {
-		return nil, refuse(againstPolicy, "the records and statuses of %s would take %d bytes, and a name has room for %d", d.Name, len(data), record.MaxData)
+	if len(noted) <= record.MaxData {
+		return noted, nil
 	}
-	return data, nil
+	// Another program may have taken the note's room, and a store of the first format may have more facts than fit. It must still be
+	// possible to withdraw such a domain's code, and to remove facts until the rest fit.
+	if last != nil && !s.isNoted(before, last.Data) && len(data) <= record.MaxData && len(without(after.facts().list(), before.facts().list())) == 0 {
+		return data, nil
+	}
+	return nil, refuse(againstPolicy, "the records and statuses of %s would take %d bytes, and a name has room for %d", after.Name, len(noted), record.MaxData)
 }

@@ -27,6 +27,19 @@ func (s *Server) look(ctx context.Context, name string) (*view, error) {
 	return s.refresh(ctx, name)
 }
 
+// lookAtUsers refreshes the domains besides name that have a use under a prefix, until one keeps it. Otherwise a store that is behind would
+// refuse a delete for a use that has ended. The caller must have no name's turn.
+func (s *Server) lookAtUsers(ctx context.Context, prefix key, name string) error {
+	for last, user := "", ""; ; last = user {
+		err := s.store.do(func(t *tx) error { user = t.otherUser(prefix, name); return nil })
+		if err != nil || user == "" || user == last || s.backlog.of(user) != nil {
+			return err
+		} else if _, err := s.look(ctx, user); err != nil {
+			return err
+		}
+	}
+}
+
 // refresh reads a name, and brings the store up to date with what others have done to it. The caller has the name's turn, so that no
 // write of the gateway's own can be mistaken for theirs.
 func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
@@ -68,23 +81,16 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 	} else if !isOwn {
 		return v, nil
 	}
-
 	known := v.stored
 	if known == nil {
-		if known, err = s.returning(v.record()); err != nil {
-			return nil, err
-		}
+		err = s.store.do(func(t *tx) error { known = t.renewed(v.record()); return nil })
 	}
-	records, _ := zone.Parse(name, v.target().Record.Data)
-	if v.domain, err = s.domainFrom(known, name, records); err != nil {
-		return nil, err
+	if err == nil {
+		v.domain, err = s.catchUp(ctx, v, known)
 	}
-	if v.domain.Plan, v.domain.PlanDigest = "", (record.Digest{}); v.plan != nil {
-		v.domain.Plan, v.domain.PlanDigest = v.plan.Name, v.plan.Record.Digest()
+	if err != nil {
+		return nil, fmt.Errorf("the history of %s cannot be read: %w", name, err)
 	}
-	v.domain.learnNote(s.noteIn(v.target().Record.Data))
-	s.learnOwner(v.domain, v.record())
-	v.domain.learn(records)
 	return v, nil
 }
 
@@ -124,37 +130,13 @@ func (s *Server) staysWithOtherKey(ctx context.Context, stored *domain, r *recor
 	if stored.Key == s.label.Key || r.Free() {
 		return false, nil
 	}
-	if stored.Key == (record.PublicKey{}) { // Whichever key it was, it still has a name that has not changed.
+	if stored.lacksKey() { // Whichever key it was, it still has a name that has not changed.
 		_, hasPlan := planLine(r)
 		plan, err := s.planOf(ctx, r, (*record.Record).Held)
 		return stored.Digest == r.Digest() && (stored.Owned || !hasPlan || plan != nil), err
 	}
 	plan, err := s.planOf(ctx, r, func(plan *record.Record) bool { return isHeldBy(stored.Key, plan) })
 	return plan != nil || isHeldBy(stored.Key, r), err
-}
-
-// A departure is a domain that the ledger has shown to be gone. It is set aside, since it comes back in two cases. The gateway cannot tell
-// a sale from a move to the registrar's next key, with which it may later be started. And "ark renew" may put back a record that a
-// rescue has frozen.
-type departure struct {
-	Domain *domain      `json:"domain"`
-	To     record.Owner `json:"to,omitzero"`
-}
-
-// returning returns the departed domain that a record of the registrar's brings back, or nil. It lacks the contacts that have been deleted
-// since.
-func (s *Server) returning(r *record.Record) (d *domain, err error) {
-	err = s.store.do(func(t *tx) error {
-		if left := get[departure](t, departures.of(r.Name)); left != nil && (left.Domain.Digest == r.Digest() || left.Domain.Key != s.label.Key && left.To.Equal(r.Owner)) {
-			d = left.Domain
-			d.Contacts = slices.DeleteFunc(d.Contacts, func(c role) bool { return !t.has(contacts.of(c.ID)) })
-			if !t.has(contacts.of(d.Registrant)) {
-				d.Registrant = ""
-			}
-		}
-		return nil
-	})
-	return d, err
 }
 
 // hasOtherRecords reports whether the records that the gateway manages differ from those of the stored domain.

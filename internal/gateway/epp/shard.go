@@ -2,6 +2,7 @@ package epp
 
 import (
 	"strconv"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -12,11 +13,13 @@ type shard struct {
 	private chan *privateLookup
 	// awaited takes a channel, which is closed once the feed has been read as far as it went at that time.
 	awaited chan chan struct{}
+	// isDown is set while the feed cannot be read, if this run of the gateway had read all of it before.
+	isDown atomic.Bool
 }
 
 func newShards(count int) (shards []*shard) {
 	for number := range count {
-		shards = append(shards, &shard{number, make(chan *privateLookup), make(chan chan struct{})})
+		shards = append(shards, &shard{number: number, private: make(chan *privateLookup), awaited: make(chan chan struct{})})
 	}
 	return shards
 }

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
@@ -17,20 +20,34 @@ import (
 // one of the key's names use. Such a sighting may be out of date, and is checked when it matters.
 
 func (s *Server) addSightings(t *tx, r *record.Record) {
-	for _, server := range s.serversElsewhere(r) {
-		t.put(sightings.of(parentOf(server), server, r.Name), r.Version)
+	servers := cmp.Or(s.noteIn(r.Data), new(note)).Servers // The record may be a former key's.
+	if s.signsFor(r) {
+		servers = append(servers, publishedServers(r)...)
+	}
+	for _, server := range servers {
+		if isInArk(server) && parentOf(server) != r.Name && !handover.IsPlanOf(r.Name, parentOf(server)) {
+			t.put(sightings.of(parentOf(server), server, r.Name), r.Version)
+		}
 	}
 }
 
-// serversElsewhere returns the servers that a record has in other .ark names, if it is the registrar's. The record may be nil.
-func (s *Server) serversElsewhere(r *record.Record) []string {
-	if !isHeldBy(s.label.Key, r) {
-		return nil
+func publishedServers(r *record.Record) []string {
+	return each(zone.ServersInOtherNames(r.Name, r.Data), func(host string) string { return strings.TrimSuffix(host, ".") })
+}
+
+// hasServer reports whether a name's newest record, which may be nil, is the registrar's, and publishes a server or holds it back.
+func (s *Server) hasServer(ctx context.Context, r *record.Record, server string) (bool, error) {
+	if !s.signsFor(r) {
+		return false, nil
+	} else if slices.Contains(publishedServers(r), server) {
+		return true, nil
+	} else if records, _ := zone.Parse(r.Name, r.Data); len(records.Set(r.Name+".", dns.TypeNS)) > 0 {
+		return false, nil
 	}
-	servers := each(zone.ServersInOtherNames(r.Name, r.Data), func(host string) string { return strings.TrimSuffix(host, ".") })
-	return slices.DeleteFunc(append(servers, s.noteIn(r.Data).Servers...), func(server string) bool {
-		return !isInArk(server) || parentOf(server) == r.Name || handover.IsPlanOf(r.Name, parentOf(server))
-	})
+	g, err := s.gapTo(ctx, r, record.Digest{}, 0, s.signsFor)
+	d := (&domain{Name: r.Name}).clone()
+	s.replay(d, g)
+	return slices.Contains(d.Servers, server), err
 }
 
 // sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feed has shown none. The words are the domain,
@@ -51,12 +68,20 @@ func (s *Server) sightedUser(ctx context.Context, words ...string) (user string,
 			return "", err
 		}
 		records, errs := s.cfg.Client.LookupAll(ctx, each(seen, key.lastWord), s.cfg.Timeout)
+		uses := make([]bool, len(seen))
+		var walks sync.WaitGroup
+		for i, k := range seen {
+			if errs[i] == nil {
+				walks.Go(func() { uses[i], errs[i] = s.hasServer(ctx, records[i], k.words()[1]) })
+			}
+		}
+		walks.Wait()
 		if err := cmp.Or(errs...); err != nil {
 			return "", fmt.Errorf("a name that has had a server in %s cannot be read: %w", words[0], err)
 		}
 		err = s.store.do(func(t *tx) error {
 			for i, k := range seen {
-				if slices.Contains(s.serversElsewhere(records[i]), k.words()[1]) {
+				if uses[i] {
 					user = k.lastWord()
 				} else if sameJSON(get[uint64](t, k), versions[i]) {
 					t.remove(k)

@@ -1,16 +1,21 @@
 package epp_test
 
 import (
+	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestADeleteFindsAUserThatNoCommandHasNamed(t *testing.T) {
@@ -68,4 +73,46 @@ func TestNoDomainGetsAServerInOneThatIsDeletedDuringItsUpdate(t *testing.T) {
 		t.Errorf("the update gets %d", reply.Code)
 	}
 	r.wantServed("blog.ark")
+}
+
+func TestARestoredGatewayJudgesADeleteByTheNewestServers(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "old.ark", ""))
+	r.want(1000, domain("create", "new.ark", ""))
+	r.want(1000, domain("create", "shop.ark", servers("ns.old.ark")))
+	restore := r.backUp()
+	r.want(1000, domain("update", "shop.ark", rem(servers("ns.old.ark"))))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("update", "blog.ark", add(servers("ns.new.ark"))))
+	restore()
+	r.want(2303, host("delete", "ns.old.ark", ""))
+	r.want(2305, domain("delete", "new.ark", ""))
+	r.want(1000, domain("delete", "old.ark", ""))
+}
+
+func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
+	t.Parallel()
+	const healthy, cutOff = "example.ark", "example-dns.ark" // in shards 0 and 1
+	var deaf atomic.Bool
+	defer deaf.Store(false)
+	cluster := inproc.Start(t, inproc.Options{Shards: 2})
+	r := join(t, cluster, "acme", func(r *registrar) {
+		r.cfg.Client = cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := cluster.Dial(ctx, addr)
+			if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[1] == addr }) {
+				return deafConn{conn, &deaf}, err
+			}
+			return conn, err
+		}})
+	})
+	r.want(1000, domain("create", healthy, ""))
+	r.want(1000, domain("create", cutOff, ""))
+	r.want(1000, domain("delete", cutOff, ""))
+	deaf.Store(true)
+	r.want(1000, domain("delete", healthy, ""))
+
+	// A gateway that has not read that shard since it started may have forgotten a name server that it has confirmed.
+	r.want(1000, domain("create", healthy, ""))
+	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
+	r.want(2400, domain("delete", healthy, ""))
 }

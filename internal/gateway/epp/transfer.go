@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -129,7 +130,7 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	d.Owned, d.Transferred, d.Plan, d.PlanDigest = true, c.now, "", record.Digest{}
 	d.Version, d.Code, d.MayBeSpare = v.record().Version, nil, false
 	d.learn(records)
-	if data, err = c.withNote(d, handover.WithoutNotes(data)); err != nil {
+	if data, err = c.withNote(cmp.Or(v.kept(), new(domain)), d, v.record(), handover.WithoutNotes(data)); err != nil {
 		return nil, err
 	}
 	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)

@@ -83,11 +83,11 @@ func (s *Server) ownerFor(d *domain) record.Owner {
 }
 
 // learnOwner is the inverse of ownerFor. An owner of any other form is somebody else's arrangement, and the gateway leaves it alone.
-func (s *Server) learnOwner(d *domain, r *record.Record) {
+func (d *domain) learnOwner(r *record.Record, registrar record.PublicKey) {
 	keys := r.Owner.Keys
 	isAsLeft := d.Digest == r.Digest()
 	d.Version, d.Digest = r.Version, r.Digest()
-	switch d.Owned = r.Owner.Threshold == 1 && len(keys) <= 2 && keys[0] == s.cfg.Key.Public(); {
+	switch d.Owned = r.Owner.Threshold == 1 && len(keys) <= 2 && keys[0] == registrar; {
 	case d.Owned && len(keys) == 2:
 		d.MayBeSpare = d.MayBeSpare || d.Code == nil || *d.Code != keys[1]
 		d.Code = &keys[1]
@@ -135,7 +135,7 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 	if changesOwner && v.plan != nil {
 		return changeAfter(v.found, owner.Transfer, newOwner, v.record().Data), nil
 	}
-	switch data, err := c.withNote(after, data); {
+	switch data, err := c.withNote(v.domain, after, target.Record, data); {
 	case err != nil:
 		return nil, err
 	case changesOwner:

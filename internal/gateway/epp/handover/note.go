@@ -2,6 +2,7 @@ package handover
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 
 	"github.com/ark-registry/ark/record"
@@ -13,20 +14,21 @@ var noteLine = regexp.MustCompile(`(?m)^; epp (\w{16}) (\{.*\})\r?(\n|\z)`)
 
 func tagOf(registrar record.PublicKey) string { return registrar.Checksummed()[:16] }
 
-// NoteOf returns the text of a registrar's note, or nil if the data has none.
-func NoteOf(data []byte, registrar record.PublicKey) []byte {
-	for _, match := range noteLine.FindAllSubmatch(data, -1) {
-		if string(match[1]) == tagOf(registrar) {
-			return match[2]
+// Notes yields the text of each note in some data, and whether it begins with a registrar's key.
+func Notes(data []byte, registrar record.PublicKey) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		for _, match := range noteLine.FindAllSubmatch(data, -1) {
+			if !yield(match[2], string(match[1]) == tagOf(registrar)) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 // WithNote returns data with a JSON object as a registrar's note, in place of its last.
 func WithNote(data []byte, registrar record.PublicKey, text []byte) []byte {
 	rest := noteLine.ReplaceAllFunc(data, func(line []byte) []byte {
-		if NoteOf(line, registrar) != nil {
+		if string(noteLine.FindSubmatch(line)[1]) == tagOf(registrar) {
 			return nil
 		}
 		return line

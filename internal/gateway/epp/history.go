@@ -1,0 +1,116 @@
+package epp
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// One rule says which of the store and the ledger is right: the ledger's history is. A domain is what the versions of its name have made
+// it during its stay with the registrar. The store has that as of one version, and catches up by replaying the later ones. So it makes no
+// difference whether the gateway was running, stopped or restored meanwhile.
+
+// endsStay reports whether a version and the next belong to different domains: the name was free, or has changed hands by a transfer code.
+// A transfer by the owner's first key ends nothing, since a gateway with an old or empty disk cannot tell it from a change of its own key.
+func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
+	if r.Free() {
+		return true
+	}
+	isByFirstKey := slices.ContainsFunc(next.Shares, func(s record.Share) bool { return s.Key == 0 })
+	return !isByFirstKey && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
+}
+
+// maxReplayed bounds a walk through a history, which a customer can make as long as she likes.
+const maxReplayed = 1000
+
+// A gap is the versions of a name, within its stay, that a stored domain has yet to take account of.
+type gap struct {
+	// versions are oldest first. None is before the newest that has a note of its own, since that note replaces all that they say.
+	versions []*record.Record
+	// isJoined is set if the store has all that came before, and beginsStay if what came before was another domain. A gap that is too
+	// long has neither.
+	isJoined, beginsStay bool
+}
+
+// gapTo walks back from a name's newest record to the one that the store knows. Its digest is zero if there is none. Its version counts
+// only after a rescue, which may have taken the record out of the history.
+func (s *Server) gapTo(ctx context.Context, r *record.Record, known record.Digest, version uint64, isOurs func(*record.Record) bool) (g gap, err error) {
+	var page []*record.Record
+	isManaged := !s.signsFor(r)
+	for count, isWhole := 1, false; ; count++ {
+		if g.isJoined = r.Digest() == known || r.Version < version; g.isJoined {
+			break
+		} else if !isWhole && (!isManaged || s.signsFor(r)) { // A customer must not be able to write a note.
+			g.versions, isWhole = append(g.versions, r), s.noteIn(r.Data).isOf(r)
+		}
+		g.beginsStay, g.isJoined = r.Version == 1, r.Version > 1 && r.Prev == known
+		if g.beginsStay || isWhole && known.IsZero() || count == maxReplayed || g.isJoined {
+			break
+		}
+		if len(page) == 0 {
+			if page, err = s.cfg.Client.Versions(ctx, r.Name, r.Version-1, r.Prev); err != nil {
+				return gap{}, err
+			}
+		}
+		if g.beginsStay = endsStay(page[0], r, isOurs) || isManaged && !isOurs(page[0]); g.beginsStay {
+			break
+		}
+		r, page = page[0], page[1:]
+	}
+	slices.Reverse(g.versions)
+	return g, nil
+}
+
+// replay takes a domain through the gap of its name or its plan.
+//
+// Other programs copy a note from version to version, remove it, or bring an old one back, and none of that may lock or unlock anything.
+// So a note counts only in the version for which it was written. A copy has to do where the versions before it are out of reach.
+func (s *Server) replay(d *domain, g gap) {
+	for i, r := range g.versions {
+		if n := s.noteIn(r.Data); n != nil && (n.isOf(r) || i == 0 && !g.isJoined) {
+			d.learnNote(n)
+		}
+		if r.Name == d.Name {
+			d.learnOwner(r, r.Owner.Keys[0])
+		}
+		if _, hasPlan := planLine(r); !hasPlan {
+			records, _ := zone.Parse(d.Name, r.Data)
+			d.learnDelegation(records)
+		}
+	}
+}
+
+// catchUp returns the domain of a name that is the registrar's, given the one that the store has, which may be nil.
+func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain, error) {
+	var last domain
+	if stored != nil {
+		last = *stored
+	}
+	ofName, err := s.gapTo(ctx, v.record(), last.Digest, last.Version, func(r *record.Record) bool {
+		include, hasPlan := planLine(r)
+		return s.signsFor(r) || isHeldBy(last.Key, r) || hasPlan && (include.Name == last.Plan || include.Name == v.target().Name)
+	})
+	if err != nil {
+		return nil, err
+	} else if ofName.beginsStay {
+		stored = nil
+	}
+	records, _ := zone.Parse(v.name, v.target().Record.Data)
+	d, err := s.domainFrom(stored, v.name, records)
+	if err != nil {
+		return nil, err
+	}
+	if s.replay(d, ofName); v.plan == nil {
+		d.Plan, d.PlanDigest = "", record.Digest{}
+	} else if ofPlan, err := s.gapTo(ctx, v.plan.Record, d.PlanDigest, 0, s.signsFor); err != nil {
+		return nil, err
+	} else {
+		s.replay(d, ofPlan)
+		d.Plan, d.PlanDigest = v.plan.Name, v.plan.Record.Digest()
+	}
+	d.learnOwner(v.record(), s.label.Key)
+	d.learn(records)
+	return d, nil
+}

@@ -1,0 +1,125 @@
+package epp_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/record"
+)
+
+// changeKey moves some names to a new key under the eyes of the gateway, which it leaves stopped and set up for that key.
+func (r *registrar) changeKey(names ...string) {
+	next := record.GenerateKey()
+	for _, name := range names {
+		must(r.reader.Transfer(r.Context(), r.record(name), record.Sole(next.Public()), r.cfg.Key))
+		r.want(2201, domain("update", name, ""))
+		r.wantMessage("transferred away")
+	}
+	r.stop()
+	r.cfg.Key = next
+}
+
+func TestANewKeyHasItsDomainsBeforeAnyCommandNamesThem(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	r.want(1000, domain("create", "hoster.ark", ""))
+	r.want(1000, domain("create", "shop.ark", servers("ns.hoster.ark")+"<registrant>ada</registrant>"))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))))
+	r.changeKey("hoster.ark", "shop.ark")
+	r.start()
+	r.want(2305, contact("delete", "ada", ""))
+	r.want(2305, domain("delete", "hoster.ark", ""))
+	for range 2 {
+		r.wantMessage("has been changed outside")
+	}
+	r.writeOutside("shop.ark", r.release)
+	r.wantMessage("shop.ark has been released")
+}
+
+func TestANewKeyWithAnEmptyDiskKeepsTheOldKeysLocks(t *testing.T) {
+	r := newRegistrar(t)
+	r.holdShop()
+	r.changeKey("shop.ark")
+	r.loseDisk()
+	r.start()
+	r.want(2304, domain("delete", "shop.ark", ""))
+	r.wantHeldShop()
+}
+
+func TestAnEmptyDiskFindsANoteThatHasBeenRemoved(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "hoster.ark", ""))
+	r.want(1000, domain("create", "shop.ark", servers("ns.hoster.ark")))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold")+status("clientDeleteProhibited"))))
+	r.restart(func() {
+		r.loseDisk()
+		must(r.reader.Set(t.Context(), r.record("shop.ark"), nil, r.cfg.Key))
+	})
+	r.want(2305, domain("delete", "hoster.ark", ""))
+	r.want(2304, domain("delete", "shop.ark", ""))
+}
+
+func TestABackupGivesTheNextCustomerNothingOfTheLasts(t *testing.T) {
+	r := newRegistrar(t)
+	other, names := join(t, r.cluster, "zenith"), []string{"deleted.ark", "sold.ark"}
+	r.want(1000, epptest.NewContact("ada"))
+	for _, name := range names {
+		r.want(1000, domain("create", name, servers("a.example.net")+"<registrant>ada</registrant>"+withCode))
+		r.want(1000, domain("update", name, add(status("clientHold"))))
+	}
+	restore := r.backUp()
+	r.want(1000, domain("delete", "deleted.ark", ""))
+	r.want(1000, domain("create", "deleted.ark", ""))
+	other.want(1000, domain(request, "sold.ark", withCode))
+	other.want(1000, domain("update", "sold.ark", chg(withCode)))
+	r.want(1000, domain(request, "sold.ark", withCode))
+	restore()
+	for _, name := range names {
+		r.want(1000, domain("info", name, ""), "status@s=inactive", "hostObj=", "registrant=")
+	}
+}
+
+func TestTheLocksOfManyHostsFitANote(t *testing.T) {
+	r := newRegistrar(t)
+	var hosts []string
+	var data string
+	for i := range 90 {
+		hosts, data = append(hosts, fmt.Sprintf(`"ns%d."`, i)), data+fmt.Sprintf("ns%d A 192.0.2.%[1]d\n", i)
+	}
+	text := fmt.Appendf(nil, `{"locked":{"clientDeleteProhibited":[%s],"clientUpdateProhibited":[%[1]s]}}`, strings.Join(hosts, ","))
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), handover.WithNote([]byte(data), r.cfg.Key.Public(), text), r.cfg.Key))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))))
+	r.restart(r.loseDisk)
+	r.want(1000, host("info", "ns89.shop.ark", ""), "status@s=clientDeleteProhibited clientUpdateProhibited", "addr=192.0.2.89")
+}
+
+func TestADomainWhoseNoteHasNoRoomCanStillBeUnlocked(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", withCode))
+	r.want(1000, domain("update", "shop.ark", add(status("clientDeleteProhibited")+status("clientRenewProhibited"))))
+	must(r.reader.Set(t.Context(), r.record("shop.ark"), []byte(strings.Repeat(";", record.MaxData-80)+"\n"), r.cfg.Key))
+	r.want(1000, domain("update", "shop.ark", chg("<authInfo><null/></authInfo>")))
+	r.want(2202, domain("info", "shop.ark", withCode))
+	r.want(1000, domain("update", "shop.ark", add(servers("a.example.net"))))
+	r.want(2306, domain("update", "shop.ark", add(status("clientUpdateProhibited"))))
+	r.restart(r.loseDisk)
+	r.want(1000, domain("update", "shop.ark", rem(status("clientRenewProhibited"))))
+	r.want(2304, domain("delete", "shop.ark", ""))
+	r.want(1000, domain("update", "shop.ark", rem(status("clientDeleteProhibited"))))
+	r.want(1000, domain("delete", "shop.ark", ""))
+}
+
+func TestAGiftBringsNoNoteThatCommandsCouldNotHaveSet(t *testing.T) {
+	r := newRegistrar(t)
+	for i, text := range []string{
+		`{"statuses":["clientHold"],"servers":["a.net.\n@ TXT injected"]}`, `{"statuses":["serverHold"]}`,
+		`{"glue":{"a\n@ TXT x.":["192.0.2.1"],"other":["192.0.2.1"]}}`, `{"glue":{"ns.":[""]}}`, `{"locked":{"linked":["ns."]}}`,
+	} {
+		name := fmt.Sprintf("gift%d.ark", i)
+		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), handover.WithNote(nil, r.cfg.Key.Public(), []byte(text)), r.cfg.Key))
+		r.want(1000, domain("info", name, ""), "status@s=inactive", "host=")
+	}
+}
