@@ -96,7 +96,8 @@ func parseSheet(text string, l layout) (*sheet, error) {
 	}
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	s := &sheet{separator: separatorOf(text), columns: []column{nameColumn}}
-	if s.rows = splitRows(text, s.separator, maxTitles+maxRows+2); len(s.rows) == 0 {
+	var comments []*row
+	if s.rows, comments = splitRows(text, s.separator, maxTitles+maxRows+2); len(s.rows) == 0 {
 		return nil, errors.New("has no names")
 	}
 	headings := []string{string(nameColumn)}
@@ -109,6 +110,7 @@ func parseSheet(text string, l layout) (*sheet, error) {
 		if err := s.readHeader(headings, l); err != nil {
 			return nil, err
 		}
+		s.refuseDoubtful(comments, header)
 	}
 	for _, c := range l.required {
 		if !s.has(c) {
@@ -129,10 +131,21 @@ func parseSheet(text string, l layout) (*sheet, error) {
 	return s, nil
 }
 
+// refuseDoubtful adds a fault for each comment that could be a row, whose first cell is an order's number or the like.
+func (s *sheet) refuseDoubtful(comments []*row, header *row) {
+	for _, r := range comments {
+		if r.number > header.number && s.columns[0] != nameColumn && s.cell(r, nameColumn) != "" {
+			r.err = exit.Errorf(exit.Usage, "it has a name, but begins as a comment does, with %.40q. Change that cell, or delete the row.", r.cells[0])
+			s.rows = append(s.rows, r)
+		}
+	}
+	slices.SortStableFunc(s.rows, func(a, b *row) int { return a.number - b.number })
+}
+
 // separatorOf returns the separator with which the text has a header, or else the first that is in it.
 func separatorOf(text string) rune {
 	for _, separator := range separators {
-		if headerIn(splitRows(text, separator, maxTitles+1)) >= 0 {
+		if rows, _ := splitRows(text, separator, maxTitles+1); headerIn(rows) >= 0 {
 			return separator
 		}
 	}
@@ -150,7 +163,8 @@ func isComment(cell string) bool {
 }
 
 // splitRows returns at most so many rows. It numbers them as a spreadsheet does, to which a cell with line breaks is in one row.
-func splitRows(text string, separator rune, limit int) (rows []*row) {
+// It sets apart the comments that have several cells.
+func splitRows(text string, separator rune, limit int) (rows, comments []*row) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 	for innerBreaks := 0; len(rows) < limit; {
@@ -176,11 +190,15 @@ func splitRows(text string, separator rune, limit int) (rows []*row) {
 				r.cells = cells[:i+1]
 			}
 		}
-		if len(r.cells) > 0 && (!isComment(r.cells[0]) || r.cells[0] == "#" && len(r.cells) > 1) {
+		switch {
+		case len(r.cells) == 0:
+		case !isComment(r.cells[0]) || r.cells[0] == "#" && len(r.cells) > 1:
 			rows = append(rows, r)
+		case len(r.cells) > 1 && len(comments) < limit:
+			comments = append(comments, r)
 		}
 	}
-	return rows
+	return rows, comments
 }
 
 // splitAtTabs splits a line as awk or a database writes it, in which a quotation mark within a cell is only text. The reader is given
