@@ -1,7 +1,8 @@
-// What a mirror says of a name's records. The page has no parser of zone files, so this is only the mirror's word, and never stops a write.
+// What a mirror says of a name's records. That is only its word, so it never stops a write, and never hides what served.js finds.
 
 import { h } from './dom.js';
 import { rowProblem } from './fields.js';
+import { judge } from './served.js';
 import { visible } from './text.js';
 import { asciiHost, DOTLESS, toRows } from './zone.js';
 
@@ -27,7 +28,7 @@ export function advise(registry, name, text, before) {
   /** @param {{mended?: unknown, error?: unknown, warnings?: unknown}} reply */
   const accept = ({ mended, error, warnings }) => ({
     mended: typeof mended === 'string' && isRespelling(before ?? text, text, mended) ? mended : text,
-    unserved: error ? String(error).split('\n').map((complaint) => explained(complaint, text)) : [],
+    unserved: withOwnFindings(name, text, error ? String(error).split('\n').map((complaint) => explained(complaint, text)) : []),
     warnings: [warnings].flat().filter(Boolean).map((warning) => visible(String(warning))),
   });
   return registry.read('advice', accept, { body: { name, data: text, before }, limitMS: LIMIT_MS }).catch(() => null);
@@ -90,8 +91,24 @@ function explained(complaint, text) {
   const [, number = 0, reason = complaint] = complaint.match(/^line (\d+): (.*)/) ?? [];
   const line = Number(number) - 1;
   const row = /** @type {{name: string, type?: string, value: string} | undefined} */ (toRows(text)?.[line]);
-  const words = (row?.type && rowProblem({ ...row, type: row.type })?.words) || reason.replace(/\.?$/, '.');
+  const words = (row?.type && rowProblem({ ...row, type: row.type })?.words) || reason.replace(/\.?$/, ', says the mirror.');
   return { line, record: visible(text.split('\n')[line] ?? '').trim(), words: visible(words) };
+}
+
+/** @type {(name: string, text: string, complaints: Unserved[]) => Unserved[]} */
+function withOwnFindings(name, text, complaints) {
+  const omitted = judge(name, text).unserved.filter(({ line }) => !complaints.some((complaint) => complaint.line === line));
+  return [...omitted.map((found) => ({ ...found, record: visible(text.split('\n')[found.line]).trim() })), ...complaints];
+}
+
+/**
+ * Names the lines that only a mirror's silence speaks for, or returns false if there are none.
+ * @type {(name: string, text: string, unserved: Unserved[]) => HTMLElement | false}
+ */
+export function showUnchecked(name, text, unserved) {
+  const lines = judge(name, text).unchecked.filter((line) => !unserved.some((complaint) => complaint.line === line));
+  const records = lines.map((line) => visible(text.split('\n')[line])).join('\n');
+  return lines.length > 0 && h('div', h('p.note', 'This page cannot check these lines. Only the mirror says that DNS serves them:'), h('pre', records));
 }
 
 /** @type {(unserved: Unserved) => HTMLElement} */

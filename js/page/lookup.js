@@ -3,7 +3,7 @@
 import { nameProblem } from '../owner/index.js';
 import { checkHorizon, leavesPath, proveAbsent } from '../owner/private.js';
 import { canonical, newAsk } from '../src/index.js';
-import { advise, showUnserved } from './advice.js';
+import { advise, showUnchecked, showUnserved } from './advice.js';
 import { $, button, h, mark, seat, verdict } from './dom.js';
 import { showHistory } from './history.js';
 import { keys } from './keyring.js';
@@ -189,7 +189,8 @@ function facts({ registry, name, tone, found }) {
   const history = Object.assign(h('div'), { id: 'history' });
   showHistory(history, registry, record);
   const unserved = h('div');
-  if (record.data.length > 0) advise(registry, name, new TextDecoder().decode(record.data)).then((advice) => unserved.append(...(advice?.unserved ?? []).slice(0, MOST_UNSERVED).map(showUnserved)));
+  const text = exactText(record);
+  if (text) advise(registry, name, text).then((advice) => advice && unserved.append(...advice.unserved.slice(0, MOST_UNSERVED).map(showUnserved), showUnchecked(name, text, advice.unserved) || ''));
   const contents = record.owner.keys.length > 0
     ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved, tone === 'good' && showManager(registry, name, exactText(record))]
     : h('p', `Its owner released this name in version ${record.version}.`);

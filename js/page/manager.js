@@ -1,6 +1,6 @@
 // The manager of a name: the owner of another name, whose records it includes. That name and its history are verified like any other.
 
-import { advise, showUnserved } from './advice.js';
+import { advise, showUnchecked, showUnserved } from './advice.js';
 import { h } from './dom.js';
 import { versionsBefore } from './history.js';
 import { includeOf, mergeRecords } from './include.js';
@@ -56,6 +56,7 @@ async function describe(registry, domain, text, include) {
     h('pre', served.map(line).join('\n') || '(none)'),
     ...leftOut.map((record) => h('p.unserved.warn', h('b', 'Not served by DNS: '), h('code', line(record)), ` ${record.why}.`)),
     ...(advice[1]?.unserved.map(showUnserved) ?? [h('p.warn', 'No mirror has checked the manager’s records.')]),
+    ...[advice[1] && showUnchecked(domain, texts[1], advice[1].unserved)].filter((note) => note instanceof HTMLElement),
   ];
 }
 

@@ -5,15 +5,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 func TestAMirrorCannotHideThatALineIsNotServed(t *testing.T) {
 	if _, err := exec.LookPath("chromium"); err != nil {
 		t.Skip("needs chromium")
 	}
-	knownbug.Expect(t, "page-trusts-the-mirrors-mending", "the review has no warning")
 	o := newPageOwner(t, "/v1/advice", func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
 		w.Write(quote(map[string]any{"warnings": []string{}}))
 	})
