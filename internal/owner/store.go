@@ -126,7 +126,9 @@ func (s store) keepUntold(e *entry) error {
 func (s store) markTold(r *record.Record, request string) error {
 	files, err := s.files.Files(s.name, "*.request")
 	for _, file := range files {
-		if e, _ := s.read(file); e != nil && e.signed.Digest() == r.Digest() && file != requestFile(request) {
+		if e, unread := s.read(file); unread != nil {
+			return unread
+		} else if e != nil && e.signed.Digest() == r.Digest() && file != requestFile(request) {
 			e.Told = true
 			err = errors.Join(err, s.put(e, file))
 		}
