@@ -86,9 +86,9 @@ func readDetails(parent *field) func(*contact) error {
 
 func readPostalInfo(f *field, kind string) func(postalInfo) postalInfo {
 	name, org, addr := f.maybe("name"), f.maybe("org"), f.maybe("addr")
-	given := postalInfo{Name: name.text(1, 255), Org: org.text(0, 255), Address: address{
-		Streets: each(addr.all("street"), func(f *field) string { return f.text(0, 255) }),
-		City:    addr.one("city").text(1, 255), Province: addr.maybe("sp").text(0, 255),
+	given := postalInfo{Name: name.line(1, 255), Org: org.line(0, 255), Address: address{
+		Streets: each(addr.all("street"), func(f *field) string { return f.line(0, 255) }),
+		City:    addr.one("city").line(1, 255), Province: addr.maybe("sp").line(0, 255),
 		Postcode: addr.maybe("pc").text(0, 16), Country: addr.one("cc").token(),
 	}}
 	a := given.Address
@@ -143,6 +143,9 @@ func readDisclose(f *field) *node {
 		if f.maybe(tag).present {
 			n.add(element(tag))
 		}
+	}
+	if len(n.Children) == 0 { // RFC 5733, section 2.9, allows no empty one in a reply.
+		return nil
 	}
 	return n
 }

@@ -12,12 +12,24 @@ import (
 type departure struct {
 	Domain *domain      `json:"domain"`
 	To     record.Owner `json:"to,omitzero"`
+	PlanTo record.Owner `json:"plan_to,omitzero"`
+}
+
+func (v *view) departure() departure {
+	left := departure{Domain: v.stored}
+	if v.record().Held() {
+		left.To = v.record().Owner
+	}
+	if v.othersPlan != nil {
+		left.PlanTo = v.othersPlan.Record.Owner
+	}
+	return left
 }
 
 // takeBack stores again the domains that have departed to the gateway's new key, just as if it had not seen them go.
 func (t *tx) takeBack(newKey record.PublicKey) {
 	for _, k := range slices.Collect(t.under(departures, "")) {
-		if left := get[departure](t, k); left != nil && slices.Contains(left.To.Keys, newKey) {
+		if left := get[departure](t, k); left != nil && slices.Contains(slices.Concat(left.To.Keys, left.PlanTo.Keys), newKey) {
 			t.setDomain(k.lastWord(), t.returning(left))
 			t.remove(transfers.of(k.lastWord()))
 		}

@@ -104,7 +104,9 @@ func (c *command) showDomain() (*reply, error) {
 	if v.domain == nil {
 		records, err := c.includes.Records(c.ctx, v.record())
 		public := (&domain{Name: name}).clone()
-		public.learn(records)
+		if public.learn(records); err == nil {
+			public.ROID, err = c.findROID(c.ctx, v.record())
+		}
 		return c.domainInfo(public, certified, idOf(v.record().Owner), hosts, pending.domainStatus()), err
 	}
 	if pending != nil && pending.After != nil && pending.Transfer == nil { // RFC 5731 forbids this status beside pendingUpdate.
@@ -135,7 +137,7 @@ func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts
 	if len(d.Servers) == 0 {
 		statuses = append(statuses, statusNode("inactive", ""))
 	}
-	data := element("domain:infData", leaf("name", d.Name), leaf("roid", roidOf(domains.of(d.Name)))).add(d.statusNodes(false, statuses...)...)
+	data := element("domain:infData", leaf("name", d.Name), leaf("roid", d.roid(domains.of(d.Name)))).add(d.statusNodes(false, statuses...)...)
 	data.add(optional("registrant", d.Registrant))
 	data.add(each(d.Contacts, func(r role) *node { return leaf("contact", r.ID).with("type", r.Type) })...)
 	if hosts == "all" || hosts == "del" {

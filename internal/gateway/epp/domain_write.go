@@ -48,6 +48,10 @@ func (p parts) serverNames() []string {
 	return each(p.servers, func(s server) string { return s.name })
 }
 
+func (p parts) hostObjects() []string {
+	return parts{servers: slices.DeleteFunc(slices.Clone(p.servers), func(s server) bool { return !s.isObject })}.serverNames()
+}
+
 // edit removes some parts from the domain, and then adds others.
 func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 	if d.Servers, err = edited(d.Servers, removed.serverNames(), added.serverNames()); err != nil {
@@ -133,6 +137,8 @@ func (c *command) createDomain() (*reply, error) {
 	c.object.ignore("period")
 	if err := c.check(); err != nil {
 		return nil, err
+	} else if err := c.lookAtParents(added.hostObjects()); err != nil {
+		return c.answerFromStore(subject{Name: name}, err)
 	}
 	r := &reply{Code: completed, Detail: ".ark names do not expire", Data: element("domain:creData", leaf("name", name), date("crDate", c.now))}
 	// Software from before RFC 9154 must send some password with every create. As a transfer code, a weak one would give the name away.
@@ -178,6 +184,8 @@ func (c *command) updateDomain() (*reply, error) {
 	code, changesCode := readCode(chg, name)
 	if err := c.check(); err != nil {
 		return nil, err
+	} else if err := c.lookAtParents(added.hostObjects()); err != nil {
+		return c.answerFromStore(subject{Name: name}, err)
 	}
 	return c.write(subject{Name: name}, func(v *view) (*write, error) {
 		if err := v.refuseStranger(); err != nil {

@@ -25,6 +25,25 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 // maxReplayed bounds a walk through a history, which a customer can make as long as she likes.
 const maxReplayed = 1000
 
+// A walk goes back through a name's history, which it fetches a page at a time.
+type walk struct {
+	s     *Server
+	at    *record.Record
+	steps int
+	page  []*record.Record
+}
+
+// back must not be called at version 1.
+func (w *walk) back(ctx context.Context) (err error) {
+	if len(w.page) == 0 {
+		if w.page, err = w.s.cfg.Client.Versions(ctx, w.at.Name, w.at.Version-1, w.at.Prev); err != nil {
+			return err
+		}
+	}
+	w.at, w.page, w.steps = w.page[0], w.page[1:], w.steps+1
+	return nil
+}
+
 // A gap is the versions of a name, within its stay, that a stored domain has yet to take account of.
 type gap struct {
 	// versions are oldest first. None is before the newest that has a note of its own, since that note replaces all that they say.
@@ -37,27 +56,22 @@ type gap struct {
 // gapTo walks back from a name's newest record to the one that the store knows. Its digest is zero if there is none. Its version counts
 // only after a rescue, which may have taken the record out of the history.
 func (s *Server) gapTo(ctx context.Context, r *record.Record, known record.Digest, version uint64, isOurs func(*record.Record) bool) (g gap, err error) {
-	var page []*record.Record
 	isManaged := !s.signsFor(r)
-	for count, isWhole := 1, false; ; count++ {
+	for w, isWhole := (walk{s: s, at: r}), false; ; r = w.at {
 		if g.isJoined = r.Digest() == known || r.Version < version; g.isJoined {
 			break
 		} else if !isWhole && (!isManaged || s.signsFor(r)) { // A customer must not be able to write a note.
 			g.versions, isWhole = append(g.versions, r), s.noteIn(r.Data).isOf(r)
 		}
 		g.beginsStay, g.isJoined = r.Version == 1, r.Version > 1 && r.Prev == known
-		if g.beginsStay || isWhole && known.IsZero() || count == maxReplayed || g.isJoined {
+		if g.beginsStay || g.isJoined || isWhole && known.IsZero() || w.steps == maxReplayed {
 			break
 		}
-		if len(page) == 0 {
-			if page, err = s.cfg.Client.Versions(ctx, r.Name, r.Version-1, r.Prev); err != nil {
-				return gap{}, err
-			}
-		}
-		if g.beginsStay = endsStay(page[0], r, isOurs) || isManaged && !isOurs(page[0]); g.beginsStay {
+		if err := w.back(ctx); err != nil {
+			return gap{}, err
+		} else if g.beginsStay = endsStay(w.at, r, isOurs) || isManaged && !isOurs(w.at); g.beginsStay {
 			break
 		}
-		r, page = page[0], page[1:]
 	}
 	slices.Reverse(g.versions)
 	return g, nil
@@ -99,6 +113,9 @@ func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain,
 	}
 	records, _ := zone.Parse(v.name, v.target().Record.Data)
 	d, err := s.domainFrom(stored, v.name, records)
+	if err == nil && stored == nil {
+		d.ROID, err = s.findROID(ctx, v.record())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -122,4 +123,27 @@ func TestAGiftBringsNoNoteThatCommandsCouldNotHaveSet(t *testing.T) {
 		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), handover.WithNote(nil, r.cfg.Key.Public(), []byte(text)), r.cfg.Key))
 		r.want(1000, domain("info", name, ""), "status@s=inactive", "host=")
 	}
+}
+
+func TestAManagedDomainFollowsItsPlanToANewKey(t *testing.T) {
+	r, next := newRegistrar(t), record.GenerateKey()
+	plan := r.entrust("shop.ark")
+	r.want(1000, epptest.NewContact("ada"))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))+chg("<registrant>ada</registrant>")))
+	must(r.reader.Transfer(t.Context(), r.record(plan), record.Sole(next.Public()), r.cfg.Key))
+	r.wantMessage("no longer managed")
+	r.restart(func() { r.cfg.Key = next })
+	r.want(2305, contact("delete", "ada", ""))
+	r.want(1000, domain("info", "shop.ark", ""), "registrant=ada", "status@s=serverTransferProhibited inactive clientHold")
+}
+
+func TestACustomersNoteUnlocksNoManagedDomain(t *testing.T) {
+	r, customer, plan := newRegistrar(t), record.GenerateKey(), handover.NewPlan("shop.ark")
+	line := zone.WithInclude(nil, zone.Include{Name: plan, Since: 1})
+	must(r.reader.Claim(t.Context(), plan, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	last := must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(customer.Public()), line, customer)).Certified.Record
+	r.want(1000, domain("update", "shop.ark", add(status("clientDeleteProhibited"))))
+	digest := last.Digest()
+	must(r.reader.Set(t.Context(), last, handover.WithNote(line, r.cfg.Key.Public(), fmt.Appendf(nil, `{"by":"acme","after":"%x"}`, digest[:8])), customer))
+	r.want(2304, domain("delete", "shop.ark", ""))
 }

@@ -93,9 +93,36 @@ func (t *tx) host(name string) *host {
 
 func noSuchHost(name string) error { return refuse(noSuchObject, "there is no host %s", name) }
 
+// lookAtParents brings the registrar's domains in which some hosts lie into the store, which lacks them if no command has named them
+// yet. Their hosts would otherwise seem not to exist. The caller must have no name's turn.
+func (c *command) lookAtParents(hosts []string) error {
+	var parents []string
+	err := c.store.do(func(t *tx) error {
+		for _, name := range hosts {
+			if isInArk(name) && t.host(name) == nil && !t.has(domains.of(parentOf(name))) && !t.has(writes.of(parentOf(name))) {
+				parents = append(parents, parentOf(name))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	records, err := c.lookUpPrivately(c.ctx, slices.Compact(slices.Sorted(slices.Values(parents))))
+	for _, r := range records {
+		if _, hasPlan := planLine(r); err == nil && (hasPlan || c.signsFor(r)) {
+			_, err = c.look(c.ctx, r.Name)
+		}
+	}
+	return err
+}
+
 func (c *command) checkHosts() (*reply, error) {
 	asked, err := c.toCheck("name", 1, 255)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.lookAtParents(each(asked, func(typed string) string { name, _ := canonicalHost(typed); return name })); err != nil {
 		return nil, err
 	}
 	reasons := make([]string, len(asked))

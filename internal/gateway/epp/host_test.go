@@ -264,3 +264,22 @@ func TestAHostAttributeThatIsRemovedAndAddedAtOnceStaysTheSameHost(t *testing.T)
 	r.want(1000, domain("update", "shop.ark", add(servers("ns.shop.ark"))+rem(servers("ns.shop.ark"))))
 	r.want(1000, host("info", "ns.shop.ark", ""), "roid="+id, "addr=192.0.2.1")
 }
+
+func TestAHostExistsBeforeAnyCommandHasNamedItsDomain(t *testing.T) {
+	r := newRegistrar(t)
+	for _, name := range []string{"a.ark", "b.ark", "c.ark"} {
+		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), []byte("@ NS ns\nns A 192.0.2.1\n"), r.cfg.Key))
+	}
+	r.want(1000, host("check", "ns.a.ark", "<name>other.a.ark</name><name>ns.free.ark</name>"), "name@avail=0 1 1")
+	r.want(1000, domain("create", "shop.ark", hostObjects("ns.b.ark")))
+	r.want(1000, domain("update", "shop.ark", add(hostObjects("ns.c.ark"))))
+}
+
+func TestAHostThatIsBeingUnlockedShowsOnlyThatItsUpdateIsPending(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ownServer))
+	r.want(1000, host("update", "ns.shop.ark", add(status("clientUpdateProhibited"))))
+	r.restart(func() { r.cfg.Timeout, r.cfg.Key = time.Second, watchedKey{r.cfg.Key, func() { <-t.Context().Done() }} })
+	r.await(1001, host("update", "ns.shop.ark", rem(status("clientUpdateProhibited"))))
+	r.await(1000, host("info", "ns.shop.ark", ""), "status@s=pendingUpdate linked")
+}

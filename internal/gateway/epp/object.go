@@ -2,8 +2,6 @@ package epp
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -94,10 +92,7 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 	return nodes
 }
 
-// roidOf returns a repository id that follows from an object's name alone, so that every gateway gives a domain the same one.
-func roidOf(k key) string { return fmt.Sprintf("%.16X-ARK", sha256.Sum256([]byte(k))) }
-
-// roid returns the repository id of a host or a contact, given its table and name.
+// roid returns the repository id of an object, given its table and name.
 func (o *object) roid(k key) string { return cmp.Or(o.ROID, roidOf(k)) }
 
 // newObject begins a host or a contact. Another may have its name later, or at another gateway, and must not share its repository id
@@ -127,7 +122,7 @@ func (c *command) readStatusEdit(allowed []string) statusEdit {
 		if serversStatus.MatchString(f.attr("s")) {
 			f.reject(againstPolicy, "%s is not one that a client can set or remove", f.attr("s"))
 		}
-		return status{f.choice("s", "", allowed...), f.text(0, 255), f.attr("lang")}
+		return status{f.choice("s", "", allowed...), f.line(0, 255), f.attr("lang")}
 	}
 	add, rem := c.object.maybe("add"), c.object.maybe("rem")
 	edit := statusEdit{added: each(add.all("status"), read), removed: each(rem.all("status"), func(f *field) string { return read(f).name })}

@@ -208,8 +208,15 @@ func (f *field) ignore(locals ...string) {
 }
 
 // text returns the token, which must have so many characters if the field is present.
-func (f *field) text(least, most int) string {
-	text := f.token()
+func (f *field) text(least, most int) string { return f.within(f.token(), least, most) }
+
+// line is text for what the schemas call a normalizedString, such as a street, in which a run of spaces stays as long as it is.
+func (f *field) line(least, most int) string {
+	f.read = true
+	return f.within(strings.Trim(strings.Map(func(r rune) rune { return max(r, ' ') }, string(f.content)), " "), least, most)
+}
+
+func (f *field) within(text string, least, most int) string {
 	if length := utf8.RuneCountInString(text); f.present && (length < least || length > most) {
 		f.reject(outOfRange, "must have %d to %d characters", least, most)
 		return ""

@@ -84,6 +84,9 @@ func (t *tx) hostDuring(w *write, name string) (*host, *node) {
 	case slices.Contains(made, name) && (h == nil || h.ROID == "" && t.otherUser(usesOfHost(name), w.Name) == ""): // The write's own use does not count.
 		return &after, statusNode("pendingCreate", "")
 	case w.Host == name && (exists || len(made) > 0): // A rename makes another.
+		if h != nil {
+			delete(h.Statuses, clientUpdateProhibited) // It is being removed, and RFC 5732 forbids it beside pendingUpdate.
+		}
 		return h, statusNode("pendingUpdate", "")
 	case w.removes(t, name):
 		return h, statusNode("pendingDelete", "")

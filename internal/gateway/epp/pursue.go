@@ -183,6 +183,9 @@ func (s *Server) finish(w *write, saved *cert.Certified, r *reply) error {
 	case saved == nil || w.After == nil:
 	case saved.Record.Name == w.Name:
 		w.After.Version, w.After.Digest = saved.Record.Version, saved.Record.Digest()
+		if w.isClaim() {
+			w.After.ROID = claimsROID(w.Name, w.After.Version)
+		}
 	default:
 		w.After.Plan, w.After.PlanDigest = saved.Record.Name, saved.Record.Digest()
 	}

@@ -2,6 +2,7 @@ package epp_test
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -97,4 +99,30 @@ func TestACreateThatHasLostNeedsNoAllowanceToEnd(t *testing.T) {
 	w, rival := newWaitingCreate(t), record.GenerateKey()
 	w.meanwhile(func() { must(w.reader.Claim(t.Context(), "shop.ark", record.Sole(rival.Public()), nil, rival)) })
 	w.wantMessage("has an owner", "name@paResult=0")
+}
+
+func TestACreateOfANameThatAStrangerHasReleasedIsOneClaim(t *testing.T) {
+	t.Parallel()
+	var claims atomic.Int64
+	rules, stranger := roster.DefaultRules(), record.GenerateKey()
+	rules.ClaimsPerDay, rules.ClaimsBurst = 1000, 1000
+	r := join(t, inproc.Start(t, inproc.Options{Rules: &rules}), "acme", func(r *registrar) {
+		r.cfg.Client = r.cluster.ClientWith(client.Config{BeforeSend: func(signed *record.Record) error {
+			if signed.Name == "shop.ark" {
+				claims.Add(1)
+			}
+			return nil
+		}})
+	})
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(stranger.Public()), nil, stranger))
+	must(r.reader.Release(t.Context(), r.record("shop.ark"), stranger))
+	dnstest.Eventually(t, "the feed has the release", func() bool {
+		records, _, _ := r.reader.Changes(t.Context(), "")
+		return slices.ContainsFunc(records, (*record.Record).Released)
+	})
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", "")) // This waits for the feed.
+	if r.want(1000, domain("create", "shop.ark", "")); claims.Load() != 1 {
+		t.Errorf("the gateway has sent %d claims, and each is billed", claims.Load())
+	}
 }

@@ -1,7 +1,6 @@
 package epp
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -50,7 +49,7 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 	return v, s.store.do(func(t *tx) error {
 		t.setDomain(name, v.domain)
 		if v.domain == nil {
-			t.put(departures.of(name), departure{v.stored, cmp.Or(v.record(), new(record.Record)).Owner})
+			t.put(departures.of(name), v.departure())
 		}
 		if v.domain != nil && !s.isNoted(v.domain, v.target().Record.Data) {
 			s.markUnread(t, name)
@@ -74,7 +73,8 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 	}
 	isOwn := err == nil && (v.plan != nil || s.signsFor(v.record()) && !handover.IsPlan(name))
 	if err == nil && !isOwn && v.stored != nil {
-		v.isOtherKeys, err = s.staysWithOtherKey(ctx, v.stored, v.record())
+		v.othersPlan, err = s.planOf(ctx, v.record(), (*record.Record).Held)
+		v.isOtherKeys = s.staysWithOtherKey(v)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be read: %w", name, err)
@@ -126,17 +126,15 @@ func (s *Server) planOf(ctx context.Context, r *record.Record, hasRightOwner fun
 }
 
 // staysWithOtherKey reports whether the gateway cannot sign for a stored domain only because it has been started with another key.
-func (s *Server) staysWithOtherKey(ctx context.Context, stored *domain, r *record.Record) (bool, error) {
+func (s *Server) staysWithOtherKey(v *view) bool {
+	stored, r := v.stored, v.record()
 	if stored.Key == s.label.Key || r.Free() {
-		return false, nil
-	}
-	if stored.lacksKey() { // Whichever key it was, it still has a name that has not changed.
+		return false
+	} else if stored.lacksKey() { // Whichever key it was, it still has a name that has not changed.
 		_, hasPlan := planLine(r)
-		plan, err := s.planOf(ctx, r, (*record.Record).Held)
-		return stored.Digest == r.Digest() && (stored.Owned || !hasPlan || plan != nil), err
+		return stored.Digest == r.Digest() && (stored.Owned || !hasPlan || v.othersPlan != nil)
 	}
-	plan, err := s.planOf(ctx, r, func(plan *record.Record) bool { return isHeldBy(stored.Key, plan) })
-	return plan != nil || isHeldBy(stored.Key, r), err
+	return isHeldBy(stored.Key, r) || v.othersPlan != nil && isHeldBy(stored.Key, v.othersPlan.Record)
 }
 
 // hasOtherRecords reports whether the records that the gateway manages differ from those of the stored domain.

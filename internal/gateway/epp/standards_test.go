@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -187,7 +186,6 @@ func TestFramesMayHaveAnyPrefixesAndNameTheirSchemas(t *testing.T) {
 }
 
 func TestADomainThatIsCreatedAnewHasAnotherRepositoryID(t *testing.T) {
-	knownbug.Expect(t, "epp-departs-from-its-rfcs", "two domains have the id")
 	r := newRegistrar(t)
 	r.want(1000, domain("create", "shop.ark", ""))
 	first := r.want(1000, domain("info", "shop.ark", "")).Get("roid")
@@ -203,4 +201,27 @@ func TestAnEncodingMayHavePythonsName(t *testing.T) {
 	for name, id := range map[string]string{"ASCII": "ad&#233;", "utf8": "adé", "latin-1": "ad\xe9", "cp1252": "ad\xe9"} {
 		r.want(1000, "<?xml version='1.0' encoding='"+name+"'?>\n"+contact("check", id, ""), "id=adé")
 	}
+}
+
+func TestEveryGatewayGivesADomainThatWasCreatedAnewOneRepositoryID(t *testing.T) {
+	r := newRegistrar(t)
+	other := join(t, r.cluster, "zenith")
+	other.want(1000, domain("create", "shop.ark", ""))
+	other.writeOutside("shop.ark", other.release)
+	r.want(1000, domain("create", "shop.ark", withCode))
+	roid := r.want(1000, domain("info", "shop.ark", "")).Get("roid")
+	r.want(1000, domain("update", "shop.ark", add(status("clientRenewProhibited"))))
+	r.restart(r.loseDisk)
+	r.want(1000, domain("info", "shop.ark", ""), "roid="+roid)
+	other.want(1000, domain("info", "shop.ark", ""), "roid="+roid)
+	other.want(1000, domain(request, "shop.ark", `<authInfo><pw roid="`+roid+`">`+strongCode+"</pw></authInfo>"))
+	other.want(1000, domain("info", "shop.ark", ""), "roid="+roid)
+}
+
+func TestAContactComesBackAsItsSchemaReadsIt(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	r.want(1000, contact("update", "ada", add(`<status s="clientDeleteProhibited">Case  7</status>`)+
+		chg("<postalInfo type=\"int\"><addr><street>Flat 1,  High\tSt</street><city>Leeds</city><cc>GB</cc></addr></postalInfo>"+`<disclose flag="0"/>`)))
+	r.want(1000, contact("info", "ada", ""), "street=Flat 1,  High St", "status=Case  7", "disclose@flag=")
 }

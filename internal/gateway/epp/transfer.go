@@ -40,7 +40,7 @@ func readAuthInfo(parent *field) (code string, given bool) {
 // readCode is readAuthInfo for a domain. A password with another object's roid is a contact's, which cannot sign for a name.
 func readCode(parent *field, name string) (code string, given bool) {
 	pw := parent.maybe("authInfo").maybe("pw")
-	if roid := pw.attr("roid"); roid != "" && roid != roidOf(domains.of(name)) {
+	if roid := pw.attr("roid"); roid != "" && !strings.HasPrefix(roid, roidStem(name)) {
 		pw.reject(badAuthInfo, "is that of the object %s, and only the domain's own transfer code counts", roid)
 	}
 	return readAuthInfo(parent)
@@ -124,6 +124,9 @@ func (c *command) gain(v *view, code string) (*write, error) {
 		return nil, refuse(againstPolicy, "%v", err)
 	}
 	d, err := c.domainFrom(v.kept(), v.name, records)
+	if err == nil && v.kept() == nil {
+		d.ROID, err = c.findROID(c.ctx, v.record())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ type view struct {
 	stored *domain
 	// isOtherKeys is set if the stored domain is still with a key that the gateway ran with before.
 	isOtherKeys bool
+	// othersPlan is the name's plan, if a stored domain is gone since that has another owner.
+	othersPlan *client.Result
 }
 
 func (v *view) record() *record.Record { return v.found.Record }

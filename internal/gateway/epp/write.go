@@ -192,13 +192,13 @@ func (s *Server) enter(w *write, v *view) error {
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
 // would only delay it.
 //
-// A name that has a receipt is looked up too, so that the claim follows its release. Otherwise version 1 would be sent and billed in vain,
+// A name that has a receipt or a release is looked up too, so that the claim follows that. Otherwise version 1 would be sent and billed in vain,
 // and a key in an SSH agent, which always makes the same signature, could sign the very record of the first create.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
 		var isKnown bool
 		err := c.store.do(func(t *tx) error {
-			isKnown = t.has(domains.of(name)) || t.has(receipts+domains.of(name))
+			isKnown = t.has(domains.of(name)) || t.has(receipts+domains.of(name)) || t.has(releases.of(name))
 			return nil
 		})
 		if !isKnown {
@@ -206,4 +206,11 @@ func (c *command) viewToWrite(name string) (*view, error) {
 		}
 	}
 	return c.refresh(c.ctx, name)
+}
+
+// markRelease is shown each record of the feed. Only where claims are rationed does one that is sent in vain cost anything.
+func (s *Server) markRelease(t *tx, r *record.Record) {
+	if r.Released() && s.cfg.Client.Verifier().Roster().Rules.ClaimsPerDay > 0 {
+		t.put(releases.of(r.Name), r.Version)
+	}
 }
