@@ -54,15 +54,26 @@ To claim again upon that error could undo a release that came during the command
 So with such a key the gateway first looks up a name that it has a receipt for, and the claim follows that release. If it has none, as after a release elsewhere, the first create gets 2400 and leaves one.
 `TestAKeyThatIsKeptElsewhereCreatesADeletedDomainAgain` holds the fix.
 
+### Contacts and schemas
+
+A later reading covered sections 2.2 to 3.2 of RFC 5733, and the schemas for the protocol, domains, hosts and contacts. `xmllint` accepted all 9,767 replies of the package's tests under a condensed copy of the schemas' reply halves, which a model wrote. The common types and the part for DS records in that copy were from memory.
+
+| What happened | What happens instead | The test |
+|---|---|---|
+| A run of spaces in a name, a street or a status's reason came back as one. | It is kept, as in a `normalizedString`. | `TestAContactComesBackAsItsSchemaReadsIt` |
+| An empty `disclose` came back in `info` (RFC 5733, section 2.9). | It clears the contact's preference. | the same |
+| A host that was being unlocked showed `pendingUpdate` beside `clientUpdateProhibited`. | It shows only the first. | `TestAHostThatIsBeingUnlockedShowsOnlyThatItsUpdateIsPending` |
+
 ### Where the gateway still departs from them
 
 | The RFC asks | The gateway | Why |
 |---|---|---|
 | A server that offers host objects refuses `hostAttr` (5731, section 1.1). | takes both | It must suit whichever software its one registrar has. |
 | A transfer takes all of a domain's hosts along (5731, section 3.2.4). | takes what is published, and gives hosts no `trDate` | Gateways share only the ledger. |
-| Each object has a `roid` of its own. | derives a domain's from its name, and that of a host which no `create` has made | Every gateway must give a domain the same one. |
+| Each object has a `roid` of its own. | derives that of a host which no `create` has made from its name | Such a host exists only by its use. |
 | A code is hashed with a random salt, and other registrars cannot tell that one is set (9154, sections 4.3 and 5.3). | derives a key from the code, the registry and the name, and publishes that | Whoever has the code must find the key with no gateway's help. |
 | A wrong password for a contact gets 2202 (9154, section 5.3). | keeps no such password | No other registrar can reach a contact. |
+| A wish to disclose a contact against the server's policy gets 2308 (5733, section 2.9). | keeps the wish, and discloses nothing | It is a permission, and much software sends it with every contact. |
 | TLS 1.2 has its mandatory cipher suite (5734, section 9). | has Go's defaults | That suite has no forward secrecy. |
 
 RFC 5731 is of two minds about an update that removes `clientUpdateProhibited` and changes more. Section 2.3 seems to forbid it, and the example in section 3.2.5 does it. The gateway refuses, and says to send two commands.

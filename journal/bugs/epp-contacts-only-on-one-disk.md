@@ -6,6 +6,8 @@
 
 **The cause.** Only the gateway's store has them, and nothing tells it that it is old.
 
-**Why it stays.** The ledger is public for good, so it must not hold personal data, even encrypted. A counter there would show that a store is old, but would need a name of its own and a write for every command, and would bring nothing back. The cure is a second copy of the store, which has not been built.
+**Why it stays.** A gateway with one disk has no fix. Take two runs that restore the same backup, and differ only in a contact's update after it. The restored directories are equal, so the gateway can answer both rightly only if the update has left the machine. The only other party is the ledger, which is public for good, and which contacts are promised never to reach.
+
+A counter in the ledger would bring nothing back. It would only let the gateway refuse every contact after a restore, and would need a name of its own and a write for each command. It was not built. The cure is a second copy of the directory, such as a replicated volume.
 
 **The test.** `TestAContactOutlivesTheGatewaysDisk`.

@@ -6,6 +6,6 @@
 
 **The cause.** A gateway that ran while the names moved to the new key set each domain aside as gone. After the restart a domain came back only when a command named it.
 
-**The fix.** A gateway that starts with a new key takes back every domain that went to that key, before it takes a session.
+**The fix.** A gateway that starts with a new key takes back every domain that went to that key, or whose plan did, before it takes a session.
 
-**The test.** `TestANewKeyHasItsDomainsBeforeAnyCommandNamesThem`.
+**The test.** `TestANewKeyHasItsDomainsBeforeAnyCommandNamesThem` and `TestAManagedDomainFollowsItsPlanToANewKey`.

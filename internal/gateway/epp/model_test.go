@@ -1,6 +1,7 @@
 package epp_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,7 +14,9 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -24,7 +27,8 @@ type confirmed struct {
 	statuses, servers []string // sorted
 	hasLockedHost     bool
 	registrant        string
-	mayLackRegistrant bool // a disk has been lost or restored since the create
+	plan              string // if the name is a customer's own
+	mayLackRegistrant bool   // a disk has been lost or restored since the create
 }
 
 // A trial does random things to one registrar, and keeps what its domains must be. It reads them only now and then, since a read brings
@@ -36,16 +40,23 @@ type trial struct {
 	domains map[string]*confirmed
 	notes   [][]byte // all that other programs have seen
 	restore func()
+	// redeemed is a name, or "", that a customer takes to her own key, and that the registrar then manages.
+	redeemed string
+	customer record.PrivateKey
 }
 
 func TestWhatWasConfirmedOutlivesKeysDisksAndOtherPrograms(t *testing.T) {
 	t.Parallel()
 	cluster := inproc.Start(t, inproc.Options{})
-	for seed := range *modelSeeds {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	for run := range 2 * *modelSeeds {
+		seed, redeems := run/2, run%2 == 1
+		t.Run(fmt.Sprintf("seed=%d,redeems=%t", seed, redeems), func(t *testing.T) {
 			t.Parallel()
 			tr := &trial{registrar: join(t, cluster, "acme"), random: rand.New(rand.NewPCG(seed, 0)), domains: map[string]*confirmed{}, notes: [][]byte{nil}}
-			tr.names, tr.restore = []string{fmt.Sprintf("hoster%d.ark", seed), fmt.Sprintf("shop%d.ark", seed)}, tr.backUp()
+			tr.names, tr.restore = []string{fmt.Sprintf("hoster%d.ark", run), fmt.Sprintf("shop%d.ark", run)}, tr.backUp()
+			if redeems {
+				tr.redeemed, tr.customer = tr.names[1], record.GenerateKey()
+			}
 			for step := range 70 {
 				tr.step(step, pick(tr, tr.names...))
 			}
@@ -64,6 +75,8 @@ func (tr *trial) step(number int, name string) {
 		"swap the note", "swap the note", "set the data", "release", "change the key", "lose the disk", "back up", "restore")
 	if d == nil {
 		action = "create"
+	} else if action == "clientTransferProhibited" && name == tr.redeemed {
+		action = "redeem"
 	}
 	tr.Log(number, name, action)
 	switch action {
@@ -99,8 +112,10 @@ func (tr *trial) step(number int, name string) {
 			d.servers = nil
 		}
 	case "release":
-		tr.writeOutside(name, tr.release)
-		delete(tr.domains, name)
+		tr.writeOutside(cmp.Or(d.plan, name), tr.release)
+		tr.forget(name)
+	case "redeem":
+		tr.redeem(name)
 	case "change the key":
 		tr.moveToNewKey()
 	case "back up":
@@ -152,10 +167,36 @@ func (tr *trial) delete(name string) {
 		code = 2304
 	} else if user != nil && slices.Contains(user.servers, "ns."+name) {
 		code = 2305
-	} else {
-		delete(tr.domains, name)
 	}
-	tr.command(code, domain("delete", name, ""))
+	if tr.command(code, domain("delete", name, "")); code == 1000 {
+		tr.forget(name)
+	}
+}
+
+// forget ends a domain. If only its plan has been released, the customer releases the name.
+func (tr *trial) forget(name string) {
+	if tr.domains[name].plan != "" {
+		must(tr.reader.Release(tr.Context(), tr.record(name), tr.customer))
+	}
+	delete(tr.domains, name)
+}
+
+// redeem does what "ark redeem --keep-registrar" does, unless that has been done.
+func (tr *trial) redeem(name string) {
+	d := tr.domains[name]
+	if d.plan != "" {
+		return
+	}
+	tr.command(1000, domain("update", name, chg(withCode)))
+	d.plan = handover.NewPlan(name)
+	last, code := tr.record(name), must(handover.CodeKey(tr.cluster.Genesis.ID(), name, strongCode))
+	must(tr.reader.Claim(tr.Context(), d.plan, record.Sole(tr.cfg.Key.Public()), last.Data, tr.cfg.Key))
+	must((&owner.Writer{Registry: tr.reader}).Do(tr.Context(), owner.Change{
+		Verb: owner.Transfer, Name: name, Owner: record.Sole(tr.customer.Public()), From: last.Version, Keys: []record.Signer{code},
+		Revise: func(*record.Record) ([]byte, error) {
+			return zone.WithInclude(nil, zone.Include{Name: d.plan, Since: 1}), nil
+		},
+	}))
 }
 
 func (tr *trial) compare(name string) {
@@ -186,6 +227,7 @@ func (tr *trial) compare(name string) {
 
 // setOutside changes a name's records as another program would, and removes its note or puts an old one in its place.
 func (tr *trial) setOutside(name string, change func([]byte) []byte) {
+	name = cmp.Or(tr.domains[name].plan, name)
 	tr.notes = append(tr.notes, regexp.MustCompile(`; epp .*\n`).Find(tr.record(name).Data))
 	old := pick(tr, nil, pick(tr, tr.notes...))
 	tr.writeOutside(name, func(r *record.Record) error {
@@ -200,7 +242,7 @@ func (tr *trial) moveToNewKey() {
 		if tr.domains[name] == nil {
 			continue
 		}
-		tr.writeOutside(name, func(r *record.Record) error {
+		tr.writeOutside(cmp.Or(tr.domains[name].plan, name), func(r *record.Record) error {
 			_, err := tr.reader.Transfer(tr.Context(), r, record.Sole(next.Public()), tr.cfg.Key)
 			return err
 		})

@@ -210,7 +210,7 @@ func (c *command) viewToWrite(name string) (*view, error) {
 
 // markRelease is shown each record of the feed. Only where claims are rationed does one that is sent in vain cost anything.
 func (s *Server) markRelease(t *tx, r *record.Record) {
-	if r.Released() && s.cfg.Client.Verifier().Roster().Rules.ClaimsPerDay > 0 {
+	if r.Released() && s.cfg.Client.Verifier().Roster().Rules.Rationed() {
 		t.put(releases.of(r.Name), r.Version)
 	}
 }
