@@ -8,6 +8,10 @@
 
 **The cause.** `--from` is only a number. The home that read the name also has its digest, and refuses.
 
-**Why it is open.** A new home is given the same words whether the number was read before the rescue or after it. So it must accept both, or refuse every script that has a new home, for good, after one rescue. A digest in `--from` would help only the scripts that gave one.
+**What was tried.** After a rescue, [a patch](../../experiments/identical-requests) refuses any `--from` that the home has not seen. The test then passes, but a new home is also refused for a name that was first claimed after the rescue.
+Sparing such names would still stop every script that reads on one machine and writes on another, for all older names and for good.
+
+**Why no client can cure it.** A new home is given the same words, and gets the same answers, whether the number was read before the rescue or after it. The registry cannot say which numbers were used twice, since those are the writes that it lost.
+A digest in `--from` would help only the scripts that gave one. Versions that skip numbers after a rescue would cure it, and need a new format of record.
 
 **The test.** `TestAVersionThatWasReadInAnotherHomeBeforeARescueIsNotMistakenForItsSuccessor` in internal/cli/own, which is expected to fail.
