@@ -11,14 +11,14 @@ import (
 // RareRecords are the type and the value of sound records that few zones have.
 var RareRecords = []string{
 	"AFSDB 1 afs.example.", "AMTRELAY 1 0 1 192.0.2.1", "AMTRELAY 1 0 3 relay.example.", "APL 1:192.0.2.0/24 !2:2001:db8::/32", "AVC app-name:a",
-	"CERT 1 2 13 AQID", "CSYNC 1 3 A NS CAA", "DHCID AAIBY2/AuCccgoJbsaxcQc9TUapptP69lOjxfNuVAA2kjEA=", "EID 12ab", "EUI48 00-00-5e-00-53-2a",
+	"CERT 1 2 13 AQID", "CSYNC 1 3 A NS AAAA", "DHCID AAIBY2/AuCccgoJbsaxcQc9TUapptP69lOjxfNuVAA2kjEA=", "EID 12ab", "EUI48 00-00-5e-00-53-2a",
 	"EUI64 00-00-5e-ef-10-00-00-2a", "GPOS -32.6 116.8 10.0", "HIP 2 200100107B1A74DF365639CC39F1D578 AwEAAbdx rvs.example.",
 	"IPSECKEY 10 1 2 192.0.2.38 AQNRU3mG", "IPSECKEY 10 3 2 gw.example. AQNRU3mG", "IPSECKEY 10 0 2 . AQNRU3mG", "ISDN 150862028003217 004",
 	"KX 1 kx.example.", "L32 1 10.1.2.0", "L64 1 2001:0db8:1140:1000", "LOC 52 22 23 N 4 53 32 E 0m", "LOC 90 0 0 S 180 0 0 W 0m 0m 0m 0m",
 	"LP 1 l.example.", "MB m.example.", "MG m.example.", "MINFO a.example. b.example.", "MR m.example.", "NID 1 0014:4fff:ff20:ee64", "NIMLOC 12ab",
-	"NINFO a b", "NSAP-PTR h.example.", "PX 1 a.example. b.example.", "RESINFO qnamemin exterr=15", `RP first\.last.example. info.example.`,
+	"NINFO a b", "NSAP-PTR h.example.", "PX 1 a.example. b.example.", `RP first\.last.example. info.example.`,
 	"RT 1 r.example.", "TALINK a.example. b.example.", "X25 311061700956", "KEY 512 3 15 YWJj", "TA 1 8 1 abababababababababababababababababababab",
-	"DLV 1 8 1 abababababababababababababababababababab", `TYPE10 \# 1 0a`, `TYPE34 \# 5 0131383030`, `TYPE38 \# 5 7d07016100`,
+	"DLV 1 8 1 abababababababababababababababababababab", `TYPE34 \# 5 0131383030`, `TYPE38 \# 5 7d07016100`,
 	`TYPE11 \# 6 c00002010640`, `TYPE22 \# 2 4700`, `TYPE40 \# 4 01020304`, `TYPE66 \# 8 003b010035016100`, `TYPE67 \# 2 0102`, `TYPE68 \# 2 0102`,
 	`TYPE259 \# 12 000000000000000102016101`, `TYPE262 \# 4 01610162`, `TYPE263 \# 2 0161`, `TYPE264 \# 8 0000000100000002`,
 	`NAPTR 1 1 "u" "E2U+sip" "!^.*$!sip:a@example.org!" .`, `NAPTR 1 1 "u" "E2U+sip" "!^\\+44(1|20)([0-9]{2,9})$!sip:\\1\\2@example.org!i" .`,
@@ -27,9 +27,12 @@ var RareRecords = []string{
 	"SVCB 1 doh.example. alpn=h2 dohpath=/dns-query{?dns}", "SVCB 1 dot.example. alpn=dot",
 }
 
-// MangledRecord returns a line of a name's data: one of RareRecords, at an odd host, with up to three of its bytes changed, added or cut.
+// mangled adds two types that some server cannot hold.
+var mangled = slices.Concat(RareRecords, []string{"RESINFO qnamemin exterr=15", `TYPE10 \# 1 0a`})
+
+// MangledRecord returns a line of a name's data: a rare record, at an odd host, with up to three of its bytes changed, added or cut.
 func MangledRecord(random *rand.Rand) string {
-	rr, err := dns.NewRR(". " + RareRecords[random.IntN(len(RareRecords))])
+	rr, err := dns.NewRR(". " + mangled[random.IntN(len(mangled))])
 	if err != nil {
 		panic(err)
 	}

@@ -43,7 +43,7 @@ func TestProvidersExportsAreReadAsTheyAreMeant(t *testing.T) {
 		"an indented file":        {"  example.com." + soa + "  www A 192.0.2.1", "www 300 A 192.0.2.1\n", `begins with a space`},
 		"$GENERATE under a $TTL":  {origin + "$TTL 60\n$GENERATE 1-2 h$ MX \"1 m$\"", "h1 60 MX 1 m1\nh2 60 MX 1 m2\n", `^$`},
 		"a host that looks whole": {origin + "cdn.example.net CNAME mail.eu.example.com.", "cdn.example.net.a.ark. 300 CNAME mail.eu.a.ark.\n", `^$`},
-		"a type that has no text": {origin + `@ NULL \# 1 0a`, "@ 300 NULL \\# 1 0a\n", `^$`},
+		"a type that has no text": {origin + "@ TYPE4000 \\# 1 0a\n@ NULL \\# 1 0a", "@ 300 TYPE4000 \\# 1 0a\n", `^line 3: cannot import .@ NULL [^\n]*secondary[^\n]*$`},
 		"rarer types": {
 			origin + "@ WALLET BTC bc1q\n@ NAPTR 1 1 S SIP+D2U \"\" _sip._udp\n@ RP a\\.b.example.com. txt\n@ HTTPS 1 @ ipv6hint=::ffff:192.0.2.1",
 			"@ 300 WALLET \"BTC\" \"bc1q\"\n@ 300 NAPTR 1 1 \"S\" \"SIP+D2U\" \"\" _sip._udp\n@ 300 RP a\\.b.example.com. txt\n@ 300 HTTPS 1 @ ipv6hint=\"::ffff:192.0.2.1\"\n",

@@ -3,11 +3,15 @@ package zone
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 )
 
 // layouts check the bytes of the rare types, as strictly as BIND, Knot and NSD together. The library checks far less.
+//
+// A secondary also writes the zone as text, and reads that when it restarts. Knot cannot read NULL, and BIND takes only one RESINFO
+// record for a host, so those types are not here.
 var layouts = map[uint16]func(*fields){
 	dns.TypeAFSDB:    func(f *fields) { f.take(2); f.host() },
 	dns.TypeAMTRELAY: func(f *fields) { f.gateway(f.take(2)[1] &^ discoveryOptional) },
@@ -22,7 +26,7 @@ var layouts = map[uint16]func(*fields){
 	dns.TypeEUI64:    func(f *fields) { f.take(8) },
 	dns.TypeGPOS:     func(f *fields) { f.string(); f.string(); f.string() },
 	dns.TypeHIP:      (*fields).identity,
-	dns.TypeIPSECKEY: func(f *fields) { f.gateway(f.take(3)[1]); f.rest() },
+	dns.TypeIPSECKEY: func(f *fields) { h := f.take(3); f.require(h[2] != 0); f.gateway(h[1]); f.rest() },
 	dns.TypeISDN:     func(f *fields) { f.string(); f.require(f.done() || f.string() != nil) },
 	dns.TypeKEY:      (*fields).key,
 	dns.TypeKX:       func(f *fields) { f.take(2); f.name() },
@@ -38,9 +42,7 @@ var layouts = map[uint16]func(*fields){
 	dns.TypeNIMLOC:   (*fields).rest,
 	dns.TypeNINFO:    (*fields).strings,
 	dns.TypeNSAPPTR:  (*fields).host,
-	dns.TypeNULL:     (*fields).rest,
 	dns.TypePX:       func(f *fields) { f.take(2); f.name(); f.name() },
-	dns.TypeRESINFO:  (*fields).strings,
 	dns.TypeRP:       func(f *fields) { f.mailbox(); f.name() },
 	dns.TypeRT:       func(f *fields) { f.take(2); f.host() },
 	dns.TypeTA:       (*fields).digest,
@@ -57,7 +59,10 @@ var layouts = map[uint16]func(*fields){
 	typeNSAP:         (*fields).rest,
 	typeSINK:         func(f *fields) { f.take(2); f.rest() },
 	typeWALLET:       (*fields).strings,
-	typeWKS:          func(f *fields) { f.take(5); f.bits(len(f.data)) },
+	typeWKS: func(f *fields) {
+		f.require(slices.Contains([]byte{6, 17, 132}, f.take(5)[4]))
+		f.bits(max(len(f.data), 1))
+	},
 }
 
 // fields are the bytes of a record that have yet to be checked. After a fault they read as zeros.
@@ -101,7 +106,7 @@ func (f *fields) strings() {
 
 func (f *fields) name() string {
 	name, end, err := dns.UnpackDomainName(f.data, 0)
-	f.require(err == nil)
+	f.require(err == nil && !strings.Contains(name, `\\`)) // NSD misreads a backslash that it has written.
 	f.take(end)
 	return name
 }
@@ -132,14 +137,14 @@ func (f *fields) prefixes() {
 	}
 }
 
-// types takes the bitmaps of RFC 4034, section 4.1.2.
+// types takes a bitmap (RFC 4034, section 4.1.2) of A, NS and AAAA, which are all that RFC 7477 gives a meaning.
 func (f *fields) types() {
-	for last := -1; !f.done(); {
-		window := f.take(2)
-		f.require(int(window[0]) > last && window[1] > 0 && window[1] <= 32)
-		f.bits(int(window[1]))
-		last = int(window[0])
+	window, known := f.take(2), []byte{0x60, 0, 0, 0x08}
+	f.require(window[0] == 0 && window[1] > 0 && len(f.data) <= len(known))
+	for i, bits := range f.data {
+		f.require(bits&^known[i] == 0)
 	}
+	f.bits(int(window[1]))
 }
 
 // digest takes the fields of a DS record.

@@ -207,4 +207,4 @@ func FuzzFromRdata(f *testing.F) {
 }
 
 // unportableRareRecord matches those of rareRecords that are read from stored data, and refused in a write.
-var unportableRareRecord = regexp.MustCompile(`^(APL|(APL|NULL) \\# 0|CAA (0 \w{16}|\\# 18 0010).*|AMTRELAY \\# 2 0084)$`)
+var unportableRareRecord = regexp.MustCompile(`^(APL|APL \\# 0|NULL .*|WKS 192.0.2.1 17|CAA (0 \w{16}|\\# 18 0010).*|AMTRELAY \\# 2 0084)$`)

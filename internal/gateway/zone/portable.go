@@ -15,7 +15,7 @@ import (
 // that are known to be safe.
 
 var (
-	alpn         = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
+	alpn         = regexp.MustCompile(`^([a-z0-9/.-]{2,},)*[a-z0-9/.-]+$`) // Knot cannot read a comma after one character
 	naptrFlags   = regexp.MustCompile(`^[a-zA-Z0-9]*$`)
 	mailboxLabel = regexp.MustCompile(`^([\w+=-]|\\\.)+\.$`)
 	dialled      = regexp.MustCompile(`^[0-9]{4,}$`)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -129,13 +130,30 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 }
 
 // The test above needs namespaces. This one runs wherever BIND's checker does.
-func TestBINDsCheckerAcceptsWhateverOwnersWrite(t *testing.T) {
+func TestBINDsCheckerAcceptsWhateverOwnersWrite(t *testing.T) { dnstest.CheckZone(t, hostileZone()) }
+
+// A secondary writes the zone as text, and reads that when it restarts. Adding a digest makes Knot write it at once.
+func TestKnotReadsTheZoneThatItHasWritten(t *testing.T) {
+	dnstest.Isolated(t, func(t *testing.T) {
+		path := dnstest.File(t, "ark.zone", string(hostileZone()))
+		recipe := dnstest.Recipe(t, "Serving the file with Knot", "/var/lib/ark/ark.zone", path)
+		dnstest.Knot(t, "127.0.0.2", recipe+"    zonemd-generate: zonemd-sha384\n")
+		dnstest.Eventually(t, "Knot has written the zone", func() bool {
+			text, _ := os.ReadFile(path)
+			return bytes.Contains(text, []byte("ZONEMD"))
+		})
+		dnstest.Knot(t, "127.0.0.3", recipe)
+		dnstest.AwaitZone(t, "127.0.0.3:53", Apex)
+	})
+}
+
+func hostileZone() []byte {
 	var zone bytes.Buffer
 	zone.Write(Top{}.Text(record.Digest{}, nil))
 	for i, data := range hostileData() {
 		zone.Write(AppendName(nil, fmt.Sprintf("n%d.ark", i), []byte(data), nil))
 	}
-	dnstest.CheckZone(t, zone.Bytes())
+	return zone.Bytes()
 }
 
 func sameRecords(t *testing.T, got, want []dns.RR) {
