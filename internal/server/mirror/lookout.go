@@ -177,12 +177,22 @@ func (o *lookout) review() (current time.Time, unfit error) {
 		slices.SortFunc(level, time.Time.Compare)
 		o.wasCurrent(level[len(level)-size.Quorum()])
 	}
-	return o.current, nil
+	return byTheClock(o.current), nil
 }
 
 // wasCurrent notes a time at which the ledger was up to date. The caller holds the lock, if the lookout is in use.
 func (o *lookout) wasCurrent(at time.Time) {
 	if at.After(o.current) {
-		o.current = at.Round(0) // The monotonic clock would leave out the time for which the machine is suspended.
+		o.current = at
 	}
+}
+
+// byTheClock returns a past moment as the clock would name it after any step. The wall clock may have been set back since, and the monotonic
+// one leaves out the time for which the machine was suspended, so the longer of their two ages counts.
+func byTheClock(moment time.Time) time.Time {
+	if moment.IsZero() {
+		return moment
+	}
+	now := time.Now()
+	return now.Round(0).Add(-max(now.Sub(moment), now.Round(0).Sub(moment)))
 }

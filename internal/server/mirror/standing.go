@@ -21,12 +21,13 @@ type stamp struct{ checkpoint, unix uint64 }
 
 func (s *stamp) Code(c *codec.Codec) { c.Uint64(&s.checkpoint); c.Uint64(&s.unix) }
 
-// readStamp takes a stamp that is damaged, or is ahead of the ledger, for none.
+// readStamp takes a stamp that is damaged, or is ahead of the ledger or the clock, for none.
 func (s *Service) readStamp() {
 	var last stamp
 	found, err := stampFormat.Read(s.FS, &last)
-	if k := s.Ledger.Checkpoint(); found && err == nil && k != nil && k.Number >= last.checkpoint {
-		s.lookout.wasCurrent(time.Unix(int64(last.unix), 0))
+	now := time.Now()
+	if k, age := s.Ledger.Checkpoint(), now.Sub(time.Unix(int64(last.unix), 0)); found && err == nil && k != nil && k.Number >= last.checkpoint && age >= 0 {
+		s.lookout.wasCurrent(now.Add(-age)) // This has a monotonic reading.
 	}
 }
 
@@ -40,7 +41,7 @@ func (s *Service) keepStanding(ctx context.Context) {
 		case <-time.After(reviewEvery):
 		}
 		current, err := s.Standing()
-		if k := s.Ledger.Checkpoint(); err == nil && k != nil && current.Sub(stamped) >= stampEvery {
+		if k := s.Ledger.Checkpoint(); err == nil && k != nil && !current.IsZero() && current.Sub(stamped).Abs() >= stampEvery {
 			stamped = current
 			if err := stampFormat.Write(s.FS, &stamp{k.Number, uint64(current.Unix())}); err != nil {
 				s.Log.Warn("cannot note that the ledger is up to date", "err", err)
