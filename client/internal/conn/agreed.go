@@ -4,22 +4,29 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/trust"
 )
 
-// NoteTime keeps the time of a verified checkpoint, which may be nil, if it is the latest.
+// NoteTime keeps a verified checkpoint, which may be nil, if it is the latest that has a time. That time need not be the latest, since a
+// change of roster can put it back.
 func (sh *Shard) NoteTime(k *cert.CertifiedCheckpoint) {
-	for k != nil {
-		if known := sh.agreed.Load(); k.Time <= known || sh.agreed.CompareAndSwap(known, k.Time) {
+	for k != nil && k.Time != 0 {
+		if known := sh.timed.Load(); known != nil && !trust.Precedes(known, k) || sh.timed.CompareAndSwap(known, k) {
 			return
 		}
 	}
 }
 
 // KnowsTime reports whether any checkpoint has shown a time.
-func (sh *Shard) KnowsTime() bool { return sh.agreed.Load() != 0 }
+func (sh *Shard) KnowsTime() bool { return sh.timed.Load() != nil }
 
-// AgreedTime returns the latest time that the shard's operators are known to have certified, or else the start of 1970.
-func (sh *Shard) AgreedTime() time.Time { return time.UnixMilli(int64(sh.agreed.Load())) }
+// AgreedTime returns the last time that the shard's operators are known to have certified, or else the start of 1970.
+func (sh *Shard) AgreedTime() time.Time {
+	if k := sh.timed.Load(); k != nil {
+		return time.UnixMilli(int64(k.Time))
+	}
+	return time.UnixMilli(0)
+}
 
 // OpensAt returns the opening time of the newest roster.
 func (p *Pool) OpensAt() time.Time { return time.Unix(p.Verifier.Roster().Rules.OpensAt, 0) }

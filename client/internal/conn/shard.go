@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -21,9 +22,9 @@ type Shard struct {
 	Reads     Reads
 	Writes    Writes
 
-	proof    atomic.Pointer[Proof] // the latest, if there has been one
-	claiming atomic.Bool           // a claim has begun in it
-	agreed   atomic.Uint64         // the latest time that a checkpoint has shown
+	proof    atomic.Pointer[Proof]                    // the latest, if there has been one
+	claiming atomic.Bool                              // a claim has begun in it
+	timed    atomic.Pointer[cert.CertifiedCheckpoint] // the latest that has a time
 }
 
 // Reads is told all that concerns a shard's lookups. Calls come from the goroutines of many connections at once.
