@@ -53,7 +53,8 @@ The seat paid for exactly 9,000. The other 238 were under way at the kill, or no
 | Store them with the books, four times a second | A kill loses most of what is under way |
 | Bill when the bundle is sent, and refund it if it lapses | An operator that is cut off would bill for all that it sent into the void |
 | A count of each seat's payments in the fold's state | It would be exact, but changes every checkpoint's hash, and so needs a new protocol |
-| **Store them first, and settle them by the blocks that are folded again, or else by the allowance** | A seat with sponsors replaces one or two files of its keep before each bundle of claims |
+| Store them first, and settle them by the blocks that are folded again, or else by the allowance | It was built. The allowance shows a sum and not its bundles, and nothing once it is full, so [bills were short](bugs/bill-loses-use.md) |
+| **Store them first, and settle them by the blocks that are folded again, or else by the word of five peers** | A seat with sponsors replaces one or two files of its keep before each bundle of claims, and every operator one before each checkpoint that has a payment |
 
 ## What is left
 

@@ -1,13 +1,17 @@
-# An operator that is away until its allowance is full does not bill the claims that were under way
+# An operator that caught up by a checkpoint did not bill all the claims that were under way
 
-**It is open.** A model that read the documents found it. Most of it is fixed.
+**It is fixed.** A model that read the documents found it.
 
 **How it showed.** A kill lost 238 of 2,000 claims from a bill, and so could any catch-up by a checkpoint.
 
-**What is fixed.** [Tabs are stored](restart-spends-anothers-quota.md) before their bundles leave. The file `quotas` closes a tab and holds the bill's new totals in one write, so a crash before the day's file is written loses nothing. After a catch-up, the desk bills the open tabs as far as the seat's allowance shows them to be paid. It looks for the tabs that add up to the payment. Taking the oldest that fitted lost a bundle of 256 in two runs of five, on a busy machine.
+**The cause.** The seat never sees the blocks in which its last bundles were paid for, and a checkpoint does not name them.
 
-**What is left.** An allowance that has been full no longer shows what was paid before. A bundle that was entered then looks just like one that reached nobody, since the log's tallies are gone and the envelopes are sealed. The seat bills neither, and no quota suffers. Nor does it bill a payment that [may be any of several sponsors'](crash-bills-the-wrong-sponsor.md). And if several sets of tabs add up to the payment, it may pick a bundle that is entered only later, and so never bill the true one: two runs of five, each with four kills and catch-ups on a starved machine, billed about 1,980 of 2,000. The loss is at most what was under way. A count of payments in the fold's state would cure it, but needs a new protocol. A keep that is lost without a backup still takes its bills with it.
+**What was tried in vain.** With [the tabs on disk](restart-spends-anothers-quota.md), the desk worked the payments out from its allowance. That shows only a sum, and nothing once it has been full. It took a search for tabs that add up, a rule for payments that [may be another sponsor's](crash-bills-the-wrong-sponsor.md), and a correction of wrong guesses, and still billed as few as 1,980 of 2,000. All of that is deleted.
 
-**Measured.** A wrong pick also cost an idle sponsor up to 10 of its quota of 5,000, until the desk charged the picked tab's quota again when its bundle was entered. With that, three runs at once, each with four kills and absences of 12 seconds, billed 2,000, 2,000 and 1,996 of 2,000 claims. The idle sponsor kept all 5,000 in each.
+**The fix.** A tab is billed when an honest operator has seen the log charge for its bundle, and at no other time. Every operator stores each seat's last 512 payments before it signs a checkpoint, and a seat that returns asks for its own. It believes five peers. Every checkpoint has five honest signers, so liars can neither hide a payment nor invent one.
 
-**The tests.** `TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns`, in internal/server/operator, is expected to fail. `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, beside it, and `TestACrashBetweenTwoFilesLeavesTheBillAsTheQuotas`, in internal/server/sponsors, pass.
+**The cost.** There are two new messages, which earlier releases ignore, so a bill can be short until five honest peers have this one. If claims are rationed, each operator replaces `quotas` before it signs a checkpoint that has a payment, and that file grows by up to 53 kB. The delay was not measured.
+
+**What it does not cover.** A keep that is lost without a backup takes its bills with it. A seat that has not seen a peer's bundle cannot know that the peer entered the same claim first, so both may bill it.
+
+**The tests.** `TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns` and `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, in internal/server/operator, and those of books_test.go in internal/core/desk.

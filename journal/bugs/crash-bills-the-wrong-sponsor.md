@@ -6,6 +6,6 @@
 
 **The cause.** The allowance shows how much was paid, and the desk gave that to the oldest open tabs.
 
-**The fix.** A sponsor is billed only for the part of the payment that all the others' open tabs together cannot explain. The quotas must still bear all of it, so the first sponsor's quota may be the one that does.
+**The fix.** The desk does not guess. [Five peers name the bundles](bill-loses-use.md) that were paid for.
 
 **The test.** `TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers`, in internal/core/desk.

@@ -1,23 +1,24 @@
 package desk
 
 import (
-	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // Books are all that a seat must remember to charge and bill each claim once.
 type Books struct {
-	Serial   uint64    // is higher in later books of one run, if any tab has changed
-	Filled   uint64    // the agreed time at which the accounts last were, in seconds
-	Accounts []Account // the public's first
-	Tabs     []Tab     // those that have been paid lately, and then the open ones, oldest first
-	Debt     fold.Debt // the seat's own, at the block up to which the tabs are settled
+	Serial   uint64                         // is higher in later books of one run, if any tab or payment has changed
+	Filled   uint64                         // the agreed time at which the accounts last were, in seconds
+	Accounts []Account                      // the public's first
+	Tabs     []Tab                          // those that have been paid lately, and then the open ones, oldest first
+	Payments [roster.MaxSeats]wire.Payments // each seat's latest
 }
 
 // Books returns how the accounts stand.
 func (d *Desk) Books() Books {
-	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Debt: d.debt}
+	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
 	for i, a := range d.quotas.accounts {
 		b.Accounts[i] = a.Account
 	}
@@ -34,7 +35,7 @@ func (d *Desk) Books() Books {
 // RestoreBooks takes back those of an earlier run. It must come before the first term.
 func (d *Desk) RestoreBooks(b Books) {
 	d.quotas.restore(b)
-	d.debt = b.Debt
+	d.payments = b.Payments
 	for _, t := range b.Tabs {
 		if !t.Paid {
 			d.tabs = append(d.tabs, tab{Tab: t})
@@ -57,6 +58,13 @@ type clerk struct {
 
 // StoreBooksWith sets how the books are stored. If that fails the bundles leave all the same, since a bill matters less than a claim.
 func (d *Desk) StoreBooksWith(store func(Books)) { d.clerk.store = store }
+
+// storing returns the work of storing the books as they stand.
+func (d *Desk) storing() func() {
+	d.notePayments()
+	books := d.Books()
+	return func() { d.clerk.store(books) }
+}
 
 // dispatch has the lanes send a bundle that this seat has made.
 func (d *Desk) dispatch(b *lanes.Bundle) {

@@ -1,10 +1,11 @@
 package desk
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -61,69 +62,90 @@ func TestASponsorsClaimLeavesOnlyOnceItsTabIsStored(t *testing.T) {
 	}
 }
 
-func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
-	for name, test := range map[string]struct{ owed, seconds, want uint64 }{
-		"both bundles were entered":           {2, 1, 2},
-		"only the first had left":             {1, 1, 1},
-		"the seat was cut off, and paid none": {0, 1, 0},
-	} {
-		if billed := billedAfterAnAbsence(t, test.owed, test.seconds); billed != test.want {
-			t.Errorf("%s: it bills %d claims", name, billed)
+// leave has the seat send a bundle for each entry of a list, and restart in a later epoch. It returns the bundles.
+func (r *rig) leave(list []Quota, bundles ...[]Sponsor) (keys []wire.BundleKey) {
+	for _, payers := range bundles {
+		for _, key := range payers {
+			r.submit(&sponsorClient{key: key}, r.envelope())
 		}
+		r.bundled()
+		keys = append(keys, r.lastBundle())
 	}
+	r.restart(r.desk.Books(), list...)
+	return keys
 }
 
-// billedAfterAnAbsence has a seat send two bundles of one claim each, and return after some seconds to find that it owes so many claims.
-func billedAfterAnAbsence(t *testing.T, owed, seconds uint64) uint64 {
-	r := newRationedRig(t, 100, Quota{acme, 10})
-	for range 2 {
-		r.submit(&sponsorClient{key: acme}, r.envelope())
-		r.bundled()
+// witness has so many peers say that the seat has paid for some bundles.
+func (r *rig) witness(peers int, keys ...wire.BundleKey) {
+	var p wire.Payments
+	for _, key := range keys {
+		p.Bundles = append(p.Bundles, [8]byte(key.ID[:]))
 	}
-	r.desk.debt.Filled = 1
-	r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: owed * secondsInADay, Filled: 1 + seconds})
-	return r.account(acme).Claims
+	for i := range 2 * peers {
+		r.desk.Payments(1+i/2, &p)
+	}
+	r.bundled()
+}
+
+func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
+	for paid := range 3 {
+		list := []Quota{{acme, 10}}
+		r := newRationedRig(t, 100, list...)
+		keys := r.leave(list, []Sponsor{acme}, []Sponsor{acme})
+		r.witness(r.Size.Liars(), keys...)
+		if r.witness(r.Size.OneHonest(), keys[:paid]...); r.account(acme).Claims != uint64(paid) {
+			t.Errorf("the seat has paid for %d claims, and bills %d", paid, r.account(acme).Claims)
+		}
+	}
 }
 
 func TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers(t *testing.T) {
-	for owed, each := range []uint64{0, 0, 1} {
-		r := newRationedRig(t, 100, Quota{acme, 10}, Quota{zenith, 10})
-		for _, key := range []Sponsor{acme, zenith} {
-			r.submit(&sponsorClient{key: key}, r.envelope())
-			r.bundled()
-		}
-		r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: uint64(owed) * secondsInADay})
-		if first, second := r.account(acme).Claims, r.account(zenith).Claims; first != each || second != each {
-			t.Errorf("the seat has paid for %d of their two claims, and bills them %d and %d", owed, first, second)
+	list := []Quota{{acme, 10}, {zenith, 10}}
+	for paid := range list {
+		r := newRationedRig(t, 100, list...)
+		r.witness(r.Size.OneHonest(), r.leave(list, []Sponsor{acme}, []Sponsor{zenith})[paid])
+		payer, other := r.account(list[paid].Sponsor), r.account(list[1-paid].Sponsor)
+		if payer.Claims != 1 || payer.level() != 9 || other.Claims != 0 || other.level() != 10 {
+			t.Errorf("the account whose claim was entered is %+v, and the other is %+v", payer, other)
 		}
 	}
 }
 
 func TestAnUnseenPaymentIsFoundThoughAnOlderBundleWasNeverEntered(t *testing.T) {
-	r := newRationedRig(t, 100, Quota{acme, 10})
-	for _, claims := range []int{2, 1, 5} {
-		for range claims {
-			r.submit(&sponsorClient{key: acme}, r.envelope())
-		}
-		r.bundled()
-	}
-	if r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: 6 * secondsInADay}); r.account(acme).Claims != 6 || r.account(acme).Held != 2 {
+	list := []Quota{{acme, 10}}
+	r := newRationedRig(t, 100, list...)
+	keys := r.leave(list, []Sponsor{acme, acme}, []Sponsor{acme}, slices.Repeat([]Sponsor{acme}, 5))
+	if r.witness(r.Size.OneHonest(), keys[1:]...); r.account(acme).Claims != 6 || r.account(acme).Held != 2 {
 		t.Errorf("the seat has paid for the last six claims, and the account is %+v", r.account(acme))
 	}
 }
 
-// The unseen payment was the second bundle's, and the first is entered only afterwards.
-func TestAWrongGuessAtAnUnseenPaymentStaysWithItsSponsorsQuota(t *testing.T) {
-	r := newRationedRig(t, 100, Quota{acme, 10})
-	for range 2 {
-		r.submit(&sponsorClient{key: acme}, r.envelope())
-		r.bundled()
-	}
-	first := r.desk.tabs[0].Bundle
-	r.desk.chargeUnseen(fold.Debt{Checkpoints: 9, Owed: secondsInADay})
-	r.decide(first, wire.All(1))
+func TestABundleThatIsEnteredAfterALaterOnesUnseenPaymentIsBilledOnce(t *testing.T) {
+	list := []Quota{{acme, 10}}
+	r := newRationedRig(t, 100, list...)
+	keys := r.leave(list, []Sponsor{acme}, []Sponsor{acme})
+	r.witness(r.Size.OneHonest(), keys[1])
+	r.decide(keys[0], wire.All(1))
 	r.bundled()
-	if r.bundled(); r.account(acme).level() != 8 {
+	if r.witness(r.Size.OneHonest(), keys...); r.account(acme).level() != 8 || r.account(acme).Claims != 2 {
 		t.Errorf("the seat has paid for two claims, and the account is %+v", r.account(acme))
+	}
+}
+
+func TestAPeersLatestPaymentsAreStoredBeforeACheckpointIsSigned(t *testing.T) {
+	r, stored := newRationedRig(t, 1000), Books{}
+	r.desk.StoreBooksWith(func(b Books) { stored = b })
+	r.nextEpoch()
+	key := wire.BundleKey{Seat: 5, Count: 1, Price: 1}
+	for range wire.MaxPayments + 1 {
+		key.ID = record.Sum(key.ID[:])
+		r.decide(key, wire.All(1))
+	}
+	r.desk.parts.Fold.BeforeSigning()()
+	r.restart(stored)
+	r.Sent = nil
+	r.desk.WantPayments(5)
+	if told := r.Sent[0].Message.(*wire.Payments); len(told.Bundles) != wire.MaxPayments || !includes(told, key) {
+		t.Errorf("the peer is told of %d payments, or not of the last", len(told.Bundles))
 	}
 }

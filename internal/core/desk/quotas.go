@@ -44,16 +44,19 @@ func (a *Account) Left() int { return max(a.level()-a.Held, 0) }
 
 type account struct {
 	Account
-	assured int // its level when the accounts last added up
+	adrift  int // the part of Held that the seat may have paid already, in blocks that the operator has not seen
+	assured int // what was backed when the accounts last added up
 }
+
+// backed returns the part of the account's level that the seat's allowance must cover.
+func (a *account) backed() int { return max(a.level()-a.adrift, 0) }
 
 // quotas divides the seat's allowance. The accounts fill when the allowance does, and their levels never add up to more than it. So
 // whatever one has left the seat can pay for, whatever the others do. See journal/sponsors.md.
 type quotas struct {
 	accounts  []*account // the public's first
 	bySponsor map[Sponsor]*account
-	capped    bool  // the public has a quota of its own, in place of what the sponsors' leave
-	guessed   []tab // those that have been charged for blocks which the operator has not seen
+	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
 	filled    uint64
 	followed  bucket // the seat's, when the accounts were last fitted to it
 }
@@ -130,11 +133,11 @@ func (q *quotas) follow(seat bucket, charge func()) {
 	q.fill(seat.filled)
 	charge()
 	// The levels are too high if quotas have been raised, or if the seat has paid for claims whose account it has forgotten in a crash.
-	q.trim(seat.level, q.accounts[:1], (*account).level)
-	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.level()-a.assured, 0) })
-	q.trim(seat.level, q.accounts, (*account).level)
+	q.trim(seat.level, q.accounts[:1], (*account).backed)
+	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.backed()-a.assured, 0) })
+	q.trim(seat.level, q.accounts, (*account).backed)
 	for _, a := range q.accounts {
-		a.assured = a.level()
+		a.assured = a.backed()
 	}
 }
 
@@ -170,7 +173,7 @@ func (q *quotas) fill(now uint64) {
 func (q *quotas) trim(most int, from []*account, spare func(*account) int) {
 	excess, spared := -int64(most), int64(0)
 	for _, a := range q.accounts {
-		excess += int64(a.level())
+		excess += int64(a.backed())
 	}
 	for _, a := range from {
 		spared += int64(spare(a))

@@ -5,6 +5,9 @@ import (
 	"github.com/ark-registry/ark/internal/store/frozen"
 )
 
+// DebtsOf returns how far each seat's allowance is from full in an encoded State.
+func DebtsOf(encoded []byte) frozen.Debts { return peek(encoded).Gate.owed }
+
 // resumeAllowances gives the empty state of a restart the debts that its rescue has carried over.
 func (s *State) resumeAllowances(t *world.Term) {
 	if v := t.Verifier; s.Ended > 0 && s.Ended == v.LastRestart(t.Shard) {

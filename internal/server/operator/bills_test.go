@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/sponsors"
@@ -39,7 +38,6 @@ func (m *market) claimThrough(fault func(*market), sponsor record.PrivateKey, cl
 }
 
 func TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns(t *testing.T) {
-	knownbug.Expect(t, "bill-loses-use", "the statement has")
 	synctest.Test(t, func(t *testing.T) {
 		const perDay, claims = 10_000_000, 60
 		acme := record.GenerateKey()

@@ -15,7 +15,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Version 1 ends after the accounts.
+// Version 1 ends after the accounts, and version 2 may end before the payments.
 var quotasFormat = disk.Format{Kind: "quotas", Version: 2, Alike: 1, Dispensable: true}
 
 // Saved is the list that was last in force, and the books.
@@ -48,13 +48,20 @@ func (f *quotasFile) Code(c *codec.Codec) {
 	if c.Reading() && !c.More() {
 		return
 	}
-	f.Books.Debt.Code(c)
+	for range 4 { // Stored files have numbers here that mean nothing.
+		c.Uint64(new(uint64))
+	}
 	codec.List(c, &f.Books.Tabs, math.MaxInt32, codeTab)
 	date := uint64(max(f.date.Unix(), 0))
 	c.Uint64(&date)
 	f.date = time.Unix(int64(date), 0).UTC()
 	f.day.Code(c)
-	c.Bool(&f.first)
+	if c.Bool(&f.first); c.Reading() && !c.More() {
+		return
+	}
+	for seat := range f.Books.Payments {
+		f.Books.Payments[seat].Code(c)
+	}
 }
 
 func codeTab(t *desk.Tab, c *codec.Codec) {
