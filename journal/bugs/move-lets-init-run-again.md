@@ -1,19 +1,13 @@
-# After `move in` on a restored disk, `init` accepts a key that has run
+# After `move in` on a restored disk, `init` accepted a key that had run
 
-**It is open.**
+**It is fixed.**
 
 **Found by** a tester, a model.
 
-**How it showed.** The data directory and the keep were put back from a backup made just after `init`, with no reboot. After `move in`, and with the directory deleted, `init` succeeded. Without `move in` it refuses the key. At the start the peers showed that they had begun, and the operator rejoined, so no second vote was seen. The operator is as exposed as after a reboot, and only in the key's first epoch.
+**How it showed.** The data directory and the keep were put back from a backup made just after `init`, with no reboot. After `move in`, and with the directory deleted, `init` succeeded. At the start the peers showed that they had begun, and the operator rejoined, so no second vote was seen.
 
-**The cause.** With the keep restored, only the note in memory shows that the key has run, and `RanSinceBoot` reads that from the note's trust. `stamp` replaces a note that does not describe the directory with a doubted one. By the code, `move out` and a start that is never proven do the same.
+**The causes.** Only the note in memory showed that the key had run, and only by its trust in the log, which a move or an unproven start takes away. And a move of a directory with no usable log replaced the notes of the true log, as it did in [two](move-back-loses-the-log.md) other [bugs](second-move-in-loses-the-log.md).
 
-**What a fix needs.** The note must say that the key has run apart from what it says of the log. That changes its format, and the last release's notes must still be read, or an upgrade costs a rejoin. No fix has been tried. Three shorter ways were considered:
+**The fix.** The note has one more byte, which says that the key has run and is never cleared. A shorter note is still read. A move of a directory with no usable log leaves the notes alone, so the rules that worked them out again are deleted. `move out` also stores its doubt before anything else, since one that failed half way left the log trusted.
 
-- Refusing `init` beside any doubted note would also refuse a key that was only prepared and moved.
-- A fourth value of `Trust` would pass for trusted in an earlier build.
-- Setting `RanUnder` in the keep would silence the check for lost rosters.
-
-`whyWait` also reads `RanSinceBoot`, to skip a wait for the peers, and must not skip it after a move.
-
-**The test.** `TestTheMemoryKnowsThatAKeyHasRunAfterAMoveIn`, which is expected to fail.
+**The tests.** `TestTheMemoryKnowsThatAKeyHasRunAfterAMoveIn`, `TestAMoveOutThatFailsLeavesNothingToSpeakForTheLog` and `TestANoteOfTheLastReleaseStillSpeaksForTheLog`.

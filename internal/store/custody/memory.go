@@ -65,6 +65,7 @@ type memo struct {
 	trust      Trust
 	grant      Grant
 	grantedAt  uint64 // by sinceBoot, or 0 if there is no grant
+	hasRun     bool   // some log of the key's has been Intact in this boot
 }
 
 func (m *memo) Code(c *codec.Codec) {
@@ -73,6 +74,11 @@ func (m *memo) Code(c *codec.Codec) {
 	codeFixed(c, &m.earlierRun, (*uint64)(&m.trust), &m.grantedAt)
 	m.grant.Roster.Code(c)
 	c.Fixed(m.grant.Nonce[:])
+	if c.Reading() && !c.More() { // An earlier release's note ends here.
+		m.hasRun = m.trust == Intact
+		return
+	}
+	c.Bool(&m.hasRun)
 }
 
 // describes reports whether a note is of the directory as it is. The log may go further, by a frame that was written just before a kill.
@@ -208,7 +214,7 @@ func (d *Dir) createMemo() error {
 	}
 	hold(file)
 	path := fmt.Sprintf("%s-%s-%d-%s%s", p.Memory, keyInName(d.key), serial, rand.Text(), p.seal(os.Geteuid()))
-	if err = errors.Join(d.memo.writeTo(file), file.Chmod(0o644)); err == nil {
+	if err = errors.Join(d.writeMemo(file), file.Chmod(0o644)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -233,8 +239,10 @@ func (d *Dir) keepMemo() {
 	}
 }
 
-func (m memo) writeTo(file *os.File) error {
-	m.boot = bootID()
+func (d *Dir) writeMemo(file *os.File) error {
+	d.hasRun = d.hasRun || d.memo.trust == Intact
+	m := d.memo
+	m.boot, m.hasRun = bootID(), d.hasRun || d.records.memo.hasRun
 	contents, err := memoFormat.Encode(&m)
 	if err == nil {
 		_, err = file.WriteAt(contents, 0)
@@ -242,8 +250,13 @@ func (m memo) writeTo(file *os.File) error {
 	return err
 }
 
-// beginMemo must come before a directory is stamped. If there is no room for a note, the operator does without.
+// beginMemo must come before a directory is stamped.
 func (d *Dir) beginMemo(next progress) error {
+	return d.storeMemo(func(m *memo) { m.progress, m.earlierRun = next, d.records.stamp.run })
+}
+
+// storeMemo is changeMemo for a command that may have no note of its own yet. If there is no room for one, the operator does without.
+func (d *Dir) storeMemo(change func(*memo)) error {
 	if d.memoFile == nil {
 		if d.NoMemory = d.createMemo(); errors.Is(d.NoMemory, disk.ErrInUse) {
 			return d.NoMemory
@@ -251,7 +264,7 @@ func (d *Dir) beginMemo(next progress) error {
 			d.records.forgetMemos(d.key, "")
 		}
 	}
-	return d.changeMemo(func(m *memo) { m.progress, m.earlierRun = next, d.records.stamp.run })
+	return d.changeMemo(change)
 }
 
 // changeMemo fails only if a note is left that says too much, so the operator must then stop.
@@ -261,7 +274,7 @@ func (d *Dir) changeMemo(change func(*memo)) error {
 	if change(&d.memo); d.memoFile == nil {
 		return nil
 	}
-	return d.memo.writeTo(d.memoFile)
+	return d.writeMemo(d.memoFile)
 }
 
 func (m *memo) doubt() { m.trust, m.grantedAt = Doubted, 0 }

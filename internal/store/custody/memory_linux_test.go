@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
@@ -380,16 +380,43 @@ func TestOnlyDamageBeyondTheNoteInMemoryIsCutOff(t *testing.T) {
 }
 
 func TestTheMemoryKnowsThatAKeyHasRunAfterAMoveIn(t *testing.T) {
-	knownbug.Expect(t, "move-lets-init-run-again", "a key that has run passes for unused")
-	m := withOneFrameOn(newMachineWithMemory(t), (*Dir).Prepare, (*Dir).Declare)
-	restore := m.snapshot()
-	m.start()
-	m.write(1)
-	m.check(m.dir.NoteProven(&aGrant))
-	m.stop()
-	restore()
-	m.check(errors.Join(m.do((*Dir).MoveIn), os.RemoveAll(m.Data)))
-	if err := m.do((*Dir).Prepare); !errors.Is(err, ErrHasRun) {
-		t.Errorf("a key that has run passes for unused: %v", err)
+	for _, steps := range []string{"in A", "out A, in A", "start A"} {
+		for _, restoredAgain := range []bool{false, true} {
+			m := withOneFrameOn(newMachineWithMemory(t), (*Dir).Prepare, (*Dir).Declare)
+			restore := m.snapshot()
+			m.start()
+			m.write(1)
+			m.check(m.dir.NoteProven(&aGrant))
+			m.stop()
+			restore()
+			if m.move(steps); restoredAgain {
+				restore()
+			}
+			m.check(os.RemoveAll(m.Data))
+			if err := m.do((*Dir).Prepare); !errors.Is(err, ErrHasRun) {
+				t.Errorf("after %q, a key that has run passes for unused: %v", steps, err)
+			}
+		}
 	}
+}
+
+func TestAMoveOutThatFailsLeavesNothingToSpeakForTheLog(t *testing.T) {
+	m := provenMachine(t)
+	m.stop()
+	obstacle := filepath.Join(m.Keep, "keys.new")
+	m.check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	if m.do((*Dir).MoveOut) == nil {
+		t.Fatal("the move has succeeded")
+	}
+	m.check(os.RemoveAll(obstacle))
+	m.want(Doubted, false)
+}
+
+func TestANoteOfTheLastReleaseStillSpeaksForTheLog(t *testing.T) {
+	m := provenMachine(t)
+	m.stop()
+	whole := codec.Append(nil, new(memoFile{path: m.memoPath()}.read()))
+	contents, err := memoFormat.Encode(codec.Func(func(c *codec.Codec) { c.Fixed(whole[:len(whole)-1]) }))
+	m.check(errors.Join(err, os.WriteFile(m.memoPath(), contents, 0o644)))
+	m.want(Intact, true)
 }
