@@ -11,9 +11,10 @@ import (
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
-// Restore brings back a record that a rescue has frozen, since it could not tell whether that record or a rival had been saved.
+// Restore brings back a saved record that a rescue has frozen or left out.
 func (wr *Writer) Restore(ctx context.Context, old *cert.Certified) (*cert.Certified, error) {
 	if err := wr.Verifier.Certified(old); !errors.Is(err, cert.ErrRescued) {
 		return nil, fmt.Errorf("%w: that is no certificate from before a rescue that is known here", cert.ErrInvalid)
@@ -49,7 +50,25 @@ func (wr *Writer) Restore(ctx context.Context, old *cert.Certified) (*cert.Certi
 			return nil, fmt.Errorf("%w: %w", fault.ErrOutcomeUnknown, ctx.Err())
 		}
 	}
-	return wr.reader.Renew(ctx, old.Record)
+	return wr.saveAgain(ctx, old.Record)
+}
+
+// saveAgain takes a record for which the operators keep no slot, because no survey showed it. It still has its owner's signatures, so it
+// can be saved as any other write until a rival has its version.
+func (wr *Writer) saveAgain(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	now, err := wr.reader.Lookup(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	if r.Verify(wr.Verifier.ID(), now.Record) == nil {
+		outcome, err := wr.SaveAfter(ctx, now.Record, r)
+		if err == nil {
+			return outcome.Certified, nil
+		} else if !errors.Is(err, wire.Frozen.Err()) {
+			return nil, err
+		}
+	}
+	return wr.reader.Renew(ctx, r)
 }
 
 // offerRestore sends a seat a certificate again and again, since the seat's peers may not have had it yet. It returns a verified Outcome of

@@ -14,7 +14,7 @@ import (
 )
 
 func (a *App) rescueSignCommand() *cobra.Command {
-	var keyFiles, codes []string
+	var keyFiles, codes, dropped []string
 	var review bool
 	cmd := &cobra.Command{
 		Use:   "sign PLAN",
@@ -25,20 +25,25 @@ Sign only a plan that you made yourself, and only once all have the same fingerp
 cannot be taken back, and two rescues would split the registry, so a key signs only one.
 
 The plan of a rescue that was called off would give up all writes since. So give the code that
-"ark rescue halt" has shown this time, for each shard.`,
+"ark rescue halt" has shown this time, for each shard.
+
+A key that has signed a change of roster which the plan lacks signs only if --instead-of names it.`,
 		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, review) },
+		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, dropped, review) },
 	}
 	home.RegisterKeys(cmd, &keyFiles)
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
 	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
+	// --instead-of lets a rescue go on after a draft has been dropped. It is off because the draft may have been saved as the disks were lost.
+	// Give it once whoever submitted the draft has been asked for its certificate. See journal/bugs/rescue-rivals-a-change.md.
+	cmd.Flags().StringArrayVar(&dropped, "instead-of", nil, "the `fingerprint` of a change of roster that this key has signed, and that has no certificate")
 	return cmd
 }
 
-func (a *App) signPlan(path string, keyFiles, codes []string, review bool) error {
+func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bool) error {
 	v, err := a.Verifier()
 	if err != nil {
 		return err
@@ -54,6 +59,14 @@ func (a *App) signPlan(path string, keyFiles, codes []string, review bool) error
 	keys, err := a.Keys(keyFiles)
 	if err != nil {
 		return err
+	}
+	// A change that was saved has nine signers, and so has the rescue. So an honest party finds it here, even if no survey shows it.
+	if rival, note, err := a.own.RivalDraft(v, p.after.Version(), keyFiles, keys, dropped...); err != nil {
+		return err
+	} else if rival != "" {
+		return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed a draft of roster %d, %s, which the plan would undo.\n"+
+			"Ask whoever may have submitted it for the certificate, and plan again with --certificate. If there is none, add --instead-of %[3]s.",
+			note, p.after.Version(), rival)
 	}
 	// A key that has signed is bound to the plan, so none does until all have been checked.
 	for _, key := range keys {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -128,34 +129,49 @@ const signedFormat = "ark/signed/1"
 // shortFingerprint is how many digits of a fingerprint are shown, and must be typed.
 const shortFingerprint = 16
 
+func signedSubject(v *cert.Verifier, key record.Signer, version uint64) string {
+	return fmt.Sprintf("%v %v %d ", v.ID(), key.Public(), version)
+}
+
+// signedNotes returns the notes of one of some keys. An offline machine may keep no home between boots, and a key may be on a medium that
+// cannot be written. Either note is enough.
+func (a *App) signedNotes(v *cert.Verifier, keyFiles []string, i int) []string {
+	keyFile := append(keyFiles, a.DefaultKey())[i]
+	if target, err := filepath.EvalSymlinks(keyFile); err == nil {
+		keyFile = target
+	}
+	return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.RegistryPath(v, "signed")}
+}
+
+// RivalDraft finds a draft of a roster's version that one of some keys has signed last, and returns its short fingerprint and the note that
+// shows it. It passes over the drafts whose fingerprints are given, short or whole, and returns no fingerprint if there is no other.
+func (a *App) RivalDraft(v *cert.Verifier, version uint64, keyFiles []string, keys []record.Signer, except ...string) (fingerprint, note string, _ error) {
+	for i, key := range keys {
+		for _, note := range a.signedNotes(v, keyFiles, i) {
+			earlier, err := lastSigned(note, signedSubject(v, key, version))
+			names := func(given string) bool {
+				return len(given) >= shortFingerprint && strings.HasPrefix(earlier, strings.ToLower(given))
+			}
+			if err != nil || earlier != "" && !slices.ContainsFunc(except, names) {
+				return fmt.Sprintf("%.*s", shortFingerprint, earlier), note, err
+			}
+		}
+	}
+	return "", "", nil
+}
+
 // noteRosterSigned notes that some keys sign a draft of a roster, or refuses if one of them last signed another draft of that version.
 func (a *App) noteRosterSigned(v *cert.Verifier, d *draft, keys []record.Signer, f signFlags) error {
-	subject := func(key record.Signer) string { return fmt.Sprintf("%v %v %d ", v.ID(), key.Public(), d.next.Version) }
-	// An offline machine may keep no home between boots, and a key may be on a medium that cannot be written. Either note is enough.
-	notesOf := func(i int) []string {
-		keyFile := append(f.keyFiles, a.DefaultKey())[i]
-		if target, err := filepath.EvalSymlinks(keyFile); err == nil {
-			keyFile = target
-		}
-		return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.RegistryPath(v, "signed")}
+	if rival, note, err := a.RivalDraft(v, d.next.Version, f.keyFiles, keys, d.fingerprint().String(), f.insteadOf); err != nil {
+		return err
+	} else if rival != "" {
+		return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed another draft of roster %d, %s.\n"+
+			"That signature stays good. If all parties have dropped that draft, add --instead-of %[3]s. If it replaces a key,\n"+
+			"first use up its version with a change of the rules, or a retired key could later have it certified.",
+			note, d.next.Version, rival)
 	}
 	for i, key := range keys {
-		for _, note := range notesOf(i) {
-			earlier, err := lastSigned(note, subject(key))
-			if err != nil {
-				return err
-			}
-			dropped := len(f.insteadOf) >= shortFingerprint && strings.HasPrefix(earlier, strings.ToLower(f.insteadOf))
-			if earlier != "" && earlier != d.fingerprint().String() && !dropped {
-				return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed another draft of roster %d, %.*s.\n"+
-					"That signature stays good. If all parties have dropped that draft, add --instead-of %.[3]*[4]s. If it replaces a key,\n"+
-					"first use up its version with a change of the rules, or a retired key could later have it certified.",
-					note, d.next.Version, shortFingerprint, earlier)
-			}
-		}
-	}
-	for i, key := range keys {
-		notes, line := notesOf(i), subject(key)+d.fingerprint().String()+"\n"
+		notes, line := a.signedNotes(v, f.keyFiles, i), signedSubject(v, key, d.next.Version)+d.fingerprint().String()+"\n"
 		besideKey, inHome := appendNote(notes[0], signedFormat, line), appendNote(notes[1], signedFormat, line)
 		if besideKey != nil && inHome != nil {
 			return exit.Errorf(exit.Error, "nothing was signed, since no note of it can be kept: %w", errors.Join(besideKey, inHome))

@@ -34,8 +34,8 @@ each name in --home, the newest certificate and those that are at most 16 versio
 older one, name its file.
 
 The name itself is never affected: names do not expire. A rescue of the registry also ends every
-certificate, and may have left out the last writes before it. This puts back each that the rescue has
-frozen for its certificate, and otherwise writes nothing. It names any others, and exits with 3.
+certificate, and may have left out the last writes before it. This puts back each whose version is still
+free or frozen, and otherwise writes nothing. It names any others, and exits with 3.
 A saved lookup from before the rescue puts its write back too, and stays as it is.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
@@ -213,7 +213,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 			return &r.Left, nil
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
-		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue may have frozen its slot for this very certificate.
+		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue has frozen it, or left it out.
 			file.Certificates[i], err = r.client.Restore(ctx, old)
 		}
 		switch gone := exit.IsAny(err, client.ErrLost, client.ErrNotCertified); {
