@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"slices"
+
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -13,6 +15,7 @@ type Books struct {
 	Filled   uint64                         // the agreed time at which the accounts last were, in seconds
 	Accounts []Account                      // the public's first
 	Tabs     []Tab                          // those that have been paid lately, and then the open ones, oldest first
+	Quotas   []Quota                        // those that were in force, in books that are restored
 	Payments [roster.MaxSeats]wire.Payments // each seat's latest
 }
 
@@ -22,11 +25,9 @@ func (d *Desk) Books() Books {
 	for i, a := range d.quotas.accounts {
 		b.Accounts[i] = a.Account
 	}
-	if d.quotas.hasSponsors() {
-		for _, tabs := range [][]tab{d.paidTabs, d.tabs} {
-			for _, t := range tabs {
-				b.Tabs = append(b.Tabs, t.Tab)
-			}
+	for _, t := range slices.Concat(d.paidTabs, d.tabs) {
+		if t.Paid || d.quotas.hasSponsors() {
+			b.Tabs = append(b.Tabs, t.Tab)
 		}
 	}
 	return b
@@ -42,6 +43,9 @@ func (d *Desk) RestoreBooks(b Books) {
 			continue
 		}
 		d.paidTabs = append(d.paidTabs, tab{Tab: t})
+		if t.Waits != 0 {
+			continue
+		}
 		for _, c := range t.Charges {
 			d.billed.add(c.Envelope)
 		}

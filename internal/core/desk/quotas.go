@@ -45,7 +45,7 @@ func (a *Account) Left() int { return max(a.level()-a.Held, 0) }
 type account struct {
 	Account
 	adrift  int // the part of Held that the seat may have paid already, in blocks that the operator has not seen
-	assured int // what was backed when the accounts last added up
+	assured int // what was backed when the accounts were last filled
 }
 
 // backed returns the part of the account's level that the seat's allowance must cover.
@@ -58,7 +58,9 @@ type quotas struct {
 	bySponsor map[Sponsor]*account
 	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
 	filled    uint64
-	followed  bucket // the seat's, when the accounts were last fitted to it
+	// next is a list that waits until restored accounts have been fitted to the seat under their old one. Only that shows what each had.
+	next     *[]Quota
+	followed bucket // the seat's, when the accounts were last fitted to it
 }
 
 // A bucket is how the seat's allowance stands in the log.
@@ -96,6 +98,10 @@ func (q *quotas) of(source Source) *account {
 }
 
 func (q *quotas) list(list []Quota) {
+	if q.next != nil {
+		q.next = &list
+		return
+	}
 	for _, a := range q.accounts[1:] {
 		a.Listed, a.Quota = false, 0
 	}
@@ -107,7 +113,10 @@ func (q *quotas) list(list []Quota) {
 }
 
 func (q *quotas) restore(b Books) {
-	q.filled = b.Filled
+	if q.filled = b.Filled; len(b.Quotas) > 0 {
+		q.list(b.Quotas)
+		q.next = &b.Quotas
+	}
 	for _, was := range b.Accounts {
 		a := q.open(was.Sponsor)
 		a.Owed, a.assured = was.Owed, math.MaxInt
@@ -130,6 +139,7 @@ func (q *quotas) follow(seat bucket, charge func()) {
 		charge()
 		return
 	}
+	isFilled := seat.filled != q.filled
 	q.fill(seat.filled)
 	charge()
 	// The levels are too high if quotas have been raised, or if the seat has paid for claims whose account it has forgotten in a crash.
@@ -137,7 +147,14 @@ func (q *quotas) follow(seat bucket, charge func()) {
 	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.backed()-a.assured, 0) })
 	q.trim(seat.level, q.accounts, (*account).backed)
 	for _, a := range q.accounts {
-		a.assured = a.backed()
+		if isFilled || a.backed() < a.assured { // Until the next filling, a restarted fold may have payments to apply again.
+			a.assured = a.backed()
+		}
+	}
+	if next := q.next; next != nil {
+		q.next = nil
+		q.list(*next)
+		q.follow(seat, func() {})
 	}
 }
 

@@ -5,8 +5,15 @@ import (
 	"github.com/ark-registry/ark/internal/store/frozen"
 )
 
-// DebtsOf returns how far each seat's allowance is from full in an encoded State.
-func DebtsOf(encoded []byte) frozen.Debts { return peek(encoded).Gate.owed }
+// DebtsOf returns how far each seat's allowance is from full in an encoded State, but for the claims that wait for a draw. A rescue drops those.
+func DebtsOf(encoded []byte) frozen.Debts {
+	g := &peek(encoded).Gate
+	g.index()
+	for key := range g.holders {
+		g.owed[key.Seat] -= min(g.owed[key.Seat], uint64(key.Price)*secondsInADay)
+	}
+	return g.owed
+}
 
 // resumeAllowances gives the empty state of a restart the debts that its rescue has carried over.
 func (s *State) resumeAllowances(t *world.Term) {

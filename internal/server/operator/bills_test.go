@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/sponsors"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // claimThrough has a sponsor make some claims, of which the last are under way when its seat has a fault and restarts.
@@ -43,6 +44,49 @@ func TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns(t *testing.T
 		acme := record.GenerateKey()
 		m := newMarketOf(t, perDay, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: perDay}}})
 		m.claimThrough(func(m *market) { m.Stop(0); time.Sleep(20 * time.Second) }, acme, claims)
+		m.expectStatement(map[string]uint64{"acme": claims})
+	})
+}
+
+func TestAQuotaThatIsRaisedWhileTheSeatIsStoppedTakesNothingOfAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acme, idle := record.GenerateKey(), record.GenerateKey()
+		listWith := func(acmes int) sponsors.List {
+			return sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: acmes}, {Name: "idle", Key: idle.Public(), ClaimsPerDay: 10}}}
+		}
+		m := newMarketOf(t, 30, admit.Default(), listWith(1))
+		m.expect(nil, 19, 19, "for the public")
+		m.Stop(0)
+		m.list.Store(new(listWith(20)))
+		m.Restart(0)
+		if err := m.AwaitLive(lasting(t, time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+		m.expect(&acme, 5, 1, "for the raised quota")
+		m.expect(&idle, 10, 10, "for the sponsor that had sent nothing")
+	})
+}
+
+func TestClaimsThatARescueDropsFromADrawArePaidForOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const claims = 5
+		acme, owner, rules := record.GenerateKey(), record.GenerateKey(), roster.DefaultRules()
+		rules.ClaimsPerDay, rules.ClaimsBurst, rules.DrawCheckpoints, rules.DrawUntil = claims, claims, 20, time.Now().Add(time.Hour).Unix()
+		m := newMarketUnder(t, rules, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: claims}}})
+		c, ctx := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: acme, Seats: []int{0}}}), lasting(t, 3*time.Minute)
+		var claimants sync.WaitGroup
+		for i := range claims {
+			claimants.Go(func() {
+				if _, err := c.Claim(ctx, fmt.Sprintf("drawn-%d.ark", i), record.Sole(owner.Public()), nil, owner); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(6 * time.Second)
+		m.Wipe(1)
+		m.Wipe(2)
+		m.Rescue(0, 1, 2, 3)
+		claimants.Wait()
 		m.expectStatement(map[string]uint64{"acme": claims})
 	})
 }

@@ -31,8 +31,13 @@ func newMarket(t *testing.T, limits admit.Limits, list sponsors.List) *market {
 }
 
 func newMarketOf(t *testing.T, claimsPerDay int, limits admit.Limits, list sponsors.List) *market {
-	m, rules := &market{t: t}, roster.DefaultRules()
+	rules := roster.DefaultRules()
 	rules.ClaimsPerDay, rules.ClaimsBurst = claimsPerDay, claimsPerDay
+	return newMarketUnder(t, rules, limits, list)
+}
+
+func newMarketUnder(t *testing.T, rules roster.Rules, limits admit.Limits, list sponsors.List) *market {
+	m := &market{t: t}
 	m.list.Store(&list)
 	nobody := func() (sponsors.List, error) { return sponsors.List{Capped: true}, nil }
 	read := func() (sponsors.List, error) {

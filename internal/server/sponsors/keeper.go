@@ -62,6 +62,11 @@ func (f *quotasFile) Code(c *codec.Codec) {
 	for seat := range f.Books.Payments {
 		f.Books.Payments[seat].Code(c)
 	}
+	for i := range f.Books.Tabs {
+		t := &f.Books.Tabs[i]
+		t.Repeats.CodeFor(c, t.Bundle.Count)
+		c.Uint64(&t.Waits)
+	}
 }
 
 func codeTab(t *desk.Tab, c *codec.Codec) {
@@ -92,6 +97,7 @@ func Load(dir disk.FS) (*Saved, error) {
 	if f == nil || err != nil {
 		return nil, err
 	}
+	f.Books.Quotas = f.List.Quotas()
 	return &f.Saved, f.complete(dir)
 }
 
