@@ -28,7 +28,7 @@ var probedLink = linkID{channel: wire.Unsealing}
 
 var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
 
-// health is what an operator knows of its link to one peer. It is only for people to read, and no decision rests on it.
+// health is what an operator knows of its link to one peer. No decision of the core rests on it.
 type health struct {
 	mu         sync.Mutex
 	faults     map[linkID]error // why each connection that is down is so
@@ -94,6 +94,13 @@ func (h *health) fault(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// isUnheard reports whether this operator's votes are known not to reach the peer.
+func (h *health) isUnheard(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.fault(now) == errSilent || h.faults[linkID{channel: wire.Votes}] != nil
 }
 
 // account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,19 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/roster"
 )
+
+func TestAnOperatorDoesNotCountPeersThatItHearsAndCannotReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := ledgertest.New(t, 1)
+		o := &Operator{cfg: Config{Key: g.Keys[1]}, verifier: g.Verifier}
+		o.snapshot.Store(&snapshot{status: wire.Status{State: wire.Live, Present: 0b1111}, taken: time.Now()})
+		o.health[0].down(linkID{channel: wire.Votes}, errors.New("no such host"))
+		o.health[2].askedAt = time.Now().Add(-2 * probePatience)
+		if present := o.Status().Present; present != 0b1010 {
+			t.Errorf("it counts %b", present)
+		}
+	})
+}
 
 func TestAnOperatorWhoseLoopStandsSaysThatItHearsFromNoPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
