@@ -17,9 +17,9 @@ import (
 func (a *App) RescueCommand() *cobra.Command {
 	return shell.Group("rescue", "Restart a registry that has lost five disks", `When too many operators have lost their disks at once, nothing more can be certified. Nine offline
 keys can then restart the registry, under the same id, from its newest certified checkpoint and the
-writes that the surviving disks show. Each party runs these four commands, in this order.
+writes that the surviving disks show. Each party runs halt, plan, sign and apply, in this order.
 docs/recovery.md has the whole procedure.`,
-		a.rescueHaltCommand(), a.rescuePlanCommand(), a.rescueSignCommand(), a.rescueApplyCommand())
+		a.rescueHaltCommand(), a.rescuePlanCommand(), a.rescueSignCommand(), a.rescueApplyCommand(), a.rescueCertificatesCommand())
 }
 
 const surveyFormat = "ark/survey/3"

@@ -9,15 +9,17 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
 // planWith makes a plan from empty surveys, the directory "data" and some files that were handed in.
-func planWith(d *clitest.Desk, handedIn map[string]cert.File) (p *plan, output string) {
-	args := []string{"rescue", "plan", "--ledger", "data", "--out", "plan"}
+func planWith(d *clitest.Desk, handedIn map[string]cert.File, flags ...string) (p *plan, output string) {
+	args := append([]string{"rescue", "plan", "--ledger", "data", "--out", "plan"}, flags...)
 	for seat, key := range d.Keys {
 		survey, path := &rescue.Survey{Remembers: true}, fmt.Sprint("survey", seat)
 		survey.Sign(d.V.ID(), key)
@@ -41,6 +43,21 @@ func TestAPlanCarriesOverTheRecordInASavedLookup(t *testing.T) {
 	p, output := planWith(d, map[string]cert.File{"a.proof": {Lookups: []*cert.Lookup{{Name: "a.ark", Answer: answer}}}})
 	isUpdate := func(r *record.Record) bool { return r.Digest() == update.Digest() }
 	if !slices.ContainsFunc(clitest.Must(p.records(0)), isUpdate) || strings.Contains(output, "warning") {
+		t.Error(output)
+	}
+}
+
+func TestAHomesPackedCertificatesCanBeHandedIn(t *testing.T) {
+	d := clitest.NewDesk(t)
+	claim, update := d.Versions("a.ark")
+	d.Commit(claim)
+	owners := &home.Home{Dir: "home", Form: namefiles.Packed}
+	clitest.Must(owners.KeepCertificate(d.V, &cert.Certified{Record: update, Certificate: d.SignedBy(3, cert.EarlyEntry(update))}))
+	clitest.Must(0, owners.Files(d.V).Commit(update.Name))
+	owners.Files(d.V).Close()
+	clitest.Must(d.Ark("rescue", "certificates", "--out", "handed"))
+	p, output := planWith(d, nil, "--certificate", "handed")
+	if !slices.ContainsFunc(clitest.Must(p.records(0)), func(r *record.Record) bool { return r.Digest() == update.Digest() }) {
 		t.Error(output)
 	}
 }

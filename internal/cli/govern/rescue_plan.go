@@ -41,7 +41,7 @@ A plan says who owns every name, and only making it shows that it is true.`,
 		RunE:    func(_ *cobra.Command, args []string) error { return a.planRescue(args, flags, out) },
 	}
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
-	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a `file` with a certificate or a saved lookup that an owner has handed in; its record is carried over, or a warning says why not")
+	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a `file` with a certificate or a saved lookup that an owner has handed in, or a directory of those; its record is carried over, or a warning says why not")
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
 	cmd.Flags().StringArrayVar(&flags.lost, "lost", nil, "go on without the survey of this `operator`, and give up whatever only its disks hold")
 	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off because liars could then choose an old
@@ -132,7 +132,7 @@ func (a *App) planRescue(surveys []string, flags planFlags, out string) error {
 // handIn adds the certificates in some files to a plan's sources, those in saved lookups too. It returns the file from which each has come.
 func (a *App) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certified]string, error) {
 	origins := map[*cert.Certified]string{}
-	for _, path := range paths {
+	for _, path := range filesIn(paths) {
 		file, err := certfile.Parse(path)
 		if err != nil {
 			return nil, err

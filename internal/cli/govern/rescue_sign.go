@@ -30,7 +30,9 @@ The plan of a rescue that was called off would give up all writes since. So give
 A key that has signed a change of roster which the plan lacks signs only if --instead-of names it.`,
 		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, codes, dropped, review) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			return a.signPlan(args[0], keyFiles, codes, dropped, review)
+		},
 	}
 	home.RegisterKeys(cmd, &keyFiles)
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")

@@ -19,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/updates"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -83,6 +84,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 	if err != nil {
 		return err
 	}
+	a.Form = namefiles.Packed
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		path, err := a.ServerDir(c.Verifier(), f.dir, "updates")
 		if err != nil {
@@ -93,6 +95,9 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 			return err
 		}
 		defer dir.Close()
+		if cfg.Keep, err = a.certificateKeeper(c.Verifier()); err != nil {
+			return err
+		}
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			cfg.Registry, cfg.Dir, cfg.Log, cfg.Metrics = c, dir, s.log, s.metrics
 			return a.serveUpdates(s, f, cfg)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/zone"
@@ -56,6 +57,8 @@ type Config struct {
 	// AsOwner lets Keys be the names' own, which spares each a second name. It is off because whoever breaks into the server can then take
 	// the names. Turn it on for a name whose loss would not matter. See journal/managers.md.
 	AsOwner bool
+	// Keep may be nil. It durably stores a write's certificate before the client is answered. Only that can put the write back after a rescue.
+	Keep    func(*cert.Certified) error
 	Secrets Secrets
 	Dir     disk.FS       // for what keeps an update from being replayed after a restart
 	Timeout time.Duration // how long a request may wait for the registry
@@ -287,6 +290,11 @@ func (s *Server) save(ctx context.Context, u *update) error {
 		return fmt.Errorf("other writers of %s were first every time", edited)
 	default:
 		s.cfg.Log.Info("saved", "name", edited, "version", result.Certified.Record.Version, "secret", u.signer.Name)
+		if s.cfg.Keep != nil {
+			if err := s.cfg.Keep(result.Certified); err != nil {
+				return fmt.Errorf("it is saved, but its certificate cannot be kept: %w", err)
+			}
+		}
 	}
 	for _, rr := range clashing {
 		s.clashes.Inc()
