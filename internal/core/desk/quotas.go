@@ -130,8 +130,9 @@ const longestReplay = 600
 // follow fits the accounts to the seat's allowance. It calls charge after filling them, so that no fill cancels a later payment.
 func (q *quotas) follow(seat bucket, charge func()) {
 	if seat == q.followed || seat.perDay == 0 {
-		charge()
-		return
+		if charge(); q.followed != (bucket{}) || seat.perDay == 0 { // Otherwise it has closed a tab that was adrift.
+			return
+		}
 	}
 	q.followed = seat
 	q.apportion(seat)
