@@ -114,7 +114,7 @@ func (r readiness) check(status wire.Status) error {
 	case status.Unproven:
 		return errors.New("live, but not yet granted")
 	case status.Present.Len() < r.size.Quorum():
-		return errors.New("hears from too few peers, or cannot reach them")
+		return errors.New("hears from too few peers")
 	}
 	return nil
 }
