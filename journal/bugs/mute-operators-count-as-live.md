@@ -6,6 +6,6 @@
 
 **The cause.** An operator speaks only on the connections that it has dialled, and [both guards](cut-off-operators-count-as-live.md) looked only at whom it hears.
 
-**The fix.** Its status leaves a peer out of `present` while the connection for its votes is down, or its probe is overdue. The probe, the command, the metric and the guard on a change all read that.
+**The fix.** An operator that reaches no quorum lists as `present` only the peers that it reaches. It does not reach one that it has failed to dial since its start or for five seconds, or that owes the answer to a probe for as long. The probe, the command, the metric and the guard on a change all read that.
 
 **The test.** `TestAnOperatorDoesNotCountPeersThatItHearsAndCannotReach`, in internal/server/operator.

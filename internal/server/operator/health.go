@@ -26,6 +26,9 @@ const (
 // probedLink carries the probes. Shares are small, so a probe does not wait behind them.
 var probedLink = linkID{channel: wire.Unsealing}
 
+// votesLink is the one without which a peer hears nothing that counts.
+var votesLink = linkID{channel: wire.Votes}
+
 var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
 
 // health is what an operator knows of its link to one peer. No decision of the core rests on it.
@@ -38,6 +41,8 @@ type health struct {
 	roundTrip  time.Duration // of the last probe, or 0 if there has been none on this connection
 	release    string        // the peer's own word
 	downSince  time.Time
+	voting     bool      // votesLink is up
+	votedUntil time.Time // when it last went down
 	complained time.Time
 }
 
@@ -46,6 +51,7 @@ func (h *health) up(now time.Time, id linkID, conn transport.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.faults, id)
+	h.voting = h.voting || id == votesLink
 	if id == probedLink {
 		h.probed = conn
 		h.probe(now)
@@ -60,6 +66,9 @@ func (h *health) down(id linkID, why error) {
 		h.faults = map[linkID]error{}
 	}
 	h.faults[id] = fmt.Errorf("%v: %w", id.channel, why)
+	if id == votesLink && h.voting {
+		h.voting, h.votedUntil = false, time.Now()
+	}
 	if id == probedLink {
 		h.probed, h.askedAt, h.roundTrip = nil, time.Time{}, 0
 	}
@@ -96,11 +105,11 @@ func (h *health) fault(now time.Time) error {
 	return nil
 }
 
-// isUnheard reports whether this operator's votes are known not to reach the peer.
+// isUnheard reports whether this operator's votes have never reached the peer, or have not for some time.
 func (h *health) isUnheard(now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.fault(now) == errSilent || h.faults[linkID{channel: wire.Votes}] != nil
+	return h.fault(now) == errSilent || h.faults[votesLink] != nil && now.Sub(h.votedUntil) > probePatience
 }
 
 // account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.
