@@ -39,6 +39,13 @@ func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch) {
 	}
 }
 
+// Second has the operator ask to rejoin too, unless it has. The function signs that request.
+func (c *Clerk) Second(e *Epoch, request func() *wire.Rejoin) {
+	if self := c.term.Self; !c.passedOn.Has(self) && !e.Rejoining.Has(self) {
+		c.Rejoin(self, request(), e)
+	}
+}
+
 // Fill puts into a report what the operator has to say about the epoch, and reports whether there was anything. The function
 // says whether the operator can let the epoch end, which above all needs all that it has endorsed early to be settled.
 func (c *Clerk) Fill(r *wire.Report, e *Epoch, mayEnd func() bool) bool {

@@ -12,6 +12,7 @@ import (
 // The end of an epoch holds up everybody's writes for a moment, and a liar can always say that it has lost its memory. An honest
 // operator needs a rejoin only after a reboot or a lost disk, which is rare. So the first two requests of all seats together are granted at once.
 // Later ones wait until the epoch has had the rules' RejoinCheckpoints, and from a seat's fourth until it has had twice as many.
+// seconds.go has how a seat's first request is spared that wait.
 type Ration struct {
 	Used uint8  // rejoins since the seat last had a quiet day
 	Last uint64 // the agreed time of the last of those

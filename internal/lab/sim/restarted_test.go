@@ -16,7 +16,6 @@ func TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars(t *testing.T) {
 }
 
 func TestARestartedOperatorVouchesWithinALookupsTimeOnLongLinks(t *testing.T) {
-	knownbug.Expect(t, "unread-after-a-restart", "still gives no statement")
 	restartBesideLiars(t, 120*ms)
 }
 
