@@ -16,7 +16,7 @@ import (
 func tinyLog(n int) (h hashes, rows [][]byte) {
 	for i := range n {
 		rows = append(rows, []byte{byte(i)})
-		h.add(newPage(rows[i]).hash)
+		h.add(newPage(rows[i]).hash, new(shelter))
 	}
 	return h, rows
 }

@@ -5,18 +5,25 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
 // hashes is the RFC 6962 tree over pages. Level k holds the roots of the complete subtrees of 2^k pages.
 type hashes [][]record.Digest
 
-func (h *hashes) add(hash record.Digest) {
+// A shelter is where the levels go that grow long. Each checkpoint with a write begins a page, so on the heap they would take gigabytes a year.
+type shelter struct {
+	dir    disk.FS
+	levels [64]disk.Spill
+}
+
+func (h *hashes) add(hash record.Digest, in *shelter) {
 	for k := 0; ; k++ {
 		if k == len(*h) {
 			*h = append(*h, nil)
 		}
-		level := append((*h)[k], hash)
+		level := disk.Append(&in.levels[k], in.dir, (*h)[k], hash)
 		(*h)[k] = level
 		if len(level)%2 == 1 {
 			return
