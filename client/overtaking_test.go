@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -17,7 +16,6 @@ import (
 
 // The seats have room for eight claims a second, and a client makes ten a second for 24 s. In their order, none would wait for much over 5 s.
 func TestAClientsOldestClaimDoesNotStarve(t *testing.T) {
-	knownbug.Expect(t, "oldest-write-starves", "while later ones were served")
 	simulate(t, func(t *testing.T) {
 		room := rate.NewLimiter(8, 8)
 		ration := func(conn transport.Conn, m wire.Message) wire.Message {

@@ -170,6 +170,7 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 	if m.Reason == wire.Overloaded { // All that is sent before a refusal comes back is wasted, so a far or slow seat rests for longer.
 		rest := max(fault.RetryTime(m), min(limits.RestFactor*now.Sub(w.askedAt), limits.LongestRest))
 		ws.seatsFor(w).all[seat].room = room{restUntil: now.Add(rest)}
+		ws.seatsFor(w).line.join(w)
 	}
 	agreeing := w.refusedFor(m.Reason)
 	oneHonest, quorum := agreeing >= w.size.OneHonest(), agreeing >= w.size.Quorum()

@@ -32,6 +32,7 @@ type seats struct {
 	unchecked int // how many more writes may go without a spot check
 	checkedAt time.Time
 
+	line line
 	shed bool // a write has been given up as overloaded, and no further seat has been sought since
 }
 

@@ -82,7 +82,7 @@ func (ws *writes) look(w *write, now time.Time, then *async.Callbacks) {
 	for seat := range w.silent(now).Seats() {
 		then.Add(func() { ws.Operators[seat].LeaveRelayFor(wire.NotReady) })
 	}
-	if w.due(now) && !ws.putOff(w, now) {
+	if w.due(now) && !ws.putOff(w, now) && !ws.yieldTurn(w, now, then) {
 		ws.askAnother(w, now, then)
 	}
 	if w.ended {

@@ -1,0 +1,52 @@
+package send
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/async"
+)
+
+// A write that full seats have refused backs off, and each place that a seat frees meanwhile would go to this Client's newest write. Under a
+// lasting load the oldest would starve. So the writes whose callers wait stand in a line, and one whose turn has come changes places with the
+// first. No more is sent than without the line. See journal/bugs/oldest-write-starves.md.
+
+// A line holds the patient writes of one kind that have found no room, oldest first. Those that have since found some leave it at its head.
+type line []*write
+
+func (l *line) join(w *write) {
+	at, found := slices.BinarySearchFunc(*l, w, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
+	if !found && w.seeksRoom() {
+		*l = slices.Insert(*l, at, w)
+	}
+}
+
+func (l *line) first() *write {
+	for len(*l) > 0 && !(*l)[0].seeksRoom() {
+		(*l)[0], *l = nil, (*l)[1:]
+	}
+	if len(*l) == 0 {
+		return nil
+	}
+	return (*l)[0]
+}
+
+func (w *write) seeksRoom() bool { return w.patient && !w.ended && w.holders == 0 && w.loss == nil }
+
+// yieldTurn sends an older write in the place of one that is due, if it can, and reports whether it did.
+func (ws *writes) yieldTurn(w *write, now time.Time, then *async.Callbacks) bool {
+	waiting := &ws.seatsFor(w).line
+	older := waiting.first()
+	if older == nil || older.serial >= w.serial || !w.seeksRoom() || ws.outdated(older) {
+		return false
+	}
+	turn := older.nextAt
+	if ws.askAnother(older, now, then); older.ended || older.holders == 0 {
+		return false
+	}
+	ws.reschedule(older)
+	w.nextAt, w.stuckSince = turn, time.Time{}
+	waiting.join(w)
+	return true
+}
