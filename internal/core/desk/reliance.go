@@ -37,6 +37,9 @@ func (d *Desk) review() {
 			it.promised = true
 			w.Counters.Backups++
 		}
+		if it.via.Bundle != nil && it.via.Bundle.Seat == w.Self && d.mayLackItsPrev(it) {
+			d.hastenPrev(it)
+		}
 		it.via = lanes.Item{}
 		d.pursue(it)
 	}
@@ -56,6 +59,8 @@ func (d *Desk) reliable(it *item) bool {
 	wait := w.BackupAfter
 	switch own := b.Seat == w.Self && !it.viaATwin(); {
 	case own && b.Inherited && !b.Assured.With(b.Due).Has(it.via.Index): // Some peers may have lost it.
+		return b.Receipted == 0 || w.Now < b.Receipted+wait
+	case own && d.mayLackItsPrev(it) && !d.mayBeQueued(b) && !b.Due.Has(it.via.Index):
 		return b.Receipted == 0 || w.Now < b.Receipted+wait
 	case b.Due.Has(it.via.Index) || own && !it.repair && !it.changesRoster():
 		return true

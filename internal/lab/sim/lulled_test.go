@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // An owner sends an update to a liar first, while the log stands still. The liars show it to the honest in two bundles, and mark both
@@ -27,13 +27,21 @@ func TestAttackByLullingEverySeatOfAnUpdateWhileTheLogStandsStill(t *testing.T) 
 
 // The liars certify an update with only five honest operators, while the log stands still. The name's next version must not wait for it.
 func TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill(t *testing.T) {
-	knownbug.Expect(t, "next-version-in-a-standstill", "a.ark has no outcome")
+	followAnUpdateOfFive(t, func(w *world, next *record.Record) *client { return w.insistAt(next, w.honest()) })
+}
+
+// The owner's other four seats may be the liars.
+func TestOneSeatGetsTheNextVersionThroughWhileTheLogStandsStill(t *testing.T) {
+	followAnUpdateOfFive(t, func(w *world, next *record.Record) *client { return w.submit(next, setOf(2)) })
+}
+
+func followAnUpdateOfFive(t *testing.T, send func(w *world, next *record.Record) *client) {
 	attack(t, followers, func(w *world) {
 		claim := w.claimed("a.ark")
 		update := w.sign(claim.Name, claim)
 		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
 		w.certifyAhead(setOf(1, 2, 4, 5, 7), 3, 0, update)
 		w.pass(time.Second)
-		w.inTime(5*time.Second, "an update", func() { w.mustWin(w.insistAt(w.sign(claim.Name, update), w.honest())) })
+		w.inTime(5*time.Second, "an update", func() { w.mustWin(send(w, w.sign(claim.Name, update))) })
 	})
 }
