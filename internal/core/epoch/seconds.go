@@ -11,8 +11,8 @@ import (
 // asks to rejoin too, under the nonce that it has already, and so stays proven. The fold needs no rule for that.
 // See journal/bugs/one-liar-spends-the-rejoins.md.
 
-// SameRequest reports whether two nonces differ at most in their boots. A seat that has never rejoined first names its boot when it seconds.
-func SameRequest(a, b [16]byte) bool { return [12]byte(a[len(Boot{}):]) == [12]byte(b[len(Boot{}):]) }
+// sameRequest reports whether two nonces differ at most in their boots. A seat that has never rejoined first names its boot when it seconds.
+func sameRequest(a, b [16]byte) bool { return [12]byte(a[len(Boot{}):]) == [12]byte(b[len(Boot{}):]) }
 
 // Requests is what one operator has seen of each seat's requests to rejoin, since its process started.
 type Requests struct {
@@ -25,7 +25,7 @@ type Requests struct {
 // DeserveASecond takes the epoch as it stands, and reports whether a seat's first request of a day is waiting there.
 func (r *Requests) DeserveASecond(e *Epoch, now time.Duration) bool {
 	for seat, last := range e.Rejoins {
-		if r.begun && !SameRequest(last.Nonce, r.nonces[seat]) {
+		if r.begun && !sameRequest(last.Nonce, r.nonces[seat]) {
 			if r.first = r.first.Without(seat); now >= r.quietFrom[seat] {
 				r.first = r.first.With(seat)
 			}
