@@ -1,6 +1,6 @@
-# Liars can make a name's next update wait for the log
+# Liars could make a name's next update wait for the log
 
-**It is open.** Nothing is lost, and no answer is wrong.
+**It is fixed**, unless the owner has [signed rivals](rivals-in-a-standstill.md).
 
 **Found by** [a later attacker of progress](../attacks-on-the-fixes.md#another-on-progress).
 
@@ -9,7 +9,7 @@ By reading, a fresh lookup of that name waits too, if the liars keep the certifi
 
 **The cause.** An operator marks an update first only if it holds the certificate of the one before. The other four never saw that record, and the five repair it only once the log has taken their receipts.
 
-**What a fix would need.** The five could repair without waiting for the log. But they cannot tell this from any other update beside four silent liars, so in every stop of the log each update would be bundled nine times, just when updates must go on.
+**Why not always repair at once.** The five could repair without waiting for the log. But they cannot tell this from any other update beside four silent liars, so in every stop of the log each update would be bundled nine times, just when updates must go on.
 
 **What was tried, and undone.** A seat bundled an update again with its unsettled predecessors, but only while a client or a mirror was held up, and operators repeated their endorsements. The test passed.
 A tester then showed three things in the simulator, each in one run:
@@ -23,6 +23,8 @@ The first is worse than the bug, and the third shows that a cure would have to p
 **Considered, and not built.** [An endorsement names its bundle](../endorsing-by-bundle.md), so the four could fetch one that five have endorsed, and give it a receipt. Five honest operators hold such a bundle, so that would be bounded, and should pass the test.
 But liars can use another bundle for each of the five, and still make a certificate. To fetch on one endorsement would let each liar choose what the others fetch.
 
-**The test.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` in the simulator, which is expected to fail.
+**The fix** is the first cure, cut down. Only a client's own update starts it, and no Watch. The version before must be one that this operator has endorsed early, which no release is. If the seat's own bundle has brought no outcome after `BackupAfter`, it bundles both versions, and after as long again the new one alone.
 
-**What to try next.** A client knows the record that its update follows, and could send that record's certificate with it. A seat that lacks the record would pass both on in its own lane, so that the lane bounds the cost. It has not been built.
+**The cost.** Such an update takes its lane three times, and the version before it once. A fresh lookup of the name still waits for the log, by reading, unless the owner updates it.
+
+**The tests.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` and `TestOneSeatGetsTheNextVersionThroughWhileTheLogStandsStill` in the simulator.

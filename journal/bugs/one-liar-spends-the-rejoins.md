@@ -1,13 +1,14 @@
-# One liar can make every honest operator wait to rejoin
+# One liar could make every honest operator wait to rejoin
 
-**It is open.** It costs only time.
+**It is fixed**, for each seat's first rejoin in a day. Later ones are [paced](../restarts.md#the-ration) as before.
 
 **Found by** a model that read the documents.
 
-**The cause.** The day's two free rejoins are the shard's. Once a liar has used them, an honest reboot in a busy shard waits for up to 30 checkpoints.
+**The cause.** The day's two free rejoins are the shard's. Once a liar had used them, an honest reboot in a busy shard waited for up to 30 checkpoints.
 
-**What was tried.** With [urging](booted-operator-loses-the-draw.md), each seat had two of its own, and the test passed. Four liars then got eight ends at once. It was undone, since older releases [could not follow](urge-stops-a-half-upgraded-log.md).
+**The fix.** The fold lets nobody wait when five seats ask. So proven operators *second* a seat's first request of a day, by asking too under the nonces that they have. Neither the fold nor a message changes, so operators of release 691265f4 follow.
+A ration for each seat in the fold had been tried, and those [could not follow it](urge-stops-a-half-upgraded-log.md).
 
-**What to try next.** The same ration in the fold, switched on by a rule of the roster or by a new version of the protocol.
+**The cost.** A second liar's request looks like an honest one. So four liars end five epochs at once in a day, where they ended two. Each operator counts in its memory, so after an honest operator's restart they can end four more.
 
-**The test.** `TestAttackBySpendingTheRejoins` in the simulator is expected to fail.
+**The tests.** `TestAttackBySpendingTheRejoins` and `TestAttackByHavingEveryRequestSeconded` in the simulator, each with a mutation.
