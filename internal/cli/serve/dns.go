@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/headroom"
@@ -44,10 +45,14 @@ func (a *App) DNSCommand() *cobra.Command {
 
 The gateway signs its answers with a DNSSEC key of its own, and prints the trust anchor. Its users
 trust it in place of the proofs, so run your own. docs/dns.md shows how to point a resolver at it.
-With --upstream it needs none: make it the machine's only name server.`,
-		Example: "  ark dns --listen 127.0.0.1:5300\n  dig @127.0.0.1 -p 5300 example.ark\n  ark dns --listen 127.0.0.1:53 --upstream 9.9.9.9",
+With --upstream and --clients it needs none: make it the machine's only name server.`,
+		Example: "  ark dns --listen 127.0.0.1:5300\n  dig @127.0.0.1 -p 5300 example.ark\n  ark dns --listen 127.0.0.1:53 --upstream 9.9.9.9 --clients 127.0.0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if len(f.Upstream) > 0 && len(f.clients) == 0 {
+				return exit.Errorf(exit.Usage, "--upstream needs --clients, to say who may use it.\n"+
+					"For this machine alone, add --clients 127.0.0.0/8,::1. With a proxy on this machine, that lets in all whom the proxy does.")
+			}
 			if cmd.Flags().Changed("timeout") {
 				f.Timeout = a.Timeout
 			}
@@ -78,11 +83,11 @@ With --upstream it needs none: make it the machine's only name server.`,
 	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
 	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
 	// your own resolvers and machines. No gain was measured.
-	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` that may use --upstream, and have no rate limit; loopback is one at a listener on loopback")
-	// --proxied keeps a proxy on this machine from making the gateway an open resolver with no limits. It is off because the gateway cannot
+	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` that may use --upstream, and have no rate limit")
+	// --proxied keeps a proxy on this machine from freeing its callers of the limit on replies. It is off because the gateway cannot
 	// tell a proxy of UDP or TCP from the machine's own resolver, which a listener on loopback is for. Give it behind dnsdist, HAProxy or
 	// the like. No gain was measured; see journal/bugs/local-proxy.md.
-	flags.BoolVar(&f.Proxied, "proxied", false, "a proxy on this machine passes on strangers' queries, so do not trust loopback")
+	flags.BoolVar(&f.Proxied, "proxied", false, "a proxy on this machine passes on strangers' queries, so limit loopback too")
 	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")
 	// --dot and --doh hide queries, and keep answers from being altered, on the way to a client that does not validate. They are off
 	// because they need a certificate. Turn them on for clients across a network that you do not trust. They gain no speed: one run over

@@ -7,8 +7,9 @@ import (
 	"slices"
 )
 
-// A gateway's clients have no limits, and may use it as a resolver. The machine's own programs are clients, but a proxy or a container's
+// A gateway's clients have no limits. The machine's own programs are clients, but a proxy or a container's
 // port forwarder on the machine makes all of its callers look like those. So loopback counts only where nothing suggests such a relay.
+// A relay of UDP or TCP leaves no sign at all, so only the clients that are listed may use the gateway as a resolver.
 
 // isClient reports whether the gateway is run for a query's source.
 func (s *server) isClient(from origin) bool {

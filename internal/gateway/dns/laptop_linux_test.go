@@ -36,7 +36,7 @@ func TestALaptopNeedsNothingElse(t *testing.T) {
 		dnstest.Unbound(t, "127.0.0.9", fmt.Sprintf("    root-hints: %q\n", in.hints))
 		network := dnstest.File(t, "resolv.conf", "nameserver 127.0.0.1\nnameserver 127.0.0.8\nnameserver 127.0.0.9\n")
 		for _, addr := range []string{"127.0.0.1:53", "127.0.0.1:5300"} {
-			start(t, Config{Client: in.registry, Key: key, Addr: addr, Upstream: []string{network}})
+			start(t, Config{Client: in.registry, Key: key, Addr: addr, Upstream: []string{network}, Clients: loopback})
 		}
 		t.Run("glibc", func(t *testing.T) {
 			for path, text := range map[string]string{"/etc/resolv.conf": dnstest.Recipe(t, "glibc"), "/etc/nsswitch.conf": "hosts: dns\n"} {
@@ -135,7 +135,7 @@ func TestOtherServersCannotSpeakForTheRegistry(t *testing.T) {
 		registry := &fake{more: map[string]string{
 			"liar.ark": "@ NS ns\nns A " + liar, "inward.ark": "@ NS ns\nns A 127.0.0.1", "egg.ark": "@ NS ns.hen.ark.", "hen.ark": "@ NS ns.egg.ark.",
 		}}
-		addr := start(t, Config{Client: registry, Upstream: []string{liar}})
+		addr := start(t, Config{Client: registry, Upstream: []string{liar}, Clients: loopback})
 		for question, want := range map[string]string{
 			"other.$":           "NOERROR | other.$ 60 CNAME other.ARK. other.ark. 60 A 192.0.2.9",
 			"absent.$":          "NXDOMAIN | absent.$ 60 CNAME absent.ARK. | SOA",

@@ -6,13 +6,10 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
-
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 // The proxy passes bytes on, as nginx's stream module does, so the gateway sees the same whoever its caller is.
 func TestAnUndeclaredProxyMakesNoOpenResolver(t *testing.T) {
-	knownbug.Expect(t, "local-proxy", "the proxy's caller is offered recursion")
 	upstream := start(t, Config{Client: new(fake)})
 	gateway, proxy := start(t, Config{Client: new(fake), Upstream: []string{upstream}}), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer proxy.Close()
