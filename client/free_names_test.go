@@ -1,22 +1,25 @@
 package client_test
 
 import (
-	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
-// listeningFor describes a registry whose servers set told when one of them is sent enough of a name's hash to guess the name.
-func listeningFor(name string, told *atomic.Bool) inproc.Options {
-	matches := func(hash record.NameHash) bool { return cert.PrefixOf(hash) == cert.PrefixOf(record.HashName(name)) }
+// An eavesdropper notes every name's hash that any server of a registry is sent.
+type eavesdropper struct {
+	mu   sync.Mutex
+	told map[record.NameHash]bool
+}
+
+func (e *eavesdropper) options() inproc.Options {
+	e.take()
 	spy := func(_ transport.Conn, m wire.Message) wire.Message {
 		var hashes []record.NameHash
 		switch m := m.(type) {
@@ -27,38 +30,77 @@ func listeningFor(name string, told *atomic.Bool) inproc.Options {
 		case *wire.GetHistory:
 			hashes = append(hashes, m.Slot.Name)
 		}
-		if slices.ContainsFunc(hashes, matches) {
-			told.Store(true)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		for _, hash := range hashes {
+			e.told[hash] = true
 		}
 		return m
 	}
 	return inproc.Options{Wrap: tapped(func(inproc.Server) tap { return tap{in: spy} })}
 }
 
+// take returns those of some names that have been sent since it was last called.
+func (e *eavesdropper) take(names ...string) map[string]bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	sent := map[string]bool{}
+	for _, name := range names {
+		if e.told[record.HashName(name)] {
+			sent[name] = true
+		}
+	}
+	e.told = map[record.NameHash]bool{}
+	return sent
+}
+
 func TestALookupShowsNoServerANameThatWasNeverClaimed(t *testing.T) {
-	knownbug.Expect(t, "lookup-shows-a-free-name", "a server was told the hash")
 	simulate(t, func(t *testing.T) {
-		var told atomic.Bool
-		ctx, _, c := start(t, listeningFor("a.ark", &told))
-		if must(c.Lookup(ctx, "a.ark")); told.Load() {
-			t.Error("a server was told the hash of a free name")
+		var servers eavesdropper
+		ctx, cluster, _ := start(t, servers.options())
+		c := must(client.Dial(ctx, client.Config{Genesis: cluster.Genesis, Memory: client.NoMemory, Dial: cluster.Dial}))
+		defer c.Close()
+		must(c.Lookup(ctx, "a.ark"))
+		must(c.History(ctx, "b.ark"))
+		if _, errs := c.LookupAll(ctx, []string{"c.ark"}, 0); errs[0] != nil {
+			t.Fatal(errs[0])
+		}
+		must(cluster.ClientWith(client.Config{Reveal: true}).Lookup(ctx, "revealed.ark"))
+		if sent := servers.take("a.ark", "b.ark", "c.ark", "revealed.ark"); len(sent) != 1 || !sent["revealed.ark"] {
+			t.Error("servers were told the hashes of", sent)
+		}
+		must(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		listed, _ := c.LookupAll(ctx, []string{"c.ark", "a.ark"}, 0)
+		if must(c.Lookup(ctx, "a.ark")).Record == nil || len(must(c.History(ctx, "a.ark"))) != 1 || listed[0] != nil || listed[1] == nil {
+			t.Error("a claim that has just been saved is not found")
 		}
 	})
 }
 
 func TestAskingWhetherAReleasedNameIsAvailableShowsItToNoServer(t *testing.T) {
-	knownbug.Expect(t, "released-name-leaks", "a server was told the hash")
 	simulate(t, func(t *testing.T) {
-		var told atomic.Bool
-		ctx, cluster, owner := start(t, listeningFor("a.ark", &told))
-		must(owner.Release(ctx, must(owner.Save(ctx, claim(cluster, "a.ark", alice))).Certified.Record, alice))
-		time.Sleep(5 * time.Second) // for a checkpoint
-		told.Store(false)
-		if free, errs := cluster.Client().Available(ctx, []string{"a.ark"}); !free[0] {
-			t.Fatal("the name is not available:", errs[0])
+		var servers eavesdropper
+		ctx, cluster, owner := start(t, servers.options())
+		isFree := map[string]bool{"a.ark": true, "b.ark": true, "c.ark": false, "d.ark": false}
+		for name, free := range isFree {
+			if first := must(owner.Save(ctx, claim(cluster, name, alice))).Certified.Record; free {
+				must(owner.Release(ctx, first, alice))
+			} else {
+				must(owner.Set(ctx, first, []byte("edited"), alice))
+			}
 		}
-		if told.Load() {
-			t.Error("a server was told the hash of a released name")
+		time.Sleep(5 * time.Second) // for a checkpoint
+		servers.take()
+		expect := func(call, name string, free bool) {
+			sent := servers.take("a.ark", "b.ark", "c.ark", "d.ark")
+			if free != isFree[name] || len(sent) != len(isFree) {
+				t.Errorf("%s calls %s free: %v, and servers can tell that it asked for one of %v", call, name, free, sent)
+			}
+		}
+		for name := range isFree {
+			free, errs := cluster.Client().Available(ctx, []string{name})
+			expect("Available", name, must(free[0], errs[0]))
+			expect("LookupPrivately", name, must(cluster.Client().LookupPrivately(ctx, name)).Record.Free())
 		}
 	})
 }

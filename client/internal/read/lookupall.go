@@ -16,28 +16,49 @@ const lookupWindow = 8192
 
 // LookupAll is Lookup for many names.
 func (rd *Reader) LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
-	return rd.underOneRoster(ctx, rd.lookupAll, names, patience)
+	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
+		return rd.lookupAll(ctx, hashes, patience, func(record.NameHash) bool { return true })
+	})
 }
 
 // A listReader returns a record or an error for each of some names.
-type listReader func(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
+type listReader func(ctx context.Context, names []record.NameHash) ([]*record.Record, []error)
 
-// underOneRoster is conn.UnderOneRoster for a list.
-func (rd *Reader) underOneRoster(ctx context.Context, read listReader, names []string, patience time.Duration) (records []*record.Record, errs []error) {
+// readList refuses those of some names that cannot be read, and reads the rest under one roster.
+func (rd *Reader) readList(ctx context.Context, names []string, read listReader) ([]*record.Record, []error) {
+	records, errs := make([]*record.Record, len(names)), make([]error, len(names))
+	var hashes []record.NameHash
+	var places []int
+	for i, typed := range names {
+		if name, err := record.Readable(typed); err != nil {
+			errs[i] = &fault.RefusedError{Reason: err}
+		} else {
+			hashes, places = append(hashes, record.HashName(name)), append(places, i)
+		}
+	}
 	_, _ = conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (struct{}, error) {
-		records, errs = read(ctx, names, patience)
-		return struct{}{}, cmp.Or(errs...)
+		found, failures := read(ctx, hashes)
+		for j, i := range places {
+			records[i], errs[i] = found[j], failures[j]
+		}
+		return struct{}{}, cmp.Or(failures...)
 	})
 	return records, errs
 }
 
-func (rd *Reader) lookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+// lookupAll keeps only the records that are wanted. The covers of a list may have hundreds of times as many.
+func (rd *Reader) lookupAll(ctx context.Context, names []record.NameHash, patience time.Duration, wanted func(record.NameHash) bool) ([]*record.Record, []error) {
 	records, errs, open := make([]*record.Record, len(names)), make([]error, len(names)), make([]int, len(names))
 	for i := range open {
 		open[i] = i
 	}
+	keep := func(i int, r *record.Record) {
+		if wanted(names[i]) {
+			records[i] = detached(r)
+		}
+	}
 	for len(open) > 0 {
-		rd.lookupOnce(ctx, names, open, patience, records, errs)
+		rd.lookupOnce(ctx, names, open, patience, keep, errs)
 		var failed []int
 		var pause time.Duration
 		for _, i := range open {
@@ -55,7 +76,7 @@ func (rd *Reader) lookupAll(ctx context.Context, names []string, patience time.D
 
 // lookupOnce makes one attempt at each of the names that are open. After a whole window of failures in a row it gives the rest the last
 // error, so that an outage is reported in seconds however long the list is.
-func (rd *Reader) lookupOnce(ctx context.Context, names []string, open []int, patience time.Duration, records []*record.Record, errs []error) {
+func (rd *Reader) lookupOnce(ctx context.Context, names []record.NameHash, open []int, patience time.Duration, keep func(int, *record.Record), errs []error) {
 	type outcome struct {
 		index  int
 		record *record.Record
@@ -74,13 +95,13 @@ func (rd *Reader) lookupOnce(ctx context.Context, names []string, open []int, pa
 				deadline = time.Now().Add(patience)
 			}
 			begun++
-			rd.LookupAsync(names[i], deadline, func(result *Result, err error) {
+			rd.readsOf(names[i]).begin(&lookup{hash: names[i], deadline: deadline, done: func(result *Result, err error) {
 				if err != nil {
 					outcomes <- outcome{i, nil, err}
 				} else {
 					outcomes <- outcome{i, result.Record, nil}
 				}
-			})
+			}})
 			continue
 		}
 		if begun == ended && ctx.Err() == nil {
@@ -89,7 +110,8 @@ func (rd *Reader) lookupOnce(ctx context.Context, names []string, open []int, pa
 		select {
 		case o := <-outcomes:
 			ended++
-			records[o.index], errs[o.index] = detached(o.record), o.err
+			keep(o.index, o.record)
+			errs[o.index] = o.err
 			if failures++; o.err == nil {
 				failures = 0
 			} else {

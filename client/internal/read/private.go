@@ -1,10 +1,10 @@
 package read
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -30,58 +31,94 @@ var errBehindHorizon = errors.New("the server's checkpoint may lack a saved clai
 
 // LookupPrivately is Lookup for a name that you may want to claim.
 func (rd *Reader) LookupPrivately(ctx context.Context, name string) (*Result, error) {
-	if absence, err := rd.proveAbsent(ctx, name); absence != nil || err != nil {
-		return absence, err
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
+		f, err := rd.seek(ctx, name, true)
+		if f.absence != nil || err != nil {
+			return f.absence, err
+		}
+		return rd.readsOf(f.cover[0]).lookupAmong(ctx, f.name, f.cover)
+	})
+}
+
+// LookupIfClaimed is Lookup, but shows no server a name that has never been claimed.
+func (rd *Reader) LookupIfClaimed(ctx context.Context, name string) (*Result, error) {
+	if f, err := rd.seek(ctx, name, false); f.absence != nil || err != nil {
+		return f.absence, err
 	}
 	return rd.Lookup(ctx, name)
 }
 
 // WasClaimed reports whether a name has ever been claimed.
 func (rd *Reader) WasClaimed(ctx context.Context, name string) (bool, error) {
-	absence, err := rd.proveAbsent(ctx, name)
-	return absence == nil && err == nil, err
+	f, err := rd.seek(ctx, name, false)
+	return f.absence == nil && err == nil, err
 }
 
-// proveAbsent returns the Result for a name that has never been claimed, and nil for any other.
-func (rd *Reader) proveAbsent(ctx context.Context, name string) (*Result, error) {
+// A finding is what the tree of names shows of one name.
+type finding struct {
+	name    string            // canonical
+	absence *Result           // if it has never been claimed
+	cover   []record.NameHash // otherwise, the hashes to look up for it
+}
+
+// seek looks for a name in its branch of the tree. Only if hideReleased is set is the cover from a recent checkpoint.
+func (rd *Reader) seek(ctx context.Context, name string, hideReleased bool) (finding, error) {
 	name, err := record.Readable(name)
 	if err != nil {
-		return nil, &fault.RefusedError{Reason: err}
+		return finding{}, &fault.RefusedError{Reason: err}
 	}
+	hash := record.HashName(name)
+	ask, r := &cert.Ask{Names: []record.NameHash{hash}}, rd.readsOf(hash)
 	if name == record.RosterName { // Its first version is in the genesis file, and in no tree.
-		return nil, nil
+		return finding{name: name, cover: ask.Names}, nil
 	}
-	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
-	r := rd.readsOf(ask.Names[0])
-	branchAt := func(k *cert.CertifiedCheckpoint) []crowd.Branch {
-		return []crowd.Branch{crowd.BranchOf(ask.Names[0], crowd.Depth(k.Names))}
+	type view struct {
+		parts
+		branch   crowd.Branch
+		vouchers roster.Set // of the lookup that renewed it
 	}
+	branchAt := func(k *cert.CertifiedCheckpoint) crowd.Branch { return crowd.BranchOf(hash, crowd.Depth(k.Names)) }
 	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
-	glance := func(ctx context.Context, s *conn.Server) (parts, error) {
+	glance := func(ctx context.Context, s *conn.Server) (v view, _ error) {
 		sized, err := subtreesAt(ctx, s, nil, r.lately())
-		if err != nil {
-			return nil, err
+		if err == nil {
+			v.branch = branchAt(sized[0].checkpoint)
+			v.parts, err = branchesAt(ctx, s, []crowd.Branch{v.branch}, sized[0].checkpoint.Number)
 		}
-		return branchesAt(ctx, s, branchAt(sized[0].checkpoint), sized[0].checkpoint.Number)
+		return v, err
 	}
-	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
-		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
-		parts, err := fetchWhole(ctx, r, stalledAfter, glance)
-		if err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
-			return nil, err
-		}
-		horizon, err := r.horizon(ctx)
+	// renew looks up a hash that is nobody's, and fetches the branch again if it is older than the checkpoint of the answer.
+	renew := func(ctx context.Context, v view, nobodys record.NameHash) (view, error) {
+		now, err := r.lookup(ctx, &lookup{hash: nobodys})
 		if err != nil {
-			return nil, err
+			return v, err
 		}
-		if floor := horizon.answer.Checkpoint.Number; slices.ContainsFunc(parts, func(p part) bool { return p.checkpoint.Number < floor }) {
-			if parts, err = r.branches(ctx, branchAt(horizon.answer.Checkpoint), floor); err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
-				return nil, err
-			}
+		v.vouchers = now.Vouchers
+		if k := now.answer.Checkpoint; slices.ContainsFunc(v.parts, func(p part) bool { return p.checkpoint.Number < k.Number }) {
+			v.branch = branchAt(k)
+			v.parts, err = r.branches(ctx, []crowd.Branch{v.branch}, k.Number)
 		}
-		p := parts.of(ask.Names[0])
-		item := &cert.Item{Path: p.Path(ask.Names[0])}
-		return &Result{Name: name, Fresh: true, Vouchers: horizon.Vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}, nil
+		return v, err
+	}
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (finding, error) {
+		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
+		v, err := fetchWhole(ctx, r, stalledAfter, glance)
+		switch {
+		case err != nil:
+		case !v.of(hash).Has(hash):
+			v, err = renew(ctx, v, crowd.Horizon(r.Number))
+		case hideReleased && !v.areRecent(): // A liar may have picked a checkpoint from before the release.
+			v, err = renew(ctx, v, r.nobodysName())
+		}
+		if err != nil {
+			return finding{}, err
+		}
+		p := v.of(hash)
+		if p.Has(hash) {
+			return finding{name: name, cover: v.cover(v.branch, hash)}, nil
+		}
+		item := &cert.Item{Path: p.Path(hash)}
+		return finding{name: name, absence: &Result{Name: name, Fresh: true, Vouchers: v.vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}}, nil
 	})
 }
 
@@ -105,60 +142,59 @@ func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, e
 
 // LookupAllPrivately is LookupAll, with the privacy of LookupPrivately.
 func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
-	return rd.underOneRoster(ctx, rd.lookupAllPrivately, names, patience)
+	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
+		return rd.lookupClaimed(ctx, hashes, patience, true)
+	})
 }
 
-func (rd *Reader) lookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
-	records, errs, byShard := make([]*record.Record, len(names)), make([]error, len(names)), map[*reads][]sought{}
-	var public []int
-	for i, typed := range names {
-		switch name, err := record.Readable(typed); {
-		case err != nil:
-			errs[i] = &fault.RefusedError{Reason: err}
-		case name == record.RosterName:
-			public = append(public, i)
-		default:
-			hash := record.HashName(name)
-			byShard[rd.readsOf(hash)] = append(byShard[rd.readsOf(hash)], sought{hash: hash, index: i})
+// LookupAllIfClaimed is LookupAll, with the privacy of LookupIfClaimed.
+func (rd *Reader) LookupAllIfClaimed(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
+		return rd.lookupClaimed(ctx, hashes, patience, false)
+	})
+}
+
+// lookupClaimed looks up those of some names that are in the tree, each with its cover if hideReleased is set.
+func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration, hideReleased bool) ([]*record.Record, []error) {
+	var shown []record.NameHash
+	byShard, rosters := make([][]record.NameHash, len(rd.reads)), record.HashName(record.RosterName)
+	for _, hash := range hashes {
+		if shard := rd.ShardOf(hash).Number; hash == rosters {
+			shown = append(shown, hash)
+		} else {
+			byShard[shard] = append(byShard[shard], hash)
 		}
 	}
 	var shards sync.WaitGroup
-	for r, list := range byShard {
-		shards.Go(func() {
-			err := r.seekAll(ctx, list, patience)
-			for _, s := range list {
-				errs[s.index] = err
-			}
-		})
-	}
-	shards.Wait()
-	for _, list := range byShard {
-		for _, s := range list {
-			if s.claimed {
-				public = append(public, s.index)
-			}
+	unread := make([]error, len(byShard))
+	for shard, list := range byShard {
+		if len(list) > 0 {
+			shards.Go(func() { byShard[shard], unread[shard] = rd.reads[shard].seekAll(ctx, list, patience, hideReleased) })
 		}
 	}
-	claimed := make([]string, len(public))
-	for j, i := range public {
-		claimed[j] = names[i]
+	shards.Wait()
+	shown = append(shown, slices.Concat(byShard...)...)
+	slices.SortFunc(shown, compareHashes)
+	shown = slices.Compact(shown)
+
+	wanted := make(map[record.NameHash]bool, len(hashes))
+	for _, hash := range hashes {
+		wanted[hash] = true
 	}
-	found, failures := rd.lookupAll(ctx, claimed, patience)
-	for j, i := range public {
-		records[i], errs[i] = found[j], failures[j]
+	found, failures := rd.lookupAll(ctx, shown, patience, func(hash record.NameHash) bool { return wanted[hash] })
+	records, errs := make([]*record.Record, len(hashes)), make([]error, len(hashes))
+	for i, hash := range hashes {
+		if j, ok := slices.BinarySearchFunc(shown, hash, compareHashes); ok {
+			records[i], errs[i] = found[j], failures[j]
+		} else {
+			errs[i] = unread[rd.ShardOf(hash).Number]
+		}
 	}
 	return records, errs
 }
 
-// A sought is one name of a caller's list.
-type sought struct {
-	hash    record.NameHash
-	index   int
-	claimed bool
-}
-
-// seekAll sorts a list, and finds out which of its names have ever been claimed.
-func (r *reads) seekAll(ctx context.Context, list []sought, patience time.Duration) error {
+// seekAll sorts a list, and returns those of its names that have ever been claimed, with their covers if hideReleased is set.
+func (r *reads) seekAll(ctx context.Context, list []record.NameHash, patience time.Duration, hideReleased bool) ([]record.NameHash, error) {
 	brief := ctx
 	if patience > 0 {
 		var cancel context.CancelFunc
@@ -167,17 +203,19 @@ func (r *reads) seekAll(ctx context.Context, list []sought, patience time.Durati
 	}
 	horizon, err := r.horizon(brief)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	floor, depth := horizon.answer.Checkpoint.Number, crowd.Depth(horizon.answer.Checkpoint.Names)
-	slices.SortFunc(list, func(a, b sought) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	slices.SortFunc(list, compareHashes)
+	var mu sync.Mutex
+	shown := map[record.NameHash]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
 	for len(list) > 0 {
 		var branches []crowd.Branch
 		n := 0
 		for ; n < len(list); n++ {
-			if b := crowd.BranchOf(list[n].hash, depth); n == 0 || b != branches[len(branches)-1] {
+			if b := crowd.BranchOf(list[n], depth); n == 0 || b != branches[len(branches)-1] {
 				if len(branches) == branchesAtOnce {
 					break
 				}
@@ -188,13 +226,26 @@ func (r *reads) seekAll(ctx context.Context, list []sought, patience time.Durati
 		list = list[n:]
 		group.Go(func() error {
 			parts, err := r.branches(ctx, branches, floor)
-			for i := range some {
-				some[i].claimed = err == nil && parts.of(some[i].hash).Has(some[i].hash)
+			if err != nil {
+				return err
 			}
-			return err
+			mu.Lock()
+			defer mu.Unlock()
+			for _, hash := range some {
+				if shown[hash] || !parts.of(hash).Has(hash) {
+					continue
+				}
+				if shown[hash] = true; hideReleased {
+					for _, other := range parts.cover(crowd.BranchOf(hash, depth), hash) {
+						shown[other] = true
+					}
+				}
+			}
+			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return slices.Collect(maps.Keys(shown)), err
 }
 
 // horizon looks up crowd.Horizon. The checkpoint of its answer has every name whose first claim was saved before the call.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -30,15 +29,5 @@ func (rd *Reader) ProveRosters(ctx context.Context) error {
 		proving.Add(1)
 		rd.ProveRoster(shard, func(error) { proving.Done() })
 	}
-	tried := make(chan struct{})
-	go func() {
-		proving.Wait()
-		close(tried)
-	}()
-	select {
-	case <-tried:
-		return nil
-	case <-ctx.Done():
-		return fault.Unavailable(ctx.Err())
-	}
+	return waitFor(ctx, &proving)
 }

@@ -34,7 +34,8 @@ func (a *App) LookupCommand() *cobra.Command {
 lookup began. That a name has no owner is proven in the same way.
 
 A server could guess a name from its hash, and claim it before you do. So no server is shown the hash
-of a name that has never been claimed, unless you give --proof or --allow-stale.`,
+of a name that has never been claimed, or can tell a released one from its neighbours. --proof shows
+either, and so does --allow-stale when there is no fresh answer.`,
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -46,7 +47,7 @@ of a name that has never been claimed, unless you give --proof or --allow-stale.
 				return exit.Errorf(exit.Usage, "--challenge is for a proof that is saved; add --proof FILE")
 			}
 			if !cmd.Flags().Changed("private") {
-				f.private = f.proof == "" && !f.allowStale
+				f.private = f.proof == ""
 			} else if f.private && (f.proof != "" || f.allowStale) {
 				return exit.Errorf(exit.Usage, "--proof and --allow-stale send the name's hash, so neither can be --private")
 			}
@@ -110,7 +111,7 @@ func (a *App) lookup(ctx context.Context, c *client.Client, name string, f looku
 		return lookup(ctx, name)
 	}
 	lookup := c.Lookup
-	if f.private && !a.isPublic(c, name) {
+	if f.private {
 		lookup = c.LookupPrivately
 	}
 	result, err := try(lookup)
