@@ -71,3 +71,14 @@ func TestLoopbackIsFreeOfLimitsOnlyWhereNothingSuggestsAProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestAListedClientMayHaveMoreConnectionsThanAStranger(t *testing.T) {
+	addr := start(t, Config{Client: new(fake), Clients: loopback})
+	for n := range connectionLimits.ConnectionsPerSource + 2 {
+		conn := must(dns.Dial("tcp", addr))
+		defer conn.Close()
+		if _, _, err := (&dns.Client{Timeout: tcpPatience}).ExchangeWithConn(request("ark.", dns.TypeSOA), conn); err != nil {
+			t.Fatalf("connection %d: %v", n+1, err)
+		}
+	}
+}

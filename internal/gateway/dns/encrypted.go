@@ -74,7 +74,7 @@ func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 // serveTLS serves DNS over TLS (RFC 7858).
 func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
 	config := &tls.Config{GetCertificate: s.Certificate.Current, NextProtos: []string{"dot"}}
-	admit.NewGate(encryptedLimits).Serve(ctx, listener, func(conn *admit.Conn) {
+	s.newGate(encryptedLimits).Serve(ctx, listener, func(conn *admit.Conn) {
 		conn.SetDeadline(time.Now().Add(tcpPatience)) // for the handshake's writes
 		encrypted := tls.Server(conn, config)
 		defer encrypted.Close()
@@ -94,7 +94,7 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), ConnContext: withBacklog,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	server.ServeTLS(admit.NewGate(encryptedLimits).Listen(ctx, listener), "", "")
+	server.ServeTLS(s.newGate(encryptedLimits).Listen(ctx, listener), "", "")
 }
 
 type backlogKey struct{}

@@ -50,8 +50,14 @@ func Listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 	return nil, nil, err
 }
 
+// newGate returns a gate whose limits for each source do not bind the listed clients, such as an office behind one address.
+func (s *server) newGate(limits admit.Limits) *admit.Gate {
+	limits.Trusted = s.Clients
+	return admit.NewGate(limits)
+}
+
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
-	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
+	s.newGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
 }
 
 // A pipeline holds the replies of one connection until its writer takes them, and holds up its reader while too many are owed.
