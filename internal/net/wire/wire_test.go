@@ -113,6 +113,8 @@ func TestEveryFieldTravels(t *testing.T) {
 			older := *m
 			older.Known = nil
 			raw = encode(&older)
+		case *GetStatus:
+			raw = encode(&GetStatus{ID: m.ID, Ping: m.Ping})
 		case *Answer:
 			older := *m
 			older.Age = 0

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -17,7 +16,6 @@ import (
 
 // Seat 1 revokes a relay. Seat 0 has no room for more strangers from the thief's address, so it lets the thief in only as seat 1's mirror.
 func TestARevokedRelayIsAStrangerAtOtherSeatsToo(t *testing.T) {
-	knownbug.Expect(t, "revoked-relay-still-counts", "a revoked relay is served where a stranger is not")
 	synctest.Test(t, func(t *testing.T) {
 		limits, network := admit.Default(), new(wan.Memory)
 		limits.ConnectionsPerSource = 64
