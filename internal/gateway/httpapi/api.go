@@ -37,8 +37,8 @@ type api struct {
 	reader                    *zone.Reader
 	histories, forwards       *queue
 	batches                   *queue
-	batched                   admit.Budget                  // of names
-	handshakes                [roster.MaxSeats]admit.Budget // for forwarded claims
+	batched                   admit.Budget                     // of names
+	handshakes                [roster.MaxSeats]admit.Turnstile // for forwarded claims
 	status, evidence, mirrors sharedAnswer
 }
 
@@ -48,9 +48,6 @@ type api struct {
 func New(c *client.Client, seat *relay.Seat) http.Handler {
 	a := &api{client: c, seat: seat, histories: newQueue(maxHistories), forwards: newQueue(maxForwards)}
 	a.batches, a.batched = newQueue(maxBatches), admit.NewBudget(batchedPerSecond)
-	for seat := range a.handshakes {
-		a.handshakes[seat] = admit.NewBudget(forwardsPerSecond)
-	}
 	a.reader = zone.NewReader(billedArchive{parsedLookups{c}, a})
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -22,7 +21,6 @@ import (
 
 // A gateway allows each caller as many claims as a seat allows the whole gateway. Both rates are scaled down here, to keep the test small.
 func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
-	knownbug.Expect(t, "small-mobs-stop-gateways", "callers with one claim each were refused")
 	simulate(t, func(t *testing.T) {
 		const mob, modest = 8, 10
 		limits := admit.Default()

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ const (
 )
 
 // pages serves the ledger's pages within a budget. Those who follow the newest checkpoints have a queue of their own, and
-// bulk downloads get what they leave, or a quarter if that is more. Within a queue the sources take turns.
+// bulk downloads get what they leave, or a quarter if that is more. Within a queue, the source that has lately had least goes first.
 type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk pagesQueue
@@ -40,7 +41,7 @@ type pages struct {
 
 type pagesQueue struct {
 	waiting map[*admit.Source][]pagesRequest
-	turns   chan *admit.Source // holds each waiting source once
+	arrived chan struct{} // holds a token if a request may have come since the queue was found empty
 	bytes   *rate.Limiter
 }
 
@@ -60,7 +61,7 @@ func newPagesQueue(bytesPerSecond float64) pagesQueue {
 	if bytesPerSecond > 0 {
 		limit = rate.Limit(bytesPerSecond)
 	}
-	return pagesQueue{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
+	return pagesQueue{map[*admit.Source][]pagesRequest{}, make(chan struct{}, 1), rate.NewLimiter(limit, ledger.MaxRange)}
 }
 
 func (p *pages) advanced() {
@@ -96,8 +97,8 @@ func (p *pages) add(l *pagesQueue, source *admit.Source, r pagesRequest) {
 	if room {
 		p.queued[r.conn]++
 		l.waiting[source] = append(waiting, r)
-		if len(waiting) == 0 {
-			l.turns <- source
+		if len(l.arrived) == 0 {
+			l.arrived <- struct{}{}
 		}
 	}
 	p.mu.Unlock()
@@ -106,22 +107,39 @@ func (p *pages) add(l *pagesQueue, source *admit.Source, r pagesRequest) {
 	}
 }
 
-// dequeue takes the oldest request of a source whose turn has come, and reports whether its connection is still there.
-func (p *pages) dequeue(l *pagesQueue, source *admit.Source) (pagesRequest, bool) {
+// next returns a source whose request is due to be refused, or else the one that has lately had least. It is nil if none waits.
+func (l *pagesQueue) next() (least *admit.Source) {
+	overdue := time.Now().Add(-longestDelay)
+	var since time.Time
+	for source, requests := range l.waiting {
+		if requests[0].at.Before(overdue) {
+			return source
+		}
+		if least == nil || cmp.Or(source.Usage.Compare(&least.Usage), requests[0].at.Compare(since)) < 0 {
+			least, since = source, requests[0].at
+		}
+	}
+	return least
+}
+
+// dequeue takes the oldest request of the source whose turn it is, if any waits, and reports whether its connection is still there.
+func (p *pages) dequeue(l *pagesQueue) (*admit.Source, pagesRequest, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	source := l.next()
+	if source == nil {
+		return nil, pagesRequest{}, false
+	}
 	r := l.waiting[source][0]
 	l.waiting[source] = slices.Delete(l.waiting[source], 0, 1)
 	if len(l.waiting[source]) == 0 {
 		delete(l.waiting, source)
-	} else {
-		l.turns <- source
 	}
 	n, ok := p.queued[r.conn]
 	if ok {
 		p.queued[r.conn] = n - 1
 	}
-	return r, ok
+	return source, r, ok
 }
 
 func (p *pages) forget(conn transport.Conn) {
@@ -132,14 +150,14 @@ func (p *pages) forget(conn transport.Conn) {
 
 // serve answers one queue's requests in turn. A reply is paid for after it is sent, when its size is known.
 func (p *pages) serve(ctx context.Context, l *pagesQueue) {
-	for {
-		var source *admit.Source
-		select {
-		case <-ctx.Done():
-			return
-		case source = <-l.turns:
+	for ctx.Err() == nil {
+		source, r, wanted := p.dequeue(l)
+		if source == nil {
+			select {
+			case <-ctx.Done():
+			case <-l.arrived:
+			}
 		}
-		r, wanted := p.dequeue(l, source)
 		if !wanted {
 			continue
 		}
@@ -149,6 +167,7 @@ func (p *pages) serve(ctx context.Context, l *pagesQueue) {
 		}
 		reply, size := r.read()
 		r.conn.Send(reply)
+		source.Usage.Add(time.Duration(float64(size) / float64(l.bytes.Limit()) * float64(time.Second)))
 		if l == &p.newest {
 			p.bulk.bytes.ReserveN(time.Now(), size*3/4)
 		}

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -14,7 +13,6 @@ import (
 )
 
 func TestThreeDozenAddressesThatAskForLargeHistoriesDoNotShutOutASmallOne(t *testing.T) {
-	knownbug.Expect(t, "small-mobs", "requests for a history of one version were refused")
 	synctest.Test(t, func(t *testing.T) {
 		const versions, readers = 64, 40
 		c := behindRelays(t, admit.Default())
