@@ -22,6 +22,8 @@ const (
 	pingEvery = 10 * time.Second
 	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
 	maxIdleTicks = 12
+	// deadAfter is how long an operator or a mirror may say nothing. A relay has only one interval, since its seat has other ways in.
+	deadAfter = 3 * pingEvery
 	// maxParkedBytes bounds one server's messages that wait for its changes of roster. What does not fit is dropped, like any reply
 	// that is lost.
 	maxParkedBytes = 1 << 20
@@ -208,8 +210,8 @@ func (s *Server) Send(m wire.Message) {
 	}
 }
 
-// Tick pings the server, or hangs up if the connection has long been unused, or is to a relay that has said nothing since
-// the last ping.
+// Tick pings the server, or hangs up if the connection has long been unused, or has gone unanswered. TCP cannot be relied on to end a
+// dead one, since a proxy acknowledges everything.
 func (s *Server) Tick(conn transport.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -223,7 +225,8 @@ func (s *Server) Tick(conn transport.Conn) {
 		s.Shard.askAround()
 	}
 	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano() && !transport.IsArriving(conn)
-	if s.idleTicks >= maxIdleTicks || silent && s.isRelay(conn) {
+	dead := s.ticks >= 2 && time.Since(time.Unix(0, s.spoke.Load())) >= deadAfter
+	if s.idleTicks >= maxIdleTicks || silent && (dead || s.isRelay(conn)) {
 		conn.Close()
 		return
 	}
