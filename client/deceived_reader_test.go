@@ -3,12 +3,9 @@ package client_test
 import (
 	"testing"
 	"time"
-
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 func TestAReaderThatRetiredKeysServeAsksAnHonestSeatWithinSeconds(t *testing.T) {
-	knownbug.Expect(t, "deceived-reader-lingers", "it is still deceived")
 	simulate(t, func(t *testing.T) {
 		g := newGhosts(t)
 		c := g.victim(noTrick)

@@ -39,6 +39,7 @@ type Pool struct {
 	lastID                      atomic.Uint64
 	era                         atomic.Pointer[Era]
 	askingAround, askingMirrors ration
+	sweep                       sweep
 
 	mu      sync.Mutex // orders Spawn and Close
 	cancel  context.CancelFunc

@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/client/internal/async"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -42,8 +43,24 @@ func (rd *Reader) LookupPrivately(ctx context.Context, name string) (*Result, er
 
 // LookupIfClaimed is Lookup, but shows no server a name that has never been claimed.
 func (rd *Reader) LookupIfClaimed(ctx context.Context, name string) (*Result, error) {
-	if f, err := rd.seek(ctx, name, false); f.absence != nil || err != nil {
-		return f.absence, err
+	// The search runs apart, so that the call ends in time whatever it is held up by, as any Lookup does.
+	brief, cancel := context.WithTimeout(ctx, limits.LookupTimeout)
+	defer cancel()
+	var f finding
+	searched := make(chan error, 1)
+	go func() {
+		var err error
+		f, err = rd.seek(brief, name, false)
+		searched <- err
+	}()
+	deadline, _ := brief.Deadline()
+	select {
+	case err := <-searched:
+		if f.absence != nil || err != nil {
+			return f.absence, err
+		}
+	case <-time.After(time.Until(deadline) + async.OverdueAfter):
+		return nil, errLookupTimeout
 	}
 	return rd.Lookup(ctx, name)
 }
