@@ -1,6 +1,10 @@
-# An undeclared proxy in front of `ark dns --upstream` on loopback makes an open resolver
+# An undeclared proxy in front of `ark dns --upstream` on loopback made an open resolver
 
-**It is open.** `TestAnUndeclaredProxyMakesNoOpenResolver` is expected to fail. [No default closes it](#why-no-default-closes-that) without breaking the recipe for a laptop. The cases that could be told apart are fixed.
+**It is fixed.** The gateway recurses only for the networks in `--clients`, and `--upstream` is refused without that flag. The test is `TestAnUndeclaredProxyMakesNoOpenResolver`.
+
+**The cost.** A laptop's command needs `--clients 127.0.0.1`, and stops with a message that says so until it has it.
+
+**What is left.** Whoever lists loopback and also runs a public proxy has opened the resolver by choice. Behind an undeclared proxy, answers about `.ark` still have no rate limit, since [the gateway cannot see the proxy](#why-a-proxy-cannot-be-recognised).
 
 ## Behind a proxy on its own machine, a mirror limited no HTTP caller
 
@@ -31,11 +35,11 @@ Loopback is now a client only at a listener that is itself on loopback. A public
 
 **Rejected.** Never trusting loopback would break the recipe for a laptop, which is safe as it is typed. Believing the address in a header would let any caller name a client's.
 
-**What is left.** An undeclared proxy of UDP or TCP in front of a listener on loopback sends the same bytes as dnsmasq on a laptop.
+**What that left.** An undeclared proxy of UDP or TCP in front of a listener on loopback sends the same bytes as dnsmasq on a laptop.
 
-### Why no default closes that
+### Why a proxy cannot be recognised
 
-`ark dns --listen 127.0.0.1:53 --upstream X` must recurse for glibc, and the recipes for Unbound and BIND must have no limit. A proxy such as nginx's `stream` passes on a stranger's glibc query byte for byte, from 127.0.0.1, in a packet that it has made itself, so with a full hop count.
+A laptop's gateway must recurse for glibc, and the recipes for Unbound and BIND must have no limit. A proxy such as nginx's `stream` passes on a stranger's glibc query byte for byte, from 127.0.0.1, in a packet that it has made itself, so with a full hop count.
 The flags, the address and the bytes are the same, so any rule of those three treats the two alike. These go beyond the three, or give up a part:
 
 | Option | Why not |
@@ -44,6 +48,3 @@ The flags, the address and the bytes are the same, so any rule of those three tr
 | Limit loopback as one source | A limit that stops reflection, 20 a second, breaks a browser. One that a resolver can live with stops nothing, and any stranger could spend it for all. Recursion would still be open. |
 | Demand a cookie or TCP of loopback | All callers share the proxy's address, so one cookie serves every forged source. glibc sends none. |
 | Distrust a query that names a client's subnet (RFC 7871) | Proxies add none by default, and a network's own resolver may. |
-| Recurse only with `--clients 127.0.0.1` | It breaks the laptop's recipe, and whoever copies the new recipe behind a proxy is as exposed as before. |
-
-So the default stays, and the case is a stated limit. It takes an administrator who publishes a listener that is private by default.

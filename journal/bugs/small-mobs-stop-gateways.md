@@ -1,14 +1,17 @@
-# A few callers of a gateway can have everybody else's requests refused
+# A few callers of a gateway could have everybody else's claims refused
 
-**It is open.**
+**It is fixed.**
 
 **Found by** a model that read the documents.
 
-**How it shows.** Eight callers post claims to an HTTP gateway, each within its own budget. In one simulated run with the rates scaled down, 9 of 10 other callers were refused their only claim.
+**How it showed.** Eight callers post claims to an HTTP gateway, each within its own budget. In one simulated run with the rates scaled down, 9 of 10 other callers were refused their only claim.
 By reading, the same holds for updates and histories, and [forged queries can spend a DNS gateway's shared budget](shared-dns-budget.md).
 
 **The cause.** A gateway that is not certified is one source at each seat, and allows each of its callers as much as a seat allows one source.
 
-**What might fix it.** The gateway could keep within the seats' rate itself, and share that fairly among its callers. It has not been tried.
+**The fix.** The gateway sends each seat at most four fifths of the claims that it would itself allow one address, and the caller that has [lately had least](../../internal/net/admit/usage.go) goes first. A claim that has waited 5 s gets 503, and has not been sent.
 
-**The test.** `TestAFewCallersCannotSpendAGatewaysBudgetAtASeat`, for claims alone.
+**What is left, by reading.** A seat that allows an address fewer claims than the gateway sends still refuses all callers alike. Updates go on to other seats when one refuses, so by default it takes 52 addresses, at 500 valid updates a second each, to spend all 13 budgets.
+Forged DNS queries can only send resolvers to cookies or TCP, and no server can tell them from real ones.
+
+**The test.** `TestAFewCallersCannotSpendAGatewaysBudgetAtASeat`.
