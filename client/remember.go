@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/files"
@@ -15,9 +14,6 @@ import (
 // retired keys after each restart. Give it if the program stores the changes itself, for Config.RosterChanges, or has to act as a
 // newcomer. See journal/bugs/go-program-forgets-rosters.md.
 const NoMemory = "-"
-
-// storeAgainAfter is the pause between attempts to store a change of roster on a disk that has failed.
-const storeAgainAfter = 5 * time.Second
 
 // openMemory gives cfg.Memory its default, takes v through the changes that are stored there, and checks that more can be stored.
 // That is checked now, while somebody is watching, since the next change of roster may be months away.
@@ -44,35 +40,14 @@ func (cfg *Config) openMemory(v *cert.Verifier) error {
 	return nil
 }
 
-// keepRemembering has v store each change of roster in cfg.Memory before it follows it. To refuse a change that cannot be stored would
-// leave v with retired keys, so it is followed too, and the error is sent to failures. remember stores all the changes once more.
-func (cfg Config) keepRemembering(v *cert.Verifier) (failures chan error, remember func() error) {
+// keepRemembering is heard.Keep for cfg.Memory.
+func (cfg Config) keepRemembering(v *cert.Verifier) (stop func() error) {
 	if cfg.Memory == NoMemory {
-		return nil, func() error { return nil }
+		return func() error { return nil }
 	}
-	failures = make(chan error, 1)
-	v.Keep(func(changes []*cert.Certified) error {
-		if err := cfg.store(changes); err != nil && len(failures) == 0 { // These calls do not overlap.
-			failures <- err
-		}
-		return nil
+	return heard.Keep(v, cfg.store, func(err error) {
+		slog.Warn("until the .ark roster can be stored, a restart would trust retired keys", "err", err)
 	})
-	return failures, func() error { return cfg.store(v.Heard()) }
-}
-
-// storeAgain logs each failure, and then tries to store the changes until that works or the Client is closed.
-func (c *Client) storeAgain(failures <-chan error) {
-	for {
-		select {
-		case <-c.pool.Ctx.Done():
-			return
-		case err := <-failures:
-			slog.Warn("until the .ark roster can be stored, a restart would trust retired keys", "err", err)
-			for err != nil && c.pool.Sleep(c.pool.Ctx, storeAgainAfter) == nil {
-				err = c.remember()
-			}
-		}
-	}
 }
 
 // store adds changes to cfg.Memory, which other Clients may have added to meanwhile.

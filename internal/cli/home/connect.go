@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/store/heard"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -54,6 +55,16 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 		return h.explainFork()
 	}
 	return cmp.Or(err, h.unlisted)
+}
+
+// Serving is Connected for a server. Nobody may be watching when the roster next changes, so it does not start unless it could store that.
+func (h *Home) Serving(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	return h.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		if err := heard.CheckWritable(h.Dir, c.Verifier().ID()); err != nil {
+			return exit.Errorf(exit.Usage, "%w\nA server keeps the changes of roster in its --home, so give it one that it may write to.", err)
+		}
+		return use(ctx, c)
+	})
 }
 
 // Briefly is like Connected, but lasts no longer than --timeout.

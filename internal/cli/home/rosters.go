@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/certfile"
@@ -138,15 +139,23 @@ func (h *Home) Remember(changes []*cert.Certified) {
 // KeepRemembering stores each change to the roster before v follows it, until stop is called. A server runs for months, and may
 // then be killed, or lose its power.
 func (h *Home) KeepRemembering(v *cert.Verifier) (stop func()) {
-	v.Keep(func(changes []*cert.Certified) error {
-		h.Remember(changes)
+	warnOfFork := sync.OnceFunc(func() { h.Notef("warning: %v", h.explainFork()) })
+	store := func(changes []*cert.Certified) error {
 		if v.Forked() != nil {
-			h.Notef("warning: %v", h.explainFork())
+			defer warnOfFork()
 		}
-		return nil
-	})
+		if len(changes) == 0 {
+			return nil
+		}
+		return h.KeepChanges(changes)
+	}
+	warn := func(err error) {
+		h.Notef("warning: cannot remember the roster, so a later run may trust retired keys: %v", err)
+	}
+	storeLast := heard.Keep(v, store, warn)
 	return func() {
-		v.Keep(nil)
-		h.Remember(v.Heard()) // A disk that was full may have room by now.
+		if err := storeLast(); err != nil {
+			warn(err)
+		}
 	}
 }

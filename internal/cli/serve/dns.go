@@ -56,7 +56,7 @@ With --upstream and --clients it needs none: make it the machine's only name ser
 			if cmd.Flags().Changed("timeout") {
 				f.Timeout = a.Timeout
 			}
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.dns(ctx, c, f) })
+			return a.Serving(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.dns(ctx, c, f) })
 		},
 	}
 	flags := cmd.Flags()

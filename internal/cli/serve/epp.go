@@ -110,7 +110,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		return err
 	}
 	a.Form = namefiles.Packed
-	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+	return a.Serving(ctx, func(ctx context.Context, c *client.Client) error {
 		keep, err := a.certificateKeeper(c.Verifier())
 		if err != nil {
 			return err
