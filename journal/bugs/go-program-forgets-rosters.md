@@ -15,6 +15,9 @@ The user's cache directory was the other choice, and is emptied without asking. 
 
 **The cost.** A program with no home, or a read-only one, does not start until it names a directory or gives `NoMemory`. Each `Dial` makes and removes one empty file.
 
-**What is left.** A directory that does not outlast its container cannot be told from one that does. The commands, Node and Python warn when they cannot remember, and go on. In a browser the library's caller must store the changes.
+**What is left.** A directory that does not outlast its container cannot be told from one that does. In a browser the library's caller must store the changes.
 
-**The tests.** `TestAProgramRemembersTheRostersByDefault`, `TestAProgramThatCouldNotRememberTheRostersDoesNotStart` and `TestARosterThatCouldNotBeStoredIsStoredOnceTheDiskWorks`.
+**The commands, Node and Python** warn when they cannot remember, and go on, so none does without in silence. That run has followed the change, and its answers are right. A refusal would store nothing either, so the next run would be just as exposed.
+A server's warning may go unread for months, so `ark dns` and `ark epp`, like `ark mirror`, do not start without a home that they can write to. Commands and servers [try a failed store again](hung-disk-stops-a-gateway.md).
+
+**The tests.** `TestAServerThatCouldNotRememberTheRostersDoesNotStart`, `TestAProgramRemembersTheRostersByDefault`, `TestAProgramThatCouldNotRememberTheRostersDoesNotStart` and `TestARosterThatCouldNotBeStoredIsStoredOnceTheDiskWorks`.

@@ -23,7 +23,7 @@ func (f *ruleFlags) demandRates(first *roster.Roster) error {
 	return exit.Errorf(exit.Usage, `choose how fast each seat may add to the ledger. That never shrinks, and an operator whose disk is full stops.
 For a landrush:  --claim-bytes %d --update-bytes %d, at which %d lying seats can send %d GB to each shard in a week
 For quiet use:   --claim-bytes %d --update-bytes %[5]d, at which they can send %d GB
-Every operator needs room for what they can send until the parties have replaced them. "ark roster amend" changes the rates later.`,
+Every operator needs room for over twice what they can send until the parties have replaced them. "ark roster amend" changes the rates later.`,
 		rush.ClaimBytes, rush.UpdateBytes, first.Size().Liars(), gigabytes(rush.ClaimBytes+rush.UpdateBytes), quietBytes, gigabytes(2*quietBytes))
 }
 
