@@ -279,7 +279,6 @@ func TestALookupWaitsForALongChainOfRostersToCrossASlowLink(t *testing.T) {
 
 // One copy of this history takes under 10 s at 250 kbit/s.
 func TestAHistoryCrossesASlowLinkInTwiceTheTimeOfItsBytes(t *testing.T) {
-	knownbug.Expect(t, "history-on-a-slow-link", "the history does not arrive")
 	simulate(t, func(t *testing.T) {
 		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 3})
 		writeLargeHistory(ctx, owner)

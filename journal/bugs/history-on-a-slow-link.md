@@ -1,9 +1,18 @@
-# Over a slow link a history takes several times as long as its bytes do, and may time out
+# Over a slow link a history took several times as long as its bytes do, and could time out
 
-**It is open.** A model that read the documents listed what the fix below has left: each page crosses the link three to five times. At 250 kbit/s a history of 70 large versions, one copy of which takes under 10 s, is refused after 20 s.
-`TestAHistoryCrossesASlowLinkInTwiceTheTimeOfItsBytes` shows it. Smaller pages, or asking one server first, might fix it. Neither has been tried.
+**It is fixed.** A model that read the documents listed what the first fix, below, had left: three servers sent each page at once.
 
-## The part that is fixed: it could never be read
+If several copies are still arriving after a second, the client hangs up on all but the quickest. Asking only one server was not chosen, since a single liar could then cost every walk half of its time.
+These are single runs on the simulated clock, for 70 large versions from three mirrors:
+
+| kbit/s | 4,000 | 1,000 | 250 | 64 |
+|---|---|---|---|---|
+| seconds before | 1.2 | 4.6 | 18.6 | 110 |
+| after | 1.1 | 2.9 | 10.2 | 40 |
+
+It costs up to two new connections for each slow page. A server that owes another call, or may hold a write, is not hung up on. The test is `TestAHistoryCrossesASlowLinkInTwiceTheTimeOfItsBytes`.
+
+## The first fix: it could never be read
 
 **Found by** a tester of the clients, at 6567bc0e, with no liar and no fault. Only the client's downlink was slow.
 
@@ -23,7 +32,7 @@ Two things follow from that. A relay is no longer left as silent while its reply
 - Status, evidence and the list of mirrors are small, but come from every operator at once. At 64 kbit/s `ark status` called all 26 processes unreachable. Their three seconds now start again while more seats than can lie are sending.
 - The JavaScript client gave a page of history, or an answer with its changes of roster, 8 s in all. That is now a limit on silence, within the minute that the whole search has. It still asks further mirrors meanwhile.
 - The gateway reads pages with the Go client, within its own 5 s. The Python verifier reads no history, and asks one server at a time, for as long as its caller says. Neither was changed.
-- A long chain of rosters is [still open](long-chain-on-a-slow-link.md).
+- A long chain of rosters has [its own page](long-chain-on-a-slow-link.md).
 
 **The tests** are in [client/slow_link_test.go](../../client/slow_link_test.go) and [js/test/slow-link.test.js](../../js/test/slow-link.test.js). Those of a slow link fail without the fix. Those in Go in which servers trickle each fail without the rule that they are for.
 
@@ -38,5 +47,5 @@ At 64 kbit/s `ark status --timeout 60s` showed every operator live in 6.9 s.
 **The cost.** Servers that trickle a page, or take just under 2.5 s for each whole one, can now cost a walk half of its caller's time, or 30 s if there is no deadline. It was 2.5 s.
 If no honest server has the page, a liar that trickles keeps the caller until its deadline, or for as long as it trickles if there is none. No format changes, and an honest walk of over 2.5 s no longer goes to the operators.
 
-**What is left.** Each page still crosses the link three times, and five times or more in the second half of the caller's time. By reading, a server hangs up if it cannot write 256 KiB in 20 s, which may end a page below some 300 kbit/s
+**What is left.** A page still crosses the link five times or more in the second half of the caller's time. By reading, a server hangs up if it cannot write 256 KiB in 20 s, which may end a page below some 300 kbit/s
 where the network buffers little. The proxy in the runs above buffered all of it.

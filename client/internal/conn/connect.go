@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/client/internal/limits"
@@ -73,6 +74,8 @@ type attempt struct {
 	near      bool // it has only just lost a race, so it is a neighbour of the winners, and may be coerced with them
 	shunned   time.Time
 	route     route // changes only while there is no connection
+
+	newsOnly atomic.Pointer[transport.Conn] // one that is kept only for the changes of roster that are arriving on it, or nil
 }
 
 // A Connector makes a shard's connections, as they are needed.

@@ -101,9 +101,10 @@ func UnderOneRoster[T any](ctx context.Context, p *Pool, request func(context.Co
 		if wasQuick := slow.Stop(); wasQuick && errors.Is(err, fault.ErrUnavailable) {
 			p.AskMirrors(attempt)
 		}
+		waited := errors.Is(err, fault.ErrUnavailable) && p.AwaitNews(attempt)
 		stop()
 		cancel()
-		if forked := fork == nil && p.Verifier.Forked() != nil; p.Reconsider() == began && !forked {
+		if forked := fork == nil && p.Verifier.Forked() != nil; p.Reconsider() == began && !forked && !waited {
 			return result, err
 		}
 	}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,13 +11,15 @@ import (
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // A page of history is large, and may take many seconds to cross a slow link. Asking again would only put more copies on that link. So a
-// request for a page stays open until the page is in hand, and nobody else is asked while a reply is arriving.
+// request for a page stays open until the page is in hand, and nobody else is asked while a reply is arriving. If several copies are still
+// arriving after a second, all but the quickest are stopped.
 //
 // A bad server can send its reply as slowly as it likes, and the Client cannot tell that from a slow link. So the rule in appeal.go comes
 // first: once a walk has used half of its time it goes to the panel, whatever is arriving.
@@ -65,6 +68,7 @@ type fetch[T any] struct {
 	source  *conn.Server                                     // the one to ask first, if any, and then the one that has sent the longest page
 
 	open    []*conn.Server // those that owe a reply, and so are not asked again
+	cancels map[*conn.Server]context.CancelFunc
 	replies chan pageReply[T]
 	longest []T
 
@@ -127,7 +131,7 @@ func (f *fetch[T]) run(ctx context.Context) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := f.walk
-	f.replies = make(chan pageReply[T])
+	f.replies, f.cancels = make(chan pageReply[T]), map[*conn.Server]context.CancelFunc{}
 	for heard := time.Now(); !f.found(); {
 		now, arriving := time.Now(), slices.ContainsFunc(f.open, (*conn.Server).IsSending)
 		if arriving {
@@ -144,6 +148,8 @@ func (f *fetch[T]) run(ctx context.Context) ([]T, error) {
 			w.appealed = w.appealed || isLate || now.Sub(w.advanced) >= stalledAfter
 			f.askPanel(ctx, now)
 			f.askNearby(ctx, now)
+		case !w.appealed && now.Sub(f.askedFew) >= raceEvery:
+			f.keepQuickest()
 		}
 		if err := f.listen(ctx); err != nil {
 			return nil, fault.Unavailable(err)
@@ -159,6 +165,16 @@ func (f *fetch[T]) run(ctx context.Context) ([]T, error) {
 // ends the wait for the others.
 func (f *fetch[T]) found() bool {
 	return f.longest != nil && (!f.walk.appealed || f.isWhole(f.longest) || len(f.open) == 0)
+}
+
+// keepQuickest gives up the copies of the page that are arriving more slowly than another, since all may share one slow link.
+func (f *fetch[T]) keepQuickest() {
+	quickest := slices.MaxFunc(f.open, func(a, b *conn.Server) int { return cmp.Compare(a.Arrived(), b.Arrived()) })
+	for _, s := range f.open {
+		if mayHoldWrite := s.TakesWrites() && f.reads.writing.Load() > 0; s != quickest && s.IsSending() && !mayHoldWrite {
+			f.cancels[s]()
+		}
+	}
 }
 
 // askPanel asks the panel, if the walk has appealed to it. Those of it that have had no page to give are asked again once a second.
@@ -226,8 +242,14 @@ func (f *fetch[T]) ask(ctx context.Context, servers []*conn.Server) {
 			continue
 		}
 		f.open, f.hasAsked = append(f.open, s), true
+		wanted, cancel := context.WithCancel(ctx)
+		f.cancels[s] = cancel
 		go func() {
-			page, err := f.request(ctx, s)
+			defer cancel()
+			page, err := f.request(wanted, s)
+			if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+				s.Dismiss()
+			}
 			select {
 			case f.replies <- pageReply[T]{s, page, err}:
 			case <-ctx.Done():
@@ -288,7 +310,7 @@ func olderAt(ctx context.Context, s *conn.Server, from record.Slot, digest recor
 		return nil, fault.ErrUnavailable
 	}
 	r := m.Records[0]
-	if r.Slot() != from || r.Digest() != digest {
+	if r.Slot() != from || r.Digest() != digest && !forwarding.IsUnlinked(ctx) {
 		return nil, ErrOtherRecord
 	}
 	for _, older := range m.Records[1:] {

@@ -24,25 +24,41 @@ const newsTimeout = 2 * time.Second
 // the caller's roster, and once every seat has, nobody else could say so. So the server is first asked for the changes. Those
 // verify by themselves, and the next attempt then expects the right key.
 func (d Dialer) wrongKey(ctx context.Context, c Conn, addr string) error {
-	defer c.Close()
 	if d.Rosters != nil {
 		AskForNews(ctx, c, d.Rosters)
+	} else {
+		c.Close()
 	}
 	return fmt.Errorf("%s: %w", addr, ErrWrongKey)
 }
 
-// AskForNews shows f the changes of roster that the server at the other end knows of, and closes the connection.
+// A Keeper is a Follower that can wait for changes which are still arriving when AskForNews has to return.
+type Keeper interface {
+	// Keep reports whether it will close the connection itself. The channel is closed once that is no longer read.
+	Keep(c Conn, ended <-chan struct{}) bool
+}
+
+// AskForNews shows f the changes of roster that the server at the other end knows of, and sees that the connection is closed.
 func AskForNews(ctx context.Context, c Conn, f Follower) {
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.Send(&wire.GetRosters{ID: 1}) // All of them, since the caller may be on a forged branch.
-	for m, err := c.Recv(); err == nil; m, err = c.Recv() {
-		if rosters, ok := m.(*wire.Rosters); ok {
-			_ = f.Follow(rosters.Changes...) // A forgery changes nothing.
-			return
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		c.Send(&wire.GetRosters{ID: 1}) // All of them, since the caller may be on a forged branch.
+		for m, err := c.Recv(); err == nil; m, err = c.Recv() {
+			if rosters, ok := m.(*wire.Rosters); ok {
+				_ = f.Follow(rosters.Changes...) // A forgery changes nothing.
+				return
+			}
 		}
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	case <-time.After(newsTimeout):
+	}
+	if keeper, ok := f.(Keeper); !ok || !IsFirstArriving(c) || !keeper.Keep(c, ended) {
+		c.Close()
+		<-ended
 	}
 }
 

@@ -1,0 +1,74 @@
+package conn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+)
+
+// A chain of rosters or a page of history can take many seconds to cross a slow link. This file keeps the first from being given up,
+// and lets spare copies of the second be stopped.
+
+// listenEvery is how often a wait for a chain looks whether it is still arriving.
+const listenEvery = 100 * time.Millisecond
+
+// AwaitNews is for a read that has run out of time. A new connection brings the changes of roster ahead of any answer, so it waits while
+// those are arriving, and reports whether the read is worth making again. Only a caller that has set a deadline is kept waiting.
+func (p *Pool) AwaitNews(ctx context.Context) (waited bool) {
+	_, isBounded := ctx.Deadline()
+	for isBounded && slices.ContainsFunc(p.Shards, (*Shard).newsIsArriving) {
+		if p.Sleep(ctx, listenEvery) != nil {
+			return false
+		}
+		waited = true
+	}
+	return waited
+}
+
+// newsIsArriving reports whether more seats than can lie are in the middle of a connection's first message. Liars alone must not be able
+// to hold a refusal back.
+func (sh *Shard) newsIsArriving() bool {
+	isSending := func(s *Server) bool {
+		shared, _ := s.State()
+		kept := s.attempt.newsOnly.Load()
+		return transport.IsFirstArriving(shared) || kept != nil && transport.IsFirstArriving(*kept)
+	}
+	sending := 0
+	for _, s := range sh.Operators {
+		if slices.ContainsFunc(s.ways(), isSending) {
+			sending++
+		}
+	}
+	return sending >= sh.Verifier.Size().OneHonest()
+}
+
+// Keep makes a follower a transport.Keeper. It keeps one connection for each server, which is dialled again meanwhile. So a retired key
+// that sends slowly hides nothing.
+func (f follower) Keep(c transport.Conn, ended <-chan struct{}) bool {
+	return f.attempt.newsOnly.CompareAndSwap(nil, &c) && f.Shard.Spawn(func() {
+		for transport.IsFirstArriving(c) && !f.IsConnected() && f.Shard.Sleep(f.Shard.Ctx, listenEvery) == nil {
+		}
+		c.Close()
+		<-ended
+		f.attempt.newsOnly.Store(nil)
+	})
+}
+
+// Arrived returns how many bytes have come of the message that is on its way in.
+func (s *Server) Arrived() int64 {
+	conn, _ := s.State()
+	return transport.Arrived(conn)
+}
+
+// Dismiss stops a reply that nobody waits for. Only hanging up can do that, so it does nothing while the server owes another. The server
+// does not count as having failed.
+func (s *Server) Dismiss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil && len(s.calls) == 0 {
+		s.idleTicks = maxIdleTicks
+		s.conn.Close()
+	}
+}
