@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/forwarding"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -21,6 +23,8 @@ const (
 	maxFetches = 64
 	// fetchTimeout bounds one of those. It may outlast the caller that began it, so that the next caller starts further on.
 	fetchTimeout = 10 * time.Second
+	// A walk through a long history reads pagesAhead further pages beside each one. All walks together have maxAhead places for those.
+	pagesAhead, maxAhead = 7, 16
 )
 
 // Histories judges $INCLUDE lines. Anybody can claim a name that has been released, and would then be the manager of all that include it.
@@ -32,6 +36,7 @@ type Histories struct {
 	source  Historian
 	fetches singleflight.Group
 	turns   *semaphore.Weighted
+	ahead   *semaphore.Weighted
 
 	mu           sync.RWMutex
 	newer, older map[record.Digest]stretch // by the record at which each begins
@@ -51,7 +56,7 @@ type Historian interface {
 
 // NewHistories returns Histories that remember nothing yet.
 func NewHistories(source Historian) *Histories {
-	return &Histories{source: source, turns: semaphore.NewWeighted(maxFetches)}
+	return &Histories{source: source, turns: semaphore.NewWeighted(maxFetches), ahead: semaphore.NewWeighted(maxAhead)}
 }
 
 // InForce reports whether a line counts, given the newest record of the name that it includes, which may be nil.
@@ -65,7 +70,7 @@ func (h *Histories) InForce(ctx context.Context, include Include, newest *record
 		isOwn := false
 		fetch := func() (any, error) {
 			isOwn = true
-			return nil, h.fetch(ctx, include.Name, unread)
+			return nil, h.fetch(ctx, include, unread)
 		}
 		select {
 		case fetched := <-h.fetches.DoChan(string(unread.digest[:]), fetch):
@@ -113,20 +118,39 @@ func (h *Histories) recall(include Include, newest *record.Record) (inForce bool
 	return end.version < include.Since, unread
 }
 
-// fetch reads one page of a name's history, and remembers how far back it has an owner.
-func (h *Histories) fetch(ctx context.Context, name string, from stretch) error {
+// fetch reads one page of an included name's history, and perhaps some that will be needed after it.
+func (h *Histories) fetch(ctx context.Context, include Include, from stretch) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 	defer cancel()
 	if err := h.turns.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer h.turns.Release(1)
+	var reading sync.WaitGroup
+	for n := uint64(1); n <= pagesAhead && from.version-include.Since >= n*wire.MaxHistory && h.ahead.TryAcquire(1); n++ {
+		reading.Go(func() {
+			defer h.ahead.Release(1)
+			_ = h.readPage(forwarding.Unlinked(ctx), include.Name, stretch{version: from.version - n*wire.MaxHistory}) // The walk reads what is missing.
+		})
+	}
+	began := time.Now()
+	err := h.readPage(ctx, include.Name, from)
+	overdue := time.AfterFunc(pagesAhead*time.Since(began), cancel) // By then the walk would have read them in turn.
+	defer overdue.Stop()
+	reading.Wait()
+	return err
+}
+
+// readPage remembers how far back a page has an owner. It files that under the digest of the page's first record, so no walk ever comes
+// to a forged page.
+func (h *Histories) readPage(ctx context.Context, name string, from stretch) error {
 	page, err := h.source.Versions(ctx, name, from.version, from.digest)
 	if err != nil {
 		return err
 	} else if len(page) == 0 {
 		return client.ErrUnavailable
 	}
+	from.digest = page[0].Digest()
 	end := from
 	for _, version := range page {
 		if end.released = version.Released(); end.released {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,7 +22,6 @@ func TestAManagerCannotDivertTheVisitorsOfAnOwnersHost(t *testing.T) {
 
 // A gateway gives a query two seconds, and a page of history comes from a mirror across an ocean.
 func TestAManagersLongHistoryIsJudgedWithinOneQuery(t *testing.T) {
-	knownbug.Expect(t, "long-manager-history", "cannot be read")
 	const versions, pageSize, roundTrip = 10_000, 256, 100 * time.Millisecond
 	chain, next := []*record.Record{nil}, record.Content{Name: "plan.ark", Owner: record.Sole(record.GenerateKey().Public())}
 	for next.Version = 1; next.Version <= versions; next.Version++ {
