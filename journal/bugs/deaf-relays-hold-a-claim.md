@@ -1,13 +1,13 @@
-# A claim ends with its outcome unknown when the seats' relays cannot hear their operators
+# A claim was thought to have no outcome when the seats' relays cannot hear their operators
 
-**It is open.**
+**It is no bug.**
 
 **Found by** a model that read the documents.
 
-**How it shows.** The relays of four seats answer pings and pass writes on, but hear nothing from their operators, who are well. A new client's claim has no outcome after 15 s.
+**How it showed.** In a test, the relays of all four seats heard no message from their operators. A new client's claim had no outcome after 15 s.
 
-**The cause.** A client hedges a write to other seats, but reaches each by its relay. It [leaves a relay](../the-clients-path.md#the-test-that-hung) only when that has held a write for 16 s, which is longer than an honest one does.
+**The cause** was the test. A relay hangs up on its writers when its operator's connection has brought nothing for five seconds. The test threw messages away inside the relay, after the connection had delivered them, which no network can do.
 
-**What might fix it.** A relay could hang up on its writers when its operator has been silent for a few seconds. Or the client could hedge to the operator sooner, though in a rush that would send the crowd to the links that relays protect. Neither has been tried.
+**What really happens.** With the bytes lost on the link, the same claim is saved after 5.4 s on the simulated clock, by unchanged code. A relay that hears its operator and withholds the reply is a liar. A client gets past as many of those as seats may lie, and [leaves one](../the-clients-path.md#the-test-that-hung) after 16 s.
 
-**The test.** `TestAClaimGetsPastDeafRelaysInTheTimeOfACommand`.
+**The test.** `TestAClaimGetsPastDeafRelaysInTheTimeOfACommand` in client loses the bytes, and keeps the limit of 15 s.
