@@ -16,4 +16,10 @@
 
 **The test.** All three read record/testdata/typed-names.json: `TestTypedNamesAreJudgedAsInTheOtherLibraries`, js/test/names.test.js and python/tests/test_spelling.py.
 
-**A lead.** A tester, a model, tried 158,235 other spellings. Python accepted 219 that Go refuses, and JavaScript refused 327 that Go accepts. Those have not been traced.
+**A second comparison.** A tester, a model, tried 158,235 other spellings, which were not kept. Python accepted 219 that Go refuses, and JavaScript refused 327 that Go accepts. A new set of 401,655 showed these faults, which are fixed:
+
+- JavaScript refused a name with an invisible character after `.ark`, as a pasted one may have.
+- JavaScript took 83 names with a misplaced joiner, since Node judges only a name's first.
+- Go took `xn--é-` for `é`.
+
+Python's `claimable` took none that Go refuses. Its `canonical` is for reading, and lets any well-spelt `xn--` name pass, as Go's `Readable` does. That may explain the 219. The platforms' tables are [still open](libraries-refuse-rare-letters.md).

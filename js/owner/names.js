@@ -22,8 +22,18 @@ const EXCLUDED = [
 /** @type {(before: string) => boolean} */
 const followsHebrew = (before) => /\p{Script=Hebrew}$/u.test(before);
 
+// Node's URL parser judges only the first joiner of a name, and by letters that are not next to it. So it is shown each with its neighbours alone.
+/** @type {(before: string) => boolean} */
+const followsVirama = (before) => /\p{M}$/u.test(before) && canonical(`a${[...before].at(-1)}\u200d`) !== null;
+
+/** @type {(before: string, after: string) => boolean} */
+function partsJoiningLetters(before, after) {
+  const [left, right] = [before.match(/\p{L}\p{M}*$/u), after.match(/^\p{M}*[^\p{M}\p{Cf}]/u)];
+  return Boolean(left && right && canonical(`${left}\u200c${right}`));
+}
+
 /**
- * The signs that may stand only in certain places (appendix A of the RFC). The browser has already judged the two joiners.
+ * The signs that may stand only in certain places (appendix A of the RFC).
  * @type {Record<string, (before: string, after: string) => boolean>}
  */
 const IN_CONTEXT = {
@@ -31,8 +41,8 @@ const IN_CONTEXT = {
   '\u0375': (_, after) => /^\p{Script=Greek}/u.test(after),
   '\u05f3': followsHebrew,
   '\u05f4': followsHebrew,
-  '\u200c': () => true,
-  '\u200d': () => true,
+  '\u200c': (before, after) => followsVirama(before) || partsJoiningLetters(before, after),
+  '\u200d': followsVirama,
   '\u30fb': (before, after) => /[\p{Script=Hiragana}\p{Script=Katakana}\p{Script=Han}]/u.test(before + after),
 };
 
@@ -88,6 +98,7 @@ function directionProblem(label) {
   if (!letters.some((letter) => RIGHT_TO_LEFT.test(letter))) return '';
   if (!letters.every((letter) => RIGHT_TO_LEFT.test(letter) || EUROPEAN_DIGIT.test(letter) || NEUTRAL.test(letter))) return 'a name cannot mix letters that run in opposite directions';
   if (!RIGHT_TO_LEFT.test(letters[0]) || ARABIC_DIGIT.test(letters[0])) return 'a name that runs from right to left must begin with a letter';
+  if (NEUTRAL.test(letters.at(-1) ?? '') && !/[-\p{Cn}]$/u.test(label)) return 'a name that runs from right to left must end with a letter or a digit';
   return EUROPEAN_DIGIT.test(label) && ARABIC_DIGIT.test(label) ? 'a name cannot mix Arabic-Indic digits with others' : '';
 }
 

@@ -26,8 +26,12 @@ function smallOrder(key) {
 
 export const soundKeys = (keys) => new Set(keys).size === keys.length && !keys.some(smallOrder);
 
+/** The invisible characters that UTS #46 drops. A name that is copied from a web page may end in one. */
+const IGNORED = /[\u00ad\u200b\u2060\u2064\ufeff\u{1bca0}-\u{1bca3}\p{Variation_Selector}]|\u034f/gu;
+
 /** Returns what a person typed before ".ark". A Chinese or Japanese keyboard has full stops and wide letters of its own. */
-export const labelOf = (typed) => typed.replace(/[。．｡]/g, '.').replace(/\.$/, '').replace(/\.[aａ][rｒ][kｋ]$/i, '');
+export const labelOf = (typed) =>
+  typed.replace(IGNORED, '').replace(/[。．｡]/g, '.').replace(/\.$/, '').replace(/\.[^.]+$/, (end) => (end.normalize('NFKC').toLowerCase() === '.ark' ? '' : end));
 
 /** Turns what a person typed into the form that records carry, or null if it is not a name. */
 export function canonical(typed) {
