@@ -6,6 +6,6 @@
 
 **The cause.** A seat knows a repeat by its envelope, and the stored record was sealed anew. A loser was also signed and sent once more.
 
-**The fix.** The gateway stores a random secret, from which the client derives each record's envelope, so a restart sends the same bytes. The ten creates are billed as ten claims. To wait for the window's end before resuming was rejected, since a claim that had never left would miss its draw. A change of roster still needs a new envelope, and the other commands that take `--sponsor` store no such secret.
+**The fix.** The gateway stores a random secret, from which the client derives each record's envelope, so a restart sends the same bytes. The ten creates are billed as ten claims. To wait for the window's end before resuming was rejected, since a claim that had never left would miss its draw. A change of roster still needs a new envelope. [The commands](restarted-claim-billed-twice.md) had the same fault.
 
 **The test.** `TestARestartedGatewaySendsAClaimInTheSameEnvelope`.

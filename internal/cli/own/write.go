@@ -80,6 +80,9 @@ func (a *App) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 func (a *App) newWriter(c *client.Client) *owner.Writer {
+	if err := a.SealRepeatably(c); err != nil {
+		a.Notef("warning: a claim that has to be sent again will be billed again: %v", err)
+	}
 	return &owner.Writer{Registry: c, Store: a.Files(c.Verifier()), Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
 }
 
