@@ -1,7 +1,9 @@
 package keyfile
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,8 +16,14 @@ import (
 // line after its PEM block, which other readers of PEM skip. A file without that line is taken as it is. js/owner/keys.js does the same.
 var checkLine = regexp.MustCompile(`^\s*[Pp]ublic [Kk]ey:\s*(ark1\w*)`)
 
-func withCheckLine(block []byte, key record.PublicKey) []byte {
-	return fmt.Appendln(block, "Public key:", key.Checksummed())
+// withCheckLine puts the line after the first block of a text, unless it is there.
+func withCheckLine(text []byte, key record.PublicKey) []byte {
+	_, rest := pem.Decode(text)
+	if checkLine.Match(rest) {
+		return text
+	}
+	block := bytes.TrimSuffix(text[:len(text)-len(rest)], []byte("\n"))
+	return fmt.Appendf(nil, "%s\nPublic key: %s\n%s", block, key.Checksummed(), rest)
 }
 
 // matchCheckLine compares a key with the text after its block. The start of the public key is enough, since mail may wrap the line.

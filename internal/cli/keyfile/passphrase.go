@@ -43,7 +43,7 @@ func ChangePassphrase(path string, ask, choose Prompt) error {
 	return files.Replace(path, text, 0o600)
 }
 
-// plainText returns all that a file holds, decrypted, if that begins with a key that can be used.
+// plainText returns all that a file holds, decrypted, if that begins with a key that can be used. It adds the key's check line.
 func (f *file) plainText(ask Prompt) (_ []byte, err error) {
 	plain := *f
 	if f.kind == encryptedType {
@@ -55,8 +55,11 @@ func (f *file) plainText(ask Prompt) (_ []byte, err error) {
 		}
 		plain.kind = plainType
 	}
-	_, err = plain.private(noPrompt)
-	return plain.text, err
+	key, err := plain.private(noPrompt)
+	if err != nil {
+		return nil, err
+	}
+	return withCheckLine(plain.text, key.Public()), nil
 }
 
 // protect encrypts the text of a key's file, unless the passphrase that is chosen is empty.
