@@ -127,7 +127,7 @@ func (a *App) lookup(ctx context.Context, path string, private bool) error {
 			if r.current != nil {
 				r.version, r.found = r.current.Version, shell.ViewRecord(r.current)
 				h := a.homeOf(r)
-				if r.seen.Digest != r.found.Digest {
+				if _, fits := cellFor(r.found); (fits || a.JSON) && r.seen.Digest != r.found.Digest {
 					h.NoteSeen(v, r.current)
 				}
 				h.NoteIfMine(v, r.current)

@@ -62,9 +62,9 @@ func (v rowView) cells() []string {
 		version = strconv.FormatUint(v.Version, 10)
 	}
 	if v.Record != nil && v.Record.Owner != nil {
-		owner, data = shell.OneLine(shell.DescribeOwner(&v.Record.Owner.Owner)), strings.ReplaceAll(v.Record.Data, "\r\n", "\n")
-		// Data that was altered to be shown would be saved like that by "ark bulk set". An empty cell is refused there.
-		if v.Record.Binary != nil || shell.Printable(data) != data {
+		owner = shell.OneLine(shell.DescribeOwner(&v.Record.Owner.Owner))
+		var fits bool
+		if data, fits = cellFor(v.Record); !fits {
 			data, v.Message = "", strings.TrimSpace("The data is not plain text: see it with --json. "+v.Message)
 		}
 	}
@@ -73,6 +73,13 @@ func (v rowView) cells() []string {
 		cells[i] = disarmed(cells[i])
 	}
 	return cells
+}
+
+// cellFor returns a record's data, and whether a cell can hold that. Data that was altered to be shown would be saved like that by
+// "ark bulk set". An empty cell is refused there.
+func cellFor(r *shell.RecordView) (data string, fits bool) {
+	data = strings.ReplaceAll(r.Data, "\r\n", "\n")
+	return data, r.Binary == nil && shell.Printable(data) == data
 }
 
 // report gives one result for each row, as CSV with the file's own separator, which is the one that the user's spreadsheet expects.
