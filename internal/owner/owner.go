@@ -86,12 +86,11 @@ func (w *Writer) Do(ctx context.Context, ch Change) (*Result, error) {
 
 // A Turn is the sole right to write to one name. It is for one goroutine.
 type Turn struct {
-	w       *Writer
-	name    string
-	store   store
-	leave   func()
-	settled bool         // no earlier request's record is pending
-	forget  func() error // what Reported has to do, or nil
+	w      *Writer
+	name   string
+	store  store
+	leave  func()
+	forget func() error // what Reported has to do, or nil
 
 	earlier *entry // the stored record that was settled last, if any. What was read before that is out of date.
 }
@@ -171,7 +170,7 @@ func (t *Turn) Reported() error {
 	}
 	err := t.forget()
 	if err == nil {
-		t.forget, t.settled = nil, true
+		t.forget = nil
 	}
 	return err
 }
@@ -188,7 +187,6 @@ func (t *Turn) Close() error {
 func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	earlier, err := t.store.read(pendingFile)
 	if err != nil || earlier == nil {
-		t.settled = err == nil
 		return nil, err
 	}
 	signed := earlier.signed
@@ -230,15 +228,12 @@ func (t *Turn) followsNothing(ctx context.Context, signed *record.Record) bool {
 		return false
 	}
 	now, err := t.w.Registry.Lookup(ctx, signed.Name)
-	if err == nil && now.Record == nil && signed.Name == record.RosterName {
-		return signed.Version > 2 // The first roster is in no ledger.
-	}
 	return err == nil && (now.Record == nil || now.Record.Version < signed.Version-1)
 }
 
 // begin makes sure that no stored record is replaced before its outcome is known.
 func (t *Turn) begin(ctx context.Context) error {
-	if !t.settled && t.forget == nil {
+	if t.forget == nil {
 		if _, err := t.Settle(ctx); err != nil {
 			return err
 		}
@@ -267,7 +262,6 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 
 // remember makes a record pending, and the entry of its request, if it has one.
 func (t *Turn) remember(e *entry, request string) error {
-	t.settled = false
 	if err := t.store.put(e, filesFor(request)...); err != nil {
 		return &StoreError{err}
 	}
