@@ -3,6 +3,7 @@ package own
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -98,7 +99,11 @@ func (a *App) signDraft(path string, f signFlags) error {
 			return err
 		}
 	}
-	if err := files.WriteJSON(files.Replace, path, d); err != nil {
+	info, err := os.Stat(path)
+	if err == nil {
+		err = d.write(files.Replace, path, info.Mode().Perm())
+	}
+	if err != nil {
 		return err
 	}
 	a.NoteMine(v, d.next.Name, record.PublicKeys(keys))
