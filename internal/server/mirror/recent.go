@@ -23,7 +23,7 @@ const (
 	maxWantsPerSeat = 256
 	wantLife        = 3 * time.Second
 	// One owner can use all of those up, with updates that only the log can decide. So a source that has caused fewer than fewWants
-	// of a seat's wants is served beyond that bound, up to twice it.
+	// of a seat's wants is served beyond that bound, up to twice it, and one that has caused none up to four times it.
 	fewWants = 4
 )
 
@@ -106,7 +106,9 @@ func (r *recent) request(seat int, lacks []lack) (news []record.Slot) {
 
 func (r *recent) hasRoom(c cause) bool {
 	room := maxWantsPerSeat
-	if r.caused[c] < fewWants {
+	if caused := r.caused[c]; caused == 0 {
+		room *= 4
+	} else if caused < fewWants {
 		room *= 2
 	}
 	return r.wantsOf[c.seat] < room && len(r.records) < maxRecent
