@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -101,6 +102,22 @@ func TestAskingWhetherAReleasedNameIsAvailableShowsItToNoServer(t *testing.T) {
 			free, errs := cluster.Client().Available(ctx, []string{name})
 			expect("Available", name, must(free[0], errs[0]))
 			expect("LookupPrivately", name, must(cluster.Client().LookupPrivately(ctx, name)).Record.Free())
+		}
+	})
+}
+
+func TestAPlainClaimOfAReleasedNameDoesNotSingleItOut(t *testing.T) {
+	knownbug.Expect(t, "claim-shows-a-released-name", "the released name was looked up alone")
+	simulate(t, func(t *testing.T) {
+		var servers eavesdropper
+		ctx, cluster, owner := start(t, servers.options())
+		must(owner.Release(ctx, must(owner.Save(ctx, claim(cluster, "a.ark", alice))).Certified.Record, alice))
+		must(owner.Set(ctx, must(owner.Save(ctx, claim(cluster, "b.ark", alice))).Certified.Record, []byte("edited"), alice))
+		time.Sleep(5 * time.Second) // for a checkpoint
+		servers.take()
+		must(cluster.Client().Claim(ctx, "a.ark", sole(bob), nil, bob))
+		if sent := servers.take("a.ark", "b.ark"); sent["a.ark"] && !sent["b.ark"] {
+			t.Error("the released name was looked up alone")
 		}
 	})
 }

@@ -39,7 +39,7 @@ A client now refuses a checkpoint well below the newest that it has seen. One th
 ## What still leaks
 
 - The first bits of the hash: 12 among a million names, 18 among 40 million. A liar with a million guesses has about 250 or 4 left. A larger crowd costs bytes in proportion, on every lookup from the command line.
-- A released name. Its leaf does not show that it is free, so it is looked up in the open. The reader could demand every record of the branch, at five times the bytes. But released names are public and few, so a liar could claim all those of any branch that is asked for.
+- A released name. Its leaf does not show that it is free, so it is looked up in the open. The reader could demand every record of the branch, at five times the bytes. But released names are public and few, so a liar could claim all those of any branch that is asked for. The Go client has since come to [hide it among its neighbours](bugs/released-name-leaks.md) all the same.
 - The libraries' `Lookup`, DNS, RDAP and the HTTP API's lookups. They serve names that are in use, where fifteen times the bytes would be the whole cost.
 
 ## The feed of changes

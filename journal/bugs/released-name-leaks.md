@@ -13,6 +13,6 @@ A liar could show a checkpoint from before the release, so a branch that is over
 
 **The cost.** A private lookup of a name that has been edited takes up to 256 lookups, or 512 in a branch that somebody has crowded. A list makes none twice. `ark lookup` asks privately even for a name that its home has seen, which may have been a release.
 
-**What is left.** The name is hidden only among the edited names of its branch, which may be few. Releases are public, so a liar can claim all those of a branch that is asked for. A name whose first version was released within the last few checkpoints is looked up alone.
+**What is left.** The name is hidden only among the edited names of its branch, which may be few. Releases are public, so a liar can claim all those of a branch that is asked for. A name whose first version was released within the last few checkpoints is looked up alone. [Claims and the other libraries](claim-shows-a-released-name.md) still show a released name.
 
 **The test.** `TestAskingWhetherAReleasedNameIsAvailableShowsItToNoServer`. It first demanded that the hash be sent to nobody. But operators vouch for a record only by its hash, so it demands that servers cannot tell which of the branch's names was meant.

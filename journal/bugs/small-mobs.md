@@ -11,8 +11,10 @@ By reading, 80 addresses also shut others out of a seat that has a queue, 64 tha
 
 **The fix.** The source that has [lately had least](../../internal/net/admit/usage.go) goes first, by cost. That holds for histories, leaves and pages of the ledger. A newcomer waits only for the reply that is being paid for, and for other newcomers.
 
+A mirror also keeps room to fetch one fresh write for each source, so hiding those takes over 500 addresses.
+
 **The cost.** Each turn looks at every waiting source, of which there are 4,096 at most.
 
-**What is left.** A reader that needs much, such as a mirror that catches up, gets one source's share. A mob with a new address for each request looks like a crowd. The two other cases above were not reproduced, and are unchanged.
+**What is left.** A reader that needs much, such as a mirror that catches up, gets one source's share. A mob with a new address for each request looks like a crowd. The seat with a queue was not reproduced, and is unchanged.
 
-**The test.** `TestThreeDozenAddressesThatAskForLargeHistoriesDoNotShutOutASmallOne`.
+**The tests.** `TestThreeDozenAddressesThatAskForLargeHistoriesDoNotShutOutASmallOne` and `TestAHundredAddressesCannotKeepAMirrorFromFetchingANewcomersFreshWrite`.

@@ -10,8 +10,10 @@
 
 **What is fixed.** An update that one server had saved was applied by the other too. A stamp now ends in a hash of its update, which takes 9 more bytes, and a server reads the stamps of all new versions before it writes.
 
-**What was not tried.** Writing a version for each refusal would close the rest, but any error but SERVFAIL promises that nothing changed.
+**Why only a write could close the rest.** If the first server writes nothing, the second sees the same bytes and the same history as when a tool with a slow clock sends it that update for the first time. It must apply the one, so it applies the other.
+
+**What was tried.** [A stamp for each update that saves nothing](../../experiments/stamped-refusals/stamped-refusals.patch) makes the marked test pass. But at least 12 cases of `TestNsupdate` then fail, since a refusal promises that nothing has changed, and the tests did not run to their end. A tool that only checks, or repeats an address every minute, would also add a version for ever each time. Servers with secrets of their own do not have the bug.
 
 **The tests.** `TestAnUpdateThatOneServerHasSavedIsNotAppliedByAnother` passes. `TestAnUpdateThatOneServerHasRefusedIsNotAppliedByAnother` is expected to fail.
 
-**What the partial fix costs.** A tester, a model, found that a dynamic update waits for a checkpoint if another writer has made two versions since the server last looked. With four seats paused the median was 0.3 to 1.1 s, against 0.07 s, and the longest 3.1 s. None failed.
+**What the partial fix costs.** [An update can wait for a checkpoint](dynamic-update-waits-for-a-checkpoint.md).
