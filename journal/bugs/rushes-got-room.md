@@ -13,6 +13,6 @@
 
 **The cause** has not been traced. A window's sizes are times of its lane, and were shortened when the default grew, so narrower lanes have smaller windows than they had.
 
-**What to try next.** Give those sizes a floor in claims. Then put the rushes back on the earlier lanes, and run the mutations that they judge. The nineteen still take the default, since those mutations have not been run with the earlier lanes.
+**What to try next.** Give those sizes a floor in claims. The nineteen are back on the earlier lanes, and these two run on both.
 
-**The test.** `TestRushInNarrowerLanesBesideAMoreDistantOperator` in the simulator is expected to fail.
+**The test.** `TestRushInNarrowerLanesBesideAMoreDistantOperator` and `TestRushInNarrowerLanesAfterAPause` in the simulator are expected to fail.

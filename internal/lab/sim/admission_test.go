@@ -96,9 +96,7 @@ func TestRushBesideAMoreDistantOperator(t *testing.T) {
 
 func TestRushInNarrowerLanesBesideAMoreDistantOperator(t *testing.T) {
 	knownbug.Expect(t, "rushes-got-room", "the rest took")
-	s := usual(13, followers)
-	s.rules.ClaimBytes = 4_000_000
-	rushBesideAMoreDistantOperator(t, s)
+	rushBesideAMoreDistantOperator(t, withNarrowLanes(followers))
 }
 
 func rushBesideAMoreDistantOperator(t *testing.T, s setting) {

@@ -11,7 +11,7 @@ import (
 
 // Four liars who give no help end one epoch after another during a landrush, under rules that hardly ration that.
 func TestRushBesideLiarsWhoEndEpochs(t *testing.T) {
-	s := usual(13, followers)
+	s := withNarrowLanes(followers)
 	s.rules.RejoinCheckpoints = 1
 	playRushIn(t, s, (*adversary).silence, func(r *rush) {
 		asked := map[uint64]bool{}
