@@ -133,7 +133,7 @@ shop CNAME shops.example.net.`,
 }
 
 func TestAnOriginWithNoFinalDotIsAppliedOnce(t *testing.T) {
-	const soa, top = " SOA ns hostmaster 1 2 3 4 5\n", "@ 300 A 192.0.2.1\n"
+	const soa, top = " SOA ns hostmaster 1 2 3 4 300\n", "@ 300 A 192.0.2.1\n"
 	for about, c := range map[string]struct{ file, origin, data string }{
 		"it names the domain":        {"$TTL 300\n$ORIGIN example.com\n@" + soa + "@ A 192.0.2.1\nwww CNAME example.com.", "", top + "www 300 CNAME @\n"},
 		"the SOA names it too":       {"$origin Example.com\nexample.com." + soa + "@ A 192.0.2.1", "", top},
@@ -152,8 +152,8 @@ func TestAnOriginWithNoFinalDotIsAppliedOnce(t *testing.T) {
 
 func TestALaterOriginIsNotTakenForTheFilesDomain(t *testing.T) {
 	for file, want := range map[string]error{
-		"@ SOA ns h 1 2 3 4 5\n@ A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2": zone.ErrNoOrigin,
-		"@ SOA ns h 1 2 3 4 5\n$ORIGIN example.com\n@ A 192.0.2.2":                     zone.ErrNoOrigin,
+		"@ SOA ns h 1 2 3 4 300\n@ A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2": zone.ErrNoOrigin,
+		"@ SOA ns h 1 2 3 4 300\n$ORIGIN example.com\n@ A 192.0.2.2":                     zone.ErrNoOrigin,
 		"example.com. A 192.0.2.1\n TXT a\n$ORIGIN example.com.\nwww A 192.0.2.2":      nil,
 		"$ORIGIN .\nexample.com A 192.0.2.1\n$ORIGIN example.com.\nwww A 192.0.2.2":    nil,
 	} {
@@ -168,7 +168,7 @@ func TestALaterOriginIsNotTakenForTheFilesDomain(t *testing.T) {
 }
 
 func TestAFileThatLeavesItsDomainInDoubtIsImportedOnlyWithAnOrigin(t *testing.T) {
-	const soa, top = " SOA ns h 1 2 3 4 5\n", "@ 300 A 192.0.2.1\n"
+	const soa, top = " SOA ns h 1 2 3 4 300\n", "@ 300 A 192.0.2.1\n"
 	for _, c := range []struct{ file, origin, data string }{
 		{soa + " A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2", "example.com", top + "dev 300 A 192.0.2.2\n"},
 		{"$ORIGIN com.\n$ORIGIN example.com.\n@" + soa + "@ A 192.0.2.1", "example.com", top},
@@ -185,7 +185,7 @@ func TestAFileThatLeavesItsDomainInDoubtIsImportedOnlyWithAnOrigin(t *testing.T)
 
 func TestRecordsThatInheritTheHostOfAnSOAWithNoFinalDotAreAtTheTop(t *testing.T) {
 	for _, start := range []string{"", "$ORIGIN example.com.\n", "$ORIGIN .\n"} {
-		file := start + "Example.com IN SOA ns h 1 2 3 4 5\n IN A 192.0.2.1"
+		file := start + "Example.com IN SOA ns h 1 2 3 4 300\n IN A 192.0.2.1"
 		if got, err := zone.Import("a.ark", []byte(file), ""); err != nil || string(got.Data) != "@ 300 A 192.0.2.1\n" {
 			t.Errorf("%q: %v, %q", file, err, got)
 		}

@@ -9,11 +9,15 @@ import (
 )
 
 func TestProvidersExportsAreReadAsTheyAreMeant(t *testing.T) {
-	const origin, soa = "$ORIGIN example.com.\n", " SOA ns1.example.net. hostmaster.example.net. 1 2 3 4 5\n"
+	const origin, soa = "$ORIGIN example.com.\n", " SOA ns1.example.net. hostmaster.example.net. 1 2 3 4 300\n"
 	for about, c := range map[string]struct{ file, data, told string }{
 		"text without quotes": {
 			origin + "@ TXT v=spf1 mx -all\n_dmarc TXT v=DMARC1; p=reject",
 			"@ 300 TXT \"v=spf1 mx -all\"\n_dmarc 300 TXT \"v=DMARC1; p=reject\"\n", `(?s)line 2: .*3 strings.*line 3: .*starts a comment`,
+		},
+		"Windows DNS, with its default TTL in the SOA record": {
+			origin + "@ IN SOA ns.example.com. hostmaster.example.com. (\n 1 900 600 86400\n 3600 ) ; default TTL\na A 192.0.2.1\nb 604800 A 192.0.2.2\nc A 192.0.2.3",
+			"a 3600 A 192.0.2.1\nb 604800 A 192.0.2.2\nc 3600 A 192.0.2.3\n", `SOA`,
 		},
 		"text that may be cut short": {origin + "@ TXT a; b\n@ A 192.0.2.1", "@ 300 A 192.0.2.1\n", `line 2: cannot import .*starts a comment`},
 		"PowerDNS, with no final dots": {
