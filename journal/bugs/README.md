@@ -18,11 +18,18 @@ These are in the order of their names.
 | [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
 | [appoint-saved-exits-as-lost](appoint-saved-exits-as-lost.md) | A saved `ark appoint --from` exited with 3 when it was repeated after the manager had written |
 | [batches-exhaust-a-mirror](batches-exhaust-a-mirror.md) | A few small batches of lookups took gigabytes of a mirror's memory |
+| [bill-loses-use](bill-loses-use.md) | An operator that caught up by a checkpoint did not bill all the claims that were under way |
 | [billed-twice](billed-twice.md) | A claim that was handed in again after the operator's restart was billed again |
 | [blank-frame-taken-for-torn](blank-frame-taken-for-torn.md) | A synced frame that a power cut had blanked passed for a torn write |
+| [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Four liars won a draw's names if one honest machine booted in its window and got no vouch |
+| [bulk-drops-a-row-with-a-hash](bulk-drops-a-row-with-a-hash.md) | A bulk job left out, in silence, a row whose first cell began with "# " |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
+| [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
+| [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
+| [client-keeps-a-withdrawn-time](client-keeps-a-withdrawn-time.md) | A long-lived client sent claims before the opening, after a change of roster had put the agreed time back |
 | [clients-judge-names-differently](clients-judge-names-differently.md) | Go, JavaScript and Python differed on which typed names can be claimed |
+| [clock-step-makes-a-mirror-current](clock-step-makes-a-mirror-current.md) | After its clock had been set back, a mirror that was cut off called itself up to date |
 | [cold-key-name-is-never-watched](cold-key-name-is-never-watched.md) | `ark list` and `ark watch` left out a name whose key is kept on another machine |
 | [container-has-no-time-zones](container-has-no-time-zones.md) | A time in `Europe/Zurich` was refused in the container |
 | [corrected-back-row-called-saved](corrected-back-row-called-saved.md) | A bulk row that was corrected and then put back was called saved, and not written |
@@ -33,8 +40,11 @@ These are in the order of their names.
 | [damaged-first-log-wedges-init-and-run](damaged-first-log-wedges-init-and-run.md) | A log that was damaged before the first start stopped both `init` and `run` |
 | [damaged-key-opens-as-another](damaged-key-opens-as-another.md) | A key file with one wrong letter opened as another key |
 | [dates-are-charged-too-little](dates-are-charged-too-little.md) | A request for dates cost a server more than its sender was charged |
+| [deaf-relays-hold-a-claim](deaf-relays-hold-a-claim.md) | A claim was thought to have no outcome when the seats' relays cannot hear their operators |
+| [deceived-reader-lingers](deceived-reader-lingers.md) | A client that retired keys served could believe them for minutes, although an honest seat was in reach |
 | [default-keep-runs-a-shard-twice](default-keep-runs-a-shard-twice.md) | With the default keep, one machine could run a shard twice under one key |
 | [dname-stops-a-signing-knot](dname-stops-a-signing-knot.md) | One owner's DNAME froze a Knot secondary that signs the zone |
+| [dns-limits-its-own-clients](dns-limits-its-own-clients.md) | `ark dns` hung up on a listed client's 129th connection |
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
 | [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
 | [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
@@ -43,8 +53,11 @@ These are in the order of their names.
 | [edit-loses-a-ttl](edit-loses-a-ttl.md) | Removing a set's first line in an editor changed the TTL of the others |
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
+| [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
+| [epp-delete-just-after-a-restore](epp-delete-just-after-a-restore.md) | Just after a restore, an EPP delete was judged by outdated name servers |
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
 | [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
+| [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
 | [epp-failed-delete-is-sent-later](epp-failed-delete-is-sent-later.md) | An EPP `delete` that was told "nothing was changed" was sent by the next update |
 | [epp-hold-only-on-one-disk](epp-hold-only-on-one-disk.md) | An EPP gateway with an old or empty disk lost the name servers of a domain on hold |
@@ -54,6 +67,10 @@ These are in the order of their names.
 | [epp-keeps-no-certificate](epp-keeps-no-certificate.md) | An EPP write that a rescue froze could never be put back |
 | [epp-locks-vanish](epp-locks-vanish.md) | An EPP gateway with an old or empty disk deleted locked domains |
 | [epp-lost-create-eats-the-quota](epp-lost-create-eats-the-quota.md) | An EPP create of a taken name never ended, and used up the sponsor's quota |
+| [epp-new-key-drops-the-notes](epp-new-key-drops-the-notes.md) | After a registrar changed its key, a lost EPP store lost its locks and holds |
+| [epp-new-key-frees-a-held-server](epp-new-key-frees-a-held-server.md) | After a registrar changed its key, an EPP delete released the name of a held domain's server |
+| [epp-new-key-silences-poll](epp-new-key-silences-poll.md) | After a registrar changed its key, `poll` missed a release, and a domain's registrant could be deleted |
+| [epp-new-store-mends-no-note](epp-new-store-mends-no-note.md) | After an EPP store was lost, `ark bulk set` unlocked a domain |
 | [epp-one-shard-stops-checks](epp-one-shard-stops-checks.md) | One shard's outage stopped an EPP gateway's checks in all shards |
 | [epp-other-key-erases-domains](epp-other-key-erases-domains.md) | An EPP gateway that was started with another key erased its domains |
 | [epp-pending-create-given-up](epp-pending-create-given-up.md) | An EPP create in an outage got 1001, and was given up at once |
@@ -61,13 +78,18 @@ These are in the order of their names.
 | [epp-plan-change-not-polled](epp-plan-change-not-polled.md) | EPP's `poll` did not tell of changes to a managed name's plan |
 | [epp-refused-password-takes-effect](epp-refused-password-takes-effect.md) | A new EPP password that got 2400 took effect at the next restart |
 | [epp-refuses-lxmls-encoding](epp-refuses-lxmls-encoding.md) | An EPP frame that declared the encoding `ASCII` or `utf8` got 2001 |
+| [epp-released-name-billed-twice](epp-released-name-billed-twice.md) | An EPP create of a name that somebody else had released was billed twice |
 | [epp-resend-told-nothing-changed](epp-resend-told-nothing-changed.md) | A saved EPP command that was sent again in an outage was told that nothing had changed |
 | [epp-restart-in-a-draw-bills-again](epp-restart-in-a-draw-bills-again.md) | A restart of the EPP gateway during a draw billed its creates again |
+| [epp-restore-revives-a-deleted-domains-hold](epp-restore-revives-a-deleted-domains-hold.md) | A restored EPP gateway gave a new domain the hold, locks and name servers of a deleted one |
 | [epp-spare-key-removed](epp-spare-key-removed.md) | An EPP lock or a new transfer code silently removed a name's spare key |
 | [epp-spins-on-a-full-disk](epp-spins-on-a-full-disk.md) | On a full disk, `ark epp` neither started nor ended, and flooded its log |
+| [epp-unnamed-domains-hosts-missing](epp-unnamed-domains-hosts-missing.md) | EPP denied the hosts of a domain that no command had named |
 | [epp-update-hides-a-managers-records](epp-update-hides-a-managers-records.md) | An EPP update could take a manager's records out of service |
+| [epp-upgrade-wedges-a-domain](epp-upgrade-wedges-a-domain.md) | An EPP domain whose note did not fit refused every update, so its transfer code could not be withdrawn |
 | [epp-waiting-creates-stop-all-writes](epp-waiting-creates-stop-all-writes.md) | EPP creates that waited for a quota could stop every other change |
 | [epp-won-name-stays-pending](epp-won-name-stays-pending.md) | An EPP create that had won stayed pending until the quota had filled again |
+| [export-drops-records](export-drops-records.md) | `ark zone` and its secondaries lacked rare records that gateways served, such as LOC |
 | [failed-init-cannot-be-repeated](failed-init-cannot-be-repeated.md) | After an interrupted `init`, both `init` and `run` refused the directory |
 | [failed-sync-forgotten](failed-sync-forgotten.md) | After a failed sync and a restart, a server relied on bytes that its disk had never stored |
 | [firefox-cuts-waiting-requests](firefox-cuts-waiting-requests.md) | The page's test of a hanging mirror failed when the machine's network changed |
@@ -80,7 +102,9 @@ These are in the order of their names.
 | [handed-in-lookup-locks-a-name](handed-in-lookup-locks-a-name.md) | An owner who handed a rescue a saved lookup could lose the use of its name |
 | [hangup-kills-a-server](hangup-kills-a-server.md) | SIGHUP ended every server |
 | [hidden-include-outlives-a-transfer](hidden-include-outlives-a-transfer.md) | A losing registrar could hide a manager in a name that it gave up |
+| [hung-disk-stops-a-gateway](hung-disk-stops-a-gateway.md) | A disk that hung at a change of roster stopped a gateway's lookups |
 | [import-misreads-octal](import-misreads-octal.md) | `ark import` could give a record to another host than the file meant |
+| [import-misreads-windows-ttls](import-misreads-windows-ttls.md) | `--import` of a Windows DNS export gave records the wrong TTL |
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
 | [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
@@ -88,16 +112,27 @@ These are in the order of their names.
 | [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
 | [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
 | [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
+| [knot-cannot-reread-an-alpn](knot-cannot-reread-an-alpn.md) | One owner's HTTPS record kept Knot from reading the zone file that it had written |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
 | [list-misses-a-moving-name](list-misses-a-moving-name.md) | A list of a key's names missed one that the key had just signed for |
+| [long-manager-history](long-manager-history.md) | A new gateway answered SERVFAIL for a while if a name's manager had written thousands of versions |
+| [lookup-shows-a-free-name](lookup-shows-a-free-name.md) | Go's plain lookup of a free name let a server guess the name and claim it first |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
+| [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
+| [memory-grows-for-ever](memory-grows-for-ever.md) | Operators and mirrors of a shard that was always written to gained 5 GB of memory a year |
 | [move-back-loses-the-log](move-back-loses-the-log.md) | Moving back from a place that never started cost the operator its log |
+| [move-lets-init-run-again](move-lets-init-run-again.md) | After `move in` on a restored disk, `init` accepted a key that had run |
+| [mute-operators-count-as-live](mute-operators-count-as-live.md) | Operators that could reach no peer counted as live and ready |
+| [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars could make a name's next update wait for the log |
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
+| [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
+| [oldest-write-starves](oldest-write-starves.md) | Under load, a client's oldest claims could wait for over 20 s while its newer ones were served |
+| [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
 | [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
@@ -110,25 +145,34 @@ These are in the order of their names.
 | [page-says-delete-a-key-in-use](page-says-delete-a-key-in-use.md) | The page told an owner to delete a key that held a name |
 | [page-sends-after-stop-waiting](page-sends-after-stop-waiting.md) | After *Stop waiting*, the page went on sending a transfer, and still said *Yours* |
 | [page-stale-tab-told-saved](page-stale-tab-told-saved.md) | A stale tab said *Saved* of a change that had been made and undone elsewhere |
+| [page-trusts-the-mirrors-mending](page-trusts-the-mirrors-mending.md) | A lying mirror could tell the page that a line is served when DNS would leave it out |
 | [page-untrue-words](page-untrue-words.md) | The page said several small things that were not true, and left others unsaid |
+| [page-withholds-a-certificate](page-withholds-a-certificate.md) | The page offered no certificate for a saved change, if the lookup after it failed |
 | [paid-at-two-seats](paid-at-two-seats.md) | Two sponsoring seats could both bill one claim |
 | [paired-mutations](paired-mutations.md) | Four mutations each removed two guards, so neither guard was shown to be needed |
 | [passphrase-destroys-other-keys](passphrase-destroys-other-keys.md) | `ark passphrase` deleted all but the first key of a file |
 | [passphrase-not-changed](passphrase-not-changed.md) | `ark passphrase` kept the old passphrase if `$ARK_PASSPHRASE_FILE` was set |
 | [power-cut-and-wipe-hangs](power-cut-and-wipe-hangs.md) | The wide check sometimes waited in vain for an operator that had exited |
 | [primary-never-mends-its-copy](primary-never-mends-its-copy.md) | One damaged page made every full transfer of `ark zone serve` fail |
+| [proxied-client-keeps-dead-links](proxied-client-keeps-dead-links.md) | A Go client behind a proxy could not write for minutes after its connections had gone dead |
 | [python-ignores-relays](python-ignores-relays.md) | Python could not read a list from a registry that has relays and no mirrors |
 | [python-waits-for-a-padding-mirror](python-waits-for-a-padding-mirror.md) | One lying mirror made every Python lookup take over half a minute |
+| [quota-raised-at-a-restart-takes-anothers](quota-raised-at-a-restart-takes-anothers.md) | A quota that was raised while the operator was stopped was filled from another sponsor's |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
-| [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
+| [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars can stop the draws |
+| [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
+| [rescue-in-a-draw-bills-twice](rescue-in-a-draw-bills-twice.md) | A rescue during a draw dropped the waiting claims and kept their price |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
+| [restarted-claim-billed-twice](restarted-claim-billed-twice.md) | A sponsor's claim that was run again during a draw could be billed twice |
+| [revert-delegates-to-a-free-name](revert-delegates-to-a-free-name.md) | `ark revert` delegated a name to a server in a name that had no owner |
+| [revoked-relay-still-counts](revoked-relay-still-counts.md) | Other operators treated a revoked relay as its seat's own until its warrant expired |
 | [root-misses-the-note](root-misses-the-note.md) | A rescue that root applied on new disks waited for vouches |
 | [root-takes-a-replaced-file](root-takes-a-replaced-file.md) | `ark passphrase` run by root left the key unreadable to its owner |
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
@@ -139,6 +183,8 @@ These are in the order of their names.
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
 | [simulated-connections-count-as-files](simulated-connections-count-as-files.md) | Simulated tests failed at random on a machine with many cores |
+| [small-mobs-stop-gateways](small-mobs-stop-gateways.md) | A few callers of a gateway could have everybody else's claims refused |
+| [small-mobs](small-mobs.md) | A few dozen addresses could make an operator refuse everybody's histories |
 | [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
 | [spare-without-a-network-does-not-wait](spare-without-a-network-does-not-wait.md) | A spare machine whose network came up late ran beside the first |
 | [sponsor-shares-the-queue](sponsor-shares-the-queue.md) | A mob delays a sponsor's claims, and a stranger at its address its new connections |
@@ -151,7 +197,11 @@ These are in the order of their names.
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
+| [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars can keep a name from being read for some seconds |
+| [unread-request-told-saved](unread-request-told-saved.md) | After a failed read of the home, two requests were told that they had saved one record |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
+| [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
+| [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key had been replaced stayed ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
@@ -162,6 +212,7 @@ These are in the order of their names.
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
+| [windows-keys-unguarded](windows-keys-unguarded.md) | On Windows, `ark` did not check who may read a key, and a new key might not outlast a power cut |
 | [wipes-in-a-window-stop-the-shard](wipes-in-a-window-stop-the-shard.md) | Disks that were replaced in turn within one draw's window could stop the shard for good |
 | [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |
 
