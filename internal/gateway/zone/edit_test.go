@@ -154,8 +154,8 @@ func TestALaterOriginIsNotTakenForTheFilesDomain(t *testing.T) {
 	for file, want := range map[string]error{
 		"@ SOA ns h 1 2 3 4 300\n@ A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2": zone.ErrNoOrigin,
 		"@ SOA ns h 1 2 3 4 300\n$ORIGIN example.com\n@ A 192.0.2.2":                     zone.ErrNoOrigin,
-		"example.com. A 192.0.2.1\n TXT a\n$ORIGIN example.com.\nwww A 192.0.2.2":      nil,
-		"$ORIGIN .\nexample.com A 192.0.2.1\n$ORIGIN example.com.\nwww A 192.0.2.2":    nil,
+		"example.com. A 192.0.2.1\n TXT a\n$ORIGIN example.com.\nwww A 192.0.2.2":        nil,
+		"$ORIGIN .\nexample.com A 192.0.2.1\n$ORIGIN example.com.\nwww A 192.0.2.2":      nil,
 	} {
 		if got, err := zone.Import("a.ark", []byte(file), ""); !errors.Is(err, want) {
 			t.Errorf("%q: %v, %q", file, err, got)
