@@ -14,7 +14,7 @@ No message or stored format is new, and no window is adjourned unless a claim is
 - The booted operator and the liars are five faults, so the epoch cannot end without a liar's `done`, or a vouch. The window can then only wait or go to the liars, and it waits. With updates in the load the lab's liars did not let the epoch end, and no race was decided until their attack was over. Before, they won that window and stopped all later ones. The operator asks for a vouch meanwhile, which cannot help if its disk is lost.
 - The request must be in the log, and due, within the window's 120 checkpoints.
 - Liars can feign it, within the same bounds as [an absence](liars-window.md) and at the pace of rejoins. A lost disk counts as a fault until the window has ended, even if its operator rejoins sooner, since the waiting bundles are not stored again.
-- Release 691265f4 does not adjourn, and would work out other checkpoints. So operators of both must not take part in the same draws.
+- Release 691265f4 does not adjourn, and would work out other checkpoints. So operators of both [must not take part in the same draws](upgrade-in-a-draw-convicts.md).
 
 **What was tried first** is [a patch](../../experiments/urging/urging.patch), in which any report could *urge* the end of the epoch. That took a new field, and happened at every rejoin in a window. So it [stopped a half-upgraded log](urge-stops-a-half-upgraded-log.md) and [let lost disks add up](wipes-in-a-window-stop-the-shard.md) with no liar about, and [the referee was weaker](referee-misses-a-short-window.md) for it.
 

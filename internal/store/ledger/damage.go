@@ -32,7 +32,7 @@ func (g *log) nextChange() <-chan struct{} {
 func (g *log) spoil(page uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if at, noted := slices.BinarySearch(g.damaged, page); !noted && page+1 < uint64(len(g.starts)) {
+	if at, noted := slices.BinarySearch(g.damaged, page); !noted && page+1 < g.starts.Len() {
 		g.setDamaged(slices.Insert(g.damaged, at, page))
 	}
 }
@@ -44,7 +44,7 @@ func (g *log) lacks(from uint64) uint64 {
 	if at, _ := slices.BinarySearch(g.damaged, from); at < len(g.damaged) {
 		return g.damaged[at]
 	}
-	return uint64(len(g.starts) - 1)
+	return g.starts.Len() - 1
 }
 
 // suspect checks the page of a row that has led to a bad read, and reports whether it is damaged.

@@ -16,7 +16,7 @@ import (
 func tinyLog(n int) (h hashes, rows [][]byte) {
 	for i := range n {
 		rows = append(rows, []byte{byte(i)})
-		h.add(newPage(rows[i]).hash, new(shelter))
+		h.add(nil, newPage(rows[i]).hash)
 	}
 	return h, rows
 }
@@ -35,7 +35,11 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 		stored = append(stored, more...)
 		want, _ := tlog.TreeHash(int64(i+1), reader)
 		for size, kept := uint64(i+1), uint64(0); kept <= size; kept++ {
-			if h.rootWith(0, size, kept, h[0][kept:size]) != record.Digest(want) {
+			var added []record.Digest
+			for page := kept; page < size; page++ {
+				added = append(added, h[0].At(page))
+			}
+			if h.rootWith(0, size, kept, added) != record.Digest(want) {
 				t.Fatalf("wrong root for %d pages, %d of them kept", size, kept)
 			}
 		}

@@ -10,31 +10,25 @@ import (
 )
 
 // hashes is the RFC 6962 tree over pages. Level k holds the roots of the complete subtrees of 2^k pages.
-type hashes [][]record.Digest
+type hashes []disk.Spill[record.Digest]
 
-// A shelter is where the levels go that grow long. Each checkpoint with a write begins a page, so on the heap they would take gigabytes a year.
-type shelter struct {
-	dir    disk.FS
-	levels [64]disk.Spill
-}
-
-func (h *hashes) add(hash record.Digest, in *shelter) {
+func (h *hashes) add(dir disk.FS, hash record.Digest) {
 	for k := 0; ; k++ {
 		if k == len(*h) {
-			*h = append(*h, nil)
+			*h = append(*h, disk.Spill[record.Digest]{})
 		}
-		level := disk.Append(&in.levels[k], in.dir, (*h)[k], hash)
-		(*h)[k] = level
-		if len(level)%2 == 1 {
+		level := &(*h)[k]
+		if level.Append(dir, hash); level.Len()%2 == 1 {
 			return
 		}
-		hash = merkle.Parent(&level[len(level)-2], &hash)
+		left := level.At(level.Len() - 2)
+		hash = merkle.Parent(&left, &hash)
 	}
 }
 
 func (h hashes) truncate(pages uint64) {
 	for k := range h {
-		h[k] = h[k][:pages>>k]
+		h[k].Truncate(pages >> k)
 	}
 }
 
@@ -50,7 +44,7 @@ func (h hashes) rootWith(lo, hi, kept uint64, added []record.Digest) record.Dige
 		return merkle.Root(slices.Clone(added[lo-kept : hi-kept]))
 	}
 	if k := bits.TrailingZeros64(hi - lo); hi <= kept && hi-lo == 1<<k {
-		return h[k][lo>>k]
+		return h[k].At(lo >> k)
 	}
 	mid := middle(lo, hi)
 	left, right := h.rootWith(lo, mid, kept, added), h.rootWith(mid, hi, kept, added)
