@@ -46,6 +46,10 @@ func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 				}
 			}
 		}
+		alone := cluster.ClientWith(client.Config{Dial: cluster.DialFrom(0)})
+		if must(alone.Claim(t.Context(), "b.ark", sole(alice), nil, alice)); asks[0].Load() != 0 {
+			t.Errorf("a claimant with no rival has asked %d times", asks[0].Load())
+		}
 		var race sync.WaitGroup
 		for host := range byte(claimants - 1) {
 			race.Go(claim(host))

@@ -38,7 +38,11 @@ func Exported(name string, data, included []byte) (_ Records, whole bool) {
 
 // exportable deletes the records that other servers are not given.
 func (rs Records) exportable() Records {
-	return withFewTypes(slices.DeleteFunc(rs, func(rr dns.RR) bool { return !portable(rr) }))
+	size := 0
+	return withFewTypes(slices.DeleteFunc(rs, func(rr dns.RR) bool {
+		size += dns.Len(rr)
+		return size > maxExportedBytes || !portable(rr)
+	}))
 }
 
 // AppendName adds a name's lines to the zone's file. It writes what it has parsed, and never the owner's own text.

@@ -129,7 +129,7 @@ func (f *fields) gateway(kind byte) {
 
 // prefixes takes the items of RFC 3123.
 func (f *fields) prefixes() {
-	for !f.done() {
+	for left := maxItems; left > 0 && !f.done(); left-- {
 		item := f.take(4)
 		size, given := map[uint16]int{1: 4, 2: 16}[binary.BigEndian.Uint16(item)], int(item[3]&0x7f)
 		f.require(size > 0 && int(item[2]) <= 8*size && given <= size)

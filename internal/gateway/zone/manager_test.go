@@ -7,6 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -17,6 +20,14 @@ func TestAManagerCannotDivertTheVisitorsOfAnOwnersHost(t *testing.T) {
 		if served, _ := Merge("a.ark", []byte(own), []byte(included)); len(served) != 2 {
 			t.Errorf("the manager's %s is served beside the owner's records", included)
 		}
+	}
+}
+
+func TestAManagersWildcardDoesNotAnswerForAPortOfAnOwnersHost(t *testing.T) {
+	knownbug.Expect(t, "manager-diverts-a-port", "a browser is told")
+	served, _ := Merge("a.ark", []byte("@ A 192.0.2.1"), []byte("* CNAME elsewhere.example."))
+	if answer := answerOf(served, "_8443._https.a.ark.", dns.TypeHTTPS); len(answer) > 0 {
+		t.Errorf("a browser is told %v", answer)
 	}
 }
 

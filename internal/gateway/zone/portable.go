@@ -49,6 +49,12 @@ const groupsKey = 9
 // portable types, and this many.
 const maxRareTypes = 28
 
+// maxExportedBytes bounds a name's records, uncompressed. BIND refuses a zone with a set of over 64 KiB, and Knot cannot digest one of 32.
+const maxExportedBytes = 32_000
+
+// maxItems bounds the prefixes of an APL record, and the parameters of an SVCB record. NSD refuses a zone with a record of over 64 fields.
+const maxItems = 62
+
 // errUnportable is why a record that a gateway could serve is not saved.
 var errUnportable = errors.New("the zone's secondary servers would not be given it, since one that dislikes its type or value refuses the whole zone")
 
@@ -106,7 +112,7 @@ func portable(rr dns.RR) bool {
 }
 
 func hasUsualParameters(rr *dns.SVCB) bool {
-	return !slices.ContainsFunc(rr.Value, func(p dns.SVCBKeyValue) bool {
+	return len(rr.Value) <= maxItems && !slices.ContainsFunc(rr.Value, func(p dns.SVCBKeyValue) bool {
 		if mandatory, ok := p.(*dns.SVCBMandatory); ok {
 			keys := slices.Sorted(slices.Values(mandatory.Code))
 			return len(keys) == 0 || keys[0] == dns.SVCB_MANDATORY || len(slices.Compact(keys)) < len(keys)

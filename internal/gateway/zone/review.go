@@ -56,7 +56,7 @@ func (rs Records) flaws(top string) (flaws []flaw) {
 		if h := rr.Header(); !slices.Contains(exported, rr) {
 			why := errUnportable
 			if portable(rr) {
-				why = fmt.Errorf("a host can have %d rare types, since BIND refuses a whole zone for a host with too many", maxRareTypes)
+				why = fmt.Errorf("a host can have %d rare types, and a name's records %d bytes in a message, or BIND could refuse the whole zone", maxRareTypes, maxExportedBytes)
 			}
 			flaws = append(flaws, flaw{fmt.Sprintf("%s %s %s: %v", h.Name, typeName(h.Rrtype), valueOf(rr), why), true})
 		}

@@ -87,6 +87,16 @@ func hostileData() (all []string) {
 	for range 30_000 {
 		all = append(all, dnstest.MangledRecord(random))
 	}
+	numbered := func(format string, count int) (text string) {
+		for i := range count {
+			text += fmt.Sprintf(format, i)
+		}
+		return text
+	}
+	for count := 10; count < 70; count++ { // Long records and large sets, on both sides of each server's limit.
+		all = append(all, numbered("@ WKS 192.0.2.%d 6 32000\n", count), "@ APL"+numbered(" 1:192.0.%d.0/24", count),
+			"@ HTTPS 1 ."+numbered(" key653%02d=a", count), "@ HIP 2 20 AQID"+numbered(" s%d", count), "@ AVC"+numbered(" %d", count))
+	}
 	largest := "$ORIGIN " + strings.Repeat("x.", 110) + "ark.\n"
 	for i := range maxEntries {
 		largest += fmt.Sprintf("n%d.ark. MX %d x\n", len(all), i)
