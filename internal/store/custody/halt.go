@@ -9,12 +9,19 @@ import (
 // NoteHalt must follow a halt of the data directory, so that the key runs from no other.
 //
 // A directory without a log may stand in for a volume that is only absent. That one must not become an old copy, since the halt may be
-// called off. So the keep holds the halt for it, until it returns or another run begins.
+// called off. So the keep holds the halt for it, until it returns or another run begins. So does the memory, since the keep may be on that volume.
 func (d *Dir) NoteHalt() error {
 	if d.Verdict() == Current {
 		return d.Begin() // No copy from before the halt may pass for this directory.
 	}
-	return members.Halt(d.Keep, members.HaltNote{})
+	return errors.Join(members.Halt(d.Keep, members.HaltNote{}), d.rememberHalt(true))
+}
+
+func (d *Dir) rememberHalt(halted bool) error {
+	found := d.memo
+	defer func() { d.memo = found }() // The note may be of a log that is not here.
+	d.memo = d.records.memo
+	return d.storeMemo(func(m *memo) { m.halted = halted })
 }
 
 // settleHalt halts a directory that was absent when its key halted, and voids the survey of a halted one that has been restored, whose key
@@ -25,7 +32,9 @@ func (d *Dir) settleHalt() error {
 	case Copied:
 		halted = members.CheckNotHalted(d.Dir)
 	case Current:
-		halted = members.CheckNotHalted(d.Keep)
+		if halted = members.CheckNotHalted(d.Keep); d.records.memo.halted {
+			halted = members.ErrHalted
+		}
 	}
 	if !errors.Is(halted, members.ErrHalted) {
 		return halted
@@ -33,7 +42,8 @@ func (d *Dir) settleHalt() error {
 	if err := members.Halt(d.Dir, members.HaltNote{}); err != nil {
 		return err
 	}
-	return d.forgetHalt()
+	d.memo.halted = false
+	return errors.Join(d.forgetHalt(), d.rememberHalt(false))
 }
 
 func (d *Dir) forgetHalt() error {

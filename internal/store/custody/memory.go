@@ -66,6 +66,7 @@ type memo struct {
 	grant      Grant
 	grantedAt  uint64 // by sinceBoot, or 0 if there is no grant
 	hasRun     bool   // some log of the key's has been Intact in this boot
+	halted     bool   // the key has halted on a directory that may only have stood in for its own
 }
 
 func (m *memo) Code(c *codec.Codec) {
@@ -79,6 +80,7 @@ func (m *memo) Code(c *codec.Codec) {
 		return
 	}
 	c.Bool(&m.hasRun)
+	c.Bool(&m.halted)
 }
 
 // describes reports whether a note is of the directory as it is. The log may go further, by a frame that was written just before a kill.
@@ -252,7 +254,7 @@ func (d *Dir) writeMemo(file *os.File) error {
 
 // beginMemo must come before a directory is stamped.
 func (d *Dir) beginMemo(next progress) error {
-	return d.storeMemo(func(m *memo) { m.progress, m.earlierRun = next, d.records.stamp.run })
+	return d.storeMemo(func(m *memo) { m.progress, m.earlierRun, m.halted = next, d.records.stamp.run, false })
 }
 
 // storeMemo is changeMemo for a command that may have no note of its own yet. If there is no room for one, the operator does without.

@@ -416,7 +416,7 @@ func TestANoteOfTheLastReleaseStillSpeaksForTheLog(t *testing.T) {
 	m := provenMachine(t)
 	m.stop()
 	whole := codec.Append(nil, new(memoFile{path: m.memoPath()}.read()))
-	contents, err := memoFormat.Encode(codec.Func(func(c *codec.Codec) { c.Fixed(whole[:len(whole)-1]) }))
+	contents, err := memoFormat.Encode(codec.Func(func(c *codec.Codec) { c.Fixed(whole[:len(whole)-2]) }))
 	m.check(errors.Join(err, os.WriteFile(m.memoPath(), contents, 0o644)))
 	m.want(Intact, true)
 }

@@ -25,11 +25,16 @@ func (p *pause) Code(c *codec.Codec) {
 // resume has the directory that gave way judged by its own progress. It also finds which note, if any, a start would displace.
 func (r *records) resume(key record.PublicKey) {
 	switch {
-	case r.awaitsFirstStart(key):
+	case r.awaitsFirstStart(key), r.startWasCutShort():
 		r.displaced = r.progress
 	case r.isOlderThan(r.progress.run) && r.stamp.run == r.paused.run && key != r.paused.to && r.keys.find(key).ranUnder > 0:
 		r.displaced, r.progress = r.progress, r.paused.progress
 	}
+}
+
+// startWasCutShort reports whether this directory has been stamped for a later run than the keep's note, which is of another's log.
+func (r *records) startWasCutShort() bool {
+	return r.stamp.run > r.progress.run && !r.stamp.moving && r.progress.born != 0 && r.progress.born != r.segments[r.progress.segment].born
 }
 
 // notePause must come before the keep's progress is replaced. Any other key's start ends a pause, since it may be the key that gave way,

@@ -1,0 +1,78 @@
+package custody
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+)
+
+// failAt has a step fail as it replaces a file of the keep.
+func (m *machine) failAt(file string, step func(*Dir) error) {
+	obstacle := filepath.Join(m.Keep, file+".new")
+	m.check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	if m.do(step) == nil {
+		m.t.Fatal("the step does not write", file)
+	}
+	m.check(os.RemoveAll(obstacle))
+}
+
+func TestAMoveInThatIsInterruptedMayBeRepeated(t *testing.T) {
+	m, _ := moveOut(t)
+	m.recreate(m.firstSegment())
+	m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute))) // as cp -a leaves it
+	m.failAt("progress", (*Dir).MoveIn)
+	m.check(m.do((*Dir).MoveIn))
+	m.wantFrames(3)
+}
+
+func TestAnInterruptedStartOfOneKeyLeavesTheOtherItsLog(t *testing.T) {
+	old, next := newMachine(t), newMachine(t)
+	old.run(3)
+	time.Sleep(20 * time.Millisecond) // Files that are made within one tick of the kernel's clock have one birth.
+	next.Keep, next.key = old.Keep, record.GenerateKey().Public()
+	withOneFrameOn(next, (*Dir).Prepare, (*Dir).Declare)
+	next.failAt("paused", (*Dir).Begin)
+	next.wantFrames(1)
+	old.failAt("paused", (*Dir).Begin)
+	old.wantFrames(3)
+	next.wantFrames(1)
+}
+
+// haltUnmounted halts a stopped key while the volume with its directory and its keep is absent.
+func haltUnmounted(t *testing.T) *machine {
+	m := provenMachine(t)
+	m.stop()
+	standIn := *m
+	standIn.Data, standIn.Keep = t.TempDir(), t.TempDir()
+	m.check(standIn.do((*Dir).NoteHalt))
+	return m
+}
+
+func (m *machine) isHalted() bool {
+	return errors.Is(m.do(func(d *Dir) error { return members.CheckNotHalted(d) }), members.ErrHalted)
+}
+
+func TestAVolumeThatWasAbsentWithItsKeepIsHaltedWhenItReturns(t *testing.T) {
+	m := haltUnmounted(t)
+	if !m.isHalted() {
+		t.Fatal("the key has given a survey, and could run on")
+	}
+	if m.check(os.Remove(filepath.Join(m.Data, "halted"))); m.isHalted() {
+		t.Error("the halt cannot be called off")
+	}
+	m.wantFrames(3)
+}
+
+func TestAVolumeThatWasAbsentWithItsKeepIsHaltedAfterABootToo(t *testing.T) {
+	knownbug.Expect(t, "halt-misses-an-absent-keep", "could run on")
+	m := haltUnmounted(t)
+	if m.boot(); !m.isHalted() {
+		t.Error("the key has given a survey, and could run on")
+	}
+}
