@@ -13,6 +13,7 @@ import (
 type Books struct {
 	Serial   uint64                         // is higher in later books of one run, if any tab or payment has changed
 	Filled   uint64                         // the agreed time at which the accounts last were, in seconds
+	Rescue   uint64                         // the last before that
 	Accounts []Account                      // the public's first
 	Tabs     []Tab                          // those that have been paid lately, and then the open ones, oldest first
 	Quotas   []Quota                        // those that were in force, in books that are restored
@@ -21,7 +22,7 @@ type Books struct {
 
 // Books returns how the accounts stand.
 func (d *Desk) Books() Books {
-	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
+	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Rescue: d.quotas.rescue, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
 	for i, a := range d.quotas.accounts {
 		b.Accounts[i] = a.Account
 	}
@@ -54,20 +55,20 @@ func (d *Desk) RestoreBooks(b Books) {
 
 // A clerk holds a bundle back until its tab is on disk. Otherwise a crash would leave the seat paying for claims whose sponsors it has forgotten.
 type clerk struct {
-	store   func(Books)
+	store   func(Books) error
 	serial  uint64
 	waiting []func() // for the next storing
 	storing bool
 }
 
-// StoreBooksWith sets how the books are stored. If that fails the bundles leave all the same, since a bill matters less than a claim.
-func (d *Desk) StoreBooksWith(store func(Books)) { d.clerk.store = store }
+// StoreBooksWith sets how the books are stored. While that fails the seat sends no claims, and their clients go on to other seats.
+func (d *Desk) StoreBooksWith(store func(Books) error) { d.clerk.store = store }
 
 // storing returns the work of storing the books as they stand.
 func (d *Desk) storing() func() {
 	d.notePayments()
 	books := d.Books()
-	return func() { d.clerk.store(books) }
+	return func() { _ = d.clerk.store(books) } // A vote matters more than a peer's bill.
 }
 
 // dispatch has the lanes send a bundle that this seat has made.
@@ -92,7 +93,12 @@ func (d *Desk) storeBooks() {
 	}
 	c.storing = true
 	books, sends := d.Books(), world.Take(&c.waiting)
-	d.world.Background(func() error { c.store(books); return nil }, func() {
+	d.world.Background(func() error {
+		if c.store(books) != nil {
+			sends = nil
+		}
+		return nil
+	}, func() {
 		for _, send := range sends {
 			send()
 		}

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -51,14 +52,37 @@ func TestOfTwoSeatsThatEnterAClaimOnlyTheFirstBillsIt(t *testing.T) {
 
 func TestASponsorsClaimLeavesOnlyOnceItsTabIsStored(t *testing.T) {
 	r, stored := newRationedRig(t, 100, Quota{acme, 10}), 0
-	r.desk.StoreBooksWith(func(b Books) {
+	r.desk.StoreBooksWith(func(b Books) error {
 		if stored++; len(b.Tabs) != 1 || len(r.Sent) > 0 {
 			t.Errorf("the books have %d tabs, or the bundle has left already", len(b.Tabs))
 		}
+		return nil
 	})
 	r.submit(&sponsorClient{key: acme}, r.envelope())
 	if r.bundled(); len(r.Sent) == 0 || stored != 1 {
 		t.Errorf("%d messages have left, and the books were stored %d times", len(r.Sent), stored)
+	}
+}
+
+func TestAClaimWhoseTabCannotBeStoredDoesNotLeave(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	r.desk.StoreBooksWith(func(Books) error { return errors.New("the disk is full") })
+	r.submit(&sponsorClient{key: acme}, r.envelope())
+	if r.bundled() != 1 || len(r.Sent) > 0 {
+		t.Errorf("%d messages have left", len(r.Sent))
+	}
+}
+
+func TestASpellOfDrawsLeavesEachQuotaAsItWas(t *testing.T) {
+	q, open := newQuotas(), bucket{perDay: 1000, burst: 1000, level: 950, filled: 1}
+	q.list([]Quota{{acme, 50}, {zenith, 950}})
+	q.follow(open, func() { q.bySponsor[acme].Owed = 50 * secondsInADay })
+	drawing := open
+	drawing.narrowBurst, drawing.narrowLevel = 100, 50
+	for i, seat := range []bucket{drawing, open} {
+		if q.follow(seat, func() {}); q.bySponsor[acme].Left() != 0 || q.bySponsor[zenith].Left() != []int{50, 950}[i] {
+			t.Errorf("under %+v the spent account is %+v, and the idle one %+v", seat, q.bySponsor[acme], q.bySponsor[zenith])
+		}
 	}
 }
 
@@ -134,7 +158,7 @@ func TestABundleThatIsEnteredAfterALaterOnesUnseenPaymentIsBilledOnce(t *testing
 
 func TestAPeersLatestPaymentsAreStoredBeforeACheckpointIsSigned(t *testing.T) {
 	r, stored := newRationedRig(t, 1000), Books{}
-	r.desk.StoreBooksWith(func(b Books) { stored = b })
+	r.desk.StoreBooksWith(func(b Books) error { stored = b; return nil })
 	r.nextEpoch()
 	key := wire.BundleKey{Seat: 5, Count: 1, Price: 1}
 	for range wire.MaxPayments + 1 {

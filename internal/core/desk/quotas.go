@@ -58,6 +58,7 @@ type quotas struct {
 	bySponsor map[Sponsor]*account
 	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
 	filled    uint64
+	rescue    uint64 // the last before they were filled
 	// next is a list that waits until restored accounts have been fitted to the seat under their old one. Only that shows what each had.
 	next     *[]Quota
 	followed bucket // the seat's, when the accounts were last fitted to it
@@ -67,6 +68,8 @@ type quotas struct {
 type bucket struct {
 	perDay, burst, level int
 	filled               uint64
+	// Unless the registry is open, the seat may spend less than it has. These then stand for burst and level, and are otherwise 0.
+	narrowBurst, narrowLevel int
 }
 
 func newQuotas() quotas {
@@ -113,7 +116,7 @@ func (q *quotas) list(list []Quota) {
 }
 
 func (q *quotas) restore(b Books) {
-	if q.filled = b.Filled; len(b.Quotas) > 0 {
+	if q.filled, q.rescue = b.Filled, b.Rescue; len(b.Quotas) > 0 {
 		q.list(b.Quotas)
 		q.next = &b.Quotas
 	}
@@ -144,13 +147,20 @@ func (q *quotas) follow(seat bucket, charge func()) {
 	q.fill(seat.filled)
 	charge()
 	// The levels are too high if quotas have been raised, or if the seat has paid for claims whose account it has forgotten in a crash.
-	q.trim(seat.level, q.accounts[:1], (*account).backed)
-	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.backed()-a.assured, 0) })
-	q.trim(seat.level, q.accounts, (*account).backed)
+	take := func(a *account, claims int) { a.Owed += uint64(claims) * secondsInADay }
+	q.trim(seat.level, q.accounts[:1], (*account).backed, take)
+	q.trim(seat.level, q.accounts, func(a *account) int { return max(a.backed()-a.assured, 0) }, take)
+	q.trim(seat.level, q.accounts, (*account).backed, take)
 	for _, a := range q.accounts {
 		if isFilled || a.backed() < a.assured { // Until the next filling, a restarted fold may have payments to apply again.
 			a.assured = a.backed()
 		}
+	}
+	if seat.narrowBurst != 0 { // Only the sizes shrink, so each account has its own back when the registry opens.
+		for _, a := range q.accounts {
+			a.Burst = int(int64(a.Burst) * int64(seat.narrowBurst) / int64(seat.burst))
+		}
+		q.trim(seat.narrowLevel, q.accounts, (*account).backed, func(a *account, claims int) { a.Burst -= claims })
 	}
 	if next := q.next; next != nil {
 		q.next = nil
@@ -188,7 +198,7 @@ func (q *quotas) fill(now uint64) {
 }
 
 // trim takes what all levels have beyond most from some of the accounts, in proportion to what each can spare, and as far as that goes.
-func (q *quotas) trim(most int, from []*account, spare func(*account) int) {
+func (q *quotas) trim(most int, from []*account, spare func(*account) int, take func(a *account, claims int)) {
 	excess, spared := -int64(most), int64(0)
 	for _, a := range q.accounts {
 		excess += int64(a.backed())
@@ -200,7 +210,7 @@ func (q *quotas) trim(most int, from []*account, spare func(*account) int) {
 	for i := 0; excess > 0; i++ {
 		own := int64(spare(from[i]))
 		cut := excess * own / spared
-		from[i].Owed += uint64(cut) * secondsInADay
+		take(from[i], int(cut))
 		excess, spared = excess-cut, spared-own
 	}
 }

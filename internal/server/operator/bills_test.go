@@ -67,6 +67,23 @@ func TestAQuotaThatIsRaisedWhileTheSeatIsStoppedTakesNothingOfAnothers(t *testin
 	})
 }
 
+func TestTheTimeThatARescueTakesRefillsNoQuotaOutOfAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acme := record.GenerateKey()
+		rules := roster.DefaultRules()
+		rules.ClaimsPerDay, rules.ClaimsBurst = 2000, 10 // Each half earns a claim in 86 seconds.
+		m := newMarketUnder(t, rules, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 1000}}})
+		m.expect(&acme, 5, 5, "before the rescue")
+		time.Sleep(5 * time.Second)
+		m.Stop(0, 1, 2, 3)
+		time.Sleep(3 * time.Minute)
+		m.Rescue(0, 1, 2, 3)
+		time.Sleep(20 * time.Second)
+		m.expect(&acme, 5, 0, "for the spent quota")
+		m.expect(nil, 5, 5, "for the public")
+	})
+}
+
 func TestClaimsThatARescueDropsFromADrawArePaidForOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const claims = 5
