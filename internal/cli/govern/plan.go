@@ -35,7 +35,8 @@ type plan struct {
 	before, after *roster.Roster
 }
 
-const planFormat = "ark/rescue/1"
+// The two formats have one layout. A release that knows only the first would ignore the debts and stakes in a plan, and so must refuse it.
+const planFormat, firstPlanFormat = "ark/rescue/2", "ark/rescue/1"
 
 func newPlan(v *cert.Verifier, made *rescue.Plan) *plan {
 	change := &cert.Certified{Record: made.Roster.Record, Rescue: &cert.Rescue{Restarts: made.Restarts}}
@@ -96,7 +97,7 @@ func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 		if err := files.ReadLargeJSON(path, p, maxRescueFile); err != nil {
 			return nil, err
 		}
-		if err := shell.CheckFormat(path, p.Format, planFormat); err != nil {
+		if err := shell.CheckFormat(path, p.Format, planFormat); err != nil && p.Format != firstPlanFormat {
 			return nil, err
 		}
 		if err := p.open(v); err != nil {
