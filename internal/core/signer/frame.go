@@ -73,6 +73,8 @@ type Frame struct {
 	Lock     *cert.Quorum       // the highest prepares on which it has voted to commit
 	Winners  [][]*record.Record // the lists that it endorses
 	Snapshot []byte             // the fold's state at a checkpoint that it signs, or is about to resume from
+	// Certified is the ledger's checkpoint, if this frame gives up others on account of that.
+	Certified *cert.CertifiedCheckpoint
 }
 
 // A Mark is what an operator has said of an update. Any update with a mark has been marked good.
@@ -141,8 +143,8 @@ func (f *Frame) Code(c *codec.Codec) {
 	c.Bytes(&f.Snapshot, unbounded)
 	// A frame may end before each of these parts. Only earlier builds had a use for the two numbers.
 	more := func(needed bool) bool { return needed || c.Reading() && c.More() }
-	endorses := spoke && len(f.Batch.Early) > 0
-	scoped, switched := !f.Scope.IsZero() || endorses, f.Switch != (Switch{})
+	long := spoke && len(f.Batch.Early) > 0 || f.Certified != nil
+	scoped, switched := !f.Scope.IsZero() || long, f.Switch != (Switch{})
 	if more(scoped || switched) {
 		c.Uint64(new(uint64))
 		c.Uint64(new(uint64))
@@ -155,8 +157,11 @@ func (f *Frame) Code(c *codec.Codec) {
 		c.Fixed(f.Scope[:])
 		c.Fixed(f.Outset[:])
 	}
-	if spoke && more(endorses) {
+	if spoke && more(long) {
 		f.Batch.CodeEarly(c)
+	}
+	if more(f.Certified != nil) {
+		codec.Pointer(&f.Certified, c)
 	}
 }
 

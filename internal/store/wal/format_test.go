@@ -104,6 +104,19 @@ func TestALogOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
 	}
 }
 
+func TestALogOfVersion3IsReadWhole(t *testing.T) {
+	fs, line := filled(t, 10), string(disk.Format{Kind: "wal", Version: 3}.Line())
+	_, want, _ := Open(fs.Clone())
+	for name, contents := range fs.Contents() {
+		if _, isSegment := Segment(name); isSegment {
+			fs.Put(name, line+contents[len(line):])
+		}
+	}
+	if _, frames, err := Open(fs); err != nil || len(frames) != len(want) || len(want) == 0 {
+		t.Errorf("%d of %d frames were read: %v", len(frames), len(want), err)
+	}
+}
+
 func TestSetAsideKeepsEveryByte(t *testing.T) {
 	fs, want := filled(t, 10), map[string]string{}
 	for name, contents := range fs.Contents() {
