@@ -54,7 +54,7 @@ If the stamp is damaged, or the rescue is older than stamps, the copy counts onl
 - A recipient who keeps its stake keeps the name from its seller, as it would have if the transfer had been saved. A contested claim has no stakes, since one of its holders would be the liar.
 - A certificate needs five signers that are still seated, since retired keys can forge any other.
 - Versions come back in order. A buyer whose seller withholds the frozen version before keeps the name from everyone, but needs that record to get it. A `Certified` of that record with the buyer's as `later` would do, and no command builds one.
-- The models and the simulator have no frozen slots. The tests are in `internal/server/rescue`, on in-process operators.
+- [The model](../spec/rescue) and two scenarios of the simulator have stakes and debts, but no random seed has a real rescue. The other tests are in `internal/server/rescue`, on in-process operators.
 
 ## A write that was called given up
 

@@ -8,6 +8,6 @@
 
 **The fix.** A survey counts for one record of each slot, its last word, unless retired keys may have misled its operator. Two surveys can still disagree, and nothing shows which lies. So the rescue gives a *stake*, which is a name, to the owner and to each possible recipient. The slot thaws once they have all released theirs. [Frozen slots](../frozen-slots.md) has the other options.
 
-**What is left.** A recipient can keep its stake, and a liar can contest the claim of a free name. Each looks just like a saved write whose owner is slow, and gains no more than the transfer, or a claim by the liar, would have given. Slots that an earlier release's rescue has frozen have no stakes.
+**What is left.** A recipient can keep its stake, and a liar can [contest the claim of a free name](contested-claim-stays-frozen.md). Each looks just like a saved write whose owner is slow, and gains no more than the transfer, or a claim by the liar, would have given. Slots that an earlier release's rescue has frozen [have no stakes](stakeless-slot-stays-frozen.md).
 
 **The tests.** `TestOneFalseSurveyFreezesNothing`, `TestAFrozenSaleThawsOnceEveryPossibleOwnerHasGivenItUp` and `TestForgedSurveysNeitherLoseASavedWriteNorBlockItsName`, in internal/server/rescue, and `TestOwnersThawAVersionForWhichNoCertificateExists`, in internal/cli/read.
