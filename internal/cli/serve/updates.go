@@ -85,7 +85,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 		return err
 	}
 	a.Form = namefiles.Packed
-	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+	return a.Serving(ctx, func(ctx context.Context, c *client.Client) error {
 		path, err := a.ServerDir(c.Verifier(), f.dir, "updates")
 		if err != nil {
 			return err
