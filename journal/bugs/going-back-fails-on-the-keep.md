@@ -2,6 +2,6 @@
 
 **It is fixed.** A tester, a model, found it.
 
-**The cause.** The file that 691265f4 refuses is the keep's `quotas`, and the steps spoke only of the data directory.
+**The cause.** One file that 691265f4 refuses is the keep's `quotas`, and the steps spoke only of the data directory.
 
-**The fix.** They say to move that one file away. No test covers the manual's words here.
+**The fix.** They say to move that file away too. No test covers the manual's words here.

@@ -4,8 +4,8 @@
 
 **How it showed.** Of two sponsors with 100 each, one spent all. After a rescue that took 50 seconds, they had 79 and 78.
 
-**The cause.** [The allowance](rescue-refills-allowances.md) earns nothing while the registry is down, but the quotas did.
+**The cause.** [The allowance](rescue-refills-allowances.md) earned nothing while the registry was down, but the quotas did.
 
-**The fix.** The books note the last rescue, and the quotas skip the time up to a newer one.
+**The fix.** A restart carries the agreed time over with the debts, so both earn as they would in a stall of that length.
 
 **The test.** `TestTheTimeThatARescueTakesRefillsNoQuotaOutOfAnothers`, in internal/server/operator.

@@ -8,6 +8,6 @@
 
 **The fix.** A survey has the state at its checkpoint, which that checkpoint's hash proves. The plan puts the newest one's debts into a marker, and the restart's first epoch begins with them. To begin with empty allowances would have been simpler, but would take from sponsors what they had saved up.
 
-**The cost.** Allowances do not fill while the registry is down, and what was spent after the last checkpoint is forgiven. An operator of an earlier release ignores the marker, and so cannot agree with the others on the first checkpoint after such a rescue.
+**The cost.** What was spent after the last checkpoint is forgiven. An earlier release would ignore the marker, and so [must refuse the plan](old-release-in-a-rescue-is-convicted.md).
 
 **The test.** `TestARescueDoesNotRefillTheAllowances`, in internal/server/rescue.

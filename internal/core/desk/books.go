@@ -13,7 +13,6 @@ import (
 type Books struct {
 	Serial   uint64                         // is higher in later books of one run, if any tab or payment has changed
 	Filled   uint64                         // the agreed time at which the accounts last were, in seconds
-	Rescue   uint64                         // the last before that
 	Accounts []Account                      // the public's first
 	Tabs     []Tab                          // those that have been paid lately, and then the open ones, oldest first
 	Quotas   []Quota                        // those that were in force, in books that are restored
@@ -22,7 +21,7 @@ type Books struct {
 
 // Books returns how the accounts stand.
 func (d *Desk) Books() Books {
-	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Rescue: d.quotas.rescue, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
+	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
 	for i, a := range d.quotas.accounts {
 		b.Accounts[i] = a.Account
 	}

@@ -58,7 +58,6 @@ type quotas struct {
 	bySponsor map[Sponsor]*account
 	capped    bool // the public has a quota of its own, in place of what the sponsors' leave
 	filled    uint64
-	rescue    uint64 // the last before they were filled
 	// next is a list that waits until restored accounts have been fitted to the seat under their old one. Only that shows what each had.
 	next     *[]Quota
 	followed bucket // the seat's, when the accounts were last fitted to it
@@ -116,7 +115,7 @@ func (q *quotas) list(list []Quota) {
 }
 
 func (q *quotas) restore(b Books) {
-	if q.filled, q.rescue = b.Filled, b.Rescue; len(b.Quotas) > 0 {
+	if q.filled = b.Filled; len(b.Quotas) > 0 {
 		q.list(b.Quotas)
 		q.next = &b.Quotas
 	}

@@ -15,11 +15,23 @@ func DebtsOf(encoded []byte) frozen.Debts {
 	return g.owed
 }
 
-// resumeAllowances gives the empty state of a restart the debts that its rescue has carried over.
+// TimesOf returns those of an encoded State.
+func TimesOf(encoded []byte) frozen.Times {
+	s := peek(encoded)
+	return frozen.Times{Agreed: s.Clocks.Time, Filled: s.Gate.filled}
+}
+
+// resumeAllowances gives the empty state of a restart the debts and times that its rescue has carried over.
 func (s *State) resumeAllowances(t *world.Term) {
 	if v := t.Verifier; s.Ended > 0 && s.Ended == v.LastRestart(t.Shard) {
-		var err error
-		s.Gate.owed, err = frozen.Rescue{Version: v.LastRescue(), Shard: t.Shard, Shards: v.Shards()}.DebtsIn(t.Ledger)
+		rescue := frozen.Rescue{Version: v.LastRescue(), Shard: t.Shard, Shards: v.Shards()}
+		debts, err := rescue.DebtsIn(t.Ledger)
 		t.Fail(err)
+		times, err := rescue.TimesIn(t.Ledger)
+		t.Fail(err)
+		s.Gate.owed, s.Gate.filled, s.Clocks.Time = debts, times.Filled, times.Agreed
+		for seat := range int(t.Size) { // A state in which no seat has a clock is stored without its time.
+			s.Clocks.Seats[seat] = times.Agreed
+		}
 	}
 }

@@ -79,8 +79,21 @@ func TestTheTimeThatARescueTakesRefillsNoQuotaOutOfAnothers(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		m.Rescue(0, 1, 2, 3)
 		time.Sleep(20 * time.Second)
-		m.expect(&acme, 5, 0, "for the spent quota")
+		m.expect(&acme, 5, 2, "for the spent quota")
 		m.expect(nil, 5, 5, "for the public")
+	})
+}
+
+func TestARescueHoldsNoMoreDrawsOnceThoseAreOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rules := roster.DefaultRules()
+		rules.ClaimsPerDay, rules.ClaimsBurst, rules.DrawCheckpoints, rules.DrawUntil = 10, 10, 20, time.Now().Unix()+1
+		m := newMarketUnder(t, rules, admit.Default(), sponsors.List{})
+		time.Sleep(2 * time.Minute)
+		m.expect(nil, 1, 1, "before the rescue")
+		m.Rescue(0, 1, 2, 3)
+		time.Sleep(5 * time.Second)
+		m.expect(nil, 1, 1, "after the rescue")
 	})
 }
 

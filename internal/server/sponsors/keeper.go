@@ -59,7 +59,6 @@ func (f *quotasFile) Code(c *codec.Codec) {
 	if c.Bool(&f.first); c.Reading() && !c.More() {
 		return
 	}
-	c.Uint64(&f.Books.Rescue)
 	for seat := range f.Books.Payments {
 		f.Books.Payments[seat].Code(c)
 	}
