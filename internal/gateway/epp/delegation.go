@@ -1,7 +1,7 @@
 package epp
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -61,7 +61,7 @@ func (d *domain) learn(records zone.Records) {
 	d.learnDelegation(records)
 	for _, server := range d.Servers {
 		if _, known := d.Hosts[server]; !known && parentOf(server) == d.Name {
-			d.Hosts[server] = host{object{Created: time.Now()}, each(records.Addresses(server+"."), addressOf)}
+			d.Hosts[server] = host{object: object{Created: time.Now()}, Addresses: each(records.Addresses(server+"."), addressOf)}
 		}
 	}
 }
@@ -109,32 +109,42 @@ func (d *domain) wouldPublish(host string) bool {
 // comments and TTLs stay as they are.
 func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 	had, _ := zone.Parse(d.Name, data)
-	want := slices.DeleteFunc(slices.Clone(had), func(rr dns.RR) bool { return d.governs(rr.Header()) || before.governs(rr.Header()) })
+	want, err := d.withoutHold(had, before)
+	if err != nil {
+		return nil, refuse(badValue, "%v", err)
+	}
+	// A record that is held back is judged when it is added, or it would stop the later command that publishes it.
+	wanted, _ := before.withoutHold(had, before)
+	flaw := want.CheckResolvable(d.Name, wanted)
+	want = slices.DeleteFunc(want, func(rr dns.RR) bool {
+		return d.governs(rr.Header()) && (d.has(clientHold) || len(d.Servers) == 0 && !isAddress(rr.Header()))
+	})
+	if _, includes := zone.IncludeOf(d.Name, data); d.has(clientHold) && !before.has(clientHold) && (len(want) > 0 || includes) {
+		return nil, refuse(againstPolicy, "%s has records that were not set over EPP, and a hold would leave them in service", d.Name)
+	}
+	rewritten, err := zone.Rewrite(d.Name, data, want)
+	if err := cmp.Or(err, flaw); err != nil {
+		return nil, refuse(againstPolicy, "%v", err)
+	}
+	return rewritten, nil
+}
+
+// withoutHold returns the records that the domain would publish if it held none back, given those that it had when it was as before.
+func (d *domain) withoutHold(had zone.Records, before *domain) (zone.Records, error) {
+	all := slices.DeleteFunc(slices.Clone(had), func(rr dns.RR) bool { return d.governs(rr.Header()) || before.governs(rr.Header()) })
 	for _, rr := range d.records() {
 		h := rr.Header()
 		h.Class, h.Ttl = dns.ClassINET, zone.DefaultTTL
 		if set := had.Set(h.Name, h.Rrtype); len(set) > 0 {
 			h.Ttl = set[0].Header().Ttl
 		}
-		// Even a record that is held back is checked, or it would stop the later command that publishes it.
 		if err := zone.Normalize(rr); err != nil {
-			return nil, refuse(badValue, "%v", err)
+			return nil, err
+		} else if !isAddress(h) || d.wouldPublish(strings.TrimSuffix(h.Name, ".")) {
+			all = append(all, rr)
 		}
-		if isAddress(h) && d.publishes(strings.TrimSuffix(h.Name, ".")) || !isAddress(h) && len(d.Servers) > 0 && !d.has(clientHold) {
-			want = append(want, rr)
-		}
 	}
-	if _, includes := zone.IncludeOf(d.Name, data); d.has(clientHold) && !before.has(clientHold) && (len(want) > 0 || includes) {
-		return nil, refuse(againstPolicy, "%s has records that were not set over EPP, and a hold would leave them in service", d.Name)
-	}
-	rewritten, err := zone.Rewrite(d.Name, data, want)
-	if err == nil && !bytes.Equal(rewritten, data) {
-		err = want.CheckResolvable(d.Name, had)
-	}
-	if err != nil {
-		return nil, refuse(againstPolicy, "%v", err)
-	}
-	return rewritten, nil
+	return all, nil
 }
 
 func isAddress(h *dns.RR_Header) bool { return h.Rrtype == dns.TypeA || h.Rrtype == dns.TypeAAAA }

@@ -109,6 +109,9 @@ func (c *command) showDomain() (*reply, error) {
 		}
 		return c.domainInfo(public, certified, idOf(v.record().Owner), hosts, pending.domainStatus()), err
 	}
+	if !v.domain.Owned {
+		delete(v.domain.Statuses, clientTransferProhibited)
+	}
 	if pending != nil && pending.After != nil && pending.Transfer == nil { // RFC 5731 forbids this status beside pendingUpdate.
 		if pending.After.has(clientUpdateProhibited) && v.domain.has(clientUpdateProhibited) {
 			pending = nil // The write is to one of its hosts.

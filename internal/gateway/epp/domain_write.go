@@ -191,7 +191,7 @@ func (c *command) updateDomain() (*reply, error) {
 		if err := v.refuseStranger(); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(c.markShared(removed.servers, name), v.keepStrayAddresses(added.servers)); err != nil {
+		if err := cmp.Or(c.markShared(removed.servers, added.serverNames(), name), v.keepStrayAddresses(added.servers)); err != nil {
 			return nil, err
 		}
 		d := v.domain.clone()
@@ -204,7 +204,7 @@ func (c *command) updateDomain() (*reply, error) {
 		if err := cmp.Or(d.update(statuses, c.now), d.edit(removed, added, c.now)); err != nil {
 			return nil, err
 		}
-		if !d.Owned && (code != "" || d.has(clientTransferProhibited)) {
+		if !d.Owned && (code != "" || slices.ContainsFunc(statuses.added, func(s status) bool { return s.name == clientTransferProhibited })) {
 			return nil, refuse(notAuthorized, "only the customer's own key can allow or prohibit a transfer of %s", name)
 		}
 		r := done(nil)
@@ -246,9 +246,9 @@ func (v *view) keepStrayAddresses(servers []server) error {
 }
 
 // markShared finds out which of a domain's servers another domain uses too. That one would stop resolving if the host lost its addresses.
-func (c *command) markShared(servers []server, name string) error {
+func (c *command) markShared(servers []server, readded []string, name string) error {
 	for i, s := range servers {
-		if parentOf(s.name) != name || s.isObject {
+		if parentOf(s.name) != name || s.isObject || slices.Contains(readded, s.name) {
 			continue
 		}
 		user, err := c.sightedUser(c.ctx, name, s.name)
@@ -286,9 +286,6 @@ func (c *command) deleteDomain() (*reply, error) {
 			return nil, err
 		}
 		// Whoever claimed the name next could answer for every domain that has a name server in it, even one that no command has named.
-		if err := c.awaitFeeds(c.ctx); err != nil {
-			return nil, err
-		}
 		if user, err := c.sightedUser(c.ctx, name); err != nil || user != "" {
 			return nil, cmp.Or(err, errServesAnother(name, user))
 		}

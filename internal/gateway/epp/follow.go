@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ark-registry/ark/client"
 )
 
@@ -20,7 +22,7 @@ const feedLag = 3 * time.Second
 // follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and sightings.go, so no name can
 // hold it up.
 func (s *Server) follow(sh *shard) {
-	var awaited []chan struct{}
+	var awaited []chan error
 	for started, failing, hasCaughtUp := time.Now(), false, false; s.life.Err() == nil; {
 		isTooSoon := time.Since(started) < feedLag
 		more, err := s.followOnce(sh)
@@ -29,42 +31,32 @@ func (s *Server) follow(sh *shard) {
 		} else if !failing && s.life.Err() == nil {
 			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
-		failing = err != nil
-		if sh.isDown.Store(failing && hasCaughtUp); failing {
-			s.rest()
-		}
-		if failing && hasCaughtUp {
-			awaited = sh.gatherAwaited(awaited)
-		}
 		if hasCaughtUp {
-			for _, done := range awaited {
-				close(done)
+			for _, outcome := range awaited {
+				outcome <- err
 			}
 			awaited = nil
 		}
-		if !failing && !more {
+		if failing = err != nil; failing && !hasCaughtUp {
+			s.rest()
+		} else if failing || !more {
 			awaited = append(awaited, s.restUntilAwaited(sh)...)
 		}
 	}
 }
 
 // restUntilAwaited is rest, but ends as soon as some commands wait for the feed. It returns their channels.
-func (s *Server) restUntilAwaited(sh *shard) (awaited []chan struct{}) {
+func (s *Server) restUntilAwaited(sh *shard) (awaited []chan error) {
 	select {
-	case done := <-sh.awaited:
-		awaited = append(awaited, done)
+	case outcome := <-sh.awaited:
+		awaited = append(awaited, outcome)
 	case <-time.After(time.Second):
 	case <-s.life.Done():
 	}
-	return sh.gatherAwaited(awaited)
-}
-
-// gatherAwaited adds the channels of the commands that are waiting for the feed to some others.
-func (sh *shard) gatherAwaited(awaited []chan struct{}) []chan struct{} {
 	for {
 		select {
-		case done := <-sh.awaited:
-			awaited = append(awaited, done)
+		case outcome := <-sh.awaited:
+			awaited = append(awaited, outcome)
 		default:
 			return awaited
 		}
@@ -72,28 +64,28 @@ func (sh *shard) gatherAwaited(awaited []chan struct{}) []chan struct{} {
 }
 
 // awaitFeeds returns once every shard's feed has been read as far as it went when the call began. A shard that is down takes no
-// writes, so it is enough to have read its feed until it went down.
-func (s *Server) awaitFeeds(ctx context.Context) error {
-	read := each(s.shards, func(sh *shard) chan struct{} {
-		done := make(chan struct{})
-		if sh.isDown.Load() {
-			close(done)
-			return done
-		}
-		select {
-		case sh.awaited <- done:
-		case <-ctx.Done():
-		}
-		return done
-	})
-	for number, done := range read {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", number)
-		}
+// writes, so it is enough to have read its feed until then. The caller has just read a name in the shard live, which shows that neither
+// that shard nor the gateway's network is down.
+func (s *Server) awaitFeeds(ctx context.Context, live *shard) error {
+	var feeds errgroup.Group
+	for _, sh := range s.shards {
+		feeds.Go(func() error {
+			outcome := make(chan error, 1)
+			select {
+			case sh.awaited <- outcome:
+			case <-ctx.Done():
+			}
+			select {
+			case err := <-outcome:
+				if err == nil || sh != live {
+					return nil
+				}
+			case <-ctx.Done():
+			}
+			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", sh.number)
+		})
 	}
-	return nil
+	return feeds.Wait()
 }
 
 // followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
@@ -19,7 +20,7 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 		return true
 	}
 	isByFirstKey := slices.ContainsFunc(next.Shares, func(s record.Share) bool { return s.Key == 0 })
-	return !isByFirstKey && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
+	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 
 // maxReplayed bounds a walk through a history, which a customer can make as long as she likes.
@@ -96,6 +97,41 @@ func (s *Server) replay(d *domain, g gap) {
 	}
 }
 
+// replayWithPlans is replay for the gap of a name, whose plan is now current, or nil. While a domain has a plan its notes are written
+// there, so a plan that the name has left is replayed too, before the versions that lack it.
+func (s *Server) replayWithPlans(ctx context.Context, d *domain, g gap, current *client.Result) error {
+	replayPlan := func(plan *client.Result, err error) error {
+		if plan == nil || err != nil {
+			return err
+		}
+		ofPlan, err := s.gapTo(ctx, plan.Record, d.PlanDigest, 0, s.signsFor)
+		s.replay(d, ofPlan)
+		d.Plan, d.PlanDigest = plan.Name, plan.Record.Digest()
+		return err
+	}
+	if d.Plan != "" && current == nil {
+		if plan, err := s.cfg.Client.Lookup(ctx, d.Plan); err != nil || plan.Record != nil { // A rescue may have given it up.
+			if err := replayPlan(plan, err); err != nil {
+				return err
+			}
+		}
+	}
+	for i, r := range slices.Backward(g.versions) {
+		if _, hasPlan := planLine(r); hasPlan && current == nil {
+			s.replay(d, gap{versions: g.versions[:i+1], isJoined: g.isJoined})
+			if err := replayPlan(s.planOf(ctx, r, s.signsFor)); err != nil {
+				return err
+			}
+			g = gap{versions: g.versions[i+1:], isJoined: true}
+			break
+		}
+	}
+	if s.replay(d, g); current == nil {
+		d.Plan, d.PlanDigest = "", record.Digest{}
+	}
+	return replayPlan(current, nil)
+}
+
 // catchUp returns the domain of a name that is the registrar's, given the one that the store has, which may be nil.
 func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain, error) {
 	var last domain
@@ -119,13 +155,8 @@ func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain,
 	if err != nil {
 		return nil, err
 	}
-	if s.replay(d, ofName); v.plan == nil {
-		d.Plan, d.PlanDigest = "", record.Digest{}
-	} else if ofPlan, err := s.gapTo(ctx, v.plan.Record, d.PlanDigest, 0, s.signsFor); err != nil {
+	if err := s.replayWithPlans(ctx, d, ofName, v.plan); err != nil {
 		return nil, err
-	} else {
-		s.replay(d, ofPlan)
-		d.Plan, d.PlanDigest = v.plan.Name, v.plan.Record.Digest()
 	}
 	d.learnOwner(v.record(), s.label.Key)
 	d.learn(records)

@@ -48,6 +48,8 @@ func (d *domain) facts() facts {
 		}
 		if !d.publishes(name) && (len(h.Statuses) > 0 || d.wouldPublish(name)) {
 			f.Glue[short] = append([]netip.Addr{}, h.Addresses...)
+		} else if len(d.Servers) == 0 && len(h.Addresses) > 0 { // Its addresses are published, but nothing shows that they are a host's.
+			f.Glue[short] = []netip.Addr{}
 		}
 	}
 	return f
@@ -100,9 +102,11 @@ func isBadHost(name string) bool {
 func (d *domain) learnNote(n *note) {
 	d.Servers, d.DS = n.Servers, n.DS
 	d.setStatuses(n.Statuses)
+	maps.DeleteFunc(d.Hosts, func(_ string, h host) bool { return h.isFromNote })
 	for _, short := range slices.AppendSeq(slices.Concat(slices.Collect(maps.Values(n.Locked))...), maps.Keys(n.Glue)) {
 		if name := short + d.Name; !isBadHost(name) && parentOf(name) == d.Name {
-			h := d.Hosts[name]
+			h, isKnown := d.Hosts[name]
+			h.isFromNote = h.isFromNote || !isKnown
 			h.Created, h.Addresses = cmp.Or(h.Created, time.Now()), n.Glue[short]
 			d.Hosts[name] = h
 		}

@@ -132,3 +132,11 @@ func TestABackupLearnsTheLocksOfADomainThatWasCreatedAnew(t *testing.T) {
 	restore()
 	r.want(2304, domain("delete", "shop.ark", ""))
 }
+
+func TestARecordThatIsHeldBackIsJudgedOnlyWhenItIsAdded(t *testing.T) {
+	r, unusual := newRegistrar(t), strings.Replace(dsData("7"), "<digestType>2", "<digestType>3", 1)
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), []byte("@ NS a.example.net.\n@ DS 7 13 3 "+digest+"\n"), r.cfg.Key))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))))
+	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
+	r.want(2306, domain("create", "blog.ark", "", unusual))
+}

@@ -2,7 +2,6 @@ package epp
 
 import (
 	"strconv"
-	"sync/atomic"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -11,15 +10,14 @@ import (
 type shard struct {
 	number  int
 	private chan *privateLookup
-	// awaited takes a channel, which is closed once the feed has been read as far as it went at that time.
-	awaited chan chan struct{}
-	// isDown is set while the feed cannot be read, if this run of the gateway had read all of it before.
-	isDown atomic.Bool
+	// awaited takes a channel, which gets the outcome of the next try to read the feed to its end. A failure is sent only if this run of
+	// the gateway had read all of the feed before.
+	awaited chan chan error
 }
 
 func newShards(count int) (shards []*shard) {
 	for number := range count {
-		shards = append(shards, &shard{number: number, private: make(chan *privateLookup), awaited: make(chan chan struct{})})
+		shards = append(shards, &shard{number: number, private: make(chan *privateLookup), awaited: make(chan chan error)})
 	}
 	return shards
 }

@@ -50,9 +50,12 @@ func (s *Server) hasServer(ctx context.Context, r *record.Record, server string)
 	return slices.Contains(d.Servers, server), err
 }
 
-// sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feed has shown none. The words are the domain,
+// sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feeds show none. The words are the domain,
 // and perhaps one host in it.
 func (s *Server) sightedUser(ctx context.Context, words ...string) (user string, _ error) {
+	if err := s.awaitFeeds(ctx, s.shardOf(words[0])); err != nil {
+		return "", err
+	}
 	for count := 1; user == ""; count = followedAtOnce { // The first will usually do.
 		var seen []key
 		var versions []*uint64

@@ -116,3 +116,43 @@ func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
 	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
 	r.want(2400, domain("delete", healthy, ""))
 }
+
+func TestARestoredGatewayDeletesNoHostOfANewerDomain(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"))
+	restore := r.backUp()
+	r.want(1000, domain("update", "blog.ark", add(hostObjects("ns.shop.ark"))))
+	restore()
+	r.want(2305, host("delete", "ns.shop.ark", ""))
+}
+
+// A pageDropper keeps a server from giving out pages of the ledger while it is told to.
+type pageDropper struct {
+	transport.Conn
+	drops *atomic.Bool
+}
+
+func (c pageDropper) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if _, ok := m.(*wire.GetPages); !ok || !c.drops.Load() {
+			return m, err
+		}
+	}
+}
+
+func TestADeleteNeedsTheFeedOfItsOwnShard(t *testing.T) {
+	t.Parallel()
+	var drops atomic.Bool
+	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return pageDropper{conn, &drops} }
+	}}), "acme")
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", "")) // This waits for the feed.
+	drops.Store(true)
+	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
+	r.want(2400, domain("delete", "shop.ark", ""))
+}

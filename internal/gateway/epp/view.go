@@ -94,9 +94,8 @@ func (d *domain) learnOwner(r *record.Record, registrar record.PublicKey) {
 		d.MayBeSpare = d.MayBeSpare || d.Code == nil || *d.Code != keys[1]
 		d.Code = &keys[1]
 		delete(d.Statuses, clientTransferProhibited)
-	case !d.Owned:
+	case !d.Owned: // A clientTransferProhibited stays, unseen, since the owner may be the registrar's next key.
 		d.Code = nil
-		delete(d.Statuses, clientTransferProhibited)
 	case !d.has(clientTransferProhibited) || !isAsLeft: // A store from a backup may have a code that has been withdrawn since.
 		d.Code = nil
 	}
