@@ -87,6 +87,11 @@ func (c *command) showDomain() (*reply, error) {
 	if err != nil {
 		return nil, err
 	} else if pending.isClaim() {
+		if last := v.record(); last != nil && last.Released() {
+			pending.After.ROID = claimsROID(name, last.Version+1)
+		} else if last != nil { // The ledger has the claim already.
+			pending.After.ROID = claimsROID(name, last.Version)
+		}
 		return c.domainInfo(pending.After, undated, c.account.ID, hosts, pending.domainStatus()), nil
 	} else if v.record().Free() {
 		return nil, v.refuseStranger()

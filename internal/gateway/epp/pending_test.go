@@ -130,3 +130,27 @@ func TestAShardThatIsDownDelaysNoNameInAnother(t *testing.T) {
 	must(r.reader.Release(t.Context(), r.record(healthy), r.cfg.Key))
 	r.wantMessage(healthy + " has been released")
 }
+
+func TestAWaitingCreateOfADeletedDomainShowsItsNewRepositoryID(t *testing.T) {
+	r, resume := newRegistrar(t), make(chan struct{})
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.writeOutside("shop.ark", r.release)
+	r.restart(func() {
+		r.cfg.Timeout, r.cfg.Key = time.Second, watchedKey{r.cfg.Key, func() {
+			select {
+			case <-resume:
+			case <-t.Context().Done():
+			}
+		}}
+	})
+	r.wantMessage("released")
+	r.await(1001, domain("create", "shop.ark", servers("a.example.net")))
+	var roid string
+	dnstest.Eventually(t, "info succeeds", func() bool {
+		roid = must(r.session.Send(domain("info", "shop.ark", ""))).Get("roid")
+		return roid != ""
+	})
+	close(resume)
+	r.wantMessage("successfully")
+	r.await(1000, domain("info", "shop.ark", ""), "roid="+roid)
+}

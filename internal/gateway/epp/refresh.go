@@ -94,7 +94,7 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 	return v, nil
 }
 
-func (s *Server) signsFor(r *record.Record) bool { return isHeldBy(s.cfg.Key.Public(), r) }
+func (s *Server) signsFor(r *record.Record) bool { return isHeldBy(s.label.Key, r) }
 
 func isHeldBy(key record.PublicKey, r *record.Record) bool {
 	return r.Held() && r.Owner.CanSign([]record.PublicKey{key})
