@@ -28,7 +28,7 @@ func oneShots(b *testing.B, use func(*inproc.Cluster, *client.Client, int)) {
 	cluster := inproc.Start(b, inproc.Options{Operators: 13})
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		c := must(client.Dial(b.Context(), client.Config{Genesis: cluster.Genesis, Memory: client.NoMemory, Reveal: true}))
+		c := must(client.Dial(b.Context(), client.Config{Genesis: cluster.Genesis, Memory: client.NoMemory}))
 		use(cluster, c, i)
 		c.Close()
 	}

@@ -10,13 +10,8 @@ import (
 )
 
 // History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
-// It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid. It is as private as Lookup.
+// It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid.
 func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
-	if !c.reveal {
-		if claimed, err := c.reader.WasClaimed(ctx, name); !claimed {
-			return nil, err
-		}
-	}
 	return c.reader.History(ctx, name)
 }
 

@@ -13,7 +13,7 @@ and the first example of each README made the plain call. RDAP, which is how mos
 | The same, a list | private | Among 100,000 names a list stays above the aim of 1,000 a second. In a far larger registry it does not, so a program that reads its own names says `reveal`. To leave lists open would have made `lookup` and `lookupAll` differ in safety. |
 | HTTP with no nonce, `/records` and RDAP | private from the operators | The caller takes the mirror's word already, and the mirror reads the branch from its own ledger. The mirror itself still sees the name, which only a library can prevent. |
 | HTTP with a nonce, and `/v1/lookups` | unchanged | The caller asks for the operators' statements on that very hash. |
-| Go's `Lookup` and `LookupAll` | unchanged then, and [private since](bugs/lookup-shows-a-free-name.md) | A `Result` carries a proof of freshness that others can check, which a private absence lacks. The DNS gateway and every mirror's API are built on them, at up to 300,000 lookups a second, and a branch is twenty times the bytes of an answer. The manual asks "is it free?" only with `Available`. |
+| Go's `Lookup` and `LookupAll` | unchanged, after [a trial](bugs/lookup-shows-a-free-name.md) | A `Result` carries a proof of freshness that others can check, which a private absence lacks. The DNS gateway and every mirror's API are built on them, at up to 300,000 lookups a second, and a branch is twenty times the bytes of an answer. The manual asks "is it free?" only with `Available`. |
 | DNS | unchanged | A query crosses resolvers in the clear, so the gateway cannot keep it secret. |
 
 A set of the names that a client has seen claimed would spare the check on a second lookup. It was left out: `reveal` does the same with no state.

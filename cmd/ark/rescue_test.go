@@ -295,7 +295,7 @@ type load struct {
 }
 
 func startLoad(t *testing.T, genesis *roster.Genesis) *load {
-	l := &load{t: t, client: must(client.Dial(t.Context(), client.Config{Genesis: genesis, Memory: client.NoMemory, Reveal: true}))}
+	l := &load{t: t, client: must(client.Dial(t.Context(), client.Config{Genesis: genesis, Memory: client.NoMemory}))}
 	ctx, cancel := context.WithCancel(t.Context())
 	var owners sync.WaitGroup
 	l.stop = func() { cancel(); owners.Wait() }

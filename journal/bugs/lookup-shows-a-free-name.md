@@ -1,18 +1,16 @@
-# Go's plain lookup of a free name let a server guess the name and claim it first
+# A plain lookup of a free name lets a server guess the name and claim it first
 
-**It is fixed.**
+**It is open.**
 
 **Found by** a model that read the documents.
 
-**How it showed.** Go's `Lookup` of a name that nobody has claimed sends the name's hash to a server, which can test guesses against it. By reading, so do `LookupAll`, `History`, HTTP with a nonce, DNS, `--proof`, `--allow-stale` and Python's `lookup_stale`.
+**How it shows.** Go's `Lookup` of a name that nobody has claimed sends the name's hash to a server, which can test guesses against it. By reading, so do `LookupAll`, `History`, HTTP with a nonce, DNS, `--proof`, `--allow-stale` and Python's `lookup_stale`.
 
 **The cause.** Operators vouch for a name by its hash. Only `LookupPrivately`, `Available` and what is built on them first find out, from a branch of the tree, whether the name exists.
 
-**The fix.** `Lookup`, `LookupAll` and `History` ask the tree first, as JavaScript and Python do. `Config.Reveal` turns that off. The commands, the gateways and the labs set it, since they choose for each name, and so does the client that `inproc` makes for tests.
-`ark lookup --allow-stale` asks privately unless there is no fresh answer.
+**What was tried, and undone.** `Lookup`, `LookupAll` and `History` asked the tree first unless an option said not to, as JavaScript and Python do. A tester, a model, then ran an unchanged program on three cores. Of 10,000 lookups at once, 3,680 were refused, where all had been answered in 0.33 s. At 256 kbit/s, 20 of 20 were refused.
+Sharing branches would help only in a small registry. In a large one each name has its own 15 kB, so those 10,000 need 150 MB within the promised five seconds, and those 20 need over nine seconds. No default can both hide a name and keep that promise.
 
-**The cost.** Without `Reveal`, a lookup takes two more round trips to its server and about 15 kB. A free name may wait for a checkpoint, and its `Proof` does not show freshness to others, for which there is `Prove`. A client that finds every server full says "unavailable", and not "overloaded".
+**What is fixed.** `ark lookup --allow-stale` asks privately unless there is no fresh answer.
 
-**What still shows a name, because it cannot work otherwise.** `Prove`, `--proof` and a lookup with a nonce ask the operators to sign for that very hash. A stale lookup asks for a claim that no checkpoint may have yet. `LookupAsync` serves DNS, whose queries have crossed resolvers in the clear.
-
-**The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`.
+**The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`, for `Lookup` alone.

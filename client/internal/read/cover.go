@@ -2,12 +2,11 @@ package read
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/record"
 )
@@ -18,8 +17,8 @@ import (
 const (
 	// maxCover is twice the largest usual branch. Anyone can crowd a branch with names, and must not make its lookups endless.
 	maxCover = 512
-	// recentWithin is how old a checkpoint may be for a name at version 1 there to pass for unreleased.
-	recentWithin = 10 * time.Second
+	// firstPart is how many names of a cover are looked up first. The largest records take two seconds at 256 kbit/s.
+	firstPart = 16
 )
 
 // cover returns the hashes to look up for one that is among the leaves of a branch, in ascending order. Each of them has the same cover.
@@ -47,48 +46,20 @@ func (ps parts) cover(branch crowd.Branch, hash record.NameHash) []record.NameHa
 
 func compareHashes(a, b record.NameHash) int { return bytes.Compare(a[:], b[:]) }
 
-// areRecent goes by this machine's clock. A wrong clock costs a lookup or a released name's privacy, and never a right answer.
-func (ps parts) areRecent() bool {
-	return !slices.ContainsFunc(ps, func(p part) bool { return time.Since(time.UnixMilli(int64(p.checkpoint.Time))) > recentWithin })
-}
-
-// lookupAmong looks up a whole cover, and returns the Result for one name in it. It waits for them all, or a server could find the name
-// by holding answers back.
-func (r *reads) lookupAmong(ctx context.Context, name string, cover []record.NameHash) (*Result, error) {
-	hash := record.HashName(name)
-	if len(cover) == 1 {
-		return r.lookup(ctx, &lookup{name: name, hash: hash})
+// lookupCovers is lookupAll for a list that covers have swollen. A lookup has five seconds even while its answer is arriving, and a whole
+// cover may take much longer on a slow link. So the list goes in parts, each as long as should take a second.
+func (rd *Reader) lookupCovers(ctx context.Context, names []record.NameHash, patience time.Duration, wanted func(record.NameHash) bool) (records []*record.Record, errs []error) {
+	for size := firstPart; len(names) > 0; {
+		part, began := names[:min(size, len(names))], time.Now()
+		found, failures := rd.lookupAll(ctx, part, patience, wanted)
+		names, records, errs = names[len(part):], append(records, found...), append(errs, failures...)
+		if !slices.Contains(failures, nil) {
+			return append(records, make([]*record.Record, len(names))...), append(errs, slices.Repeat(failures[:1], len(names))...)
+		}
+		size = max(firstPart, int(float64(len(part))/max(time.Since(began).Seconds(), 1.0/8)))
+		if cmp.Or(failures...) != nil { // A shard may be down, and each further part would wait for it again.
+			size = len(names)
+		}
 	}
-	var all sync.WaitGroup
-	var result *Result
-	var err error
-	deadline, _ := ctx.Deadline()
-	all.Add(len(cover))
-	for _, one := range cover {
-		r.begin(&lookup{name: name, hash: one, deadline: deadline, done: func(found *Result, failure error) {
-			if one == hash {
-				result, err = found, failure
-			}
-			all.Done()
-		}})
-	}
-	if err := waitFor(ctx, &all); err != nil {
-		return nil, err
-	}
-	return result, err
-}
-
-// waitFor waits for some lookups, each of which ends by its own deadline.
-func waitFor(ctx context.Context, lookups *sync.WaitGroup) error {
-	ended := make(chan struct{})
-	go func() {
-		lookups.Wait()
-		close(ended)
-	}()
-	select {
-	case <-ended:
-		return nil
-	case <-ctx.Done():
-		return fault.Unavailable(ctx.Err())
-	}
+	return records, errs
 }

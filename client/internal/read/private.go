@@ -13,11 +13,9 @@ import (
 	"github.com/ark-registry/ark/client/internal/async"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
-	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -32,110 +30,58 @@ var errBehindHorizon = errors.New("the server's checkpoint may lack a saved clai
 
 // LookupPrivately is Lookup for a name that you may want to claim.
 func (rd *Reader) LookupPrivately(ctx context.Context, name string) (*Result, error) {
-	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
-		f, err := rd.seek(ctx, name, true)
-		if f.absence != nil || err != nil {
-			return f.absence, err
-		}
-		return rd.readsOf(f.cover[0]).lookupAmong(ctx, f.name, f.cover)
-	})
-}
-
-// LookupIfClaimed is Lookup, but shows no server a name that has never been claimed.
-func (rd *Reader) LookupIfClaimed(ctx context.Context, name string) (*Result, error) {
-	// The search runs apart, so that the call ends in time whatever it is held up by, as any Lookup does.
-	brief, cancel := context.WithTimeout(ctx, limits.LookupTimeout)
-	defer cancel()
-	var f finding
-	searched := make(chan error, 1)
-	go func() {
-		var err error
-		f, err = rd.seek(brief, name, false)
-		searched <- err
-	}()
-	deadline, _ := brief.Deadline()
-	select {
-	case err := <-searched:
-		if f.absence != nil || err != nil {
-			return f.absence, err
-		}
-	case <-time.After(time.Until(deadline) + async.OverdueAfter):
-		return nil, errLookupTimeout
+	if absence, err := rd.proveAbsent(ctx, name); absence != nil || err != nil {
+		return absence, err
 	}
 	return rd.Lookup(ctx, name)
 }
 
 // WasClaimed reports whether a name has ever been claimed.
 func (rd *Reader) WasClaimed(ctx context.Context, name string) (bool, error) {
-	f, err := rd.seek(ctx, name, false)
-	return f.absence == nil && err == nil, err
+	absence, err := rd.proveAbsent(ctx, name)
+	return absence == nil && err == nil, err
 }
 
-// A finding is what the tree of names shows of one name.
-type finding struct {
-	name    string            // canonical
-	absence *Result           // if it has never been claimed
-	cover   []record.NameHash // otherwise, the hashes to look up for it
-}
-
-// seek looks for a name in its branch of the tree. Only if hideReleased is set is the cover from a recent checkpoint.
-func (rd *Reader) seek(ctx context.Context, name string, hideReleased bool) (finding, error) {
+// proveAbsent returns the Result for a name that has never been claimed, and nil for any other.
+func (rd *Reader) proveAbsent(ctx context.Context, name string) (*Result, error) {
 	name, err := record.Readable(name)
 	if err != nil {
-		return finding{}, &fault.RefusedError{Reason: err}
+		return nil, &fault.RefusedError{Reason: err}
 	}
-	hash := record.HashName(name)
-	ask, r := &cert.Ask{Names: []record.NameHash{hash}}, rd.readsOf(hash)
 	if name == record.RosterName { // Its first version is in the genesis file, and in no tree.
-		return finding{name: name, cover: ask.Names}, nil
+		return nil, nil
 	}
-	type view struct {
-		parts
-		branch   crowd.Branch
-		vouchers roster.Set // of the lookup that renewed it
+	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
+	r := rd.readsOf(ask.Names[0])
+	branchAt := func(k *cert.CertifiedCheckpoint) []crowd.Branch {
+		return []crowd.Branch{crowd.BranchOf(ask.Names[0], crowd.Depth(k.Names))}
 	}
-	branchAt := func(k *cert.CertifiedCheckpoint) crowd.Branch { return crowd.BranchOf(hash, crowd.Depth(k.Names)) }
 	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
-	glance := func(ctx context.Context, s *conn.Server) (v view, _ error) {
+	glance := func(ctx context.Context, s *conn.Server) (parts, error) {
 		sized, err := subtreesAt(ctx, s, nil, r.lately())
-		if err == nil {
-			v.branch = branchAt(sized[0].checkpoint)
-			v.parts, err = branchesAt(ctx, s, []crowd.Branch{v.branch}, sized[0].checkpoint.Number)
-		}
-		return v, err
-	}
-	// renew looks up a hash that is nobody's, and fetches the branch again if it is older than the checkpoint of the answer.
-	renew := func(ctx context.Context, v view, nobodys record.NameHash) (view, error) {
-		now, err := r.lookup(ctx, &lookup{hash: nobodys})
 		if err != nil {
-			return v, err
+			return nil, err
 		}
-		v.vouchers = now.Vouchers
-		if k := now.answer.Checkpoint; slices.ContainsFunc(v.parts, func(p part) bool { return p.checkpoint.Number < k.Number }) {
-			v.branch = branchAt(k)
-			v.parts, err = r.branches(ctx, []crowd.Branch{v.branch}, k.Number)
-		}
-		return v, err
+		return branchesAt(ctx, s, branchAt(sized[0].checkpoint), sized[0].checkpoint.Number)
 	}
-	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (finding, error) {
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
 		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
-		v, err := fetchWhole(ctx, r, stalledAfter, glance)
-		switch {
-		case err != nil:
-		case !v.of(hash).Has(hash):
-			v, err = renew(ctx, v, crowd.Horizon(r.Number))
-		case hideReleased && !v.areRecent(): // A liar may have picked a checkpoint from before the release.
-			v, err = renew(ctx, v, r.nobodysName())
+		parts, err := fetchWhole(ctx, r, stalledAfter, glance)
+		if err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+			return nil, err
 		}
+		horizon, err := r.horizon(ctx)
 		if err != nil {
-			return finding{}, err
+			return nil, err
 		}
-		p := v.of(hash)
-		if p.Has(hash) {
-			return finding{name: name, cover: v.cover(v.branch, hash)}, nil
+		if floor := horizon.answer.Checkpoint.Number; slices.ContainsFunc(parts, func(p part) bool { return p.checkpoint.Number < floor }) {
+			if parts, err = r.branches(ctx, branchAt(horizon.answer.Checkpoint), floor); err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+				return nil, err
+			}
 		}
-		item := &cert.Item{Path: p.Path(hash)}
-		return finding{name: name, absence: &Result{Name: name, Fresh: true, Vouchers: v.vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}}, nil
+		p := parts.of(ask.Names[0])
+		item := &cert.Item{Path: p.Path(ask.Names[0])}
+		return &Result{Name: name, Fresh: true, Vouchers: horizon.Vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}, nil
 	})
 }
 
@@ -160,19 +106,12 @@ func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, e
 // LookupAllPrivately is LookupAll, with the privacy of LookupPrivately.
 func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
 	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
-		return rd.lookupClaimed(ctx, hashes, patience, true)
+		return rd.lookupClaimed(ctx, hashes, patience)
 	})
 }
 
-// LookupAllIfClaimed is LookupAll, with the privacy of LookupIfClaimed.
-func (rd *Reader) LookupAllIfClaimed(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
-	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
-		return rd.lookupClaimed(ctx, hashes, patience, false)
-	})
-}
-
-// lookupClaimed looks up those of some names that are in the tree, each with its cover if hideReleased is set.
-func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration, hideReleased bool) ([]*record.Record, []error) {
+// lookupClaimed looks up those of some names that are in the tree, each with its cover.
+func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration) ([]*record.Record, []error) {
 	var shown []record.NameHash
 	byShard, rosters := make([][]record.NameHash, len(rd.reads)), record.HashName(record.RosterName)
 	for _, hash := range hashes {
@@ -186,7 +125,7 @@ func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, p
 	unread := make([]error, len(byShard))
 	for shard, list := range byShard {
 		if len(list) > 0 {
-			shards.Go(func() { byShard[shard], unread[shard] = rd.reads[shard].seekAll(ctx, list, patience, hideReleased) })
+			shards.Go(func() { byShard[shard], unread[shard] = rd.reads[shard].seekAll(ctx, list, patience) })
 		}
 	}
 	shards.Wait()
@@ -198,7 +137,11 @@ func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, p
 	for _, hash := range hashes {
 		wanted[hash] = true
 	}
-	found, failures := rd.lookupAll(ctx, shown, patience, func(hash record.NameHash) bool { return wanted[hash] })
+	lookupAll := rd.lookupAll
+	if slices.ContainsFunc(shown, func(hash record.NameHash) bool { return !wanted[hash] }) {
+		lookupAll = rd.lookupCovers
+	}
+	found, failures := lookupAll(ctx, shown, patience, func(hash record.NameHash) bool { return wanted[hash] })
 	records, errs := make([]*record.Record, len(hashes)), make([]error, len(hashes))
 	for i, hash := range hashes {
 		if j, ok := slices.BinarySearchFunc(shown, hash, compareHashes); ok {
@@ -210,8 +153,8 @@ func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, p
 	return records, errs
 }
 
-// seekAll sorts a list, and returns those of its names that have ever been claimed, with their covers if hideReleased is set.
-func (r *reads) seekAll(ctx context.Context, list []record.NameHash, patience time.Duration, hideReleased bool) ([]record.NameHash, error) {
+// seekAll sorts a list, and returns those of its names that have ever been claimed, with their covers.
+func (r *reads) seekAll(ctx context.Context, list []record.NameHash, patience time.Duration) ([]record.NameHash, error) {
 	brief := ctx
 	if patience > 0 {
 		var cancel context.CancelFunc
@@ -252,10 +195,8 @@ func (r *reads) seekAll(ctx context.Context, list []record.NameHash, patience ti
 				if shown[hash] || !parts.of(hash).Has(hash) {
 					continue
 				}
-				if shown[hash] = true; hideReleased {
-					for _, other := range parts.cover(crowd.BranchOf(hash, depth), hash) {
-						shown[other] = true
-					}
+				for _, other := range parts.cover(crowd.BranchOf(hash, depth), hash) {
+					shown[other] = true
 				}
 			}
 			return nil

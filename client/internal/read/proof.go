@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -29,5 +30,15 @@ func (rd *Reader) ProveRosters(ctx context.Context) error {
 		proving.Add(1)
 		rd.ProveRoster(shard, func(error) { proving.Done() })
 	}
-	return waitFor(ctx, &proving)
+	tried := make(chan struct{})
+	go func() {
+		proving.Wait()
+		close(tried)
+	}()
+	select {
+	case <-tried:
+		return nil
+	case <-ctx.Done():
+		return fault.Unavailable(ctx.Err())
+	}
 }

@@ -179,7 +179,7 @@ print("\n".join(record.name for record in found))`
 func timeWithClient(b *testing.B, step string, do func(*client.Client) error) {
 	genesis := clitest.Must(home.ReadRegistry(os.Getenv("ARK_GENESIS"))).Genesis()
 	timeStep(b, step, func() error {
-		c := clitest.Must(client.Dial(b.Context(), client.Config{Genesis: genesis, Memory: client.NoMemory, Reveal: true}))
+		c := clitest.Must(client.Dial(b.Context(), client.Config{Genesis: genesis, Memory: client.NoMemory}))
 		defer c.Close()
 		return do(c)
 	})

@@ -41,7 +41,6 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 	c, err := client.Dial(ctx, client.Config{
 		Genesis: v.Genesis(), Mirrors: h.Mirrors, HandedChanges: HandedChanges(v), RosterChanges: v.Changes(0),
 		Progress: h.OnProgress, Sponsor: sponsor, Memory: client.NoMemory, // KeepRemembering sees to that.
-		Reveal: true, // Each command and gateway asks privately for the names that it may want.
 	})
 	if err != nil {
 		return err

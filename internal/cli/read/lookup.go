@@ -34,8 +34,8 @@ func (a *App) LookupCommand() *cobra.Command {
 lookup began. That a name has no owner is proven in the same way.
 
 A server could guess a name from its hash, and claim it before you do. So no server is shown the hash
-of a name that has never been claimed, or can tell a released one from its neighbours. --proof shows
-either, and so does --allow-stale when there is no fresh answer.`,
+of a name that has never been claimed, unless you give --proof, or give --allow-stale and there is
+no fresh answer.`,
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -111,7 +111,7 @@ func (a *App) lookup(ctx context.Context, c *client.Client, name string, f looku
 		return lookup(ctx, name)
 	}
 	lookup := c.Lookup
-	if f.private {
+	if f.private && !a.isPublic(c, name) {
 		lookup = c.LookupPrivately
 	}
 	result, err := try(lookup)

@@ -18,18 +18,12 @@ import (
 // This file has the two requests with which a caller proves that a name is free, and tells nobody the name.
 
 // lookUpPrivately is for a caller that has told this mirror the name, and takes its word that the answer is fresh. The operators are shown
-// the name only if it has been claimed, since one of them could otherwise claim it first. To hide a released name too would let one
-// request cost the operators hundreds of lookups.
+// the name only if it has been claimed, since one of them could otherwise claim it first.
 func lookUpPrivately(ctx context.Context, c *client.Client, name string) (*client.Result, error) {
 	if paid := sourceOf(ctx).Lookups.Take(crowdCost); !paid {
 		return nil, errTooMany
 	}
-	return forwarding.Through(c).(lookerUp).LookupIfClaimed(ctx, name)
-}
-
-// A lookerUp is the part of a forwarding.Forwarder whose type that package cannot name, since package client imports it.
-type lookerUp interface {
-	LookupIfClaimed(ctx context.Context, name string) (*client.Result, error)
+	return c.LookupPrivately(ctx, name)
 }
 
 type horizonView struct {
