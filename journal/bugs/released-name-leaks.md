@@ -13,7 +13,7 @@ This covers `Available`, `LookupAllPrivately`, `ark available` and EPP's `check`
 
 **The cost.** To check a name that has been edited takes up to 256 lookups, or 512 in a branch that somebody has crowded, each with up to 4 KiB of data. A list makes none twice.
 
-**A fault of the first fix.** A tester, a model, found that `ark lookup` and `ark available` of an edited name were always refused at 256 kbit/s, since the neighbours were asked for all at once. They go in parts that should each take a second, which `TestAnEditedNameAmongLargeNeighboursIsCheckedOverASlowLink` shows. `LookupPrivately` and `ark lookup` serve everyday reads, and fetch no neighbours' records any more.
+**A fault of the first fix.** A tester, a model, found that `ark lookup` and `ark available` of an edited name were always refused at 256 kbit/s, since the neighbours were asked for all at once. They go in parts that grow as far as the link allows, which `TestAnEditedNameAmongLargeNeighboursIsCheckedOverASlowLink` shows. `LookupPrivately` and `ark lookup` serve everyday reads, and fetch no neighbours' records any more.
 
 **What is left.** The name is hidden only among the edited names of its branch, which may be few. Releases are public, so a liar can claim all those of a branch that is asked for. A name whose first version was released since the last checkpoint is looked up alone. [Claims, single lookups and the other libraries](claim-shows-a-released-name.md) still show a released name.
 

@@ -17,8 +17,10 @@ import (
 const (
 	// maxCover is twice the largest usual branch. Anyone can crowd a branch with names, and must not make its lookups endless.
 	maxCover = 512
-	// firstPart is how many names of a cover are looked up first. The largest records take two seconds at 256 kbit/s.
-	firstPart = 16
+	// firstPart is how many names of a cover are looked up first. The largest records take half a second at 256 kbit/s.
+	firstPart = 4
+	// partTime is how much longer than the quickest a part should take. A slower one is hedged, and its copies fill the link.
+	partTime = 250 * time.Millisecond
 )
 
 // cover returns the hashes to look up for one that is among the leaves of a branch, in ascending order. Each of them has the same cover.
@@ -47,8 +49,9 @@ func (ps parts) cover(branch crowd.Branch, hash record.NameHash) []record.NameHa
 func compareHashes(a, b record.NameHash) int { return bytes.Compare(a[:], b[:]) }
 
 // lookupCovers is lookupAll for a list that covers have swollen. A lookup has five seconds even while its answer is arriving, and a whole
-// cover may take much longer on a slow link. So the list goes in parts, each as long as should take a second.
+// cover may take much longer on a slow link. So the list goes in parts, which grow as far as the link allows.
 func (rd *Reader) lookupCovers(ctx context.Context, names []record.NameHash, patience time.Duration, wanted func(record.NameHash) bool) (records []*record.Record, errs []error) {
+	quickest := time.Hour
 	for size := firstPart; len(names) > 0; {
 		part, began := names[:min(size, len(names))], time.Now()
 		found, failures := rd.lookupAll(ctx, part, patience, wanted)
@@ -56,7 +59,9 @@ func (rd *Reader) lookupCovers(ctx context.Context, names []record.NameHash, pat
 		if !slices.Contains(failures, nil) {
 			return append(records, make([]*record.Record, len(names))...), append(errs, slices.Repeat(failures[:1], len(names))...)
 		}
-		size = max(firstPart, int(float64(len(part))/max(time.Since(began).Seconds(), 1.0/8)))
+		took := time.Since(began)
+		quickest = min(quickest, took)
+		size = max(1, int(float64(len(part))*min(float64(quickest+partTime)/float64(took), 8)))
 		if cmp.Or(failures...) != nil { // A shard may be down, and each further part would wait for it again.
 			size = len(names)
 		}
