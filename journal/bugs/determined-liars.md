@@ -18,4 +18,6 @@
 
 **The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
 
-**What to try next.** A lane of updates now [pays less for a copy](updates-refused-in-a-stall.md#the-fix). The same for claims is untried, and so is a fine for each claim that opens to a forgery, by way of `Lanes.Fine`.
+**[A fine for each claim that opens to a forgery](../../experiments/progress/determined-liars.patch)** made that 65%. Honest seats bundle the mob's forgeries too, and cannot tell them from true claims.
+
+**What to try next.** A lane of updates [pays less for a copy](updates-refused-in-a-stall.md#the-fix), which is untried for claims. It cannot pass the test alone: by arithmetic the landrush and the mob already exceed the links, so the mob must be refused.

@@ -42,4 +42,6 @@ against up to twice that a quick one widens it. With that, 27% of the honest cla
 
 `TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` shows what is open, and is expected to fail.
 
+**[The weight of eight](../../experiments/progress/favoured-mob.patch)** has since been run. In that test 2% of the honest claims had no answer, where 32% had none, and the rest took 2.2 s. That still fails, and allows the cheaper attack.
+
 **What to try next.** For updates, [a bundle that eight have stored takes no time of the road](updates-refused-in-a-stall.md#the-fix). That is untried for claims, and by reading would not help here, since the link is what is full. The slow operator could ask its peers to send first the bundles that are in doubt without it.

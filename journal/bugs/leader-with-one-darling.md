@@ -6,8 +6,10 @@
 
 **The cause.** It takes nine complaints to end a view, and only eight complain. Those ask the ninth to pass the blocks on, but only once the leader has used up its credit.
 
-**What was tried.** No cure. In the simulator, with several darlings, claims that had taken 0.69 s took up to 1.24 s in the first seconds, and then 0.77 to 0.92 s. A leader that held the darling's blocks for 130 ms and the others' for 900 was replaced.
+**What was tried.** In the simulator, with several darlings, claims that had taken 0.69 s took up to 1.24 s in the first seconds, and then 0.77 to 0.92 s. A leader that held the darling's blocks for 130 ms and the others' for 900 was replaced.
 
-**What to try next.** Ask for the detour as soon as a peer has prepared a block that is still missing after `Slack`. That costs links, and so bears on [unrationed-liars](unrationed-liars.md).
+[Asking for the detour as soon as the leader is late at all](../../experiments/progress/leader-with-one-darling.patch) changed 1.23 s to 1.22.
+
+**What to try next.** The first late block costs its claims the slack and a round trip, however soon it is noticed. So each operator would need a standing detour, which costs links, and bears on [unrationed-liars](unrationed-liars.md).
 
 **The test.** `TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced` in the simulator is expected to fail.

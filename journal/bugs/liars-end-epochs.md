@@ -6,7 +6,9 @@
 
 **The cause.** A liar's request to rejoin looks like an honest one. Liars get [two ends at once](one-liar-spends-the-rejoins.md) in a day, and then one in 30 to 60 checkpoints. An operator endorses nothing early once the epoch may end, so updates then need the log.
 
-**What was tried.** No cure. In the simulator's landrush, one end beside silent liars and an honest leader added under 0.7 s to the claims' p99. So the 3 s take a full road or a lying leader too.
+**What was tried.** In the simulator's landrush, one end beside silent liars and an honest leader added under 0.7 s to the claims' p99. So the 3 s take a full road or a lying leader too.
+
+[Endorsing early until the very `done`](../../experiments/progress/liars-end-epochs.patch) does not pass the test. The leader need only stop after the operators have said it, and a `done` cannot be taken back, since liars may hold a block with nine.
 
 **What to try next.** Let the next epoch take updates while the last one closes, for the names of which nine operators say that they have nothing unsettled. That would also cure [rejoin-stalls-writes](rejoin-stalls-writes.md) for updates.
 

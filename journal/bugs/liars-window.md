@@ -36,6 +36,6 @@ A seat is at fault if its ticks have stopped, or if its receipts are lacking in 
 
 The window begins again, and does not merely pause, since the claimants who were refused meanwhile need time to come back. A tally lapses after 10 checkpoints, and the evidence with it, so in a draw a seat bundles such a claim again where it would have refused it.
 
-The bound is 120 checkpoints, or one to two minutes, which is meant to cover a reboot and an administrator's vouching for the disk. Without that word the operator needs a rejoin, for which the window is [adjourned](booted-operator-loses-the-draw.md). It is no higher because any other rejoin and a change of roster wait too, and because the write-ahead log cannot be trimmed past a waiting bundle.
+The bound is 120 checkpoints, or one to two minutes, which is meant to cover a reboot and an administrator's vouching for the disk. Without that word the operator needs a rejoin, which waits for the window, so the window waits in vain. It is no higher because an epoch cannot end in a window, so a rejoin and a change of roster wait too, and because the write-ahead log cannot be trimmed past a waiting bundle.
 
 **The tests.** `TestAWindowWaitsForAnOperatorThatHonestClaimsNeed` and `TestAttackByCensoringThroughoutAShortWindow` in the simulator, those of `fold/absence_test.go`, and the world "an absence" in `spec/gate`, which breaks without any one of six rules.

@@ -12,6 +12,8 @@
 
 **The cause.** A copy is charged its length, and no longer its cost, which for a small claim is over twice as much. That was changed on purpose, with [the cures for a full road](../beside-determined-liars.md).
 
-**What to try next.** Charge the cost again, and run the sieges. If they get worse, the present bound is the right one, and this is no bug.
+**What was tried.** With [the cost charged again](../../experiments/progress/looser-bounds.patch), `TestAttackByShunningWithWideLanes` fails. Operators that liars shun depend on those copies.
+
+**What to try next.** Nothing. A copy costs its sender only its length, so the present bound seems the right one, and the earlier form of the test could go.
 
 **The test.** `TestWhatAPeerCanDrawByAskingIsBoundedByItsCost` in internal/core/lanes is the earlier form, and is expected to fail.

@@ -15,4 +15,14 @@
 
 So each run that did not recover had too few processors for its load anyway. **The cause** of the tester's runs is unknown.
 
-**What to try next.** Repeat those, with two shards and two wipes, beside a control with no fault, and take a profile.
+The tester's case was then repeated with no other work on its cores: 26 operators and their load on 3 cores, two parties wiped, and eight killed for 3 s. Each row has six runs, half of them of release 691265f4.
+
+| Writes a second | Claims' median before the faults | From 30 to 45 s after the restart | Failed then |
+|--:|--:|--:|--:|
+| 20 | 1.2 to 1.6 s | 1.1 to 1.3 s | under 1% |
+| 120 | 2.2 to 8.2 s | 1.5 to 2.3 s | under 1% |
+| 480 | 6.3 to 12.2 s | 5.9 to 12.1 s | under 1% |
+
+All recovered, and so did twelve runs at loads in between. The runs had 11 to 48 changes of view each.
+
+**What to try next.** The same beside other work that takes the cores in bursts, as on the tester's machine.

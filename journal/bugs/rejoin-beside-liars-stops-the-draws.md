@@ -1,6 +1,6 @@
-# A rejoin beside four liars can stop the draws
+# A rejoin beside four liars stopped the draws
 
-**It is no bug.** A rejoin beside four liars is five faults, and [the window can only wait or go to the liars](booted-operator-loses-the-draw.md). Release 691265f4 gave it to them, and began no other.
+**It is fixed.** It came with [the urging of rejoins](booted-operator-loses-the-draw.md), which has been taken out. No release had it.
 
 **Found by** a tester, a model, on real processes. No race was decided, and the rejoin took 215 s.
 

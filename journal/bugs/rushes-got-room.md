@@ -13,6 +13,8 @@
 
 **The cause** has not been traced. A window's sizes are times of its lane, and were shortened when the default grew, so narrower lanes have smaller windows than they had.
 
-**What to try next.** Give those sizes a floor in claims. The nineteen are back on the earlier lanes, and these two run on both.
+**What was tried.** With [a floor in claims for the first window](../../experiments/progress/rushes-got-room.patch), the rush beside a distant operator passes, and so do the nineteen, which are back on the earlier lanes. After a pause the p99 was still 2.20 s. It was not kept, since it widens the windows of all narrow lanes for half a cure.
+
+**What to try next.** Trace the recovery after a pause.
 
 **The test.** `TestRushInNarrowerLanesBesideAMoreDistantOperator` and `TestRushInNarrowerLanesAfterAPause` in the simulator are expected to fail.

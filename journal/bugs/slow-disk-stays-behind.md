@@ -19,4 +19,6 @@ An operator that needs longer to store a checkpoint than the shard needs to make
 
 **The test.** `TestAWipedOperatorWithASlowDiskReturnsToABusyShard` in the simulator is expected to fail. Each leap there takes 5 s, and it passes with an ordinary disk.
 
+With [16 checkpoints kept in place of 4](../../experiments/progress/slow-disk-stays-behind.patch) that test passes. But an operator that only ever resumes then let its log grow from 27 frames to 125, and two other scenarios broke. Nor would it let a slow disk keep up.
+
 **What to try next.** Let the ledger commit several certified checkpoints with one set of syncs, and let an operator fold on while it stores a leap. Neither has been built.

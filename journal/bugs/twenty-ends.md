@@ -6,6 +6,8 @@
 
 **The cause.** A seat's wait doubles only once. It used to double up to 600 checkpoints, but an honest operator that was [killed as it rejoined](killed-rejoin-starts-again.md) then waited for over a minute.
 
-**What to try next.** Cure that bug, and let the wait double again. That changes when the fold calls a rejoin due, so it needs a point in the log from which it holds.
+**A cure that passes the test is not kept.** Operators [kept their `done` back](../../experiments/progress/twenty-ends.patch) for a wait that went on doubling, which needs no change of the fold. But nothing tells such a liar from an honest machine that boots again and again, which would wait for up to 600 checkpoints.
+
+**What to try next.** Cure that bug first. A failing machine would still wait for minutes, so one of the two limits must give.
 
 **The test.** `TestALiarEndsAtMostSevenEpochsInThreeMinutes` in the simulator is the earlier form, and is expected to fail.

@@ -6,7 +6,7 @@
 
 **The cause.** An operator passes the leader's blocks to any peer that asks, since a lying leader may be keeping them from that peer. Nothing rations that.
 
-**What was tried.** No cure. To charge those blocks to `HelpBytes` would also slow an honest operator that a leader shuns, and every quorum may need that one.
+**What was tried.** With [blocks passed on only while five peers ask](../../experiments/progress/unrationed-liars.patch), the test passes. But a leader that gives a few operators false blocks then stayed, claims took 1.4 s, and `TestAttackByFalseBlocksAndLateVotes` failed. To charge those blocks to `HelpBytes` would also slow an honest operator that a leader shuns, and every quorum may need that one.
 
 **What to try next.** Send such a peer only the block's digest and the numbers of its reports, which it nearly always holds already.
 

@@ -1,6 +1,6 @@
-# After one reboot, liars can keep a name from being read for some seconds
+# After one reboot, liars could keep a name from being read for some seconds
 
-**It is open.** Nothing is lost, and no answer is wrong.
+**It is fixed**, for a seat's first boot in a day. Lying leaders can still add their own time.
 
 **Found by** the tester who checked a record against every promise, on real processes. It is also why `thieves.json` refuses between 6 and 33% from run to run, with the same seed.
 
@@ -12,7 +12,7 @@ Under the load and the attacks of `thieves.json`, on 8 busy cores, those names c
 **What was weighed.** An operator that gave statements at once would let one old disk, four liars and four laggards pass an old record off as fresh. That is the bug which this rule has fixed, and it is the worse one.
 One that gave them as soon as it votes from its disk would still be silent for the first 4 s, and an old disk would then need no vote to do harm. Nothing but the log can show that a disk is current, and liars can slow the log. So neither was built.
 
-**The test.** In the simulator, `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` passes on links of 20 ms. `TestARestartedOperatorVouchesWithinALookupsTimeOnLongLinks` is expected to fail.
+**The test.** In the simulator, `TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars` has links of 20 ms, and `TestARestartedOperatorVouchesWithinALookupsTimeOnLongLinks` of 120 ms.
 
 **It has shrunk.** A process that is merely restarted [needs no rejoin](../restarts.md), and gives statements at once. This is now about a reboot, or a minute's absence.
 
@@ -20,4 +20,4 @@ An operator that helps to end the epoch also says `done` after 0.3 s, where it w
 
 **What was tried, and undone.** With [a ration for each seat](one-liar-spends-the-rejoins.md) too, the victims' names were read again about 8 s after a boot with a prompt vouch, in one run on real processes. A tester had seen 24 s, and over 40.
 
-**What to try next.** Four of those seconds are `RejoinWithin`. An operator that a person has vouched for could help at once. That was not built, since a false vouch would then do harm even while nine others are well. Lying leaders can add their own time either way.
+**The fix.** A seat's first rejoin of a day [no longer waits](one-liar-spends-the-rejoins.md), and an operator that has been vouched for helps after 2 s, where it waited for 4. The cost is that a false vouch takes effect if the others need over 2 s to end the epoch.

@@ -1,4 +1,4 @@
-# Updates stop once the log has stood still for about 24 s
+# A busy seat's updates stop in a long standstill of the log
 
 **It is open.** Nothing is lost, and no answer is wrong. It is what remains of [updates-in-a-standstill](updates-in-a-standstill.md).
 
@@ -8,6 +8,10 @@
 
 **What was tried, and undone.** The last 160 reports left 256 ms apart, in place of 64. A light load then outlasted a standstill of 50 s. But a liar's junk got receipts for longer too, and `TestFloodsLeaveMemoryBounded` failed with a heap of 212 MB that was still growing.
 
-**What to try next.** Bound the bytes that each lane has under undecided receipts, and then slow the reports as above. The second bound needs marks on disk.
+**The first bound is cured.** The reports are slowed in that way, and meanwhile no lane is served more than it carries in 3.6 s. A light load outlasts a standstill of 50 s, and the test of memory passes. From the 14th second of a standstill, an update takes up to 0.2 s longer.
 
-**The tests.** `TestFewUpdatesOutlastALongStandstill` and `TestManyUpdatesOutlastALongStandstill` in the simulator are expected to fail, one for each bound.
+**What failed for the second.** With [four times the room for marks](../../experiments/progress/updates-stop-in-a-standstill.patch) its test passed, but junk held 186 MiB, where 168 are allowed.
+
+**What to try next.** Charge a lane for updates that are marked first apart from its junk, or keep the marks on disk.
+
+**The tests.** In the simulator, `TestFewUpdatesOutlastALongStandstill` passes, and `TestManyUpdatesOutlastALongStandstill` is expected to fail.

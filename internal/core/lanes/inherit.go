@@ -21,9 +21,6 @@ func (l *Lanes) Inherit(old *Lanes) {
 		}
 	}
 	for _, was := range old.all {
-		if was.Bundle != nil {
-			l.retain(was.Hand, was.own)
-		}
 		if !old.underWay(was) || l.bundles[was.key] != nil {
 			continue
 		}

@@ -15,7 +15,7 @@ var handovers = []mutation{
 	{"taking a grant from an end that a retired key may have forged", memoryGo, theAttack("ByGrantingAnOldDiskAtASecondEnd"), []string{
 		" && n.mayTakeGrant()", ""}},
 	{"folding its way to a second end", fileGo, theAttack("ByOtherBlocksForOneWhoSignedTheTrueEnd"), []string{
-		"f.signer.Bars(next.update.Checkpoint.Entry())", "false"}},
+		"; again && before", "; false && again && before"}},
 	{"endorsing more after the end of its roster", concludeGo, theAttack("ByARivalAfterAHandoverWithNobodysWord"), []string{
 		"e.Kind == cert.KindEarly || e.Kind == cert.KindWinners || ", ""}},
 	{"waiting for the word of an outgoing party that has none", handoverGo, "^TestANewcomerNeedsNobodysWordForAnEndThatTheOutgoingKeyHasNotSigned$", []string{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -26,6 +27,7 @@ func (m *machine) bootUnvouched(downtime time.Duration) {
 }
 
 func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
+	knownbug.Expect(t, "booted-operator-loses-the-draw", "has missed the first draw")
 	s := usual(4, setOf(0))
 	s.limits.TickAfter = 330 * ms // so that a window which waits in vain ends within the script's minute
 	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).bootUnvouched(5 * time.Second) })
