@@ -84,7 +84,13 @@ func fromAgent(public record.PublicKey) (record.Signer, error) {
 	return nil, errors.New("the SSH agent does not hold its private half; see ssh-add")
 }
 
+// agentTurns bounds the connections to the agent. A job signs thousands of rows at once, and the system refuses a connection that does not
+// fit the agent's queue.
+var agentTurns = make(chan struct{}, 8)
+
 func withAgent(use func(agent.Agent) error) error {
+	agentTurns <- struct{}{}
+	defer func() { <-agentTurns }()
 	socket := os.Getenv("SSH_AUTH_SOCK")
 	if socket == "" {
 		return errors.New("there is no SSH agent that could hold its private half")
