@@ -35,7 +35,7 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 		batch.Connect(c)
 		open, err := a.openRows(ctx, c, cmd, s.distinct())
 		if err == nil {
-			err = a.check(ctx, c, open)
+			err = a.check(ctx, c, open, s.distinct())
 		}
 		// Another run of the job may have done a row since it was found open, so that the name no longer suits it.
 		if err == nil && slices.ContainsFunc(open, func(r *row) bool { return r.err != nil }) {
@@ -88,7 +88,8 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 }
 
 // check leaves an error in each row that would be refused. It never looks up a name that is to be claimed.
-func (a *App) check(ctx context.Context, c *client.Client, rows []*row) error {
+// Beside those rows, all has the ones that are done.
+func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) error {
 	pending, err := (&owner.Writer{Store: a.Files(c.Verifier())}).Pending()
 	if err != nil {
 		return err
@@ -111,7 +112,7 @@ func (a *App) check(ctx context.Context, c *client.Client, rows []*row) error {
 		return r.change.Check(ctx, r.current)
 	})
 	if i := slices.IndexFunc(rows, func(r *row) bool { return isUnanswered(r.err) }); i >= 0 {
-		return exit.Errorf(exit.Unavailable, "%s, since row %d cannot be checked: %v", nothingWritten, rows[i].number, rows[i].err)
+		return exit.Errorf(unfinishedCode(all), "%s, since row %d cannot be checked: %v", nothingWritten, rows[i].number, rows[i].err)
 	}
 	return nil
 }
@@ -143,13 +144,18 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	return nil
 }
 
+// unfinishedCode is for a job that the registry has left unanswered. Unavailable says that no run of it has changed anything.
+func unfinishedCode(rows []*row) exit.Code {
+	if slices.ContainsFunc(rows, func(r *row) bool { return r.result == string(owner.Saved) || r.inDoubt }) {
+		return exit.Unknown
+	}
+	return exit.Unavailable
+}
+
 // verdict returns the error of a run whose results have been reported.
 func (a *App) verdict(rows []*row) error {
-	unfinished, failed, code := 0, 0, exit.Unavailable
+	unfinished, failed, code := 0, 0, unfinishedCode(rows)
 	for _, r := range rows {
-		if r.result == string(owner.Saved) || r.inDoubt { // Unavailable would say that nothing has changed.
-			code = exit.Unknown
-		}
 		if isUnanswered(r.err) || stopsAll(r.err) {
 			unfinished++
 		} else if r.err != nil {
