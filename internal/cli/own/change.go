@@ -30,6 +30,9 @@ type change struct {
 	exact      bool                                        // as Exact in owner.Change
 	requested  bool                                        // the new owner has signed a request
 	unproven   bool                                        // nothing shows that the new owner can sign
+
+	checksServers bool  // a set meets checkServers just before it is signed, so that a retry is first told its outcome
+	objection     error // what checkServers has against a claim. It counts unless the name's pending record has saved the same data.
 }
 
 // request adds to a change what the flags and the home directory say.
@@ -78,6 +81,15 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 	}
 	if _, err := next.With(nil); errors.Is(err, record.ErrTooLarge) {
 		return exit.Errorf(exit.Usage, "nothing was written: %w", err)
+	}
+	if ch.checksServers {
+		var before []byte // All the servers of a whole new text are checked.
+		if ch.revise != nil {
+			before = from.Data
+		}
+		if err := w.checkServers(w.ctx, w.flags, ch.Name, before, next.Data); err != nil {
+			return err
+		}
 	}
 	if err := w.checkSeen(ch, from); err != nil {
 		return err

@@ -134,8 +134,8 @@ func (a *App) ClaimCommand() *cobra.Command {
 			if f.released && f.propose == "" {
 				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
-			if err := a.checkServers(cmd.Context(), &f.writeFlags, ch.Name, nil, ch.Data); err != nil {
-				return err
+			if ch.objection = a.checkServers(cmd.Context(), &f.writeFlags, ch.Name, nil, ch.Data); ch.objection != nil && !a.isPending(ch.Name) {
+				return ch.objection
 			}
 			if at != "" {
 				a.claimAt, err = parseMoment(at, time.Now())
@@ -179,16 +179,13 @@ func (a *App) SetCommand() *cobra.Command {
 			if len(args) == 1 && data.file == "" && data.imported == "" && !empty {
 				return exit.Errorf(exit.Usage, "give the new data as lines, or with --file. To remove it all, use --empty.")
 			}
-			ch := change{Verb: set, exact: data.raw}
+			ch := change{Verb: set, exact: data.raw, checksServers: true}
 			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err
 			}
 			ch.Data, err = a.readData(&data, ch.Name, args[1:])
 			if err != nil {
-				return err
-			}
-			if err := a.checkServers(cmd.Context(), &f, ch.Name, nil, ch.Data); err != nil {
 				return err
 			}
 			if !empty && data.file != os.DevNull { // Nobody names that file by accident.

@@ -65,6 +65,9 @@ func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, erro
 // removeRecords takes a record that is absent for one that has been removed, so that a script can run twice.
 func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
 	for _, pattern := range patterns {
+		if words := strings.Fields(pattern); len(words) > 2 && zone.BeginsWithHost(words[1:]) {
+			return nil, fmt.Errorf("%q has two hosts. Put each record in quotes", pattern)
+		}
 		switch rest, err := zone.Remove(name, data, pattern); {
 		case errors.Is(err, zone.ErrNoMatch):
 			a.Notef("%v", err)
@@ -91,16 +94,13 @@ func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 			return err
 		}
 		lines := recordLines(args[1:])
-		ch := change{Verb: set, Name: name, redoable: true}
+		ch := change{Verb: set, Name: name, redoable: true, checksServers: true}
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			data, err := revise(name, from.Data, lines)
 			if err != nil {
 				return nil, exit.Errorf(exit.Usage, "nothing was written: %w", err)
 			}
-			if err := a.checkData(name, from.Data, data); err != nil {
-				return nil, err
-			}
-			return data, a.checkServers(cmd.Context(), &f, name, from.Data, data)
+			return data, a.checkData(name, from.Data, data)
 		}
 		return a.write(cmd.Context(), &f, ch)
 	}
@@ -108,10 +108,10 @@ func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 	return cmd
 }
 
-// recordLines takes each argument for a line, unless the first is one word: then they are the words of a single line, and
-// a text with spaces gets back the quotes that the shell took from it.
+// recordLines takes each argument for a line, unless the first is one word and the second goes on from it. Then they are the words of a
+// single line, and a text with spaces gets back the quotes that the shell took from it.
 func recordLines(args []string) []string {
-	if len(strings.Fields(args[0])) != 1 {
+	if len(strings.Fields(args[0])) != 1 || len(args) > 1 && zone.BeginsWithHost(strings.Fields(args[1])) {
 		return args
 	}
 	words := slices.Clone(args)
@@ -149,7 +149,7 @@ func (a *App) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	var emptied bool
 	editor := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
-	ch := change{Verb: set, Name: name, showsData: true}
+	ch := change{Verb: set, Name: name, showsData: true, checksServers: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		file, err := os.CreateTemp("", home.FileName(name)+".*.zone")
 		if err != nil {
@@ -171,10 +171,7 @@ func (a *App) edit(ctx context.Context, f *writeFlags, name string) error {
 		if bytes.Equal(data, from.Data) {
 			return data, nil
 		}
-		if data, err = a.mendData(name, from.Data, data); err != nil {
-			return nil, err
-		}
-		return data, a.checkServers(ctx, f, name, from.Data, data)
+		return a.mendData(name, from.Data, data)
 	}
 	err := a.write(ctx, f, ch)
 	if err != nil && path != "" && !emptied {

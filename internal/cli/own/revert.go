@@ -47,13 +47,11 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 	if err != nil {
 		return err
 	}
-	ch := change{Verb: set, Name: name, exact: true}
+	ch := change{Verb: set, Name: name, exact: true, checksServers: true}
 	if version == 0 {
 		ch.resembles = endsInUndo
 	}
 	return a.writing(ctx, name, f, func(w *writer) error {
-		var earlier *record.Record
-		ch.check = func(from *record.Record) error { return a.checkServers(w.ctx, f, name, from.Data, earlier.Data) }
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			ctx, cancel := w.limit(w.ctx)
 			defer cancel()
@@ -61,7 +59,8 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 			if err != nil {
 				return nil, exit.Errorf(exit.Unavailable, "nothing was written, since the history of %s cannot be read: %w\nSee \"ark status\".", name, err)
 			}
-			if earlier, err = revertTarget(history, from, version); err != nil {
+			earlier, err := revertTarget(history, from, version)
+			if err != nil {
 				return nil, err
 			}
 			a.Notef("bringing back the data of version %d", earlier.Version)

@@ -1,9 +1,11 @@
 package own
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,8 +71,19 @@ type writer struct {
 	target string // the name
 	flags  *writeFlags
 
-	takesFrom  bool // the command has --from
-	settledOne bool // an earlier command's pending record has turned out to be saved
+	takesFrom   bool   // the command has --from
+	settledOne  bool   // an earlier command's pending record has turned out to be saved
+	settledData []byte // that record's
+}
+
+// isPending reports whether the home has a record of the name whose outcome has not been reported.
+func (a *App) isPending(name string) bool {
+	v, err := a.Verifier()
+	if err != nil {
+		return false
+	}
+	names, _ := (&owner.Writer{Store: a.Files(v)}).Pending()
+	return slices.Contains(names, name)
 }
 
 // limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
@@ -148,7 +161,7 @@ func (w *writer) settle() error {
 	}
 	ended := owner.Lost
 	if result.Status != owner.Lost {
-		ended, w.settledOne = owner.Saved, true
+		ended, w.settledOne, w.settledData = owner.Saved, true, result.Certified.Record.Data
 	}
 	if !w.flags.unshown {
 		w.Notef("that write was %s", ended)
@@ -162,6 +175,9 @@ func (w *writer) settle() error {
 
 // carryOut makes a change, or drafts it.
 func (w *writer) carryOut(ch change, keys []record.Signer) error {
+	if ch.objection != nil && !bytes.Equal(w.settledData, ch.Data) {
+		return ch.objection
+	}
 	w.takesFrom = true
 	v, request := w.client.Verifier(), w.request(ch, keys)
 	if w.flags.propose != "" {
