@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -257,9 +256,8 @@ func TestOperatorsThatTrickleTheirStatusDoNotHoldUpTheOthers(t *testing.T) {
 	})
 }
 
-// Each connection brings the whole chain ahead of any answer, and a lookup is refused after five seconds whatever its deadline.
+// Each connection brings the whole chain ahead of any answer, which takes longer than a lookup's five seconds.
 func TestALookupWaitsForALongChainOfRostersToCrossASlowLink(t *testing.T) {
-	knownbug.Expect(t, "long-chain-on-a-slow-link", "a reader that has only the genesis file is refused")
 	simulate(t, func(t *testing.T) {
 		cluster := inproc.StartSimulated(t, inproc.Options{})
 		ctx, c := t.Context(), cluster.Client()

@@ -1,18 +1,26 @@
-# A long chain of rosters on a slow link has lookups refused
+# A long chain of rosters on a slow link had lookups refused
 
-**It is open.**
+**It is fixed.**
 
 **Found by** looking for [history-on-a-slow-link](history-on-a-slow-link.md) in the client's other large replies. [chain-too-long-to-send](chain-too-long-to-send.md) had foreseen it.
 
-**How it shows.** With four operators and 40 changes of roster, a new reader at 64 kbit/s that has only the genesis file is refused, though its deadline is two minutes. One that has been handed the changes is answered on the same link.
-With 13 operators a change takes over 3 kB, so by arithmetic a reader at 2 Mbit/s meets this at some 140 changes.
+**How it showed.** With four operators and 40 changes of roster, a new reader at 64 kbit/s that had only the genesis file was refused, though its deadline was two minutes.
 
-**The cause.** Every new connection brings all the changes that the reader lacks, ahead of any answer, and a lookup is refused after five seconds whatever its deadline. The changes are taken whenever they come, so by reading a program that keeps
-its Client gets through later, but each run of `ark` begins again. By reading too, a server whose key the reader does not know has only two seconds to show the chain, and what has come by then is thrown away.
+**The cause.** Every new connection brings the changes ahead of any answer, and a lookup was refused after five seconds. A probe of a silent server asked for the chain again. A server with an unknown key had two seconds to show it, and what had come by then was thrown away.
 
-**Why it is open.** No fix has been built. The five seconds are what ends a lookup when too few operators are well. The two seconds bound an attempt to connect to a seat, so a retired key that sent slowly could otherwise keep readers and operators
-from that seat's new holder. A cure would send the chain in small parts that each count, and only once, which changes the protocol.
+**The fix.** [A lookup that has a deadline waits](../../client/internal/conn/slowlink.go) while more seats than can lie are sending their changes, and is then made again. No probe is sent meanwhile.
+A chain from an unknown key is read on in the background, while the seat is dialled again, so a retired key that sends slowly hides nothing.
 
-**The way round** is a current `genesis.rosters`.
+These are single runs on the simulated clock, at 14 rates from 2,000 down to 32 kbit/s.
 
-**The test** is `TestALookupWaitsForALongChainOfRostersToCrossASlowLink` in client, which is expected to fail.
+| The registry | Slowest rate served before | After | Time at 64 kbit/s |
+|---|---|---|---|
+| four operators | 250 | 32 | 26 s |
+| with three mirrors | 350 | 64 | 44 s |
+| every key replaced | 1,000 | 32 | 28 s |
+
+**The cost.** On such a link, the first lookup can take until its caller's deadline. The chain still comes from each server, so a current `genesis.rosters` is far quicker.
+
+**What is left.** A reader that hears the chain only from mirrors, or from few seats, is still refused after five seconds, since liars must not be able to hold a refusal back. So is `LookupAsync`, and a lookup with no deadline.
+
+**The tests** are in client: `TestALookupWaitsForALongChainOfRostersToCrossASlowLink`, and those of slow_chain_test.go.

@@ -277,7 +277,12 @@ func (s *Server) QuietFor(now time.Time) time.Duration {
 // MarkUsed keeps the connection from being dropped as idle.
 func (s *Server) MarkUsed() { s.used.Store(true) }
 
-func (s *Server) askRosters() { s.Send(s.requestForNews()) }
+// askRosters does not ask for a second copy of the changes with which a connection begins.
+func (s *Server) askRosters() {
+	if conn, _ := s.State(); !transport.IsFirstArriving(conn) {
+		s.Send(s.requestForNews())
+	}
+}
 
 // requestForNews needs no ID, since no call waits for its reply.
 func (s *Server) requestForNews() *wire.GetRosters {

@@ -87,6 +87,14 @@ func (rd *Reader) lookup(ctx context.Context, l *lookup) (*Result, error) {
 
 // lookup begins a lookup that has its hash, and waits for it.
 func (r *reads) lookup(ctx context.Context, l *lookup) (*Result, error) {
+	for {
+		if result, err := r.try(ctx, new(*l)); err != errLookupTimeout || !r.AwaitNews(ctx) {
+			return result, err
+		}
+	}
+}
+
+func (r *reads) try(ctx context.Context, l *lookup) (*Result, error) {
 	l.deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithTimeout(ctx, limits.LookupTimeout+async.OverdueAfter)
 	defer cancel()
