@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -34,7 +35,16 @@ func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	expectFollowed := func(step string) {
 		save("bystander", "@ TXT "+step)
 		for i, secondary := range cfg.Secondaries {
+			// If a transfer comes while BIND signs the one before, it may leave that until the next, whatever the records are.
+			oneMore := time.After(5 * time.Second)
 			dnstest.Eventually(t, fmt.Sprint(secondary, " follows after ", step), func() bool {
+				select {
+				case <-oneMore:
+					if secondary.Addr().String() == signingBIND {
+						save("bystander", "@ TXT "+step+"-again")
+					}
+				default:
+				}
 				reply, err := dns.Exchange(new(dns.Msg).SetQuestion("bystander.ark.", dns.TypeTXT).SetEdns0(1232, true), secondary.String())
 				signs := i >= len(realSecondaries)
 				return err == nil && strings.Contains(fmt.Sprint(reply.Answer), step) && strings.Contains(fmt.Sprint(reply.Answer), "RRSIG") == signs
