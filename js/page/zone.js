@@ -62,7 +62,10 @@ export function toRows(text) {
 
 /** Returns the zone text for the rows of a name. A row with neither a name nor a value is left out. */
 export function toText(rows, domain) {
-  const hosts = rows.filter((row) => row.type).map((row) => relative(row.name.trim(), domain).toLowerCase());
+  const hosts = rows.filter((row) => row.type).flatMap((row) => {
+    const host = relative(row.name.trim(), domain).toLowerCase();
+    return ['NS', 'DNAME'].includes(row.type) ? [host, `*.${host}`] : host;
+  });
   const begun = new Set();
   let [text, owner] = ['', '@'];
   for (const row of rows) {
@@ -107,6 +110,7 @@ function spelled({ type, value: typed, read }, hosts) {
   const end = masked(value).split(';')[0].trimEnd().length; // before a comment
   // A dot would turn a host under this name into somebody else's. Such a target has records here, or ends as the row's saved one does.
   const ending = (host) => host?.match(DOTLESS)?.[0];
-  const isWhole = (host) => ending(host) && ending(host) !== ending(read?.written) && !hosts.includes(host.toLowerCase());
+  const isHere = (host) => hosts.some((own) => own === host || (own.startsWith('*.') && host.endsWith(own.slice(1))));
+  const isWhole = (host) => ending(host) && ending(host) !== ending(read?.written) && !isHere(host.toLowerCase());
   return value.slice(0, end).replace(/\S+$/, asciiHost).replace(/\S+$/, (host) => (isWhole(host) ? `${host}.` : host)) + value.slice(end);
 }

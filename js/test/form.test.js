@@ -21,6 +21,12 @@ test('a relative target stays relative', () => {
   assert.equal(toText(rows, 'shop.ark'), 'www CNAME web.eu\nweb.eu A 192.0.2.1\n');
 });
 
+test('a target under a wildcard or a delegation gets no final dot', () => {
+  for (const [saved, wanted] of [['*.users A 192.0.2.1\n', 'bob.users'], ['users NS ns.example.\n', 'bob.users'], ['* A 192.0.2.1\n', 'bob.users.']]) {
+    assert.equal(toText([...(toRows(saved) ?? []), { name: 'me', type: 'CNAME', value: 'bob.users' }], 'shop.ark'), `${saved}me CNAME ${wanted}\n`);
+  }
+});
+
 test('the strings of a text stay as they are', () => {
   for (const [saved, wanted] of [
     ['txtvers=1 path=/a', '"txtvers=2" "path=/a"'],
