@@ -31,7 +31,7 @@ const IGNORED = /[\u00ad\u200b\u2060\u2064\ufeff\u{1bca0}-\u{1bca3}\p{Variation_
 
 /** Returns what a person typed before ".ark". A Chinese or Japanese keyboard has full stops and wide letters of its own. */
 export const labelOf = (typed) =>
-  typed.replace(IGNORED, '').replace(/[。．｡]/g, '.').replace(/\.$/, '').replace(/\.[^.]+$/, (end) => (end.normalize('NFKC').toLowerCase() === '.ark' ? '' : end));
+  typed.replace(IGNORED, '').replace(/[。．｡]/g, '.').replace(/\.$/, '').replace(/\.[^.]+$/, (end) => end.normalize('NFKC')).replace(/\.ark$/i, '');
 
 /** Turns what a person typed into the form that records carry, or null if it is not a name. */
 export function canonical(typed) {
