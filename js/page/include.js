@@ -127,13 +127,14 @@ function objection(owners, record, top) {
   const { host, type } = record;
   /** @type {(name: string) => boolean} */
   const exists = (name) => owners.some((own) => own.type !== 'DS' && within(own.host, name));
-  const diverted = ['HTTPS', 'SVCB'].includes(type) ? host.replace(/^(_[\w-]*\.)*/, '') : isAddress(record) && host;
   for (const own of owners) {
     const [sameHost, isAbove] = [own.host === host, within(own.host, host)];
     if (sameHost && own.type === type) return 'would join the owner’s records';
     if (sameHost && (own.type === 'CNAME' || type === 'CNAME')) return 'would put a CNAME beside another record';
     if (isAbove && ((type === 'NS' && !(sameHost && own.type === 'DS')) || (type === 'DNAME' && !sameHost))) return 'would hide the owner’s records';
     if (own.type === 'NS' && within(host, own.host)) return 'would join the owner’s delegation';
+    const leadsOn = ['CNAME', 'DNAME', 'NS'].includes(type) && within(host, `_https.${own.host}`);
+    const diverted = ['HTTPS', 'SVCB'].includes(type) || leadsOn ? host.replace(/^(_[\w-]*\.)*/, '') : isAddress(record) && host;
     if (isAddress(own) && own.host === diverted) return 'would take visitors from the owner’s address';
     if (own.type === 'CAA' && within(host, own.host) && ['CAA', 'CNAME'].includes(type) && owners.some((other) => within(other.host, host))) return 'would take the place of the owner’s CAA record';
   }

@@ -92,7 +92,8 @@ var servicePrefix = regexp.MustCompile(`^(_[\w-]*\.)*`)
 
 // diverts reports whether a record tells the visitors of a host where to connect.
 func diverts(h *dns.RR_Header, host string) bool {
-	if h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB {
+	leadsOn := h.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeDNAME || h.Rrtype == dns.TypeNS
+	if h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB || leadsOn && Within(h.Name, "_https."+host) {
 		return servicePrefix.ReplaceAllString(h.Name, "") == host
 	}
 	return isAddress(h) && h.Name == host
