@@ -21,3 +21,4 @@ An operator that helps to end the epoch also says `done` after 0.3 s, where it w
 **What was tried, and undone.** With [a ration for each seat](one-liar-spends-the-rejoins.md) too, the victims' names were read again about 8 s after a boot with a prompt vouch, in one run on real processes. A tester had seen 24 s, and over 40.
 
 **The fix.** A seat's first rejoin of a day [no longer waits](one-liar-spends-the-rejoins.md), and an operator that has been vouched for helps after 2 s, where it waited for 4. The cost is that a false vouch takes effect if the others need over 2 s to end the epoch.
+In one run of the tester's case on real processes, no lookup was refused, and those of the 10 s after the restart had a p99 of 4.9 s.
