@@ -60,6 +60,9 @@ func (wr *Writer) saveAgain(ctx context.Context, r *record.Record) (*cert.Certif
 	if err != nil {
 		return nil, err
 	}
+	if r.Version > 1 && (now.Record == nil || now.Record.Version < r.Version-1) {
+		return nil, &fault.RefusedError{Reason: fmt.Errorf("%w: %w", fault.ErrNotCertified, fault.ErrFutureVersion)}
+	}
 	if r.Verify(wr.Verifier.ID(), now.Record) == nil {
 		outcome, err := wr.SaveAfter(ctx, now.Record, r)
 		if err == nil {

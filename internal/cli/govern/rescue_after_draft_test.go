@@ -26,6 +26,7 @@ func TestAKeyDoesNotUnwittinglySignARescueThatUndoesItsChangeOfRoster(t *testing
 	p.do("rescue plan s0 s1 s2 s3 --ledger data0 --out plan")
 
 	sign := "rescue sign plan --key offline0 --halt-code " + p.codes["s0"]
+	p.refused("would undo", "rescue sign plan --review --key offline0")
 	p.refused("would undo", "%s", sign)
 	p.refused("would undo", "%s --instead-of 0000000000000000", sign)
 	_, refusal := p.try("%s", sign)

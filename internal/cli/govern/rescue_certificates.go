@@ -1,12 +1,14 @@
 package govern
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +44,8 @@ func (a *App) copyCertificates(out string) error {
 	found, unread := a.Files(v).Scan("*.cert") // One bad file does not keep the others from being copied.
 	var all [][2]string                        // a name, and a file of it
 	for _, name := range slices.Sorted(maps.Keys(found)) {
-		for _, file := range found[name] {
+		byVersion := func(a, b string) int { return cmp.Or(strings.Index(a, ".")-strings.Index(b, "."), cmp.Compare(a, b)) }
+		for _, file := range slices.SortedFunc(slices.Values(found[name]), byVersion) {
 			all = append(all, [2]string{name, file})
 		}
 	}

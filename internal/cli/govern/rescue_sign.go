@@ -28,7 +28,7 @@ The plan of a rescue that was called off would give up all writes since. So give
 "ark rescue halt" has shown this time, for each shard.
 
 A key that has signed a change of roster which the plan lacks signs only if --instead-of names it.`,
-		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
+		Example: "  ark rescue sign plan.json --review --key offline.key\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			return a.signPlan(args[0], keyFiles, codes, dropped, review)
@@ -38,7 +38,7 @@ A key that has signed a change of roster which the plan lacks signs only if --in
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
 	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
-	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
+	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, check the drafts that --key has signed, and sign nothing")
 	// --instead-of lets a rescue go on after a draft has been dropped. It is off because the draft may have been saved as the disks were lost.
 	// Give it once whoever submitted the draft has been asked for its certificate. See journal/bugs/rescue-rivals-a-change.md.
 	cmd.Flags().StringArrayVar(&dropped, "instead-of", nil, "the `fingerprint` of a change of roster that this key has signed, and that has no certificate")
@@ -54,7 +54,7 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 	if err != nil {
 		return err
 	}
-	if review {
+	if review && len(keyFiles) == 0 {
 		a.reportPlan(p, path)
 		return nil
 	}
@@ -69,6 +69,10 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 		return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed a draft of roster %d, %s, which the plan would undo.\n"+
 			"Ask whoever may have submitted it for the certificate, and plan again with --certificate. If there is none, add --instead-of %[3]s.",
 			note, p.after.Version(), rival)
+	}
+	if review {
+		a.reportPlan(p, path)
+		return nil
 	}
 	// A key that has signed is bound to the plan, so none does until all have been checked.
 	for _, key := range keys {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -23,7 +24,7 @@ import (
 )
 
 func (a *App) RenewCommand() *cobra.Command {
-	return &cobra.Command{
+	return a.RegisterSponsor(&cobra.Command{
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
 		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
@@ -42,7 +43,7 @@ A saved lookup from before the rescue puts its write back too, and stays as it i
 			a.Form = namefiles.Packed
 			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
 		},
-	}
+	})
 }
 
 func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error {
@@ -53,7 +54,7 @@ func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error
 		return err
 	}
 	r := &renewal{app: a, client: c, Renewed: []string{}, Current: []string{}}
-	for _, path := range paths {
+	for _, path := range oldestFirst(paths) {
 		r.file(ctx, path, true)
 	}
 	if len(paths) == 0 {
@@ -69,6 +70,20 @@ func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error
 		}
 	})
 	return errors.Join(r.failures...)
+}
+
+// oldestFirst orders some files by the version in each, since a name's writes can only be put back in order.
+func oldestFirst(paths []string) []string {
+	versions := map[string]uint64{}
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // A pipe can be read only once.
+			continue
+		}
+		if file, _ := certfile.Parse(path); len(file.Certificates) > 0 { // Its turn will show what is wrong with it.
+			versions[path] = file.Certificates[0].Record.Version
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(paths), func(a, b string) int { return cmp.Compare(versions[a], versions[b]) })
 }
 
 // maxLater is how many later versions a renewed certificate may hold, unless it is wanted in particular. If each of a name's certificates
@@ -217,6 +232,9 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 			file.Certificates[i], err = r.client.Restore(ctx, old)
 		}
 		switch gone := exit.IsAny(err, client.ErrLost, client.ErrNotCertified); {
+		case rescued && errors.Is(err, client.ErrFutureVersion):
+			return nil, exit.Errorf(exit.Unavailable, "%s version %d cannot be put back until the version before it is. Keep %s, and renew it again once\n"+
+				"the owner of that version has. If that one was given up, so is this.", old.Record.Name, old.Record.Version, path)
 		case gone && rescued:
 			return nil, exit.Errorf(exit.Lost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
 				"See \"ark lookup %[1]s\", and make the change again if it is missing and you still want it. Then remove that file.",

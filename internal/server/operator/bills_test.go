@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/sponsors"
@@ -94,6 +95,54 @@ func TestARescueHoldsNoMoreDrawsOnceThoseAreOver(t *testing.T) {
 		m.Rescue(0, 1, 2, 3)
 		time.Sleep(5 * time.Second)
 		m.expect(nil, 1, 1, "after the rescue")
+	})
+}
+
+// rescueInMidJob checks the bill of a job whose last claims are under way when the sponsor's seat stops, some time before the others do.
+func rescueInMidJob(t *testing.T, drawCheckpoints int, before time.Duration) {
+	const claims = 60
+	acme, rules := record.GenerateKey(), roster.DefaultRules()
+	if rules.ClaimsPerDay, rules.ClaimsBurst = 500, 500; drawCheckpoints > 0 {
+		rules.DrawCheckpoints, rules.DrawUntil = drawCheckpoints, time.Now().Add(time.Hour).Unix()
+	}
+	m := newMarketUnder(t, rules, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 500}}})
+	c, ctx, owner := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: acme, Seats: []int{0}}}), lasting(t, 3*time.Minute), record.GenerateKey()
+	must(c.Claim(ctx, "first.ark", record.Sole(owner.Public()), nil, owner)) // A window has then just begun.
+	var claimants sync.WaitGroup
+	for i := range claims - 1 {
+		claimants.Go(func() {
+			if _, err := c.Claim(ctx, fmt.Sprintf("job-%d.ark", i), record.Sole(owner.Public()), nil, owner); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(2 * time.Millisecond)
+	}
+	m.Stop(0)
+	time.Sleep(before)
+	m.Rescue(0, 1, 2, 3)
+	claimants.Wait()
+	m.expectStatement(map[string]uint64{"acme": claims})
+}
+
+func TestADrawsClaimsThatWereUnderWayAtARescueAreBilledOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rescueInMidJob(t, 20, 2*time.Second) })
+}
+
+// The second Save stands for a client that had no answer, and seals its record again for the rescue's roster.
+func TestAClaimThatARescueHasKeptIsNotBilledAgain(t *testing.T) {
+	knownbug.Expect(t, "rescue-bills-a-carried-claim-twice", "the statement has")
+	synctest.Test(t, func(t *testing.T) {
+		acme := record.GenerateKey()
+		m := newMarket(t, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 500}}})
+		c := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: acme, Seats: []int{0}}})
+		c.SealRepeatably([32]byte{1})
+		claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(acme.Public())}.Sign(m.Genesis.ID(), nil, acme))
+		must(c.Save(lasting(t, time.Minute), claim))
+		m.Rescue(0, 1, 2, 3)
+		time.Sleep(5 * time.Second)
+		must(c.Save(lasting(t, time.Minute), claim))
+		time.Sleep(3 * time.Second)
+		m.expectStatement(map[string]uint64{"acme": 1})
 	})
 }
 

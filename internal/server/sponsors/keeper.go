@@ -67,6 +67,20 @@ func (f *quotasFile) Code(c *codec.Codec) {
 		t.Repeats.CodeFor(c, t.Bundle.Count)
 		c.Uint64(&t.Waits)
 	}
+	if c.Reading() && !c.More() {
+		return
+	}
+	names := map[desk.Sponsor]string{} // A tab may outlive its sponsor's place in the list.
+	for _, t := range f.Books.Tabs {
+		for _, charge := range t.Charges {
+			if _, coded := names[charge.Payer]; !coded && charge.Payer != (desk.Sponsor{}) {
+				name := f.Books.Names[charge.Payer]
+				c.String(&name, MaxName)
+				names[charge.Payer] = name
+			}
+		}
+	}
+	f.Books.Names = names
 }
 
 func codeTab(t *desk.Tab, c *codec.Codec) {
@@ -145,7 +159,9 @@ func (k *Keeper) Record(now time.Time, state Saved, nameOf func(desk.Sponsor) st
 		state.Books = k.books
 	}
 	k.books = state.Books
+	state.Books.Names = map[desk.Sponsor]string{}
 	for _, a := range state.Books.Accounts {
+		state.Books.Names[a.Sponsor] = nameOf(a.Sponsor)
 		before := k.recorded[a.Sponsor]
 		if a.Use == before {
 			continue
