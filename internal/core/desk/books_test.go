@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -125,13 +129,41 @@ func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
 
 func TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers(t *testing.T) {
 	list := []Quota{{acme, 10}, {zenith, 10}}
-	for paid := range list {
+	for _, paid := range [][2]int{{0, 0}, {1, 0}, {0, 1}, {1, 1}} {
 		r := newRationedRig(t, 100, list...)
-		r.witness(r.Size.OneHonest(), r.leave(list, []Sponsor{acme}, []Sponsor{zenith})[paid])
-		payer, other := r.account(list[paid].Sponsor), r.account(list[1-paid].Sponsor)
-		if payer.Claims != 1 || payer.level() != 9 || other.Claims != 0 || other.level() != 10 {
-			t.Errorf("the account whose claim was entered is %+v, and the other is %+v", payer, other)
+		var entered []wire.BundleKey
+		for i, key := range r.leave(list, []Sponsor{acme}, []Sponsor{zenith}) {
+			if paid[i] == 1 {
+				entered = append(entered, key)
+			}
 		}
+		r.witness(r.Size.OneHonest(), entered...)
+		for i, quota := range list {
+			if a := r.account(quota.Sponsor); a.Claims != uint64(paid[i]) || a.level() != 10-paid[i] {
+				t.Errorf("the seat has paid for %v of their claims, and account %d is %+v", paid, i, a)
+			}
+		}
+	}
+}
+
+func TestASeatThatCatchesUpWithoutARestartBillsWhatWasEnteredMeanwhile(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	var keys []wire.BundleKey
+	for range 2 {
+		r.submit(&sponsorClient{key: acme}, r.envelope())
+		r.bundled()
+		keys = append(keys, r.lastBundle())
+	}
+	r.desk.End()
+	state, _ := fold.Restore(&cert.Checkpoint{}, nil, r.Verifier)
+	state.Ended = 9
+	opener := seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0])
+	names := fold.New(r.Term, r.Signer, opener, state)
+	marks := early.New(r.Term, r.Signer, names, nil)
+	r.lanes = lanes.New(r.Term, r.Signer, opener, marks, 0, 0, nil)
+	r.desk.Begin(&Parts{r.Term, r.lanes, names, marks})
+	if r.witness(r.Size.OneHonest(), keys[0]); r.account(acme).Claims != 1 || r.account(acme).adrift != 1 {
+		t.Errorf("the seat has paid for one of two claims, and the account is %+v", r.account(acme))
 	}
 }
 
