@@ -109,6 +109,10 @@ func (c *command) showDomain() (*reply, error) {
 	if v.domain == nil {
 		records, err := c.includes.Records(c.ctx, v.record())
 		public := (&domain{Name: name}).clone()
+		// A gaining registrar looks for a lock before it asks for a transfer, and "ok" would say that there is none.
+		if n := noteOf(v.record().Data, v.record().Owner.Keys[0], ""); n != nil && !n.isOtherKeys && pending == nil {
+			public.setStatuses(n.Statuses)
+		}
 		if public.learn(records); err == nil {
 			public.ROID, err = c.findROID(c.ctx, v.record())
 		}

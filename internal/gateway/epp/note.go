@@ -73,13 +73,16 @@ func stampOf(digest record.Digest) string { return hex.EncodeToString(digest[:8]
 func (n *note) isOf(r *record.Record) bool { return n != nil && n.After == stampOf(r.Prev) }
 
 // noteIn returns the registrar's note in some data, or nil.
-func (s *Server) noteIn(data []byte) (found *note) {
-	for text, isOfKey := range handover.Notes(data, s.label.Key) {
+func (s *Server) noteIn(data []byte) *note { return noteOf(data, s.label.Key, s.account.ID) }
+
+// noteOf returns the note of a key in some data, or else one that has a registrar's id, or nil.
+func noteOf(data []byte, key record.PublicKey, id string) (found *note) {
+	for text, isOfKey := range handover.Notes(data, key) {
 		if n := (&note{isOtherKeys: !isOfKey}); json.Unmarshal(text, n) != nil || !n.isValid() {
 			continue
 		} else if isOfKey {
 			return n
-		} else if n.By == s.account.ID {
+		} else if n.By == id {
 			found = cmp.Or(found, n)
 		}
 	}

@@ -225,3 +225,21 @@ func TestAContactComesBackAsItsSchemaReadsIt(t *testing.T) {
 		chg("<postalInfo type=\"int\"><addr><street>Flat 1,  High\tSt</street><city>Leeds</city><cc>GB</cc></addr></postalInfo>"+`<disclose flag="0"/>`)))
 	r.want(1000, contact("info", "ada", ""), "street=Flat 1,  High St", "status=Case  7", "disclose@flag=")
 }
+
+func TestAnotherRegistrarSeesADomainsLocksAndHold(t *testing.T) {
+	r := newRegistrar(t)
+	other := join(t, r.cluster, "zenith")
+	statuses := status("clientHold") + status("clientTransferProhibited")
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net")+withCode))
+	r.want(1000, domain("update", "shop.ark", add(`<status s="clientTransferProhibited">Unpaid</status>`)))
+	other.want(1000, domain("info", "shop.ark", ""), "status@s=clientTransferProhibited", "status=")
+	r.want(1000, domain("update", "shop.ark", add(statuses)))
+	other.want(1000, domain("info", "shop.ark", ""), "status@s=inactive clientHold clientTransferProhibited")
+	noted, buyer := r.record("shop.ark").Data, record.GenerateKey()
+	r.want(1000, domain("update", "shop.ark", rem(statuses)))
+	other.want(1000, domain("info", "shop.ark", ""), "status@s=ok")
+
+	// A note counts only while its key owns the name.
+	must(r.reader.Claim(t.Context(), "blog.ark", record.Sole(buyer.Public()), noted, buyer))
+	r.want(1000, domain("info", "blog.ark", ""), "status@s=inactive")
+}
