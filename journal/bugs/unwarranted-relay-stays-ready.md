@@ -1,9 +1,7 @@
-# A relay whose seat's key had been replaced stayed ready
+# A relay whose seat's key has been replaced stays ready
 
-**It is fixed.** A model found it by reading the code.
+**It is no bug.** A model found it by reading the code.
 
-**How it showed.** The relay took no writes, and only its log said so. The alert looks at the warrant's date alone.
+**How it shows.** The relay takes no writes, and only its log says so. The alert looks at the warrant's date alone.
 
-**The fix.** `/readyz` of a certified mirror fails, with the reason, while its warrant has expired or is by a key that has no seat. The mirror still answers readers.
-
-**The test.** `TestACertifiedMirrorIsNotReadyOnceItsWarrantsKeyIsReplaced`, in internal/server/mirror.
+**What was tried.** `/readyz` failed while the warrant did not hold. The wide check then broke P48 after a change of key: a balancer would drop a mirror that serves readers well. That probe says only that a mirror can show certified records, which stays true, so the change was undone.

@@ -35,8 +35,7 @@ It needs no key and nobody's permission, since clients trust it for nothing.
 
 On --admin, /readyz is true while it can show certified records, and /freshz while it can prove them fresh.
 
-With a key and a warrant from "ark operator certify", it also takes writes for that operator's seat.
-It is then ready only while the warrant holds.`,
+With a key and a warrant from "ark operator certify", it also takes writes for that operator's seat.`,
 		Example: "  ark mirror --genesis genesis.json --data /var/lib/ark-mirror --listen :7300 --http :8300",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return a.mirror(cmd.Context(), f) },
