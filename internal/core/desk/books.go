@@ -16,7 +16,7 @@ type Books struct {
 	Accounts []Account                      // the public's first
 	Tabs     []Tab                          // those that have been paid lately, and then the open ones, oldest first
 	Quotas   []Quota                        // those that were in force, in books that are restored
-	Names    map[Sponsor]string             // of the tabs' sponsors, likewise
+	Names    map[Sponsor]string             `json:"-"` // of the tabs' sponsors, likewise
 	Payments [roster.MaxSeats]wire.Payments // each seat's latest
 }
 
