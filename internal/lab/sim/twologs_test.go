@@ -34,6 +34,30 @@ func (w *world) recordLog() func() []*wire.Blocks {
 	}
 }
 
+// Two logs can lead an operator to endorse two lists of winners for one block. Here it did so in batches that its log has since trimmed.
+func TestAnOperatorKeepsItsMemoryBesideEvidenceThatShowsNothingForgotten(t *testing.T) {
+	play(t, usual(4, setOf(3)), func(w *world) {
+		misled := w.machines[3]
+		misled.heeds = true
+		w.await(w.absent)
+		w.keepBusy()
+		w.pass(10 * time.Second)
+		misled.kill(0)
+		w.pass(time.Second)
+		w.assume(!misled.node.Stats().Lost && misled.status().Epoch == 0)
+		signed := func(number uint64) cert.Signed {
+			winners := cert.Entry{Kind: cert.KindWinners, Number: 1}
+			winners.Digest[0] = byte(number)
+			return wire.NewBatch(w.cast.id, misled.key, cert.Header{Roster: 1, Seat: 3, Number: number}, []cert.Entry{winners}).Signed(0)
+		}
+		evidence := &cert.Evidence{A: signed(1), B: signed(2), Entries: true}
+		misled.turn(0, func() { misled.node.Receive(0, &wire.Evidence{Cases: []*cert.Evidence{evidence}}) })
+		if w.until(func() bool { return len(misled.node.Evidence()) > 0 }); misled.node.Stats().Lost {
+			w.violate("%v has given up its memory", misled)
+		}
+	})
+}
+
 // Four operators are cut off while the other nine replace a key and take up the new roster. Long afterwards, that key and the liars
 // decide other blocks of the old epoch with the four, who sign the checkpoint that those end. The four then restart, and the liars show
 // them the true blocks, with the true commits. They must not sign that checkpoint again, nor be unable to return.
