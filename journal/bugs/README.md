@@ -21,8 +21,8 @@ These are in the order of their names.
 | [bill-loses-use](bill-loses-use.md) | An operator that caught up by a checkpoint did not bill all the claims that were under way |
 | [billed-twice](billed-twice.md) | A claim that was handed in again after the operator's restart was billed again |
 | [blank-frame-taken-for-torn](blank-frame-taken-for-torn.md) | A synced frame that a power cut had blanked passed for a torn write |
-| [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Four liars won a draw's names if one honest machine booted in its window and got no vouch |
 | [bulk-drops-a-row-with-a-hash](bulk-drops-a-row-with-a-hash.md) | A bulk job left out, in silence, a row whose first cell began with "# " |
+| [bulk-overruns-the-agent](bulk-overruns-the-agent.md) | With a key in an SSH agent, a bulk job had most of its rows refused |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
 | [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
@@ -37,36 +37,47 @@ These are in the order of their names.
 | [crossed-secondaries-never-resolve](crossed-secondaries-never-resolve.md) | Two names with a name server in each other got SERVFAIL |
 | [cut-off-mirror-lists-as-whole](cut-off-mirror-lists-as-whole.md) | A mirror that was cut off gave an old list of a key's names as whole |
 | [cut-off-operators-count-as-live](cut-off-operators-count-as-live.md) | Operators that could reach no quorum counted as live and ready |
+| [damage-everywhere-stops](damage-everywhere-stops.md) | The registry stopped until a rescue if every operator lost both copies of its checkpoint |
 | [damaged-first-log-wedges-init-and-run](damaged-first-log-wedges-init-and-run.md) | A log that was damaged before the first start stopped both `init` and `run` |
 | [damaged-key-opens-as-another](damaged-key-opens-as-another.md) | A key file with one wrong letter opened as another key |
 | [dates-are-charged-too-little](dates-are-charged-too-little.md) | A request for dates cost a server more than its sender was charged |
 | [deaf-relays-hold-a-claim](deaf-relays-hold-a-claim.md) | A claim was thought to have no outcome when the seats' relays cannot hear their operators |
 | [deceived-reader-lingers](deceived-reader-lingers.md) | A client that retired keys served could believe them for minutes, although an honest seat was in reach |
 | [default-keep-runs-a-shard-twice](default-keep-runs-a-shard-twice.md) | With the default keep, one machine could run a shard twice under one key |
+| [default-lookups-collapse](default-lookups-collapse.md) | A Go program that made many lookups at once had most of them refused |
 | [dname-stops-a-signing-knot](dname-stops-a-signing-knot.md) | One owner's DNAME froze a Knot secondary that signs the zone |
 | [dns-limits-its-own-clients](dns-limits-its-own-clients.md) | `ark dns` hung up on a listed client's 129th connection |
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
 | [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
 | [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
 | [draw-window-lengthened](draw-window-lengthened.md) | The test of a change of roster during draws had been given a longer window |
+| [draws-move-a-debt-to-another-sponsor](draws-move-a-debt-to-another-sponsor.md) | A spell of draws gave a sponsor its spent quota back, out of an idle sponsor's |
+| [dropped-sponsor-is-billed-as-public](dropped-sponsor-is-billed-as-public.md) | A sponsor that was dropped during a draw was billed as the public after a restart |
 | [echo-of-retired-keys](echo-of-retired-keys.md) | After a draw, a claimant could be sent a certificate of retired keys |
 | [edit-loses-a-ttl](edit-loses-a-ttl.md) | Removing a set's first line in an editor changed the TTL of the others |
+| [edited-name-refused-on-a-slow-link](edited-name-refused-on-a-slow-link.md) | Over 256 kbit/s, `ark lookup` and `ark available` were refused for a name that had been edited |
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
+| [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
 | [epp-delete-just-after-a-restore](epp-delete-just-after-a-restore.md) | Just after a restore, an EPP delete was judged by outdated name servers |
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
 | [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
 | [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
 | [epp-failed-delete-is-sent-later](epp-failed-delete-is-sent-later.md) | An EPP `delete` that was told "nothing was changed" was sent by the next update |
+| [epp-hold-cannot-end](epp-hold-cannot-end.md) | EPP put a domain with an unusual DS record on hold, and refused to end the hold |
 | [epp-hold-only-on-one-disk](epp-hold-only-on-one-disk.md) | An EPP gateway with an old or empty disk lost the name servers of a domain on hold |
+| [epp-host-delete-just-after-a-restore](epp-host-delete-just-after-a-restore.md) | Just after a restore, EPP deleted the only name server of a newer domain |
 | [epp-host-resend-refused](epp-host-resend-refused.md) | A saved EPP command on a host was refused when it was sent again |
 | [epp-host-statuses-suspected](epp-host-statuses-suspected.md) | An EPP host lost its statuses when its domain came to the gateway, and showed the wrong one while it was being deleted |
 | [epp-info-shows-a-strangers-name-as-ours](epp-info-shows-a-strangers-name-as-ours.md) | While an EPP create waited, `info` showed a stranger's name as the registrar's |
 | [epp-keeps-no-certificate](epp-keeps-no-certificate.md) | An EPP write that a rescue froze could never be put back |
+| [epp-leaving-a-plan-forgets-its-locks](epp-leaving-a-plan-forgets-its-locks.md) | When `ark set` took a domain off its plan, a lost EPP store dropped its lock |
 | [epp-locks-vanish](epp-locks-vanish.md) | An EPP gateway with an old or empty disk deleted locked domains |
 | [epp-lost-create-eats-the-quota](epp-lost-create-eats-the-quota.md) | An EPP create of a taken name never ended, and used up the sponsor's quota |
+| [epp-lost-store-gets-hosts-wrong](epp-lost-store-gets-hosts-wrong.md) | After an EPP store was lost, a published host did not exist, and a deleted one was back |
+| [epp-new-key-drops-a-transfer-lock](epp-new-key-drops-a-transfer-lock.md) | A change of key dropped `clientTransferProhibited` from a name that had a plan |
 | [epp-new-key-drops-the-notes](epp-new-key-drops-the-notes.md) | After a registrar changed its key, a lost EPP store lost its locks and holds |
 | [epp-new-key-frees-a-held-server](epp-new-key-frees-a-held-server.md) | After a registrar changed its key, an EPP delete released the name of a held domain's server |
 | [epp-new-key-silences-poll](epp-new-key-silences-poll.md) | After a registrar changed its key, `poll` missed a release, and a domain's registrant could be deleted |
@@ -97,7 +108,10 @@ These are in the order of their names.
 | [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
 | [frozen-for-good](frozen-for-good.md) | After a rescue, a name could be frozen for good |
 | [frozen-update-lost](frozen-update-lost.md) | After a rescue, an old draft could take the place of a saved update |
+| [full-disk-keeps-dns-down](full-disk-keeps-dns-down.md) | A DNS gateway that restarted on a full disk exited with 2, so its unit never started it again |
+| [full-disk-spends-anothers-quota](full-disk-spends-anothers-quota.md) | When a disk filled, one sponsor's claims went unbilled and came out of another's quota |
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
+| [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
 | [halt-misses-an-absent-volume](halt-misses-an-absent-volume.md) | An operator that had halted on an empty directory voted again once its volume was back |
 | [handed-in-lookup-locks-a-name](handed-in-lookup-locks-a-name.md) | An owner who handed a rescue a saved lookup could lose the use of its name |
 | [hangup-kills-a-server](hangup-kills-a-server.md) | SIGHUP ended every server |
@@ -112,13 +126,17 @@ These are in the order of their names.
 | [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
 | [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
 | [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
+| [killed-move-in-loses-the-log](killed-move-in-loses-the-log.md) | A `move in` that was killed and run again cost the operator its log |
+| [killed-turn-loses-the-other-log](killed-turn-loses-the-other-log.md) | When two keys took turns on one keep, a kill in the start of one cost the other its log |
 | [knot-cannot-reread-an-alpn](knot-cannot-reread-an-alpn.md) | One owner's HTTPS record kept Knot from reading the zone file that it had written |
+| [large-set-stops-bind](large-set-stops-bind.md) | One owner's 17 short lines stopped BIND and a signing Knot from taking the zone |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
 | [list-misses-a-moving-name](list-misses-a-moving-name.md) | A list of a key's names missed one that the key had just signed for |
+| [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link had lookups refused |
 | [long-manager-history](long-manager-history.md) | A new gateway answered SERVFAIL for a while if a name's manager had written thousands of versions |
-| [lookup-shows-a-free-name](lookup-shows-a-free-name.md) | Go's plain lookup of a free name let a server guess the name and claim it first |
+| [long-record-stops-nsd](long-record-stops-nsd.md) | An APL record of 65 prefixes, or an HTTPS record of 63 parameters, stopped NSD from taking the zone |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
 | [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
@@ -131,16 +149,21 @@ These are in the order of their names.
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
+| [old-release-in-a-rescue-is-convicted](old-release-in-a-rescue-is-convicted.md) | An operator that applied a rescue with the last release was convicted of lying when it upgraded |
 | [oldest-write-starves](oldest-write-starves.md) | Under load, a client's oldest claims could wait for over 20 s while its newer ones were served |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
+| [one-survey-freezes-after-a-key-change](one-survey-freezes-after-a-key-change.md) | Once a key has been replaced, one false survey can freeze a version until its owners release their stakes |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
 | [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
 | [pacer-is-by-name](pacer-is-by-name.md) | Many included names evaded the primary's pacing, and a hold could delay another owner's write |
+| [page-dots-a-subdomain](page-dots-a-subdomain.md) | The page's form gave a final dot to a target under the name |
 | [page-forgets-a-pending-edit](page-forgets-a-pending-edit.md) | The page forgot an edit or a transfer with no outcome when its tab closed |
 | [page-form-changes-a-target](page-form-changes-a-target.md) | Editing a record's priority in the form changed its target |
 | [page-form-fuses-strings](page-form-fuses-strings.md) | Editing a TXT record in the form joined its strings into one |
 | [page-list-loses-names](page-list-loses-names.md) | The page's list lost names, and with them the only note of an unconfirmed claim |
+| [page-locks-a-won-name](page-locks-a-won-name.md) | The page would not open a name that its key had won, while the allowances were empty |
+| [page-misses-a-released-names-draw](page-misses-a-released-names-draw.md) | A claim of a released name from the page never entered its draw |
 | [page-pasted-dkim-broken](page-pasted-dkim-broken.md) | A DKIM key that was pasted into the form was saved with its parentheses, quotes or backslashes |
 | [page-says-delete-a-key-in-use](page-says-delete-a-key-in-use.md) | The page told an owner to delete a key that held a name |
 | [page-sends-after-stop-waiting](page-sends-after-stop-waiting.md) | After *Stop waiting*, the page went on sending a transfer, and still said *Yours* |
@@ -160,28 +183,39 @@ These are in the order of their names.
 | [quota-raised-at-a-restart-takes-anothers](quota-raised-at-a-restart-takes-anothers.md) | A quota that was raised while the operator was stopped was filled from another sponsor's |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
-| [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars can stop the draws |
+| [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
 | [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
+| [remove-skips-two-patterns](remove-skips-two-patterns.md) | `ark remove` of a host and a record removed neither, and exited with 0 |
+| [renew-calls-a-restorable-write-lost](renew-calls-a-restorable-write-lost.md) | `ark renew` said to remove a certificate when only the version before it was missing |
+| [renew-cannot-restore-a-sponsors-claim](renew-cannot-restore-a-sponsors-claim.md) | `ark renew` could not put back a sponsor's claim if the public had no quota |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
+| [rescue-bills-a-witnessed-draw-twice](rescue-bills-a-witnessed-draw-twice.md) | A rescue during a draw billed claims twice if they were under way when their seat died |
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
 | [rescue-in-a-draw-bills-twice](rescue-in-a-draw-bills-twice.md) | A rescue during a draw dropped the waiting claims and kept their price |
+| [rescue-refills-a-quota-from-anothers](rescue-refills-a-quota-from-anothers.md) | After a rescue, a spent quota was refilled out of another's |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
+| [rescue-reopens-the-draws](rescue-reopens-the-draws.md) | After a rescue, a registry whose draws were over held another window |
+| [rescue-sign-warns-too-late](rescue-sign-warns-too-late.md) | `ark rescue sign` told of a change of roster only once other keys were bound to the plan |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
 | [restarted-claim-billed-twice](restarted-claim-billed-twice.md) | A sponsor's claim that was run again during a draw could be billed twice |
+| [resumed-job-says-nothing-changed](resumed-job-says-nothing-changed.md) | A resumed bulk job exited with 6, though an earlier run had saved rows |
+| [retry-with-a-server-says-nothing-written](retry-with-a-server-says-nothing-written.md) | A retry said "nothing was written" of its own saved change, if its name server's name had been released |
 | [revert-delegates-to-a-free-name](revert-delegates-to-a-free-name.md) | `ark revert` delegated a name to a server in a name that had no owner |
 | [revoked-relay-still-counts](revoked-relay-still-counts.md) | Other operators treated a revoked relay as its seat's own until its warrant expired |
 | [root-misses-the-note](root-misses-the-note.md) | A rescue that root applied on new disks waited for vouches |
 | [root-takes-a-replaced-file](root-takes-a-replaced-file.md) | `ark passphrase` run by root left the key unreadable to its owner |
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
 | [rot-unseen](rot-unseen.md) | Nothing checked unread pages between starts |
+| [rotten-page-hash-convicts](rotten-page-hash-convicts.md) | A blank sector in a temporary file could get an honest operator convicted |
 | [second-move-in-loses-the-log](second-move-in-loses-the-log.md) | After an interrupted copy was moved in on a new machine, the whole copy lost its log |
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
+| [signing-bind-misses-an-edition](signing-bind-misses-an-edition.md) | A BIND that signs the zone can stay one edition behind until the next |
 | [simulated-connections-count-as-files](simulated-connections-count-as-files.md) | Simulated tests failed at random on a machine with many cores |
 | [small-mobs-stop-gateways](small-mobs-stop-gateways.md) | A few callers of a gateway could have everybody else's claims refused |
 | [small-mobs](small-mobs.md) | A few dozen addresses could make an operator refuse everybody's histories |
@@ -197,13 +231,14 @@ These are in the order of their names.
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
-| [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars can keep a name from being read for some seconds |
+| [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars could keep a name from being read for some seconds |
 | [unread-request-told-saved](unread-request-told-saved.md) | After a failed read of the home, two requests were told that they had saved one record |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
 | [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
-| [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key had been replaced stayed ready |
+| [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key has been replaced stays ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
+| [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
 | [urge-stops-a-half-upgraded-log](urge-stops-a-half-upgraded-log.md) | A rejoin could stop all writes while just nine operators had upgraded |

@@ -60,7 +60,7 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 func (h *Home) Serving(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	return h.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		if err := heard.CheckWritable(h.Dir, c.Verifier().ID()); err != nil {
-			return exit.Errorf(exit.Usage, "%w\nA server keeps the changes of roster in its --home, so give it one that it may write to.", err)
+			return exit.Errorf(exit.Error, "%w\nA server keeps the changes of roster in its --home, so give it one that it may write to.", err)
 		}
 		return use(ctx, c)
 	})

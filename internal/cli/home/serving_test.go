@@ -20,7 +20,7 @@ func TestAServerThatCouldNotRememberTheRostersDoesNotStart(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		h := &home.Home{Dir: unmounted, Client: inproc.StartSimulated(t, inproc.Options{}).Client()}
-		if err := h.Serving(t.Context(), func(context.Context, *client.Client) error { return nil }); exit.Of(err) != exit.Usage {
+		if err := h.Serving(t.Context(), func(context.Context, *client.Client) error { return nil }); exit.Of(err) != exit.Error { // which a unit retries
 			t.Error("the server ends with", err)
 		}
 	})

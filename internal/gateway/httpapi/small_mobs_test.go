@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -62,6 +63,37 @@ func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
 		})
 		if claimModestly(); refused.Load() > 0 {
 			t.Errorf("%d of %d callers with one claim each were refused", refused.Load(), modest)
+		}
+	})
+}
+
+func TestAGatewaysLimitForOneCallerDoesNotBindThemAll(t *testing.T) {
+	knownbug.Expect(t, "one-callers-limit-binds-the-gateway", "callers with one claim each were refused")
+	simulate(t, func(t *testing.T) {
+		const callers = 30
+		limits := admit.Default()
+		limits.Claims = 2
+		network, c, key := new(wan.Memory), inproc.StartSimulated(t, inproc.Options{}).Client(), record.GenerateKey()
+		listener := network.Listen()
+		go Serve(t.Context(), listener, New(c, nil), limits, nil)
+		time.Sleep(5 * time.Second)
+		var refused atomic.Int64
+		var all sync.WaitGroup
+		for host := range byte(callers) {
+			all.Go(func() {
+				caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					return network.Dial(ctx, netip.AddrFrom4([4]byte{127, 0, 2, host}), listener.Addr().String())
+				}}}
+				body := sealed(c.Verifier(), newClaim(c.Verifier(), fmt.Sprintf("n%d.ark", host), key), `, "seat": 0`)
+				response := must(caller.Post("http://gateway/v1/claims", "", strings.NewReader(body)))
+				if response.Body.Close(); response.StatusCode != http.StatusOK {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		if all.Wait(); refused.Load() > 0 {
+			t.Errorf("%d of %d callers with one claim each were refused", refused.Load(), callers)
 		}
 	})
 }
