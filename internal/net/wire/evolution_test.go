@@ -24,6 +24,14 @@ func TestNewFieldsAreSkippedAndNotKept(t *testing.T) {
 	}
 }
 
+// Every probe has an empty list. If that were left out, the next field would be read in its place.
+func TestANewFieldAfterAnEmptyListOfRevokedMirrorsIsSkipped(t *testing.T) {
+	probe := &GetStatus{ID: 1}
+	if got, err := Decode(append(encode(probe), "a new field"...)); err != nil || !reflect.DeepEqual(got, probe) {
+		t.Fatal(got, err)
+	}
+}
+
 func TestNewTypeIsUnknown(t *testing.T) {
 	if m, err := Decode([]byte{255, 1, 2, 3}); err != nil || !reflect.DeepEqual(m, &Unknown{Type: 255}) {
 		t.Fatal(m, err)

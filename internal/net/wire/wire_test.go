@@ -115,6 +115,7 @@ func TestEveryFieldTravels(t *testing.T) {
 			raw = encode(&older)
 		case *GetStatus:
 			raw = encode(&GetStatus{ID: m.ID, Ping: m.Ping})
+			raw = raw[:len(raw)-1] // An older sender has not even an empty list.
 		case *Answer:
 			older := *m
 			older.Age = 0
