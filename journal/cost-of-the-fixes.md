@@ -17,3 +17,16 @@ That is 1,200 claims a second through `Client.Claim`, beside four careless liars
 **Only losers pay.** In phase 4 their median rose from 713–721 ms to 967–975, and the winners' stayed at 696–705. That is the lookup which [follows a lost claim](bugs/loser-shown-an-old-winner.md). It takes the p99 of a landrush with races past the goal of 1.1 s, and is kept, since a liar could otherwise hide a release.
 
 The updates' p99 in phase 4 rose from 412–445 ms to 451–464, and in the other phases showed no rise. The processor time was within the older code's range. The keep's added sync did not show on this disk. The full rate, on separate machines, was not run.
+
+## Up to 2d2c1071
+
+The same method, again with no refusal or violation:
+
+| Phase | 691265f4 | 2d2c1071 |
+|---|---|---|
+| 1 | 922, 983, 934 | 901, 938, 1,589 |
+| 2 | 1,004, 995, 1,004 | **1,212, 1,204, 1,212** |
+| 3 | 987, 942, 963 | 954, 971, 950 |
+| 4 | 958, 946, 983 | **1,155, 1,147, 1,171** |
+
+The later fixes add nothing that these runs show. One run's first phase was slow, as one of 691265f4's was above, and its cause was not traced. The workload has no sponsors, so the added writes of their books were not timed.

@@ -177,6 +177,7 @@ These are in the order of their names.
 | [passphrase-not-changed](passphrase-not-changed.md) | `ark passphrase` kept the old passphrase if `$ARK_PASSPHRASE_FILE` was set |
 | [power-cut-and-wipe-hangs](power-cut-and-wipe-hangs.md) | The wide check sometimes waited in vain for an operator that had exited |
 | [primary-never-mends-its-copy](primary-never-mends-its-copy.md) | One damaged page made every full transfer of `ark zone serve` fail |
+| [probe-takes-no-new-field](probe-takes-no-new-field.md) | A field added to the probe stopped the registry in a rolling upgrade |
 | [proxied-client-keeps-dead-links](proxied-client-keeps-dead-links.md) | A Go client behind a proxy could not write for minutes after its connections had gone dead |
 | [python-ignores-relays](python-ignores-relays.md) | Python could not read a list from a registry that has relays and no mirrors |
 | [python-waits-for-a-padding-mirror](python-waits-for-a-padding-mirror.md) | One lying mirror made every Python lookup take over half a minute |
