@@ -24,7 +24,7 @@ const (
 	mostRejoinCheckpoints = 600
 )
 
-var unicodeVersion = regexp.MustCompile(`^[1-9][0-9]*\.[0-9]+\.[0-9]+$`)
+var unicodeVersion = regexp.MustCompile(`^[1-9][0-9]*\.[0-9]+\.[0-9]+(\+[1-9][0-9]*)?$`)
 
 // Admit is Successor for a change that has yet to be signed or certified. It also refuses what can only be a slip.
 func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
