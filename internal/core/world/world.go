@@ -14,7 +14,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
-	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -270,9 +269,9 @@ func (t *Term) File(work func() error, then func()) {
 	})
 }
 
-// JudgesClaims reports whether this release has the Unicode tables that the roster names. With others it could give an international
+// JudgesClaims reports whether this release has the Unicode tables and the revision of the rules that the roster names. With others it could give a
 // name to another claim than its peers do, so it takes no part in claims. All else goes on, and so the roster can still be changed.
-func (t *Term) JudgesClaims() bool { return t.Roster.Rules.Unicode == record.UnicodeVersion }
+func (t *Term) JudgesClaims() bool { return t.Roster.Rules.Known() }
 
 // Owns reports whether a verified header was signed for this epoch.
 func (t *Term) Owns(h *cert.Header) bool {
