@@ -28,7 +28,7 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
 	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints between rejoins in a busy shard, after the first two of a day; a seat's fourth waits twice as long")
-	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
+	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged, and +2 for revision 2 of draws and allowances; an operator whose release has another takes no claims")
 }
 
 // apply returns the rules with the changes that were asked for. See shell.OpeningFlags.Apply for now.
@@ -41,13 +41,12 @@ func (f *ruleFlags) apply(rules roster.Rules, now time.Time) (roster.Rules, erro
 	set("claim-bytes", &rules.ClaimBytes, f.given.ClaimBytes)
 	set("update-bytes", &rules.UpdateBytes, f.given.UpdateBytes)
 	set("rejoin-checkpoints", &rules.RejoinCheckpoints, f.given.RejoinCheckpoints)
-	if f.flags.Changed("unicode") {
-		rules.Unicode = f.given.Unicode
-		if err := shell.CheckUnicode(rules.Unicode); err != nil {
-			return rules, err
-		}
+	rules, err := f.opening.Apply(rules, now)
+	if err != nil || !f.flags.Changed("unicode") {
+		return rules, err
 	}
-	return f.opening.Apply(rules, now)
+	rules.Unicode = f.given.Unicode
+	return rules, shell.CheckUnicode(rules.Unicode)
 }
 
 func (a *App) rosterAmendCommand() *cobra.Command {

@@ -43,9 +43,9 @@ func (f *OpeningFlags) Given() bool {
 }
 
 // Apply returns the rules with the changes that were asked for. If several parties must get the same rules from the same flags, now is
-// zero, and no time may then be counted from it.
+// zero, and no time may then be counted from it. New draws and allowances follow the newest revision of their rules.
 func (f *OpeningFlags) Apply(rules roster.Rules, now time.Time) (_ roster.Rules, err error) {
-	o := &rules.Opening
+	o, before := &rules.Opening, rules.Opening
 	if err := f.setMoment("opens-at", f.opensAt, &o.OpensAt, now); err != nil {
 		return rules, err
 	}
@@ -72,6 +72,9 @@ func (f *OpeningFlags) Apply(rules roster.Rules, now time.Time) (_ roster.Rules,
 	}
 	if err := rules.Check(); err != nil {
 		return rules, exit.Errorf(exit.Usage, "%w%s", err, advice)
+	}
+	if *o != before && o.Rationed() {
+		rules = rules.Revise()
 	}
 	return rules, nil
 }

@@ -86,7 +86,7 @@ func (sh *Shell) PrintRosterChange(before, after *roster.Roster) {
 // CheckUnicode refuses to put a version of Unicode in the roster unless this release has it. If no release had it, every operator
 // would refuse claims until another change had put the rule back.
 func CheckUnicode(version string) error {
-	if version == record.UnicodeVersion {
+	if (roster.Rules{Unicode: version}).Known() {
 		return nil
 	}
 	return exit.Errorf(exit.Usage, "this release has Unicode %s, and every operator that runs it would refuse all claims under a roster that demands %q.\n"+
