@@ -1,6 +1,6 @@
 # A dynamic update waits for a checkpoint if another writer has just made two versions
 
-**It is open.**
+**It is fixed.**
 
 **Found by** a tester, a model.
 
@@ -8,6 +8,10 @@
 
 **The cause.** [Against replays](update-replayed.md), the server reads the stamp of every version that it has not seen. Servers give history only from their ledgers, so only after a checkpoint.
 
-**Why it stays.** The version in between may be this very update, saved by a second server, and the newest its undoing. So the read cannot be skipped. To serve versions ahead of the ledger, mirrors would have to fetch and keep every certified version, and not only the newest. That is much for a second's delay, and was not tried.
+**The fix.** The version in between may be this very update, saved by a second server, so the read cannot be skipped. But operators hold every certified version in memory until a checkpoint has it. [They serve those](../../internal/server/operator/history.go) at the head of a page of history, and the ledger's after them. No message has changed, and every reader of a history gains.
 
-**The test.** `TestADynamicUpdateAfterTwoOfTheOwnersNeedsNoCheckpoint`.
+**The cost.** A request for a version that the ledger lacks takes a turn of the operator's loop, and is charged as a watch besides.
+
+**What is left.** Mirrors still serve only their ledgers. While the log stands still, a reader that is connected to no operator waits 2.5 s before it turns to them.
+
+**The tests.** `TestADynamicUpdateAfterTwoOfTheOwnersNeedsNoCheckpoint` and `TestAPageOfHistoryRunsFromVersionsAheadOfTheLogToTheFirst`.

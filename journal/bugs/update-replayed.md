@@ -16,4 +16,4 @@
 
 **The tests.** `TestAnUpdateThatOneServerHasSavedIsNotAppliedByAnother` passes. `TestAnUpdateThatOneServerHasRefusedIsNotAppliedByAnother` is expected to fail.
 
-**What the partial fix costs.** [An update can wait for a checkpoint](dynamic-update-waits-for-a-checkpoint.md).
+**What the partial fix cost.** [An update could wait for a checkpoint](dynamic-update-waits-for-a-checkpoint.md), which is fixed.

@@ -29,7 +29,7 @@ const (
 	defaultTime = time.Minute
 	// stalledAfter is how long a walk may bring neither a whole page nor bytes of one, before it goes to the panel.
 	stalledAfter = limits.LookupTimeout / 2
-	// pagePause is the time between two rounds of the nearby servers. They have history only as far as their checkpoint, which is
+	// pagePause is the time between two rounds of the nearby servers. Mirrors have history only as far as their checkpoint, which is
 	// about a second behind.
 	pagePause = 200 * time.Millisecond
 	// listenEvery is how often a caller that waits for a large reply looks whether it is arriving.

@@ -194,7 +194,7 @@ func (cl *claim) savedBefore(ctx context.Context, current *cert.Certified) (*cer
 			continue
 		}
 		certified, err := cl.linkBackTo(ctx, current, r)
-		// The history is served only from checkpoints, which can be slow to come while operators restart.
+		// The history may have to wait for a checkpoint, which can be slow to come while operators restart.
 		for attempt := 0; fault.RetryAfter(err) > 0 && cl.Stands(current) && cl.PauseAfter(ctx, attempt, err); attempt++ {
 			certified, err = cl.linkBackTo(ctx, current, r)
 		}

@@ -91,7 +91,7 @@ func (wr *Writer) submit(ctx context.Context, prev, r *record.Record, patient bo
 	if err != nil {
 		return nil, err
 	}
-	// The history that judge may need is served only from checkpoints, which can be slow to come while operators restart.
+	// The history that judge needs may have to wait for a checkpoint, which can be slow to come while operators restart.
 	for attempt := 0; ; attempt++ {
 		outcome, err := wr.judge(ctx, r, shown)
 		again := patient && fault.RetryAfter(err) > 0 && wr.PauseAfter(ctx, attempt, err)

@@ -43,14 +43,20 @@ func (s *Service) handleLarge(conn transport.Conn, source *admit.Source, id uint
 	p.add(&p.histories, source, pagesRequest{id: id, conn: conn, read: read})
 }
 
+// HandleHistory is Handle for a page of history that begins with some certified versions which the ledger may lack, newest first.
+func (s *Service) HandleHistory(conn transport.Conn, source *admit.Source, m *wire.GetHistory, unfiled []*record.Record) {
+	s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.history(m, unfiled) })
+}
+
 // history returns a page of history, and how many lookups it is worth.
-func (s *Service) history(m *wire.GetHistory) (_ wire.Message, lookups int) {
-	reads := s.Ledger.HistoryReads(m.Slot, wire.MaxHistory)
-	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)
+func (s *Service) history(m *wire.GetHistory, unfiled []*record.Record) (_ wire.Message, lookups int) {
+	from, room := record.Slot{Name: m.Slot.Name, Version: m.Slot.Version - uint64(len(unfiled))}, wire.MaxHistory-len(unfiled)
+	reads := s.Ledger.HistoryReads(from, room)
+	filed, err := s.Ledger.History(from, room)
 	if err != nil {
 		return refusal(m.ID, wire.NotReady), reads
 	}
-	bytes := 0
+	records, bytes := append(unfiled, filed...), 0
 	for i, r := range records {
 		if bytes >= wire.HistoryBytes {
 			records = records[:i]

@@ -136,8 +136,8 @@ func (p *pages) dequeue(l *pagesQueue) (*admit.Source, pagesRequest, bool) {
 		delete(l.waiting, source)
 	}
 	n, ok := p.queued[r.conn]
-	if ok {
-		p.queued[r.conn] = n - 1
+	if p.queued[r.conn] = n - 1; n <= 1 { // A request may have been added after its connection was forgotten.
+		delete(p.queued, r.conn)
 	}
 	return source, r, ok
 }

@@ -178,7 +178,7 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.Peek:
 		s.inTurn(func() { conn.Send(s.peek(m, source)) })
 	case *wire.GetHistory:
-		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.history(m) })
+		s.HandleHistory(conn, source, m, nil)
 	case *wire.GetDates:
 		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.dates(m) })
 	case *wire.GetLeaves:
