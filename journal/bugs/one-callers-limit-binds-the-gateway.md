@@ -1,6 +1,6 @@
 # A mirror whose `claims_per_source` is under 157 holds all its HTTP callers together to that limit
 
-**It is open.** The default of 2,000 is not affected.
+**It is fixed.** The default of 2,000 was not affected.
 
 **Found by** a tester, a model, in the cure of [small-mobs-stop-gateways](small-mobs-stop-gateways.md).
 
@@ -8,6 +8,10 @@
 
 **The cause.** The gateway cannot see what a seat allows it, and takes its own limit for the seat's.
 
-**The cure stays,** since without it a few strangers can shut everybody else out of a seat that has a low limit, whereas the mirror's own administrator can end this. No fix has been tried. The gateway could learn each seat's rate from its refusals.
+**The fix.** A seat that refuses a claim for its source's own budget states that budget's rate, in a last field of the refusal, which older programs pass over. The [gateway](../../internal/gateway/httpapi/forward.go) keeps to four fifths of it for a minute, and the refused claim queues again within its 5 s. The gateway's own limit applies only to each caller.
 
-**The test.** `TestAGatewaysLimitForOneCallerDoesNotBindThemAll` is expected to fail.
+The rate is not guessed from refusals, since an overloaded seat refuses too. Claims would then queue at the gateway, when their callers should hear at once and turn to another seat.
+
+**The cost.** Once a minute, a gateway under a mob overruns such a seat until the first refusal is back.
+
+**The tests.** `TestAGatewaysLimitForOneCallerDoesNotBindThemAll`, and `TestAGatewaySharesOutABudgetAtASeatThatIsLowerThanItsOwnLimit` for the opposite case.

@@ -9,9 +9,9 @@ By reading, the same holds for updates and histories, and [forged queries can sp
 
 **The cause.** A gateway that is not certified is one source at each seat, and allows each of its callers as much as a seat allows one source.
 
-**The fix.** The gateway sends each seat at most four fifths of the claims that it would itself allow one address, and the caller that has [lately had least](../../internal/net/admit/usage.go) goes first. A claim that has waited 5 s gets 503, and has not been sent.
+**The fix.** The gateway sends each seat at most four fifths of the claims that [the seat says it allows](one-callers-limit-binds-the-gateway.md), and the caller that has [lately had least](../../internal/net/admit/usage.go) goes first. A claim that has waited 5 s gets 503, and has not been sent.
 
-**What is left, by reading.** A seat that allows an address fewer claims than the gateway sends still refuses all callers alike. Updates go on to other seats when one refuses, so by default it takes 52 addresses, at 500 valid updates a second each, to spend all 13 budgets.
+**What is left, by reading.** A seat of 691265f4 does not say what it allows, so if that is under 125 claims a second it still refuses all callers alike. Updates go on to other seats when one refuses, so by default it takes 52 addresses, at 500 valid updates a second each, to spend all 13 budgets.
 Forged DNS queries can only send resolvers to cookies or TCP, and no server can tell them from real ones.
 
 **The test.** `TestAFewCallersCannotSpendAGatewaysBudgetAtASeat`.

@@ -3,6 +3,7 @@ package send
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -48,7 +49,7 @@ func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.En
 			if m.Reason.Temporary() {
 				refusal.RetryAfter = fault.RetryTime(m)
 			}
-			return forwarding.Reply{}, refusal
+			return forwarding.Reply{Interval: time.Duration(min(m.IntervalUS, math.MaxUint32)) * time.Microsecond}, refusal
 		case *wire.Outcome:
 			if err := s.Verify(ctx, func() error { return sn.Verifier.Certified(m.Certified) }); err != nil {
 				return forwarding.Reply{}, fault.Undetermined("the seat's certificate does not verify", err)

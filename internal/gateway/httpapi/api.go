@@ -37,8 +37,8 @@ type api struct {
 	reader                    *zone.Reader
 	histories, forwards       *queue
 	batches                   *queue
-	batched                   admit.Budget                     // of names
-	handshakes                [roster.MaxSeats]admit.Turnstile // for forwarded claims
+	batched                   admit.Budget          // of names
+	lines                     [roster.MaxSeats]line // for forwarded claims
 	status, evidence, mirrors sharedAnswer
 }
 

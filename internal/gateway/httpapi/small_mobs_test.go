@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -21,7 +20,14 @@ import (
 )
 
 // A gateway allows each caller as many claims as a seat allows the whole gateway. Both rates are scaled down here, to keep the test small.
-func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
+func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) { claimBesideAMob(t, 4) }
+
+func TestAGatewaySharesOutABudgetAtASeatThatIsLowerThanItsOwnLimit(t *testing.T) {
+	claimBesideAMob(t, admit.Default().Claims)
+}
+
+// claimBesideAMob has a gateway that allows each caller so many claims a second send them to a seat that allows it four.
+func claimBesideAMob(t *testing.T, perCaller float64) {
 	simulate(t, func(t *testing.T) {
 		const mob, modest = 8, 10
 		limits := admit.Default()
@@ -29,7 +35,9 @@ func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
 		cluster := inproc.StartSimulated(t, inproc.Options{Limits: &limits})
 		network, c, key := new(wan.Memory), cluster.ClientWith(client.Config{Dial: cluster.DialFrom(2)}), record.GenerateKey()
 		listener := network.Listen()
-		go Serve(t.Context(), listener, New(c, nil), limits, nil)
+		gateway := limits
+		gateway.Claims = perCaller
+		go Serve(t.Context(), listener, New(c, nil), gateway, nil)
 		var names, refused atomic.Int64
 		claimFrom := func(host byte) (saved bool) {
 			caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -68,7 +76,6 @@ func TestAFewCallersCannotSpendAGatewaysBudgetAtASeat(t *testing.T) {
 }
 
 func TestAGatewaysLimitForOneCallerDoesNotBindThemAll(t *testing.T) {
-	knownbug.Expect(t, "one-callers-limit-binds-the-gateway", "callers with one claim each were refused")
 	simulate(t, func(t *testing.T) {
 		const callers = 30
 		limits := admit.Default()

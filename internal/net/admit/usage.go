@@ -49,12 +49,12 @@ type Turnstile struct {
 
 type passage struct {
 	source *Source
-	cost   time.Duration
+	cost   func() time.Duration
 	open   chan struct{}
 }
 
-// Pass waits until a source may spend some time of the budget, or ctx ends.
-func (t *Turnstile) Pass(ctx context.Context, source *Source, cost time.Duration) error {
+// Pass waits until a source may spend some time of the budget, or ctx ends. The cost may change while it waits.
+func (t *Turnstile) Pass(ctx context.Context, source *Source, cost func() time.Duration) error {
 	p := &passage{source, cost, make(chan struct{})}
 	t.change(func() { t.waiting = append(t.waiting, p) })
 	select {
@@ -64,6 +64,15 @@ func (t *Turnstile) Pass(ctx context.Context, source *Source, cost time.Duration
 		t.change(func() { t.remove(p) })
 		return ctx.Err()
 	}
+}
+
+// Drain spends all that has been saved up.
+func (t *Turnstile) Drain() {
+	t.change(func() {
+		if now := time.Now(); t.spent.Before(now) {
+			t.spent = now
+		}
+	})
 }
 
 func (t *Turnstile) remove(p *passage) {
@@ -82,12 +91,13 @@ func (t *Turnstile) change(edit func()) {
 	}
 	for len(t.waiting) > 0 {
 		next := slices.MinFunc(t.waiting, func(a, b *passage) int { return a.source.Usage.Compare(&b.source.Usage) })
-		if wait := time.Until(t.spent.Add(min(next.cost, time.Second))); wait > 0 {
+		cost := next.cost()
+		if wait := time.Until(t.spent.Add(min(cost, time.Second))); wait > 0 {
 			t.timer = time.AfterFunc(wait, func() { t.change(func() {}) })
 			return
 		}
-		t.spent = t.spent.Add(next.cost)
-		next.source.Usage.Add(next.cost)
+		t.spent = t.spent.Add(cost)
+		next.source.Usage.Add(cost)
 		t.remove(next)
 		close(next.open)
 	}

@@ -120,6 +120,10 @@ func TestEveryFieldTravels(t *testing.T) {
 			older := *m
 			older.Age = 0
 			raw = encode(&older)
+		case *Refusal:
+			older := *m
+			older.IntervalUS = 0
+			raw = encode(&older)
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {

@@ -151,6 +151,9 @@ type Refusal struct {
 	Record  record.Digest // or the digest of the envelope or update submitted
 	Reason  Reason
 	RetryMS int // when to try again, if the reason is temporary
+	// IntervalUS is set if a claim is over its source's own budget, to the microseconds in which that earns one claim. A gateway, which is
+	// one source for many callers, learns from it how much it has to share out.
+	IntervalUS uint64
 }
 
 func (m *Refusal) Code(c *codec.Codec) {
@@ -158,4 +161,7 @@ func (m *Refusal) Code(c *codec.Codec) {
 	m.Record.Code(c)
 	codec.Uint(c, &m.Reason, math.MaxUint8)
 	codec.Uint(c, &m.RetryMS, 60_000)
+	if c.Reading() && c.More() || m.IntervalUS != 0 { // In a Relay too, nothing follows.
+		c.Uint64(&m.IntervalUS)
+	}
 }

@@ -131,7 +131,10 @@ func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) (envelop
 		if paid {
 			envelopes = append(envelopes, bytes.Clone(e))
 		} else {
-			refuse(e.Digest(), wire.Overloaded)
+			spent := refusal(0, e.Digest(), wire.Overloaded)
+			spent.IntervalUS = uint64(min(max(source.Claims.TimeFor(1), 0), time.Hour).Microseconds())
+			to.Send(spent)
+			source.Requests.Charge(1)
 		}
 	}
 	for _, raw := range m.Updates {
