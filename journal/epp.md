@@ -50,7 +50,7 @@ The gateway writes a note unasked when the ledger lacks it, or locks that were s
 | **The name's history** | Chosen. The store is the history as of one version, and catches up by replaying the rest. A note names the record before its own, so a copy of it counts for nothing. |
 
 A domain begins anew at a release, or when a transfer code is used. To begin anew at every key that the store did not know as the registrar's was tried first: the seeded test then lost a lock when a note was removed, the key changed and the disk lost in turn.
-So a name that leaves and returns by plain transfers keeps its locks.
+So plain transfers end a domain only if [the name returns to a key that had it](bugs/epp-returned-name-regains-its-hold.md), from an owner who has changed its data.
 
 The history is fetched only if the store is two or more versions behind, or lacks a domain whose newest version has no note of its own. A walk ends after 1,000 versions, and takes the copy of the note that it finds there.
 

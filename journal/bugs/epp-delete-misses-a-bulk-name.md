@@ -8,6 +8,6 @@
 
 **The fix.** It reads the feed of changes from the beginning, and stores each server in another .ark name that one of its key's names has used. A delete waits for every shard's feed, and looks those names up. The mirrors' index of keys was rejected, since nothing proves it complete and a registry need not have one.
 
-A new store reads the whole ledger once, at about 250 bytes a write. A domain's delete gets 2400 until then, and while any shard is down. An update that is made outside the gateway reaches the feed only after a second or two, and a delete within that time misses it.
+A new store reads the whole ledger once, at about 250 bytes a write. A domain's delete gets 2400 until then, and [may while a shard is down](epp-dead-shard-stops-deletes.md). Updates that have yet to reach the feed have [their own page](epp-delete-misses-a-new-update.md).
 
 **The test.** `TestADeleteFindsAUserThatNoCommandHasNamed`.

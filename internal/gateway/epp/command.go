@@ -15,9 +15,10 @@ import (
 type command struct {
 	*session
 	*document
-	ctx context.Context
-	now time.Time
-	id  transaction
+	ctx    context.Context
+	cancel context.CancelFunc
+	now    time.Time
+	id     transaction
 	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.
 	fingerprint record.Digest
 

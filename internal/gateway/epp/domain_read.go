@@ -134,7 +134,7 @@ func (c *command) showDomain() (*reply, error) {
 // serverStatuses says what the registrar cannot do to a name of its customer's own.
 func (v *view) serverStatuses(pending *write) (statuses []*node) {
 	if !v.domain.Owned && (pending == nil || pending.Transfer == nil) { // RFC 5731 forbids this status beside pendingTransfer.
-		statuses = append(statuses, statusNode("serverTransferProhibited", "Only the customer's own key can transfer this name."))
+		statuses = append(statuses, statusNode("serverTransferProhibited", "Only its owner's own keys can transfer this name."))
 	}
 	if v.plan != nil {
 		if _, err := zone.Merge(v.name, v.record().Data, v.plan.Record.Data); err != nil {

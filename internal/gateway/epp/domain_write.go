@@ -205,7 +205,7 @@ func (c *command) updateDomain() (*reply, error) {
 			return nil, err
 		}
 		if !d.Owned && (code != "" || slices.ContainsFunc(statuses.added, func(s status) bool { return s.name == clientTransferProhibited })) {
-			return nil, refuse(notAuthorized, "only the customer's own key can allow or prohibit a transfer of %s", name)
+			return nil, refuse(notAuthorized, "only its owner's own keys can allow or prohibit a transfer of %s", name)
 		}
 		r := done(nil)
 		if d.MayBeSpare && changesCode && code == "" {
@@ -251,7 +251,7 @@ func (c *command) markShared(servers []server, readded []string, name string) er
 		if parentOf(s.name) != name || s.isObject || slices.Contains(readded, s.name) {
 			continue
 		}
-		user, err := c.sightedUser(c.ctx, name, s.name)
+		user, err := c.sightedUser(name, s.name)
 		if err == nil && user == "" {
 			err = c.store.do(func(t *tx) error { user = t.otherUser(usesOfHost(s.name), name); return nil })
 		}
@@ -286,7 +286,7 @@ func (c *command) deleteDomain() (*reply, error) {
 			return nil, err
 		}
 		// Whoever claimed the name next could answer for every domain that has a name server in it, even one that no command has named.
-		if user, err := c.sightedUser(c.ctx, name); err != nil || user != "" {
+		if user, err := c.sightedUser(name); err != nil || user != "" {
 			return nil, cmp.Or(err, errServesAnother(name, user))
 		}
 		admit := func(t *tx) error {

@@ -1,13 +1,10 @@
 package epp
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
 )
@@ -15,77 +12,48 @@ import (
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
-// feedLag is how long a saved update may take to reach the feed, which has it only with the next checkpoint. A gateway that has just
-// started waits that long before it trusts the feed to show what its last run confirmed, since its disk may lack that.
+// feedLag is how long a saved update may take to reach the feed, which has it only with the next checkpoint.
 const feedLag = 3 * time.Second
 
 // follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and sightings.go, so no name can
 // hold it up.
 func (s *Server) follow(sh *shard) {
-	var awaited []chan error
 	for started, failing, hasCaughtUp := time.Now(), false, false; s.life.Err() == nil; {
-		isTooSoon := time.Since(started) < feedLag
+		began := time.Now()
 		more, err := s.followOnce(sh)
 		if err == nil {
-			hasCaughtUp = !more && !isTooSoon
+			hasCaughtUp = !more && began.Sub(started) >= feedLag // The disk may lack what the last run has just confirmed.
 		} else if !failing && s.life.Err() == nil {
 			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
-		if hasCaughtUp {
-			for _, outcome := range awaited {
-				outcome <- err
-			}
-			awaited = nil
+		if failing = err != nil; hasCaughtUp {
+			sh.lastPass.Store(&pass{began, failing})
 		}
-		if failing = err != nil; failing && !hasCaughtUp {
+		if failing || !more {
 			s.rest()
-		} else if failing || !more {
-			awaited = append(awaited, s.restUntilAwaited(sh)...)
 		}
 	}
 }
 
-// restUntilAwaited is rest, but ends as soon as some commands wait for the feed. It returns their channels.
-func (s *Server) restUntilAwaited(sh *shard) (awaited []chan error) {
-	select {
-	case outcome := <-sh.awaited:
-		awaited = append(awaited, outcome)
-	case <-time.After(time.Second):
-	case <-s.life.Done():
+// awaitFeeds returns once every shard's feed has shown what was saved before the command. A shard that is down takes no writes, so it
+// is enough to have read its feed until then. The caller has just read a name in the shard live, which shows that neither that shard nor
+// the gateway's network is down.
+func (c *command) awaitFeeds(live *shard) error {
+	if wait := feedLag - time.Since(c.now); wait > 0 && pause(c.life, wait) {
+		c.cancel()
+		c.ctx, c.cancel = c.limit(c.life) // That wait was none of the registry's doing.
 	}
-	for {
-		select {
-		case outcome := <-sh.awaited:
-			awaited = append(awaited, outcome)
-		default:
-			return awaited
+	since := time.Now()
+	for _, sh := range c.shards {
+		last := sh.lastPass.Load()
+		for last.began.Before(since) && pause(c.ctx, 50*time.Millisecond) {
+			last = sh.lastPass.Load()
 		}
-	}
-}
-
-// awaitFeeds returns once every shard's feed has been read as far as it went when the call began. A shard that is down takes no
-// writes, so it is enough to have read its feed until then. The caller has just read a name in the shard live, which shows that neither
-// that shard nor the gateway's network is down.
-func (s *Server) awaitFeeds(ctx context.Context, live *shard) error {
-	var feeds errgroup.Group
-	for _, sh := range s.shards {
-		feeds.Go(func() error {
-			outcome := make(chan error, 1)
-			select {
-			case sh.awaited <- outcome:
-			case <-ctx.Done():
-			}
-			select {
-			case err := <-outcome:
-				if err == nil || sh != live {
-					return nil
-				}
-			case <-ctx.Done():
-			}
+		if last.began.Before(since) || last.failed && sh == live {
 			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", sh.number)
-		})
+		}
 	}
-	return feeds.Wait()
+	return nil
 }
 
 // followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change.

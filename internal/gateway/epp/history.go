@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -14,13 +15,30 @@ import (
 // difference whether the gateway was running, stopped or restored meanwhile.
 
 // endsStay reports whether a version and the next belong to different domains: the name was free, or has changed hands by a transfer code.
-// A transfer by the owner's first key ends nothing, since a gateway with an old or empty disk cannot tell it from a change of its own key.
+// A transfer by the owner's first key ends nothing by itself, since a gateway with an old or empty disk cannot tell it from a change of its own key.
 func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	if r.Free() {
 		return true
 	}
 	isByFirstKey := slices.ContainsFunc(next.Shares, func(s record.Share) bool { return s.Key == 0 })
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
+}
+
+// sinceReturn is given some versions, newest first. If the oldest one's key gave the name away, and got it back from an owner who had
+// changed its data, it returns how many versions are since then. Otherwise it returns 0: a name that comes back as it left may have been
+// part of a change of key that was called off, and a key that has written one of the registrar's notes is the registrar's.
+func (s *Server) sinceReturn(walked []*record.Record, isAway func(*record.Record) bool) int {
+	left := len(walked) - 1
+	for i, r := range slices.Backward(walked[:left]) {
+		if away := walked[i+1 : left]; slices.Contains(r.Owner.Keys, walked[left].Owner.Keys[0]) {
+			wasUsed := slices.ContainsFunc(away, func(r *record.Record) bool { return !bytes.Equal(r.Data, away[0].Data) })
+			if wasUsed && !slices.ContainsFunc(away, func(r *record.Record) bool { return !isAway(r) || s.noteIn(r.Data).isOf(r) }) {
+				return i + 1
+			}
+			break
+		}
+	}
+	return 0
 }
 
 // maxReplayed bounds a walk through a history, which a customer can make as long as she likes.
@@ -50,7 +68,7 @@ type gap struct {
 	// versions are oldest first. None is before the newest that has a note of its own, since that note replaces all that they say.
 	versions []*record.Record
 	// isJoined is set if the store has all that came before, and beginsStay if what came before was another domain. A gap that is too
-	// long has neither.
+	// long has neither. One that begins with a change of hands has both, so that no copy of the former domain's note counts.
 	isJoined, beginsStay bool
 }
 
@@ -58,19 +76,26 @@ type gap struct {
 // only after a rescue, which may have taken the record out of the history.
 func (s *Server) gapTo(ctx context.Context, r *record.Record, known record.Digest, version uint64, isOurs func(*record.Record) bool) (g gap, err error) {
 	isManaged := !s.signsFor(r)
-	for w, isWhole := (walk{s: s, at: r}), false; ; r = w.at {
+	isAway := func(r *record.Record) bool { _, hasPlan := planLine(r); return !hasPlan && !isOurs(r) }
+	for w, walked, isWhole := (walk{s: s, at: r}), []*record.Record{r}, false; ; r = w.at {
 		if g.isJoined = r.Digest() == known || r.Version < version; g.isJoined {
 			break
 		} else if !isWhole && (!isManaged || s.signsFor(r)) { // A customer must not be able to write a note.
 			g.versions, isWhole = append(g.versions, r), s.noteIn(r.Data).isOf(r)
 		}
-		g.beginsStay, g.isJoined = r.Version == 1, r.Version > 1 && r.Prev == known
+		g.beginsStay, g.isJoined = r.Version == 1, r.Version > 1 && r.Prev == known && (isManaged || !isAway(r))
 		if g.beginsStay || g.isJoined || isWhole && known.IsZero() || w.steps == maxReplayed {
 			break
 		}
 		if err := w.back(ctx); err != nil {
 			return gap{}, err
 		} else if g.beginsStay = endsStay(w.at, r, isOurs) || isManaged && !isOurs(w.at); g.beginsStay {
+			g.isJoined = w.at.Held()
+			break
+		}
+		walked = append(walked, w.at)
+		if n := s.sinceReturn(walked, isAway); n > 0 {
+			g = gap{versions: g.versions[:min(n, len(g.versions))], isJoined: true, beginsStay: true}
 			break
 		}
 	}

@@ -147,3 +147,57 @@ func TestACustomersNoteUnlocksNoManagedDomain(t *testing.T) {
 	must(r.reader.Set(t.Context(), last, handover.WithNote(line, r.cfg.Key.Public(), fmt.Appendf(nil, `{"by":"acme","after":"%x"}`, digest[:8])), customer))
 	r.want(2304, domain("delete", "shop.ark", ""))
 }
+
+// moveOutside transfers a name with no transfer code.
+func (r *registrar) moveOutside(name string, from, to record.Signer) {
+	r.writeOutside(name, func(last *record.Record) error {
+		_, err := r.reader.Transfer(r.Context(), last, record.Sole(to.Public()), from)
+		return err
+	})
+}
+
+func TestANameThatReturnsFromAnotherOwnerHasNoOldHold(t *testing.T) {
+	r, buyer := newRegistrar(t), record.GenerateKey()
+	names := []string{"watched.ark", "unwatched.ark", "by-code.ark"}
+	r.want(1000, epptest.NewContact("ada"))
+	for _, name := range append(names, "unused.ark") {
+		r.want(1000, domain("create", name, servers("a.example.net")+"<registrant>ada</registrant>"+withCode))
+		r.want(1000, domain("update", name, add(status("clientHold"))))
+	}
+	restore := r.backUp()
+	r.moveOutside("watched.ark", r.cfg.Key, buyer)
+	r.wantMessage("transferred away")
+	r.restart(func() {
+		r.moveOutside("unwatched.ark", r.cfg.Key, buyer)
+		r.moveOutside("unused.ark", r.cfg.Key, buyer)
+		r.moveOutside("by-code.ark", must(handover.CodeKey(r.cluster.Genesis.ID(), "by-code.ark", strongCode)), buyer)
+		must(r.reader.Set(t.Context(), r.record("watched.ark"), []byte("@ A 192.0.2.1\n"), buyer))
+		must(r.reader.Set(t.Context(), r.record("unwatched.ark"), append([]byte("@ A 192.0.2.1\n"), r.record("unwatched.ark").Data...), buyer))
+		for _, name := range append(names, "unused.ark") {
+			r.moveOutside(name, buyer, r.cfg.Key)
+		}
+	})
+	for _, mishap := range []func(){func() {}, restore, func() { r.restart(r.loseDisk) }} {
+		mishap()
+		for _, name := range names {
+			r.want(1000, domain("info", name, ""), "status@s=inactive", "hostObj=", "registrant=")
+		}
+		// That may have been a change of key that was called off.
+		r.want(1000, domain("info", "unused.ark", ""), "status@s=clientHold", "hostObj=a.example.net")
+	}
+}
+
+func TestPollDoesNotTakeTheRegistrarsOwnKeysForACustomers(t *testing.T) {
+	r, next := newRegistrar(t), record.GenerateKey()
+	r.want(1000, domain("create", "shop.ark", ""))
+	shared := record.Owner{Threshold: 1, Keys: []record.PublicKey{next.Public(), r.cfg.Key.Public()}}
+	must(r.reader.Transfer(t.Context(), r.record("shop.ark"), shared, r.cfg.Key))
+	r.wantMessage("shop.ark now has other owners too")
+
+	plan := handover.NewPlan("blog.ark")
+	must(r.reader.Claim(t.Context(), plan, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	must(r.reader.Claim(t.Context(), "blog.ark", record.Sole(r.cfg.Key.Public()), zone.WithInclude(nil, zone.Include{Name: plan, Since: 1}), r.cfg.Key))
+	r.want(1000, domain("info", "blog.ark", ""))
+	r.moveOutside("blog.ark", r.cfg.Key, next)
+	r.wantMessage("blog.ark has gone to the key " + next.Public().Checksummed())
+}

@@ -315,7 +315,7 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 		return nil, c.store.do(ch.vacate)
 	}
 	if ch.from != "" && ch.from != ch.to {
-		if user, err := c.sightedUser(c.ctx, v.name, ch.from); err != nil || user != "" {
+		if user, err := c.sightedUser(v.name, ch.from); err != nil || user != "" {
 			return nil, cmp.Or(err, errHostInUse(ch.from, user))
 		}
 	}

@@ -157,8 +157,10 @@ func (s *Server) announce(t *tx, v *view) {
 		} else {
 			t.post(v.name+" has been transferred away.", left.node())
 		}
+	case v.stored.Owned && !v.domain.Owned && slices.Contains(r.Owner.Keys, s.label.Key):
+		t.post(v.name+" now has other owners too. This registrar still manages its name servers.", nil)
 	case v.stored.Owned && !v.domain.Owned:
-		t.post(v.name+" has gone to the customer's own key. This registrar still manages its name servers.", nil)
+		t.post(v.name+" has gone to the key "+r.Owner.Keys[0].Checksummed()+". This registrar still manages its name servers.", nil)
 	case v.domain.Owned || v.hasOtherRecords(): // What a customer does with the rest of her own name is no news.
 		t.post(fmt.Sprintf("%s has been changed outside this gateway, and is at version %d.", v.name, r.Version), nil)
 	}

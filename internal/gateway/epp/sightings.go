@@ -52,14 +52,14 @@ func (s *Server) hasServer(ctx context.Context, r *record.Record, server string)
 
 // sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feeds show none. The words are the domain,
 // and perhaps one host in it.
-func (s *Server) sightedUser(ctx context.Context, words ...string) (user string, _ error) {
-	if err := s.awaitFeeds(ctx, s.shardOf(words[0])); err != nil {
+func (c *command) sightedUser(words ...string) (user string, _ error) {
+	if err := c.awaitFeeds(c.shardOf(words[0])); err != nil {
 		return "", err
 	}
 	for count := 1; user == ""; count = followedAtOnce { // The first will usually do.
 		var seen []key
 		var versions []*uint64
-		err := s.store.do(func(t *tx) error {
+		err := c.store.do(func(t *tx) error {
 			for k := range t.under(sightings.of(words...), "") {
 				if seen, versions = append(seen, k), append(versions, get[uint64](t, k)); len(seen) == count {
 					break
@@ -70,19 +70,19 @@ func (s *Server) sightedUser(ctx context.Context, words ...string) (user string,
 		if err != nil || len(seen) == 0 {
 			return "", err
 		}
-		records, errs := s.cfg.Client.LookupAll(ctx, each(seen, key.lastWord), s.cfg.Timeout)
+		records, errs := c.cfg.Client.LookupAll(c.ctx, each(seen, key.lastWord), c.cfg.Timeout)
 		uses := make([]bool, len(seen))
 		var walks sync.WaitGroup
 		for i, k := range seen {
 			if errs[i] == nil {
-				walks.Go(func() { uses[i], errs[i] = s.hasServer(ctx, records[i], k.words()[1]) })
+				walks.Go(func() { uses[i], errs[i] = c.hasServer(c.ctx, records[i], k.words()[1]) })
 			}
 		}
 		walks.Wait()
 		if err := cmp.Or(errs...); err != nil {
 			return "", fmt.Errorf("a name that has had a server in %s cannot be read: %w", words[0], err)
 		}
-		err = s.store.do(func(t *tx) error {
+		err = c.store.do(func(t *tx) error {
 			for i, k := range seen {
 				if uses[i] {
 					user = k.lastWord()

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -155,4 +156,48 @@ func TestADeleteNeedsTheFeedOfItsOwnShard(t *testing.T) {
 	drops.Store(true)
 	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
 	r.want(2400, domain("delete", "shop.ark", ""))
+}
+
+func TestADeleteSeesAnUpdateThatWasSavedJustBeforeIt(t *testing.T) {
+	r := newRegistrar(t)
+	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", "")) // The gateway is no longer one that has just started.
+	must(r.reader.Set(t.Context(), r.record("bulk.ark"), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
+	r.want(2305, domain("delete", "shop.ark", ""))
+}
+
+// A proposalDropper stops the log while it is told to.
+type proposalDropper struct {
+	transport.Conn
+	drops *atomic.Bool
+}
+
+func (c proposalDropper) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if _, ok := m.(*wire.Proposal); !ok || !c.drops.Load() {
+			return m, err
+		}
+	}
+}
+
+func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "epp-delete-in-a-standstill", "the delete is taken")
+	var drops atomic.Bool
+	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return proposalDropper{conn, &drops} }
+	}}), "acme")
+	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", "")) // The feed cannot be read in a standstill unless it has all the claims.
+	r.restart(func() { r.cfg.Timeout = 15 * time.Second })
+	drops.Store(true)
+	must(r.reader.Set(t.Context(), r.record("bulk.ark"), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
+	if reply := must(r.session.Send(domain("delete", "shop.ark", ""))); reply.Code < 2000 {
+		t.Errorf("the delete is taken, with %d", reply.Code)
+	}
 }
