@@ -67,10 +67,10 @@ type Server struct {
 
 	abridger atomic.Pointer[wire.Abridger] // of this connection, if it has asked for one
 
-	used    atomic.Bool  // it has been sent a request since the last tick
-	attempt attempt      // guarded by the lock of the shard's Connector
-	unheard atomic.Bool  // it has been probed, and has said nothing since
-	spoke   atomic.Int64 // when it last said anything, in Unix nanoseconds
+	used    atomic.Bool               // it has been sent a request since the last tick
+	attempt attempt                   // guarded by the lock of the shard's Connector
+	unheard atomic.Bool               // it has been probed, and has said nothing since
+	spoke   atomic.Pointer[time.Time] // when it last said anything
 }
 
 // NewServer returns an unconnected Server: a seat's, or with NoSeat the mirror at addr.
@@ -224,8 +224,8 @@ func (s *Server) Tick(conn transport.Conn) {
 		s.idleTicks = 0
 		s.Shard.askAround()
 	}
-	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano() && !transport.IsArriving(conn)
-	dead := s.ticks >= 2 && time.Since(time.Unix(0, s.spoke.Load())) >= deadAfter
+	silent := s.pingID != 0 && s.lastSpoke().Before(s.pinged) && !transport.IsArriving(conn)
+	dead := s.ticks >= 2 && s.QuietFor(time.Now()) >= deadAfter
 	if s.idleTicks >= maxIdleTicks || silent && (dead || s.isRelay(conn)) {
 		conn.Close()
 		return
@@ -265,13 +265,22 @@ func (s *Server) IsUnheard() bool { return s.unheard.Load() }
 
 // Hear notes that the server has said something.
 func (s *Server) Hear(now time.Time) (wasUnheard bool) {
-	s.spoke.Store(now.UnixNano())
+	s.spoke.Store(&now)
 	return s.unheard.Swap(false)
 }
 
-// QuietFor returns how long ago the server last said anything.
+func (s *Server) lastSpoke() time.Time {
+	if spoke := s.spoke.Load(); spoke != nil {
+		return *spoke
+	}
+	return time.Time{}
+}
+
+// QuietFor returns how long ago the server last said anything. The wall clock may be set back, and the monotonic one stands still while
+// the machine is suspended, so the longer time counts.
 func (s *Server) QuietFor(now time.Time) time.Duration {
-	return time.Duration(now.UnixNano() - s.spoke.Load())
+	spoke := s.lastSpoke()
+	return max(now.Sub(spoke), now.Round(0).Sub(spoke))
 }
 
 // MarkUsed keeps the connection from being dropped as idle.

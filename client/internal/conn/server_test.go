@@ -2,6 +2,8 @@ package conn
 
 import (
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -39,5 +41,27 @@ func TestNoRequestOvertakesTheOneForChangesOfRoster(t *testing.T) {
 	s.Send(&wire.Ask{})
 	if _, forNews := conn.sent[0].(*wire.GetRosters); !forNews {
 		t.Errorf("the first request is a %T", conn.sent[0])
+	}
+}
+
+// stepped returns what time.Now would have, had the machine's clock been set by some seconds. No call of package time moves the wall
+// clock's reading and leaves the monotonic one.
+func stepped(t time.Time, seconds int64) time.Time {
+	*(*int64)(unsafe.Pointer(&t)) += seconds << 30
+	return t
+}
+
+func TestASilentServerIsNoticedAfterTheClockIsSetBack(t *testing.T) {
+	s, spoke := new(Server), time.Now()
+	s.Hear(spoke)
+	later := stepped(spoke.Add(time.Minute), -3600)
+	if later.Unix()-spoke.Unix() != 60-3600 {
+		t.Fatal("package time has another layout")
+	}
+	if quiet := s.QuietFor(later); quiet != time.Minute {
+		t.Errorf("after a minute, it has been quiet for %v", quiet)
+	}
+	if quiet := s.QuietFor(stepped(spoke, 3600)); quiet != time.Hour {
+		t.Errorf("after an hour's suspension, it has been quiet for %v", quiet)
 	}
 }
