@@ -269,7 +269,7 @@ func TestALookupWaitsForALongChainOfRostersToCrossASlowLink(t *testing.T) {
 		informed := cluster.ClientWith(client.Config{Dial: overSlowLink(cluster, 64), HandedChanges: c.Verifier().Changes(0)})
 		must(informed.Lookup(ctx, "a.ark"))
 		reader := cluster.ClientWith(client.Config{Dial: overSlowLink(cluster, 64)})
-		if _, err := reader.Lookup(within(t, 2*time.Minute), "a.ark"); err != nil {
+		if _, err := reader.Lookup(client.OutlastRosters(within(t, 2*time.Minute)), "a.ark"); err != nil {
 			t.Error("a reader that has only the genesis file is refused:", err)
 		}
 	})

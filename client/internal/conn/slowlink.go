@@ -14,11 +14,21 @@ import (
 // listenEvery is how often a wait for a chain looks whether it is still arriving.
 const listenEvery = 100 * time.Millisecond
 
+type awaitsNewsKey struct{}
+
+// AwaitingNews says whether AwaitNews may keep a caller waiting, unless ctx says so already. It may if nothing is said.
+func AwaitingNews(ctx context.Context, may bool) context.Context {
+	if ctx.Value(awaitsNewsKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, awaitsNewsKey{}, may)
+}
+
 // AwaitNews is for a read that has run out of time. A new connection brings the changes of roster ahead of any answer, so it waits while
 // those are arriving, and reports whether the read is worth making again. Only a caller that has set a deadline is kept waiting.
 func (p *Pool) AwaitNews(ctx context.Context) (waited bool) {
 	_, isBounded := ctx.Deadline()
-	for isBounded && slices.ContainsFunc(p.Shards, (*Shard).newsIsArriving) {
+	for isBounded && ctx.Value(awaitsNewsKey{}) != false && slices.ContainsFunc(p.Shards, (*Shard).newsIsArriving) {
 		if p.Sleep(ctx, listenEvery) != nil {
 			return false
 		}

@@ -25,8 +25,13 @@ func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 	})
 }
 
-// Connected runs use with a client, for as long as ctx lasts.
+// Connected runs use with a client, for as long as ctx lasts. A command that ended while a chain of rosters was arriving would lose it,
+// and so would every later run. So its lookups wait for one, up to --timeout.
 func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	return h.connected(client.OutlastRosters(ctx), use)
+}
+
+func (h *Home) connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	if h.Client != nil {
 		return use(ctx, h.Client)
 	}
@@ -58,7 +63,7 @@ func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.
 
 // Serving is Connected for a server. Nobody may be watching when the roster next changes, so it does not start unless it could store that.
 func (h *Home) Serving(ctx context.Context, use func(context.Context, *client.Client) error) error {
-	return h.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+	return h.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		if err := heard.CheckWritable(h.Dir, c.Verifier().ID()); err != nil {
 			return exit.Errorf(exit.Error, "%w\nA server keeps the changes of roster in its --home, so give it one that it may write to.", err)
 		}
