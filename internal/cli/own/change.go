@@ -1,6 +1,7 @@
 package own
 
 import (
+	"context"
 	"errors"
 	"os"
 
@@ -46,7 +47,7 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 		Redo: ch.redoable, Exact: ch.exact, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
 		Approve:      func(from *record.Record, next *record.Content) error { return w.approve(ch, from, next) },
-		Hold:         w.hold,
+		Hold:         func(ctx context.Context, store func() error) error { return w.hold(ctx, ch, store) },
 	}
 	// A person sees in the editor what an earlier run has done. A script's editor may be sed, which would make its change twice.
 	if ch.showsData && (!w.Attended() || w.settledOne) {

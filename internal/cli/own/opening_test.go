@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -62,4 +64,43 @@ func TestALoserCanCheckTheDrawLater(t *testing.T) {
 	}
 	u.Want(exit.Invalid, "verify", found[2])
 	u.Want(exit.Invalid, "verify", "--draw", u.File("genesis.json"))
+}
+
+func TestAClaimThatHasWaitedChecksItsServersAgain(t *testing.T) {
+	for _, how := range []string{"wait", "bulk", "at"} {
+		t.Run(how, func(t *testing.T) {
+			const line = "@ NS ns.hoster.ark."
+			u := clitest.NewUser(t)
+			u.Want(exit.OK, "claim", "hoster")
+			c := u.Cluster.Client()
+			setOpening := func(opening roster.Opening) {
+				present := c.Verifier().Roster()
+				rules, next := present.Rules, present.Record.Next()
+				rules.Opening = opening
+				next.Data = clitest.Must(roster.NewWithRules("test", rules, present.Operators)).Record.Data
+				signed := clitest.Must(next.Sign(u.Cluster.Genesis.ID(), present.Record, u.Cluster.OfflineKeys...))
+				dnstest.Eventually(t, "the rules change", func() bool { _, err := c.ChangeRoster(t.Context(), signed); return err == nil })
+			}
+			command := []string{"claim", "shop", line, "--at", "+6s"}
+			if how != "at" {
+				setOpening(roster.Opening{OpensAt: time.Now().Unix() + 30, DrawUntil: year2100, DrawCheckpoints: 1, ClaimsPerDay: 10, ClaimsBurst: 10})
+				command = []string{"claim", "shop", line, "--wait"}
+			}
+			if how == "bulk" {
+				clitest.Must(0, os.WriteFile(u.File("names.csv"), []byte("name,data\nshop,"+line+"\n"), 0o600))
+				command = []string{"bulk", "claim", u.File("names.csv"), "--wait"}
+			}
+			output := &clitest.TriggeredOutput{Text: "keep this running", Act: func() {
+				u.Elsewhere().Want(exit.OK, "release", "hoster", "--from", "1", "--yes")
+				if how != "at" {
+					setOpening(roster.Opening{})
+				}
+			}}
+			err := u.Run(t.Context(), output, command...)
+			if said := fmt.Sprint(output, err); exit.Of(err) != exit.Usage || !strings.Contains(said, "hoster.ark") {
+				t.Errorf("exit code %d: %s", exit.Of(err), said)
+			}
+			u.Want(exit.NoOwner, "lookup", "shop")
+		})
+	}
 }
