@@ -4,7 +4,6 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain
 from os import PathLike
 from pathlib import Path
 from threading import RLock
@@ -136,9 +135,7 @@ class Client:
     def _ask_around(self, shard: int, sought: dict[bytes, str], fetch: Fetch[T], found: dict[bytes, T]) -> None:
         """Asks each server of a shard once for what is not yet found. It fails if none of them adds anything."""
         registry, failures, progress = self._registry, dict[str, Exception](), False
-        for address in chain(self._favourites.pop(shard, []), addresses(registry, next(iter(sought.values())).encode())):
-            if address in failures:
-                continue
+        for address in addresses(registry, next(iter(sought.values())).encode(), self._patience, self._favourites.pop(shard, [])):
             roster = registry.newest
             try:
                 with connect(registry, address, shard, self._patience) as connection:

@@ -9,6 +9,8 @@ from contextlib import contextmanager, suppress
 
 from .hashes import name_hash
 from .packed import unpack
+from .probes import Probes
+from .registry import Registry
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, decode, expect, put_int, put_list
 
@@ -140,22 +142,42 @@ def ask_server(registry, address, name, patience):
     return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, put_ask(ask)))
 
 
-def addresses(registry, name):
-    """Yields each mirror, then each seat's relays, and then each operator once. Any of them may show that the others have moved."""
-    yield from registry.mirrors
-    shard, tried = registry.shard_of(name_hash(name)), {mirror.encode() for mirror in registry.mirrors}
-    # An operator that has relays answers only a few names a second for all strangers together.
-    while untried := ([relay for each in registry.newest.operators for relay in each.relays if relay not in tried]
-                      or [each.addrs[shard] for each in registry.newest.operators if each.addrs[shard] not in tried]):
-        address = random.choice(untried)
+def is_awake(registry: Registry, address: str, shard: int, patience: float) -> bool:
+    """Reports whether a server replies at all. No request has a shorter reply than this one, and nothing is learnt from it."""
+    try:
+        connection = Connection(registry, address, shard, patience)
+        with connection.socket:
+            connection.send(GET_ROSTERS, put_int(1 << 32))
+            return bool(connection.receive(1))
+    except OSError:
+        return False
+
+
+def addresses(registry, name, patience=5, favourites=()):
+    """Yields each mirror, then each seat's relays, and then each operator once. Any of them may show that the others have moved.
+
+    Once one has used up its time, others may be hung too. They are then all probed at once, and only those that reply are yielded.
+    """
+    shard, tried, probes = registry.shard_of(name_hash(name)), set(), None
+    while True:
+        operators = random.sample(registry.newest.operators, len(registry.newest.operators))
+        # An operator that has relays answers only a few names a second for all strangers together.
+        of_seats = [relay for each in operators for relay in random.sample(each.relays, len(each.relays))] + [each.addrs[shard] for each in operators]
+        untried = [each for each in [*favourites, *registry.mirrors, *(each.decode(errors="replace") for each in of_seats)] if each not in tried]
+        address = probes.first_awake(untried) if probes else next(iter(untried), None)
+        if address is None:
+            return
         tried.add(address)
-        yield address.decode(errors="replace")
+        began = time.monotonic()
+        yield address
+        if 0 < patience <= time.monotonic() - began:
+            probes = probes or Probes(lambda address: is_awake(registry, address, shard, patience))
 
 
 def peek_all(registry, name, patience):
     """Asks each server once. Returns the authentic records, and whether any server is catching up, or is in a change of key."""
     answers, records, catching_up = [], [], False
-    for address in addresses(registry, name):
+    for address in addresses(registry, name, patience):
         try:
             answers.append(request_answer(registry, address, name, patience, PEEK, name_hash(name)))
         except (Rejected, OSError) as error:
@@ -188,7 +210,7 @@ def look_up_stale(registry, name, patience=5):
 def look_up(registry, name, patience=5):
     """Tries each server once, until one proves its answer."""
     failures = []
-    for address in addresses(registry, name):
+    for address in addresses(registry, name, patience):
         try:
             return ask_server(registry, address, name, patience)
         except (Rejected, OSError) as error:
