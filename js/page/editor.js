@@ -56,7 +56,7 @@ function showAdvice() {
 }
 
 function show(text) {
-  const parsed = toRows(text);
+  const parsed = toRows(text, domain);
   rows = prefersText ? null : parsed;
   if (rows && !rows.some((row) => row.type)) rows.push(blankRow());
   $('data').value = text;

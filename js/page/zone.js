@@ -29,7 +29,9 @@ const RECORD = new RegExp(String.raw`^(${HOST})((?:\s+(?:IN|\d\w*))*)\s+(?!IN\b)
 
 const TTL = /\d\w*/;
 
-const setOf = ({ name, type }) => `${name.toLowerCase()} ${type}`;
+const DEFAULT_TTL = '300';
+
+const setOf = ({ name, type }, domain) => `${relative(name, domain).toLowerCase()} ${type}`;
 
 /** Returns a line with its quoted and escaped parts blanked out, so that only the punctuation which counts is left. */
 export const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.repeat(part.length));
@@ -39,22 +41,26 @@ export const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.re
  * other line's row is {read} alone. The result is null if a line cannot be understood without those before it, because it
  * follows $ORIGIN or lies within parentheses.
  */
-export function toRows(text) {
+export function toRows(text, domain = '') {
   const rows = [];
-  let owner = '@';
+  const servedTTLs = new Map();
+  let [owner, defaultTTL] = ['@', DEFAULT_TTL];
   for (const line of text ? text.replace(/\n$/, '').split('\n') : []) {
     const [bare] = masked(line).split(';');
     if (/^\$ORIGIN/i.test(bare) || bare.split('(').length !== bare.split(')').length) return null;
     const entry = line.slice(0, bare.length).trimEnd();
     const first = entry.match(/^[^\s$]\S*/)?.[0];
     owner = first ?? owner;
+    defaultTTL = entry.match(/^\$TTL\s+(\d\w*)$/i)?.[1] ?? defaultTTL;
     const [isRecord, , ttlAndClass, type, written = ''] = entry.match(RECORD) ?? [];
     if (!isRecord) {
       rows.push({ read: { line, name: first } });
       continue;
     }
     const fields = { name: owner, type: type.toUpperCase(), value: /^TXT$/i.test(type) ? shownText(written) : written };
-    const sharedTTL = rows.find((row) => row.type && setOf(row) === setOf(fields))?.read.ttlAndClass.match(TTL)?.[0];
+    const [set, ownTTL] = [setOf(fields, domain), ttlAndClass.match(TTL)?.[0] ?? defaultTTL];
+    if (!servedTTLs.has(set)) servedTTLs.set(set, ownTTL);
+    const sharedTTL = servedTTLs.get(set) === ownTTL ? undefined : servedTTLs.get(set);
     rows.push({ ...fields, read: { ...fields, line, written, sharedTTL, inherits: !first, ttlAndClass: ttlAndClass.trim(), comment: line.slice(bare.length).trim() } });
   }
   return rows;
@@ -77,8 +83,8 @@ export function toText(rows, domain) {
       const name = row.name === read.name ? row.name : relative(row.name.trim(), domain);
       const sameData = row.type === read.type && row.value === read.value;
       // The records of one host and type share the TTL of their first line, which must not go with that line.
-      const set = setOf({ name, type: row.type });
-      const ttl = read.sharedTTL && set === setOf(read) && !begun.has(set) && !TTL.test(read.ttlAndClass) && read.sharedTTL;
+      const set = setOf({ name, type: row.type }, domain);
+      const ttl = read.sharedTTL && set === setOf(read, domain) && !begun.has(set) && !TTL.test(read.ttlAndClass) && read.sharedTTL;
       begun.add(set);
       // A line that starts with a space takes its name from the line before, which may have been changed or removed.
       const asRead = sameData && !ttl && name === read.name && (!read.inherits || name === owner);
