@@ -25,4 +25,4 @@ Nor was a third: reports could say that a change has been marked good, so that t
 
 **A cure that passes the test is not kept.** Operators [put a change off while a claim is about to be stuck](../../experiments/progress/change-in-a-window.patch). By reading, liars could keep such claims coming, and complete each just in time. That spends none of their waits, so they could put off their own replacement until the draws were over.
 
-**What to try next.** A change that replaces no key, as in the test, could take over in mid-window. That needs an epoch to end in a window, [which was tried and undone](booted-operator-loses-the-draw.md).
+**What to try next.** A change that replaces no key, as in the test, could take over in mid-window. That needs an epoch to end in a window, [as one now can for a rejoin](booted-operator-loses-the-draw.md).

@@ -4,8 +4,7 @@
 
 **The arithmetic.** A landrush has 20,000 claims a second, and the default lanes carry 5 MB/s of claims and 1.5 MB/s of updates for each seat. Four such seats can send 15.7 TB in a week, and the sizing guide asks for 30 GB free. To last a week on that, each seat could add 12 kB/s in both lanes together, which is below the least that the rules allow. An allowance can bound claims and still fit a landrush into its burst. But the lanes for updates alone carry 3.6 TB a week from four seats, a liar's updates of its own names look like any owner's, and owners' updates are never rationed.
 
-**Liars can pass their lanes' rates,** by reading; this was not run. Each operator meters only the bundles that it gives receipts for, and beside four liars a bundle needs five of the nine honest ones. Liars who show each bundle to a different five get 9/5 of the rate. A bundle of updates that eight have stored [costs its lane nothing](updates-refused-in-a-stall.md), so there only four pay, and the factor is 9/4. It can be no more, since the eight include four honest operators who have paid.
-So the bound at the default rates is 4 × (5 × 1.8 + 1.5 × 2.25) = 49.5 MB/s, or 30 TB a week, and 30 GB last ten minutes. The command asks for room for over twice its figure. Some honest operator counts at least 5/9 of a seat's bytes, so the alert still names it.
+Liars could once [pass their lanes' rates](liars-pass-their-lanes.md) too.
 
 **The fix.** `ark genesis create` refuses to found a registry until both rates are given, and says what liars can send at each. A registry whose addresses are all loopback or private is exempt. Each operator counts the bytes of each seat's lane, and `ArkSeatFillingLedger` names a seat that has sent over 180 MB in an hour.
 

@@ -1,6 +1,6 @@
 # Liars could make a name's next update wait for the log
 
-**It is fixed**, unless the owner has [signed rivals](rivals-in-a-standstill.md).
+**It is fixed**, unless the owner has [signed rivals](rivals-beside-liars.md).
 
 **Found by** [a later attacker of progress](../attacks-on-the-fixes.md#another-on-progress).
 

@@ -9,7 +9,7 @@ By reading, two liars can bring it about with no boot, and a stranger's spoilt e
 
 **The cause.** The older release does not adjourn a window, so the two work out different states at one checkpoint. After its upgrade an operator folds those blocks again, and signs the new result.
 
-**The fix.** Adjourning is undone. The log cannot switch it on: if all 13 seats had to show that they can, one liar could refuse, and if nine had to, four honest ones could be left behind.
+**The fix.** Only a roster with the revised rules adjourns a window, and the older release neither votes for such a roster nor takes part in claims under it. The log cannot switch it on: if all 13 seats had to show that they can, one liar could refuse, and if nine had to, four honest ones could be left behind.
 An operator also signs no checkpoint unlike the one that its log has under that number. It waits for the certified one, and resumes from that. The cost is that a checkpoint which five operators have got wrong is never certified, and needs a rescue.
 
-**The test.** `TestAnOperatorSignsNoSecondEntryForACheckpoint` in internal/core/fold.
+**The tests.** `TestAnOperatorSignsNoSecondEntryForACheckpoint` and `TestNoWindowIsAdjournedUnderARosterThatTheLastReleaseRuns` in internal/core/fold.

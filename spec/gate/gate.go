@@ -16,7 +16,7 @@ import (
 const (
 	Early     search.Verdict = "before the bell" // A claim is taken before the opening time.
 	Undrawn   search.Verdict = "no fair draw"    // A claim is opened that should have waited for the end of a whole window.
-	Dropped   search.Verdict = "paid and lost"   // An epoch ends while a claim that is paid for is sealed.
+	Dropped   search.Verdict = "paid and lost"   // A claim that is paid for and sealed does not outlast the end of an epoch.
 	Overspent search.Verdict = "overspent"       // The lane has entered more than its burst, and what the time has earned.
 )
 
@@ -65,10 +65,13 @@ func (m *model) Steps(s state, to func(state, search.Step)) {
 		}
 		step(m.turn(n), "ends", "a checkpoint at time "+string('0'+rune(now)), true)
 	}
+	if s.phase == drawing {
+		step(m.adjourn(s), "ends", "an epoch, in a window that is adjourned", false)
+	}
 	n := s
 	if n.asked = !s.asked; n.asked {
-		step(n, "takes", "a request to rejoin", false)
-	} else if s.phase != drawing || !m.keeps("window: an epoch does not end in one") {
+		step(n, "takes", "a change of roster", false)
+	} else if s.phase != drawing || !m.keeps("window: no roster takes over in one") {
 		if n.waiting > 0 {
 			n.dropped = true
 		}
@@ -77,6 +80,12 @@ func (m *model) Steps(s state, to func(state, search.Step)) {
 		}
 		step(m.turn(n), "ends", "an epoch", true)
 	}
+}
+
+// adjourn ends an epoch for a rejoin. The window begins again, and a change of roster still waits for it.
+func (m *model) adjourn(s state) state {
+	s.age, s.dropped = 0, s.dropped || s.waiting > 0 && !m.keeps("adjourning: its holders keep what waits")
+	return s
 }
 
 func (m *model) pass(s state) state {
@@ -141,7 +150,9 @@ func (m *model) Reduce(*state) {}
 func (m *model) Goal(s *state) bool { return s.phase == open && s.waiting == 0 && !s.asked }
 
 // Cases returns every search of this package's models.
-func Cases() []search.Case { return slices.Concat(gateCases(), absenceCases(), quotaCases()) }
+func Cases() []search.Case {
+	return slices.Concat(gateCases(), absenceCases(), quotaCases(), paymentCases(), clockCases())
+}
 
 // casesOf returns a function that makes the case of a model which lacks one rule.
 func casesOf[S comparable](world string, model func(rules) search.Model[S]) func(rule string, want search.Verdict) search.Case {
@@ -161,7 +172,8 @@ func gateCases() []search.Case {
 		without("bell: a closed gate stays so while the epoch closes", Undrawn),
 		without("window: only its checkpoints end it", Undrawn),
 		without("window: receipts are ignored between two", Undrawn),
-		without("window: an epoch does not end in one", Dropped),
+		without("window: no roster takes over in one", Dropped),
+		without("adjourning: its holders keep what waits", Dropped),
 		without("allowance: a bundle that cannot pay is never due", Overspent),
 		without("allowance: what a lane owes outlasts epochs", Overspent),
 	}

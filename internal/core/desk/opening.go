@@ -59,7 +59,7 @@ func (d *Desk) park(t *ticket) {
 
 // drawing reports whether an item is a claim for a draw.
 func (d *Desk) drawing(it *item) bool {
-	return it.envelope != nil && d.parts.Fold.Phase() == fold.Drawing
+	return it.envelope != nil && d.parts.Fold.InWindow()
 }
 
 // lapse takes a client's write that this seat has bundled in vain, and refuses it. But a window waits for an absent operator only while the

@@ -43,8 +43,9 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
+// bundle returns one whose receipt the log takes at once.
 func bundle(updates ...*record.Record) *lanes.Bundle {
-	return &lanes.Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: updates}}
+	return &lanes.Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: updates}, ReceiptDecided: 1}
 }
 
 // marks checks what the operator says of an update: "first", "good" or "nothing".
@@ -87,6 +88,18 @@ func TestNothingIsEndorsedEarlyAfterARivalIsMarkedGood(t *testing.T) {
 	r.marks(r.b, "good")
 	r.endorses(r.a, false)
 	r.endorses(r.b, false)
+}
+
+func TestARivalIsNotMarkedGoodUntilTheLogHasTheFirstMark(t *testing.T) {
+	r := newRig(t)
+	first := bundle(r.a)
+	first.ReceiptDecided = 0
+	r.Mark(first, func(_, _ wire.Selection) {})
+	r.Work()
+	r.marks(r.b, "nothing")
+	r.marks(r.a, "first")
+	first.ReceiptDecided = r.Now
+	r.marks(r.b, "good")
 }
 
 func TestNothingIsEndorsedEarlyOnceItsSlotIsSettled(t *testing.T) {

@@ -11,6 +11,10 @@ import (
 //
 // A mob that spoils its own envelopes beside a silent liar looks just the same. So the wait has two bounds: one for each window, and one
 // for each seat, which only that seat's own conduct can use up. See journal/bugs/liars-window.md.
+//
+// An operator that has booted or lost its disk gives no receipt until the epoch has ended, so the window would wait for it in vain. The window is
+// then adjourned: the epoch closes, and the window begins again in the next with all that waits for it. That wait needs no bound, since it takes
+// five faults to keep an epoch from ending. See journal/bugs/booted-operator-loses-the-draw.md.
 
 // absences is the part of the gate that decides on that wait. It stays as its zero value under a roster with no draws.
 type absences struct {
@@ -43,18 +47,26 @@ func (a *absences) endWindow() {
 }
 
 // extendWindow has the window count its checkpoints from the present one, if a seat is missed, as far as the two bounds allow.
-func (s *State) extendWindow(size roster.Size) {
+// Under the revised rules it adjourns a window that so begins again, if the epoch is due to end for such a seat.
+func (s *State) extendWindow(current *roster.Roster) {
+	size := current.Size()
 	if s.Epoch.Changes(size) { // No lookup is answered until the new roster has taken over.
 		return
 	}
-	g := &s.Gate
+	g, missed := &s.Gate, s.missed(size)
 	wanted, granted := min(s.Ended-g.Began, roster.MostExtension-g.extended), uint64(0)
-	for seat := range s.missed(size).Seats() {
+	for seat := range missed.Seats() {
 		wait := min(wanted, roster.MostExtension-g.awaited[seat])
 		g.awaited[seat], granted = g.awaited[seat]+wait, max(granted, wait)
 	}
 	g.Began, g.extended = g.Began+granted, g.extended+granted
+	if current.Rules.Revised() && g.Began == s.Ended && s.Epoch.Due && missed&s.Epoch.Rejoining != 0 {
+		g.Phase, s.Epoch.Held = Paused, false
+	}
 }
+
+// adjourned reports whether a window waits for the next epoch. Between two windows, none has been extended.
+func (g *Gate) adjourned() bool { return g.Phase == Paused && g.extended > 0 }
 
 // missed returns the seats whose receipts a stuck claim lacks through their own fault. A liar can keep its bundles from any seat, and make up
 // receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.

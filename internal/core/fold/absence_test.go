@@ -116,3 +116,29 @@ func TestAWindowWaitsForNobodyOnceTheRosterHasChanged(t *testing.T) {
 		t.Errorf("liars have kept the new roster waiting for %d checkpoints", length)
 	}
 }
+
+func TestAWindowIsAdjournedOnlyAsItBeginsAgainForASeatThatIsRejoining(t *testing.T) {
+	stuck := spell{away: 1 << 8, lanes: 1, good: eight}
+	for name, c := range map[string]struct {
+		rejoining roster.Set
+		due       bool
+		awaited   uint64
+		want      bool
+	}{
+		"the seat is missed":             {1 << 8, true, 0, true},
+		"another seat is rejoining":      {1 << 9, true, 0, false},
+		"its rejoin is not due":          {1 << 8, false, 0, false},
+		"it has nearly used up its wait": {1 << 8, true, roster.MostExtension - 1, false},
+	} {
+		l := newDraws(t)
+		l.Roster.Rules, l.Gate.awaited[8] = l.Roster.Rules.Revise(), c.awaited
+		for range stuckAfter - 1 {
+			l.live(t, stuck)
+		}
+		l.Epoch.Rejoining, l.Epoch.Due = c.rejoining, c.due
+		l.Ended++
+		if l.turnGate(l.Roster); l.Gate.adjourned() != c.want || l.Epoch.Closing(l.Size) != c.want {
+			t.Errorf("%s: the phase is %v", name, l.Gate.Phase)
+		}
+	}
+}

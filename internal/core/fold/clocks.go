@@ -15,6 +15,8 @@ type Clocks struct {
 	// Time is that of the last checkpoint, in milliseconds since 1970. It is 0 until most seats have been heard.
 	Time  uint64
 	Seats [roster.MaxSeats]uint64 // the clock in each seat's newest report that has one, or 0. They outlast the epochs.
+
+	standstill
 }
 
 // started reports whether any report has had a clock. Protocol 3 could not even decode such a report, so the first marks the point in
@@ -22,9 +24,13 @@ type Clocks struct {
 func (k *Clocks) started() bool { return k.Seats != [roster.MaxSeats]uint64{} }
 
 func (k *Clocks) hear(r *wire.Report) {
-	if r.Clock != 0 {
-		k.Seats[r.Seat()] = r.Clock
+	if r.Clock == 0 {
+		return
 	}
+	if r.Clock < k.Seats[r.Seat()] { // It has been put back, and is counted afresh.
+		k.counted[r.Seat()] = 0
+	}
+	k.Seats[r.Seat()] = r.Clock
 }
 
 // strike sets the time of a checkpoint. That goes back only where the roster changes. With three wrong clocks the liars could

@@ -19,7 +19,7 @@ const (
 	Closed
 	// Drawing has the due envelopes wait, sealed, for the end of a window. The epoch cannot close meanwhile, since they would be paid for and lost.
 	Drawing
-	// Paused is between two windows, while the epoch closes. Receipts for envelopes are ignored.
+	// Paused is between two windows, or in one that is adjourned, while the epoch closes. Receipts for envelopes are ignored.
 	Paused
 )
 
@@ -30,11 +30,11 @@ func (p Phase) String() string { return [...]string{"open", "closed", "drawing",
 type Gate struct {
 	Phase   Phase
 	Began   uint64 // the checkpoint at which the window did, or last began again
-	Waiting []Due  // empty unless Drawing
+	Waiting []Due  // empty unless the window is open or adjourned
 
 	// owed is how far each lane's allowance is from full, in claims times the seconds of a day, so that it fills by whole numbers.
 	owed   [roster.MaxSeats]uint64
-	filled uint64 // the agreed time at which they last did, in seconds
+	filled uint64 // when they last did, by Clocks.elapsed
 
 	absences
 
@@ -140,34 +140,45 @@ func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most in
 // turnGate sets the phase that follows a checkpoint. If a window ends there, it returns what has waited for that.
 func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	g, rules, now := &s.Gate, current.Rules.Opening, int64(s.Clocks.Time/1000)
+	if g.adjourned() {
+		if !s.Epoch.Closing(current.Size()) {
+			s.beginWindow()
+		}
+		return nil
+	}
 	if g.Phase == Drawing {
-		if s.extendWindow(current.Size()); s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
+		if s.extendWindow(current); s.Ended < g.Began+uint64(rules.DrawCheckpoints) {
 			return nil
 		}
 		g.endWindow()
 	}
-	g.fill(uint64(now), rules)
+	g.fill(s.Clocks.elapsed(), rules)
 	switch s.Epoch.Held = false; {
 	case now < rules.OpensAt:
 		g.Phase = Closed
 	case rules.DrawUntil == 0 || now >= rules.DrawUntil && g.Phase != Closed: // No stall and no wrong clock can skip the first window.
 		g.Phase = Open
 	case !s.Epoch.Closing(current.Size()):
-		g.Phase, g.Began, s.Epoch.Held = Drawing, s.Ended, true
+		s.beginWindow()
 	case g.Phase != Closed:
 		g.Phase = Paused
 	}
 	return world.Take(&g.Waiting)
 }
 
+func (s *State) beginWindow() { s.Gate.Phase, s.Gate.Began, s.Epoch.Held = Drawing, s.Ended, true }
+
+// InWindow reports whether claims are being gathered for a draw, as of the last block that has been applied.
+func (f *Fold) InWindow() bool { return f.Phase() == Drawing || f.state.Gate.adjourned() }
+
 // A change of roster is taken while a window has this many checkpoints left. The least is what it takes to be certified and reported, and the
 // span covers the time after which a seat bundles it again.
 const leastLeftForChange, mostLeftForChange = 3, 5
 
 // PutsOffChanges reports whether a change of roster is to wait until the window is nearly over. No lookup or update is answered from when one
-// is certified until the epoch has ended, and no epoch ends in a window. See journal/bugs/change-in-a-window.md.
+// is certified until the epoch has ended, and no roster takes over in a window. See journal/bugs/change-in-a-window.md.
 func (f *Fold) PutsOffChanges() bool {
 	length := uint64(f.term.Roster.Rules.DrawCheckpoints)
 	left := f.state.Gate.Began + length - f.state.Ended
-	return f.Phase() == Drawing && length > mostLeftForChange && (left < leastLeftForChange || left > mostLeftForChange)
+	return f.state.Gate.adjourned() || f.Phase() == Drawing && length > mostLeftForChange && (left < leastLeftForChange || left > mostLeftForChange)
 }

@@ -30,6 +30,9 @@ func (s *State) resumeAllowances(t *world.Term) {
 		times, err := rescue.TimesIn(t.Ledger)
 		t.Fail(err)
 		s.Gate.owed, s.Gate.filled, s.Clocks.Time = debts, times.Filled, times.Agreed
+		if t.Roster.Rules.Revised() {
+			s.Clocks.stood = max(times.Filled*1000, times.Agreed) - times.Agreed
+		}
 		for seat := range int(t.Size) { // A state in which no seat has a clock is stored without its time.
 			s.Clocks.Seats[seat] = times.Agreed
 		}

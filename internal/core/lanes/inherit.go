@@ -17,10 +17,13 @@ func (l *Lanes) Inherit(old *Lanes) {
 		l.roads[class].pace = old.roads[class].pace
 		for seat := range int(t.Size) {
 			lane, was := &l.roads[class].lanes[seat], &old.roads[class].lanes[seat]
-			lane.pace, lane.flow = was.pace, was.flow
+			lane.pace, lane.intake, lane.flow = was.pace, was.intake, was.flow
 		}
 	}
 	for _, was := range old.all {
+		if was.Bundle != nil {
+			l.retain(was.Hand, was.own)
+		}
 		if !old.underWay(was) || l.bundles[was.key] != nil {
 			continue
 		}

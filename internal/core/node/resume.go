@@ -6,6 +6,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
@@ -21,6 +22,7 @@ type resumption struct {
 	snapshot   *wire.Snapshot  // of the ledger's checkpoint, or nil
 	state      *fold.State     // the same, decoded, until a term begins from it
 	frames     []*signer.Frame // as they were found, until then
+	earlier    []*signer.Frame // those of epochs that the signer has left, of which only the bundles that wait for a draw matter
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
 	step       step            // Only stepTo changes it.
 	gathering  bool            // it has entered the first epoch of a roster, and only waits for its peers
@@ -272,7 +274,7 @@ func (n *Node) trimAfterLeap(state *fold.State) {
 		s.Trim(n.leapt, n.leapFrame)
 	case s.Epoch >= state.Epoch.Number:
 	case n.outrun:
-		s.Trim(n.leapt, n.leapFrame)
+		s.Trim(n.leapt, floorBeyondEpoch(state, n.leapFrame))
 	default:
 		s.Trim(n.leapt, 0)
 		n.outrun = true
@@ -294,7 +296,7 @@ func (n *Node) join() {
 		n.admitted(e)
 	case n.admitted(e):
 		if !n.signer.StandsIn(e.Roster, e.Number) {
-			n.frames = nil
+			n.earlier = append(n.earlier, world.Take(&n.frames)...)
 		}
 		n.signer.Enter(e.Roster, e.Number)
 		if n.signer.Outset = (record.Digest{}); n.handsOver() {

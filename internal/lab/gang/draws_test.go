@@ -17,8 +17,22 @@ var endlessDraws = roster.Opening{DrawUntil: 1 << 32, DrawCheckpoints: 12, Claim
 
 // The friend's claim is due at once, and the honest one only when the operator is back, two plain windows later. Both must be in one draw.
 func TestLiarsCannotCornerADrawWhileAnOperatorRestarts(t *testing.T) {
+	corner(t, func(s *stage) { s.Restart(2) })
+}
+
+func TestLiarsCannotCornerADrawWhileAnOperatorRejoins(t *testing.T) {
+	corner(t, func(s *stage) {
+		s.Wipe(2)
+		s.Restart(2)
+	})
+}
+
+func corner(t *testing.T, bringBack func(*stage)) {
 	simulate(t, func(t *testing.T) {
-		s := newStage(t, play{liars: []int{3}, behaviours: []string{"corner", "rig:befriend"}, amend: func(o *inproc.Options) { o.Rules.Opening = endlessDraws }})
+		s := newStage(t, play{liars: []int{3}, behaviours: []string{"corner", "rig:befriend"}, amend: func(o *inproc.Options) {
+			*o.Rules = o.Rules.Revise()
+			o.Rules.Opening = endlessDraws
+		}})
 		s.attack()
 		s.Stop(2)
 		var claimant sync.WaitGroup
@@ -29,7 +43,7 @@ func TestLiarsCannotCornerADrawWhileAnOperatorRestarts(t *testing.T) {
 		if time.Sleep(12 * time.Second); hasWon() {
 			t.Error("the friend has had a draw to itself")
 		}
-		s.Restart(2)
+		bringBack(s)
 		if claimant.Wait(); !hasWon() || s.members[0].players["scorn"].lies.Load() == 0 {
 			t.Errorf("the liar has not played, and has told only %v", s.members[0].Lies())
 		}
@@ -38,7 +52,16 @@ func TestLiarsCannotCornerADrawWhileAnOperatorRestarts(t *testing.T) {
 }
 
 // The sponsor's first seat lies, and a mob has used up the public's quota at all the others.
-func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) {
+func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) { overbill(t, func(*stage) {}) }
+
+func TestASponsorIsBilledOnceThoughItsSeatsRestartBesideALiar(t *testing.T) {
+	overbill(t, func(s *stage) {
+		time.Sleep(2 * time.Second)
+		s.Restart(0, 1)
+	})
+}
+
+func overbill(t *testing.T, meanwhile func(*stage)) {
 	simulate(t, func(t *testing.T) {
 		const operators, liar, count = 7, 6, 5
 		key := record.GenerateKey()
@@ -56,6 +79,7 @@ func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) {
 		for _, r := range s.claims("sold", count) {
 			claimants.Go(func() { s.save(patience, c, nil, r) })
 		}
+		meanwhile(s)
 		claimants.Wait()
 		if slices.ContainsFunc(movesOf("overbill"), func(move string) bool { return s.members[0].players[move].lies.Load() == 0 }) {
 			t.Error("a move has had nothing to do")

@@ -64,6 +64,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},
 		{"exhaust", follower, nil, []string{"made-up claims", "litter", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},
 		{"steal", follower, []string{"path"}, []string{"made-up claims", "churn"}},
+		{"overrun", follower, nil, []string{"made-up claims"}},
 		{"rig", leader, nil, []string{"made-up claims"}},
 		{"delay", nil, []string{"dawdle"}, []string{"land"}},
 		{"freeze", nil, []string{"omit"}, []string{"jam"}},

@@ -56,8 +56,9 @@ func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
 			var reader *cert.Verifier
 			var saved *cert.Certified
 			perform(t, usual(13, followers), func(w *world) {
+				deaf := cutOff.Without(marker) // It marks no rival good until it has seen its first mark in the log.
 				begin(w, new(true), func(from, to *machine, m wire.Message) bool {
-					return cutOff.Has(to.seat) || cutOff.Has(from.seat) && !is[*wire.Reports](m) || from.seat == endorser && is[*wire.Reports](m) && m.(*wire.Reports).Reports[0].Seat() != endorser
+					return deaf.Has(to.seat) || cutOff.Has(from.seat) && !is[*wire.Reports](m) || from.seat == endorser && is[*wire.Reports](m) && m.(*wire.Reports).Reports[0].Seat() != endorser
 				})
 				b := w.bundle(informed.With(outgoing).With(marker), liar, loser)
 				for seat := range followers.Seats() {
@@ -65,6 +66,7 @@ func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
 				}
 				w.pass(150 * ms)
 				w.assume(len(votes) == 1 && votes[0].Header.Seat == endorser)
+				deaf = cutOff
 				b = w.bundle(informed.With(outgoing).With(marker), liar, winner)
 				for seat := range followers.Seats() {
 					w.machines[seat].turn(0, func() { w.machines[seat].node.Receive(liar, b) })
@@ -90,7 +92,7 @@ func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
 					f.at(seat).switchOff()
 				}
 				f.bundle(setOf(marker), liar, loser)
-				f.pass(150 * ms)
+				f.pass(10 * time.Second) // until a new leader has taken the mark
 				f.bundle(setOf(marker), liar, winner)
 				if f.pass(time.Second); lapses {
 					f.pass(60 * time.Second)

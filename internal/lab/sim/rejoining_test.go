@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -27,8 +26,7 @@ func (m *machine) bootUnvouched(downtime time.Duration) {
 }
 
 func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
-	knownbug.Expect(t, "booted-operator-loses-the-draw", "has missed the first draw")
-	s := usual(4, setOf(0))
+	s := usual(4, setOf(0)).revised()
 	s.limits.TickAfter = 330 * ms // so that a window which waits in vain ends within the script's minute
 	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).bootUnvouched(5 * time.Second) })
 }

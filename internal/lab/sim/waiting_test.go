@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// No epoch ends in a window, so the operator cannot rejoin. It gives its receipts only because its administrator vouches for its disk.
 func TestAWindowWaitsForAnOperatorThatBootsAndIsVouchedFor(t *testing.T) {
 	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
 }

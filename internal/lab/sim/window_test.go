@@ -24,7 +24,7 @@ var windows = []mutation{
 const hedgesGo = "desk/hedges.go"
 
 var fairness = []mutation{
-	{"a window that waits for nobody", gateGo, "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"s.extendWindow(current.Size()); ", ""}},
+	{"a window that waits for nobody", gateGo, "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"s.extendWindow(current); ", ""}},
 	{"refusing a claim whose window waits for it", "desk/opening.go", "^TestAWindowWaitsForAnOperatorThatHonestClaimsNeed$", []string{"if d.drawing(it) {", "if false {"}},
 	{"a change of roster early in a window", "early/early.go", "^TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly$", []string{"&& ms.MidWindow", "&& false"}},
 	{"a change of roster at the very end of a window", gateGo, "^TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly$", []string{"left < leastLeftForChange || ", ""}},

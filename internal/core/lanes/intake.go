@@ -1,0 +1,26 @@
+package lanes
+
+import (
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Beside four liars a bundle needs only five of the nine honest operators. If each of those metered only what it gave receipts for, liars who
+// showed each bundle to another five would get 9/5 of their lane's rate. But all that is due comes to every operator, as a copy if need be.
+// So each also meters all that comes by a lane, and gives it no receipts while that is far ahead of its rate.
+// See journal/bugs/liars-pass-their-lanes.md.
+
+// meter takes a bundle that has come over the network for the first time. It counts as no more than its seat has paid to send it, so an honest
+// lane never gets ahead. An operator that catches up gets much at once, and so a lane owes no more than LaneQueue beyond its leeway.
+func (l *Lanes) meter(m *wire.Bundle) {
+	t, class, size := l.term, classOf(m), m.Cost()
+	for _, r := range m.Updates { // The seat may not have had to check their signatures.
+		size -= wire.UpdateCost(r) - len(r.Bytes())
+	}
+	if intake := &l.roads[class].lanes[m.Seat].intake; intake.Next(t.Places+t.LaneQueue) < t.Now {
+		intake.Spend(t.Now, world.TimeFor(size, class.Rate(t.Roster.Rules)))
+	}
+}
+
+// overruns reports whether a lane is further ahead of its rate than all that its seat may have taken on.
+func (l *Lanes) overruns(lane *lane) bool { return !l.term.Reached(lane.intake.Next(l.term.Places)) }

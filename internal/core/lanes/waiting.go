@@ -1,0 +1,35 @@
+package lanes
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/internal/core/signer"
+)
+
+// A draw's window that is adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
+// one of the five dropped its bundle with the epoch, the window could never be opened, and the fold would stop for good.
+
+// Retain takes back, from the frames of any epoch, the bundles that wait for a draw.
+func (l *Lanes) Retain(frames []*signer.Frame) {
+	for _, f := range slices.Backward(frames) { // The seat may have dealt a bundle twice, and the last receipt is the one that was counted.
+		for _, m := range f.Bundles {
+			l.retain(&Hand{Bundle: m, dealt: true}, &promise{frame: f.Serial})
+		}
+	}
+}
+
+// retain takes a bundle of an earlier term, if it waits for a draw. It gets no new receipt, since it has been paid for. If the
+// operator had promised to keep it, that holds for as long as the fold counts the operator among its holders.
+func (l *Lanes) retain(hand *Hand, promised *promise) {
+	b := l.bundles[hand.Key()]
+	if b == nil || !b.Waits || b.own != nil {
+		return
+	}
+	if b.recalled = true; b.Bundle == nil {
+		b.Hand = hand
+		l.arrive(b, hand.Bundle, hand.dealt)
+	}
+	if promised != nil {
+		b.own = &promise{frame: promised.frame}
+	}
+}

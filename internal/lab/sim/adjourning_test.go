@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// These scenarios are about a draw's window that is adjourned, so that an operator which its claims need can rejoin.
+
+const keepsWhatWaits = "^TestAnOperatorKeepsWhatWaitsForADraw$"
+
+var adjourning = []mutation{
+	{"a rejoin that always waits for the window", "fold/absence.go", "^TestAWindowWaitsForAnOperatorThatMustRejoin$", []string{"g.Began == s.Ended &&", "false &&"}},
+	{"dropping the waiting bundles with the epoch", "lanes/inherit.go", keepsWhatWaits, []string{"l.retain(was.Hand, was.own)", ""}},
+	{"reading no waiting bundle of an earlier epoch", termGo, keepsWhatWaits, []string{"found...))", "frames...))"}},
+	{"trimming the waiting bundles at an epoch's end", termGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, landing.Frame)", "landing.Frame"}},
+	{"trimming the waiting bundles after a leap", resumeGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, n.leapFrame)", "n.leapFrame"}},
+	{"a new roster in an adjourned window", "fold/state.go", "^TestARosterDoesNotTakeOverInAnAdjournedWindow$", []string{"s.Epoch.Changing = 0", ""}},
+}
+
+// playFeint has a claim entered, and two silent liars beside it. The script's feint has one of them be missed, and ask to rejoin.
+func playFeint(t *testing.T, checkpoints int, script func(w *world, e *entrant, feint func())) {
+	s := usual(10, setOf(3, 6)).revised()
+	s.rules.Opening = draws
+	s.rules.DrawCheckpoints = checkpoints
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		w.at(9).pausedUntil = w.now + 500*ms // so that all the others hold the claim
+		e := w.enter(0, "a.ark")
+		script(w, e, func() {
+			epoch := w.present().Epoch
+			w.tell(w.honest(8, 9), 3, &wire.Bundle{Epoch: epoch, Seat: 3, Priced: true, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}})
+			w.tell(w.honest(), 6, &wire.Pulse{Run: 1, Serial: epoch + 1, Rejoin: w.requestToRejoin(6, epoch)})
+		})
+	})
+}
+
+func TestAnAdjournedWindowWaitsForAnOperatorThatIsVouchedFor(t *testing.T) {
+	raceAtTheBell(t, usual(4, setOf(0)).revised(), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
+}
+
+func TestAWindowWaitsForAnOperatorThatHasLostItsDisk(t *testing.T) {
+	s := usual(4, setOf(0))
+	s.rules = roster.DefaultRules().Revise()
+	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).replaceDisk(faultfs.NewMemory()) })
+}
+
+// The liar votes, but none of its reports gets out once its friend has entered, so the epoch lacks a done. The operator is vouched for only
+// when a window that was merely extended would long have stopped waiting for it.
+func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
+	s := usual(4, setOf(3)).revised()
+	s.rules.Opening = draws
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		booted, liar, mute := w.at(2), w.machines[3], w.now+time.Second
+		booted.bootUnvouched(2 * time.Second)
+		w.drop(func(from, to *machine, m wire.Message) bool {
+			return to.lies && is[*wire.Bundle](m) || from.lies && is[*wire.Reports](m) && w.now > mute
+		})
+		liar.turn(0, func() { liar.node.Submit(new(entrant), []seal.Envelope{w.seal(w.sign("a.ark", nil))}, nil) })
+		w.enter(0, "a.ark")
+		if w.pass(100 * time.Second); len(w.referee.shown) > 0 {
+			w.violate("the liar has had the draw to itself")
+		}
+		if booted.status().Awaits != wire.AVouch {
+			w.violate("%v does not ask for a vouch", booted)
+		}
+		booted.doubtful = false
+		w.enter(0, "a.ark")
+		if w.until(func() bool { return w.at(0).node.Stats().Due > 0 }); w.at(0).node.Stats().Due < 2 {
+			w.violate("the window has ended before an honest claim could enter")
+		}
+	})
+}
+
+func TestAttackByAdjourningAWindowAgainAndAgain(t *testing.T) {
+	playFeint(t, 10, func(w *world, e *entrant, feint func()) {
+		for ends := 0; e.outcome == nil; ends++ {
+			epoch := w.present().Epoch
+			feint()
+			w.until(func() bool { return w.present().Epoch > epoch || e.outcome != nil })
+			if w.pass(100 * ms); ends > roster.MostExtension/3 {
+				w.violate("the window has been adjourned %d times", ends)
+			}
+		}
+		w.assume(w.at(0).node.Stats().Epochs > 2)
+		if paid := draws.ClaimsBurst - w.at(0).node.Stats().Allowances[0]; paid > 1 {
+			w.violate("the seat has paid %d times for one claim", paid)
+		}
+	})
+}
+
+// A copy may have spoilt shares, so an operator whose receipt has been counted must never need one.
+func TestAnOperatorKeepsWhatWaitsForADraw(t *testing.T) {
+	for name, meanwhile := range map[string]func(holder *machine){
+		"if it sees the epoch end": func(*machine) {},
+		"if it leaps again and again beyond that": func(holder *machine) {
+			holder.bootUnvouched(4 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playFeint(t, 30, func(w *world, e *entrant, feint func()) {
+				holder, fetched := w.at(2), false
+				w.drop(func(from, _ *machine, m wire.Message) bool {
+					want, ok := m.(*wire.WantBundle)
+					fetched = fetched || ok && from == holder && want.Key.Seat == 0
+					return false
+				})
+				w.pass(time.Second)
+				meanwhile(holder)
+				for range 2 {
+					feint()
+					w.pass(10 * time.Second)
+				}
+				w.assume(holder.answers() && holder.status().Epoch > 0 && e.outcome == nil)
+				holder.kill(0)
+				if w.pass(20 * time.Second); e.outcome == nil || fetched {
+					w.violate("%v has lost a bundle that it had promised to keep", holder)
+				}
+			})
+		})
+	}
+}
+
+// The change is certified just before the window is adjourned, and the log hears of that just after.
+func TestARosterDoesNotTakeOverInAnAdjournedWindow(t *testing.T) {
+	playFeint(t, 5, func(w *world, e *entrant, feint func()) {
+		feint()
+		w.until(func() bool { return w.at(0).checkpoint >= 3 })
+		mend := w.drop(func(from, _ *machine, m wire.Message) bool {
+			r, ok := m.(*wire.Reports)
+			return ok && from.seat >= 8 && r.Reports[0].Done
+		})
+		w.amendRules()
+		w.submit(w.changes[len(w.changes)-1], setOf(0))
+		w.until(func() bool { return w.at(0).node.Stats().Phase == fold.Paused })
+		w.pass(time.Second)
+		mend()
+		w.until(func() bool { return w.present().Epoch > 0 })
+		w.assume(w.referee.roster().Version() == 2 && e.outcome == nil)
+		if w.pass(10 * time.Second); w.referee.winners[e.claim.Slot()] == nil || w.at(0).inForce != 2 {
+			w.violate("the claim has been dropped, or the change has")
+		}
+	})
+}
