@@ -12,4 +12,4 @@
 
 **The cost.** Further types are served only by gateways, like those of [export-drops-records](export-drops-records.md).
 
-**The tests.** `TestManyTypesAtAHostStopNoSecondary` runs BIND, NSD and Knot, and a BIND and a Knot that sign. `TestAHostIsExportedWithItsOwnersPrivateTypesFirst` checks the order.
+**The tests.** `TestManyTypesAtAHostStopNoSecondary` runs BIND, NSD and Knot, and a BIND and a Knot that sign. It restarts that BIND, and has another load the signed zone from a file. Only that last step fails with a limit of 99: a signer that restarts within a quarter of an hour has no such file yet. `TestAHostIsExportedWithItsOwnersPrivateTypesFirst` checks the order.

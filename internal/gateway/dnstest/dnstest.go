@@ -3,6 +3,7 @@ package dnstest
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,11 +72,12 @@ func File(t *testing.T, name, text string) string {
 }
 
 // Daemon runs a program until the test ends, and waits until it takes queries at addr. If the test fails, the end of the
-// program's output is logged.
-func Daemon(t *testing.T, addr, program string, args ...string) {
+// program's output is logged. The function that it returns ends the program sooner.
+func Daemon(t *testing.T, addr, program string, args ...string) (stop func()) {
 	t.Helper()
 	var output bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), Need(t, program), args...)
+	ctx, cancel := context.WithCancel(t.Context())
+	cmd := exec.CommandContext(ctx, Need(t, program), args...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &output, &output, patience
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if err := cmd.Start(); err != nil {
@@ -102,6 +104,10 @@ func Daemon(t *testing.T, addr, program string, args ...string) {
 		_, err := dns.Exchange(probe, addr)
 		return err == nil
 	})
+	return func() {
+		cancel()
+		<-exited
+	}
 }
 
 // Eventually waits until condition holds, and ends the test if it does not.

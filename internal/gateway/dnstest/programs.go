@@ -21,7 +21,10 @@ func configure(t *testing.T, name, host, text string) string {
 }
 
 // BIND is a Program. The lines of the recipe's options block, if it has one, join those that the test needs.
-func BIND(t *testing.T, host, recipe string) {
+func BIND(t *testing.T, host, recipe string) { PrepareBIND(t, host, recipe)() }
+
+// PrepareBIND returns a function that starts a BIND, each time with the files that the last one has left.
+func PrepareBIND(t *testing.T, host, recipe string) (start func() (stop func())) {
 	if !strings.Contains(recipe, "options {") {
 		recipe += "options { recursion no; dnssec-validation no; };"
 	}
@@ -30,7 +33,8 @@ options {
 	listen-on { $HOST; }; listen-on-v6 { none; };
 	directory "$DIR"; pid-file none; session-keyfile none;
 	allow-transfer { any; }; notify no;`, 1)
-	Daemon(t, host+":53", "named", "-g", "-n", "1", "-c", configure(t, "named.conf", host, recipe))
+	path := configure(t, "named.conf", host, recipe)
+	return func() func() { return Daemon(t, host+":53", "named", "-g", "-n", "1", "-c", path) }
 }
 
 // NSD is a Program. The recipe must end with its zone.

@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -19,7 +20,7 @@ import (
 type write struct{ name, data string }
 
 // expectSecondariesOutlast makes the writes round by round. After each round, a bystander's change must reach BIND, NSD and Knot, and
-// a BIND and a Knot that sign the zone.
+// a BIND and a Knot that sign the zone. That BIND must also follow after a restart, and be able to load what it has signed.
 func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	const signingBIND, signingKnot = "127.0.0.7", "127.0.0.8"
 	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), new(sync.Map)
@@ -56,7 +57,8 @@ func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	recipe := func(program string, more ...string) string {
 		return dnstest.Recipe(t, program+" as a secondary", append(more, "192.0.2.10", "127.0.0.5", "192.0.2.20", "127.0.0.6", "SECRET", secret)...)
 	}
-	dnstest.BIND(t, signingBIND, recipe("BIND", "type secondary;", "type secondary; dnssec-policy default; inline-signing yes;"))
+	startBIND := dnstest.PrepareBIND(t, signingBIND, recipe("BIND", "type secondary;", "type secondary; dnssec-policy default; inline-signing yes;"))
+	stopBIND := startBIND()
 	dnstest.Knot(t, signingKnot, recipe("Knot")+"    dnssec-signing: on\n")
 	expectFollowed("the-start")
 	for i, writes := range rounds {
@@ -66,7 +68,24 @@ func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 		}
 		writers.Wait()
 		expectFollowed(fmt.Sprint("write-", i+1))
+		expectBINDLoads(t, must(dnstest.Transfer(signingBIND+":53", new(dns.Msg).SetAxfr(zone.Apex), nil)))
+		stopBIND()
+		stopBIND = startBIND()
+		expectFollowed(fmt.Sprint("restart-", i+1))
 	}
+}
+
+// expectBINDLoads starts a BIND from a file of a transfer's records. A signer writes such a file only after a quarter of an hour. If it is
+// restarted sooner it replays its journal, and then takes more types at a host than it would from the file.
+func expectBINDLoads(t *testing.T, transfer []dns.RR) {
+	const host = "127.0.0.9"
+	var text strings.Builder
+	for _, rr := range transfer[:len(transfer)-1] {
+		fmt.Fprintln(&text, zone.Line(rr))
+	}
+	stop := dnstest.PrepareBIND(t, host, fmt.Sprintf(`zone "ark" { type primary; file %q; };`, dnstest.File(t, "ark.zone", text.String())))()
+	defer stop()
+	dnstest.AwaitZone(t, host+":53", zone.Apex)
 }
 
 func TestManyTypesAtAHostStopNoSecondary(t *testing.T) {
