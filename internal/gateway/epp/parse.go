@@ -20,6 +20,10 @@ import (
 // maxDepth is twice the nesting of the deepest command.
 const maxDepth = 16
 
+// maxParts bounds the elements and attributes of a command together, at some five times those of the largest. Four bytes of a frame can
+// take 150 of memory, so the sessions could otherwise hold gigabytes.
+const maxParts = 2000
+
 // A field is an element of a command. Unmarshalling into a struct would pass over an element that is misspelt, repeated or in another
 // namespace, and the client would be told that a command had succeeded of which a part was ignored. So a handler asks for the fields that
 // it knows, and document.check refuses the command if any other is left.
@@ -49,7 +53,7 @@ func parse(frame []byte) (*document, error) {
 	doc := new(document)
 	top := &field{doc: doc}
 	open := []*field{top}
-	for isDeclared := false; ; {
+	for isDeclared, parts := false, 0; ; {
 		token, err := decoder.Token()
 		if err == io.EOF {
 			break
@@ -60,6 +64,9 @@ func parse(frame []byte) (*document, error) {
 		case xml.StartElement:
 			if len(open) > maxDepth {
 				return nil, refuse(syntaxError, "elements are nested more than %d deep", maxDepth)
+			}
+			if parts += 1 + len(token.Attr); parts > maxParts {
+				return nil, refuse(againstPolicy, "a command can have at most %d elements and attributes", maxParts)
 			}
 			if hasRepeat(token.Attr) {
 				return nil, refuse(syntaxError, "<%s> has an attribute twice", token.Name.Local)

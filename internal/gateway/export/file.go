@@ -62,10 +62,7 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 	if err := write(top.Text(v.ID(), checkpoints)); err != nil {
 		return err
 	}
-	return written(ctx, index, index.Start(), newest, func(names []Name) (text []byte) {
-		for _, n := range names {
-			text = zone.AppendName(text, n.Name, n.Data, n.Included)
-		}
-		return text
+	return written(ctx, index, index.Start(), newest, func(text []byte, n Name) []byte {
+		return zone.AppendName(text, n.Name, n.Data, n.Included)
 	}, write)
 }

@@ -14,6 +14,9 @@ import (
 // batchBytes bounds the data of the names that one goroutine takes at a time, since parsed records can be a hundred times their text.
 const batchBytes = 64 << 10
 
+// batchNames bounds their number, since a WKS record of 20 bytes of text can take 8 kB.
+const batchNames = 32
+
 // A Name is the two texts that a name's records come from. See zone.Merge.
 type Name struct {
 	Name           string
@@ -23,10 +26,14 @@ type Name struct {
 // Records returns those of some names' records that go to other servers.
 func Records(names []Name) (records zone.Records) {
 	for _, n := range names {
-		exported, _ := zone.Exported(n.Name, n.Data, n.Included)
-		records = append(records, exported...)
+		records = appendRecords(records, n)
 	}
 	return records
+}
+
+func appendRecords(records zone.Records, n Name) zone.Records {
+	exported, _ := zone.Exported(n.Name, n.Data, n.Included)
+	return append(records, exported...)
 }
 
 // Start returns the snapshot that has no page.
@@ -34,7 +41,7 @@ func (x *Index) Start() Snapshot { return Snapshot{Pages: make([]uint64, len(x.s
 
 // Added gives use the records that an increment from one snapshot to another adds. From Start, those are the whole zone.
 func Added(ctx context.Context, x *Index, from, to Snapshot, use func(zone.Records) error) error {
-	if err := written(ctx, x, from, to, Records, use); err != nil {
+	if err := written(ctx, x, from, to, appendRecords, use); err != nil {
 		return err
 	}
 	return rippled(ctx, x, x.ripples(from, to), to, from, use)
@@ -53,14 +60,14 @@ func Deleted(ctx context.Context, x *Index, from, to Snapshot, use func(zone.Rec
 		}
 		return x.record(r.Name, r.Version-1)
 	}
-	if err := walk(ctx, x, from, to, forwards, replaced, from, Records, use); err != nil {
+	if err := walk(ctx, x, from, to, forwards, replaced, from, appendRecords, use); err != nil {
 		return err
 	}
 	return rippled(ctx, x, x.ripples(from, to), from, to, use)
 }
 
 // written renders the newest version of each name that has been written between two snapshots.
-func written[T any](ctx context.Context, x *Index, from, to Snapshot, render func([]Name) T, use func(T) error) error {
+func written[T any](ctx context.Context, x *Index, from, to Snapshot, render func(T, Name) T, use func(T) error) error {
 	passed := map[record.NameHash]bool{} // names that have been taken, and have older versions
 	newest := func(r *record.Record) (*record.Record, error) {
 		name := r.Slot().Name
@@ -80,7 +87,7 @@ func written[T any](ctx context.Context, x *Index, from, to Snapshot, render fun
 
 // walk shows pick each record between two snapshots, in order, and renders those that it returns as they are in the snapshot at.
 func walk[T any](ctx context.Context, x *Index, from, to Snapshot, d direction, pick func(*record.Record) (*record.Record, error),
-	at Snapshot, render func([]Name) T, use func(T) error) error {
+	at Snapshot, render func(T, Name) T, use func(T) error) error {
 	var unread error
 	batches := func(yield func([]*record.Record) bool) {
 		var batch []*record.Record
@@ -96,7 +103,7 @@ func walk[T any](ctx context.Context, x *Index, from, to Snapshot, d direction, 
 				} else if picked == nil {
 					continue
 				}
-				if batch, size = append(batch, picked), size+weight(picked); size >= batchBytes {
+				if batch, size = append(batch, picked), size+weight(picked); size >= batchBytes || len(batch) == batchNames {
 					if !yield(batch) {
 						return context.Canceled
 					}
@@ -109,14 +116,16 @@ func walk[T any](ctx context.Context, x *Index, from, to Snapshot, d direction, 
 			yield(batch)
 		}
 	}
-	err := inOrder(ctx, batches, func(batch []*record.Record) (rendered T, err error) {
-		names := make([]Name, len(batch))
-		for i, r := range batch {
-			if names[i], err = x.name(ctx, r, at); err != nil {
+	err := inOrder(ctx, batches, func(batch []*record.Record) (rendered T, _ error) {
+		for _, r := range batch {
+			// A name can take many milliseconds, and a server that stops may have hundreds of batches in hand.
+			n, err := x.name(ctx, r, at)
+			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return rendered, err
 			}
+			rendered = render(rendered, n)
 		}
-		return render(names), nil
+		return rendered, nil
 	}, use)
 	return cmp.Or(err, unread)
 }

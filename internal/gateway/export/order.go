@@ -11,24 +11,42 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// readAhead holds a token for each input that a call of inOrder has taken on beside its first. All calls share it, since a slow reader
+// keeps the results in memory, and there may be hundreds of those. It has enough for both stages of two walks to use every core.
+var readAhead = make(chan struct{}, 4*runtime.GOMAXPROCS(0))
+
+// A job is one input's result, and where its token is to be given back.
+type job[Out any] struct {
+	result chan Out
+	tokens chan struct{}
+}
+
 // inOrder runs work on every core, and gives its results to use in the order of the inputs. Work gets only a few inputs ahead of use, so a
 // slow reader of the zone does not fill the memory. The first error ends all of it.
 func inOrder[In, Out any](ctx context.Context, inputs iter.Seq[In], work func(In) (Out, error), use func(Out) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	results := make(chan chan Out, runtime.GOMAXPROCS(0))
+	jobs, own := make(chan job[Out], runtime.GOMAXPROCS(0)), make(chan struct{}, 1)
 	group.Go(func() error {
-		defer close(results)
+		defer close(jobs)
 		for input := range inputs {
-			result := make(chan Out, 1)
+			j := job[Out]{make(chan Out, 1), own}
 			select {
-			case results <- result:
+			case own <- struct{}{}:
+			case readAhead <- struct{}{}:
+				j.tokens = readAhead
 			case <-ctx.Done():
+				return ctx.Err()
+			}
+			select {
+			case jobs <- j:
+			case <-ctx.Done():
+				<-j.tokens
 				return ctx.Err()
 			}
 			group.Go(func() error {
 				out, err := work(input)
 				if err == nil {
-					result <- out
+					j.result <- out
 				}
 				return err
 			})
@@ -36,19 +54,28 @@ func inOrder[In, Out any](ctx context.Context, inputs iter.Seq[In], work func(In
 		return nil
 	})
 	group.Go(func() error {
-		for result := range results {
-			select {
-			case out := <-result:
-				if err := use(out); err != nil {
-					return err
-				}
-			case <-ctx.Done():
-				return ctx.Err()
+		for j := range jobs {
+			if err := j.finish(ctx, use); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
-	return group.Wait()
+	err := group.Wait()
+	for j := range jobs {
+		<-j.tokens
+	}
+	return err
+}
+
+func (j job[Out]) finish(ctx context.Context, use func(Out) error) error {
+	defer func() { <-j.tokens }()
+	select {
+	case out := <-j.result:
+		return use(out)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // A place is one page of one shard.

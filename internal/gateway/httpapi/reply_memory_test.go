@@ -6,24 +6,16 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
 )
-
-func liveHeap() int {
-	runtime.GC()
-	runtime.GC() // empties the pools
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
 
 func TestNoEndpointsUnreadRepliesTakeMuchMoreMemoryThanTheBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -49,7 +41,7 @@ func TestNoEndpointsUnreadRepliesTakeMuchMoreMemoryThanTheBuffers(t *testing.T) 
 			"POST /v1/records": must(json.Marshal(map[string][]byte{"record": versions[1].Bytes()})),
 		} {
 			var conns []net.Conn
-			before, served := liveHeap(), 0
+			before, served := dnstest.LiveHeap(), 0
 			for range callers {
 				conn, accepted := net.Pipe()
 				conns = append(conns, conn)
@@ -59,7 +51,7 @@ func TestNoEndpointsUnreadRepliesTakeMuchMoreMemoryThanTheBuffers(t *testing.T) 
 					served++
 				}
 			}
-			if grown := liveHeap() - before; served == 0 || grown > 2*limits.BufferBytes+callers*ofAConnection {
+			if grown := dnstest.LiveHeap() - before; served == 0 || grown > 2*limits.BufferBytes+callers*ofAConnection {
 				t.Errorf("%s: %d unread replies hold %d KiB", request, served, grown>>10)
 			}
 			for _, conn := range conns {

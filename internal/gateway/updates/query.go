@@ -2,6 +2,7 @@ package updates
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -16,6 +17,8 @@ const (
 	ownHost = "localhost."
 	// maxAliases bounds the CNAME records that one answer follows.
 	maxAliases = 8
+	// maxReply leaves room in a message for its question and its signature.
+	maxReply = dns.MaxMsgSize - 1024
 )
 
 // query answers as the primary of each name's zone, from a fresh lookup and with the owner's own TTLs. Tools ask their update server which
@@ -56,6 +59,10 @@ func (s *Server) query(ctx context.Context, signer *secret, r *authority.Request
 		reply.Answer = records[:1]
 	default:
 		reply.Answer = append(records, records[0])
+	}
+	if reply.Compress = true; !r.OverUDP() && reply.Len() > maxReply {
+		*reply = dns.Msg{}
+		return fmt.Errorf("the records of %s do not fit in a message", host)
 	}
 	return nil
 }
