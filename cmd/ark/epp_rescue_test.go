@@ -1,7 +1,9 @@
 package main
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
@@ -41,5 +43,37 @@ func TestRenewPutsBackAGatewaysCreateThatARescueHasFrozen(t *testing.T) {
 	p.ark(exit.OK, "renew")
 	if reply := clitest.Must(session.Send(info)); reply.Get("registrant") != "ada" {
 		t.Errorf("the domain has not come back whole: %s", reply.XML)
+	}
+}
+
+func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	p := newParty(t, cluster.Genesis)
+	g := p.initGateway("acme")
+	g.Addr, _ = p.startGateway()
+	session, info := clitest.Must(g.LogIn()), epptest.Domain("info", "shop.ark", "")
+	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
+	c := cluster.Client()
+	dnstest.Eventually(t, "the first ledger has the claim", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Names > 0 })
+	cluster.Stop(0)
+	for _, added := range []string{epptest.Servers("a.example.net"), `<status s="clientDeleteProhibited"/>`} {
+		clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+added+"</add>")))
+	}
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	cluster.Rescue(0, 1, 2, 3)
+	dnstest.Eventually(t, "the gateway finds the updates gone", func() bool {
+		reply := clitest.Must(session.Send(info))
+		return reply.Code == 1000 && reply.Get("hostObj") == ""
+	})
+	time.Sleep(3 * time.Second) // A gateway that mended its note would have done so by now.
+	if reply := clitest.Must(session.Send(epptest.Domain("update", "shop.ark", `<add><status s="clientHold"/></add>`))); !strings.Contains(reply.Get("msg"), "ark renew") {
+		t.Errorf("an update takes a saved write's version: %s", reply.XML)
+	}
+	p.ark(exit.OK, "renew")
+	if reply := clitest.Must(session.Send(info)); reply.Get("hostObj") != "a.example.net" || reply.Get("status@s") != "clientDeleteProhibited" {
+		t.Errorf("the updates have not come back: %s", reply.XML)
 	}
 }

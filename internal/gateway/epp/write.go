@@ -3,6 +3,7 @@ package epp
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"sync/atomic"
 
 	"github.com/ark-registry/ark/client"
@@ -166,7 +167,9 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 
 // enter stores a write and adds it to the backlog, or applies it at once if it has no Change.
 func (s *Server) enter(w *write, v *view) error {
-	if w.Change != nil && !s.backlog.add(w, s.classOf(w)) {
+	if err := s.refuseRival(w.Change); err != nil {
+		return err
+	} else if w.Change != nil && !s.backlog.add(w, s.classOf(w)) {
 		return errors.New("too many writes wait for the registry")
 	}
 	err := s.store.do(func(t *tx) error {
@@ -187,6 +190,21 @@ func (s *Server) enter(w *write, v *view) error {
 		s.backlog.remove(w, s.classOf(w))
 	}
 	return err
+}
+
+// refuseRival returns an error if a change, which may be nil, would take the version of a saved write that a rescue has left out. That
+// write could then never be put back.
+func (s *Server) refuseRival(ch *change) error {
+	if ch == nil || ch.Verb == owner.Claim || s.cfg.Client.Verifier().LastRescue() == 0 {
+		return nil
+	}
+	switch saved, err := s.cfg.Kept(ch.Name, ch.From+1); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil || saved.Prev != ch.FromDigest:
+		return err
+	}
+	return refuse(failed, `nothing was changed, since a rescue has left out version %d of %s: run "ark renew" in the gateway's home`, ch.From+1, ch.Name)
 }
 
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
