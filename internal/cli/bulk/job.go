@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
 )
 
 // A job is the word that ties runs together. For each job, command and name, the home keeps one entry: the last row that was begun, and its
@@ -86,11 +88,12 @@ type storedRow struct {
 	Fingerprint string `json:"fingerprint"`
 	Open        bool   `json:"open,omitempty"` // the row has no certificate yet, and so none of the fields below
 
-	Result  string    `json:"result,omitempty"`
-	Version uint64    `json:"version,omitempty"`
-	Exit    exit.Code `json:"exit,omitempty"`
-	Message string    `json:"message,omitempty"`
-	Rescue  uint64    `json:"rescue,omitempty"` // the last that was known
+	Result  string        `json:"result,omitempty"`
+	Version uint64        `json:"version,omitempty"`
+	Exit    exit.Code     `json:"exit,omitempty"`
+	Message string        `json:"message,omitempty"`
+	Rescue  uint64        `json:"rescue,omitempty"` // the last that was known
+	Digest  record.Digest `json:"digest,omitzero"`  // of the version
 }
 
 func (a *App) entryOf(v *cert.Verifier, r *row) own.Entry {
@@ -106,7 +109,7 @@ func (a *App) beginRow(v *cert.Verifier, r *row, turn *owner.Turn) (done bool, _
 	stored, err := a.readEntry(v, r)
 	if err != nil {
 		return false, err
-	} else if stored.finishes(v, r) {
+	} else if a.finishes(v, stored, r) {
 		return true, r.err
 	}
 	err = a.stageEntry(v, r, storedRow{Open: true})
@@ -122,7 +125,7 @@ func (a *App) stageResult(v *cert.Verifier, r *row, result *owner.Result, failur
 	if result.Status != owner.Lost {
 		r.result, r.version = string(result.Status), result.Certified.Record.Version
 	}
-	stored := storedRow{Result: r.result, Version: r.version, Rescue: v.LastRescue()}
+	stored := storedRow{Result: r.result, Version: r.version, Rescue: v.LastRescue(), Digest: result.Certified.Record.Digest()}
 	if failure != nil {
 		stored.Exit, stored.Message = exit.Of(failure), failure.Error()
 	}
@@ -165,18 +168,24 @@ func (a *App) readRowFile(v *cert.Verifier, r *row, file string) (*storedRow, er
 }
 
 // finishes gives a row the entry's result, if it has one for that row. The entry may be nil.
-func (stored *storedRow) finishes(v *cert.Verifier, r *row) bool {
+func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	if stored == nil || stored.Open || stored.Fingerprint != r.change.Fingerprint() {
 		return false
 	}
 	r.result, r.version, r.err = stored.Result, stored.Version, nil
 	switch {
-	case stored.Rescue != v.LastRescue():
+	case stored.Rescue != v.LastRescue() && !a.isRenewed(v, stored, r.name):
 		r.result, r.err = "", exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have given the write up. \"ark renew\" finds out.")
 	case stored.Exit != exit.OK:
 		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
 	}
 	return true
+}
+
+// isRenewed reports whether the home has a certificate of an entry's very record that is valid today.
+func (a *App) isRenewed(v *cert.Verifier, stored *storedRow, name string) bool {
+	file, _ := a.ReadCertificate(v, name, home.CertificateFile(stored.Version))
+	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return c.Record.Digest() == stored.Digest && v.Certified(c) == nil })
 }
 
 // withoutResult gives rows the results that other runs of the job have stored, and returns the rest.
@@ -187,7 +196,7 @@ func (a *App) withoutResult(v *cert.Verifier, rows []*row) (open []*row, _ error
 		hasSigned := signed.HasSigned(r.name, a.request(r.change.Fingerprint()))
 		if stored, err := a.readEntry(v, r); err != nil {
 			return nil, err
-		} else if !stored.finishes(v, r) {
+		} else if !a.finishes(v, stored, r) {
 			if open = append(open, r); hasSigned { // The name may hold the row's own record, so no check applies.
 				r.inDoubt, r.err = true, nil
 			}

@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/store/namefiles"
 )
 
 // The second row needs a history, which no server gives.
@@ -18,4 +20,34 @@ func TestAResumedJobThatCannotBeCheckedDoesNotSayThatNothingHasChanged(t *testin
 	run(u, exit.OK, "transfer", "blog\n", flags...)
 	u.Withholding.Store(new(func() {}))
 	run(u, exit.Unknown, "transfer", "blog\nshop\n", append(flags, "--timeout", "2s")...)
+}
+
+func TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Cluster.Stop(0)
+	run(u, exit.OK, "claim", "blog\nshop\nmail\n", "--job", "j")
+	u.Rescued("shop")
+	run(u, exit.Retired, "claim", "blog\n", "--job", "j")
+	u.Want(exit.OK, "claim", "mail", "; another version 1")
+	u.Want(exit.Lost, "renew")
+	wantText(t, run(u, exit.OK, "claim", "blog\n", "--job", "j"), "blog.ark,saved,1")
+	run(u, exit.Retired, "claim", "shop\n", "--job", "j")
+	run(u, exit.Retired, "claim", "mail\n", "--job", "j")
+}
+
+func TestARowThatMayBeSavedIsNotCalledFailedWhenTheHomeFails(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	set := command(u, "set", "name,data\nshop,; bulk\n", "--job", "j")
+	u.LeavePending(set...)
+	output := &clitest.TriggeredOutput{Text: "If this run is cut short", Act: func() {
+		packed := clitest.Must(filepath.Glob(u.File("*/packed")))[0]
+		store := namefiles.New(filepath.Dir(packed), namefiles.Packed)
+		defer store.Close()
+		clitest.Must(0, store.Write("shop.ark", "pending", []byte("damaged")))
+	}}
+	if err := u.Run(t.Context(), output, set...); exit.Of(err) != exit.Unknown {
+		t.Errorf("the job ends with %d: %v", exit.Of(err), err)
+	}
+	wantText(t, output.String(), "shop.ark,unknown")
 }

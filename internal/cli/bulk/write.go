@@ -139,6 +139,8 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	for _, r := range rows {
 		if isUnanswered(r.err) && r.inDoubt {
 			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet. To find out, run the command again with --resume %s", a.job)
+		} else if r.err != nil && exit.Of(r.err) == exit.Error && r.inDoubt {
+			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet, and this run cannot finish it: %v", r.err)
 		}
 	}
 	return nil

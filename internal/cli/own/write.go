@@ -166,11 +166,14 @@ func (w *writer) settle() error {
 	if !w.flags.unshown {
 		w.Notef("that write was %s", ended)
 	}
-	if _, err := w.keep(result); err != nil {
+	if _, err = w.keep(result); err == nil {
+		err = w.turn.Reported()
+	}
+	if err != nil {
 		return fmt.Errorf("an earlier write was %s, but that cannot be stored, so nothing more was written: %w\n"+
 			"Mend that, and run the same command again", ended, err)
 	}
-	return w.turn.Reported()
+	return nil
 }
 
 // carryOut makes a change, or drafts it.
