@@ -3,6 +3,7 @@ package disk
 import (
 	"io"
 	"math"
+	"os"
 )
 
 // A Reader is a file that can only be read.
@@ -20,6 +21,9 @@ func Mapped(f File) Reader {
 	}
 	return f
 }
+
+// RoomIn is Room for a directory that need not be locked.
+func RoomIn(dir *os.File) int64 { return Room(&Dir{dir: dir}) }
 
 // Room returns how many more bytes a directory can take, or the largest number if that is not known.
 func Room(dir FS) int64 {

@@ -161,7 +161,9 @@ func (d *database) open() error {
 		if err := d.lock(); err != errBusy {
 			return err
 		}
-		_ = d.generation.abandon() // Whoever cannot write here goes on waiting.
+		if d.generation.fitsTwice() {
+			_ = d.generation.abandon() // Whoever cannot write here goes on waiting.
+		}
 	}
 	return errBusy
 }

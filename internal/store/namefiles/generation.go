@@ -64,6 +64,21 @@ func (g generation) reload() error {
 	return errors.Join(disk.Reload(file, 0), file.Close())
 }
 
+// roomIn is replaced in a test.
+var roomIn = disk.RoomIn
+
+// fitsTwice reports whether the disk has room for a copy of the file. A mark is for good, so one that no copy could follow would shut
+// everybody out, even after the sleeper had woken.
+func (g generation) fitsTwice() bool {
+	dir, err := os.Open(g.dir)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	file, err := os.Lstat(g.path())
+	return err == nil && file.Size() < roomIn(dir)
+}
+
 func (g generation) abandon() error {
 	return allowExisting(files.CreateFrom(g.mark(), giveToDirsOwner, 0o600))
 }

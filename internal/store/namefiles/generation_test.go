@@ -2,6 +2,7 @@ package namefiles
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -65,4 +66,22 @@ func TestAKillBetweenTheMarkAndTheCopyLosesNothing(t *testing.T) {
 	if read, readErr := s.Read("a.ark", "note"); err != nil || string(read) != "x" {
 		t.Errorf("the note is %q: %v", read, errors.Join(err, readErr))
 	}
+}
+
+func TestAFileIsNotAbandonedIfItsCopyWouldNotFit(t *testing.T) {
+	defer func(real func(*os.File) int64) { roomIn = real }(roomIn)
+	roomIn = func(*os.File) int64 { return 4096 }
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		sleeper, other := New(dir, Packed), New(dir, Packed)
+		defer sleeper.Close()
+		defer other.Close()
+		if err := sleeper.Write("a.ark", "note", []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		sleeper.pack.expiry.Stop()
+		if _, err := other.Read("a.ark", "note"); err == nil || sleeper.pack.generation.check() != nil {
+			t.Errorf("the file has been abandoned, and the read ends with %v", err)
+		}
+	})
 }
