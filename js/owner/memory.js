@@ -10,6 +10,8 @@ import { encodeFile, parseFile } from '../src/file.js';
 const node = globalThis.process;
 const [fs, os, path] = [node?.getBuiltinModule?.('node:fs'), node?.getBuiltinModule?.('node:os'), node?.getBuiltinModule?.('node:path')];
 
+const RETRY_MS = 1000;
+
 /** @type {(text: string) => string} */
 const fileOf = (text) => `${hash(new TextEncoder().encode(text))}.rosters`;
 
@@ -54,8 +56,12 @@ function recall(verifier, directory) {
 function store(directory, text) {
   const temporary = path.join(directory, crypto.randomUUID());
   fs.mkdirSync(directory, { recursive: true, mode: 0o700 });
-  fs.writeFileSync(temporary, text, { flush: true });
-  fs.renameSync(temporary, path.join(directory, fileOf(text)));
+  try {
+    fs.writeFileSync(temporary, text, { flush: true });
+    fs.renameSync(temporary, path.join(directory, fileOf(text)));
+  } finally {
+    fs.rmSync(temporary, { force: true });
+  }
   if (node.platform === 'win32') return; // It cannot open a directory.
   const descriptor = fs.openSync(directory, 'r');
   try {
@@ -84,7 +90,7 @@ function inHome(name) {
  * Teaches a verifier what earlier runs have heard, and returns a function that stores what it has heard by then.
  * @param {import('../types/index.js').Verifier} verifier
  * @param {string | false} [memory] the directory, or false for none
- * @returns {() => void}
+ * @returns {(options?: {isRetry?: boolean}) => void} a retry does nothing unless the last try has failed
  */
 export function openMemory(verifier, memory) {
   if (memory && !fs) throw new TypeError('there are no files here for the option memory, so give onChanges instead');
@@ -94,16 +100,20 @@ export function openMemory(verifier, memory) {
   if (!directory) return () => {};
   if (memory) fs.mkdirSync(directory, { recursive: true, mode: 0o700 });
   let kept = recall(verifier, directory);
-  const remember = () => {
+  /** @type {number | null} */
+  let failedAt = null;
+  const remember = ({ isRetry = false } = {}) => {
+    if (isRetry && (failedAt === null || Math.abs(Date.now() - failedAt) < RETRY_MS)) return;
     const text = encodeFile({ changes: verifier.heard });
     if (!text || kept.has(fileOf(text))) return;
     try {
       store(directory, text);
       // After a fork the verifier has taken in no more, so the other files may hold the true chain.
       if (!verifier.forked) for (const file of kept) fs.rmSync(path.join(directory, file), { force: true });
-      kept = new Set([fileOf(text)]);
+      [kept, failedAt] = [new Set([fileOf(text)]), null];
     } catch (error) {
-      warn(error); // To fail the request would have the Client turn to a server that hides the change.
+      if (!isRetry) warn(error); // To fail the request would have the Client turn to a server that hides the change.
+      failedAt = Date.now();
     }
   };
   remember();

@@ -15,7 +15,7 @@ export class NameList {
 
   /**
    * The records that refresh has found. A name that has gone keeps its row until it is opened, so that its owner hears of that.
-   * @type {Map<string, Held | null>}
+   * @type {Map<string, {record: Held | null, noted: number}>} with the version that the browser had noted by then
    */
   #newest = new Map();
 
@@ -41,9 +41,18 @@ export class NameList {
    * @param {import('../owner/index.js').Client} client
    */
   async refresh(client) {
-    const names = this.holdings.of(this.keys).filter(({ version }) => version > 0).map(({ name }) => name);
-    const records = await client.lookupAll(names, { reveal: true });
-    this.#newest = new Map(names.map((name, i) => [name, records[i]]));
+    const listed = this.holdings.of(this.keys).filter(({ version }) => version > 0);
+    const records = await client.lookupAll(listed.map(({ name }) => name), { reveal: true });
+    this.#newest = new Map(listed.map(({ name, version }, i) => [name, { record: records[i], noted: version }]));
+  }
+
+  /**
+   * Takes a record that has just been verified.
+   * @param {Held} record
+   */
+  follow(record) {
+    this.holdings.follow(record, this.keys);
+    this.#newest.delete(record.name);
   }
 
   /** Brings the element up to date, and returns how many rows it has. */
@@ -57,11 +66,12 @@ export class NameList {
   }
 
   /** @param {Held} held */
-  #state(held) {
+  stateOf(held) {
     if (held.version === 0) return 'claim not confirmed';
     const found = this.#newest.get(held.name);
-    const now = found && found.version > held.version ? found : held;
-    if (keysHeld(now, this.keys) === 0) return 'no longer yours';
+    // After a rescue, the newer of two records need not have the higher version.
+    const now = found && Math.max(found.noted, found.record?.version ?? 0) >= held.version ? found.record : held;
+    if (!now || keysHeld(now, this.keys) === 0) return 'no longer yours';
     if (this.sent.of(held.name, this.keys).some(({ version }) => version > now.version)) return 'change not confirmed';
     return canChange(now, this.keys) ? `version ${now.version}` : `needs ${now.owner.threshold} keys`;
   }
@@ -69,7 +79,7 @@ export class NameList {
   /** @param {Held} held */
   #row(held) {
     const { name } = held;
-    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', this.#state(held))], () => this.choose(name));
+    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', this.stateOf(held))], () => this.choose(name));
     choose.ariaCurrent = String(name === this.current);
     const forget = button('button.forget', 'Forget', () => {
       // The row may be older than the entry, whose claims must come back whole.

@@ -2,6 +2,7 @@
 // then remembers only until it is closed, and still works.
 
 import { hash, utf8 } from '../src/codec.js';
+import { dropCopy, keepCopy } from './durable.js';
 
 const unsaved = new Map();
 
@@ -17,6 +18,7 @@ export function stored(key) {
 export function store(key, text) {
   try {
     localStorage.setItem(key, text);
+    keepCopy(key, text);
     unsaved.delete(key);
     return true;
   } catch {
@@ -41,13 +43,14 @@ export function merge(prefix, weigh, summary) {
     }
   }
   const outlastsPage = store(`${prefix}/${crypto.getRandomValues(new Uint32Array(4)).join('-')}`, summary());
-  for (const key of read) if (!unsaved.delete(key) && outlastsPage) localStorage.removeItem(key);
+  for (const key of read) if (!unsaved.delete(key) && outlastsPage) remove(key);
 }
 
 export function remove(key) {
   unsaved.delete(key);
   try {
     localStorage.removeItem(key);
+    dropCopy(key);
   } catch {
     // Storage is blocked.
   }

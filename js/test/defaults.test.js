@@ -84,3 +84,18 @@ test('a change of roster that comes in a file is remembered too', () => {
   start().verifier.file(encodeFile({ changes: [unhex(published.changes[0])] }));
   assert.equal(start().verifier.roster.version, 2);
 });
+
+test('a change that could not be stored is stored by a later call', (t) => {
+  t.mock.timers.enable({ apis: ['Date'] });
+  const warn = t.mock.method(process, 'emitWarning', () => {});
+  const client = start();
+  const obstacle = join(home, `javascript-${client.verifier.id}`);
+  writeFileSync(obstacle, '');
+  for (const list of [changes.slice(0, 1), []]) {
+    client.follow(list);
+    t.mock.timers.tick(1000);
+  }
+  rmSync(obstacle);
+  client.follow([]);
+  assert.deepEqual([start().verifier.roster.version, warn.mock.callCount()], [2, 1]);
+});

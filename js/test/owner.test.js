@@ -498,10 +498,17 @@ test('in a draw a claim reaches five seats within 2 s, and then waits out the wi
   near(pauses(to('claims', calls)), [250, 250, 250, 250, 250]);
 });
 
+/** Has a private lookup show that the name is free. One that reveals the name is still made, and is among the calls. */
+function proveFree(t, client) {
+  const lookup = client.lookup.bind(client);
+  t.mock.method(client, 'lookup', async (name, options) => (options?.reveal ? lookup(name, options) : null));
+}
+
 for (const [when, rules] of Object.entries({ 'in a draw': DRAWS, 'after the draws': { ...DRAWS, drawUntil: 0, drawCheckpoints: 0 } })) {
   test(`${when} a claim tries every seat at once for an allowance`, async (t) => {
     const { client, claim, calls } = simulate(t, () => refusal(402));
     client.verifier.roster.rules = rules;
+    proveFree(t, client);
     assert.ok((await claim()) instanceof NoAllowanceError);
     assert.equal(new Set(calls.slice(1).map(({ body }) => body.seat)).size, 13);
     assert.ok(calls.length === 14 && Date.now() < 1000);
@@ -513,6 +520,7 @@ test('a claim stays at home until the operators’ time is the opening’s, what
   const greet = () => Response.json({ checkpoint: base64.encode(utf8(JSON.stringify({ shard: 0, time: Date.now() + AHEAD_MS }))) });
   const { client, claim, calls, finish } = simulate(t, () => proof(mine), { greet });
   client.verifier.roster.rules = { ...DRAWS, opensAt: AHEAD_MS / 1000 + 30 };
+  proveFree(t, client);
   const early = await claim();
   assert.ok(early instanceof NotOpenError && early.opensAt.getTime() === AHEAD_MS + 30_000);
   await finish(client.awaitOpening('coveted').then(() => true));
@@ -556,4 +564,19 @@ test('a first owner of a moment ago does not hide that the name has been release
   t.mock.timers.setTime(timeOf(bytes)); // The published proof, whose checkpoint is then new, stands in for that of their claim.
   client.verifier.certified = () => theirs;
   assert.ok((await claim()) instanceof ReleasedError);
+});
+
+test('an update learns its outcome from the history, if the name is too far on for a mirror to tell', async (t) => {
+  const second = await signRecord(ZERO, { ...mine, data: utf8('; saved') }, mine, [owner]);
+  const third = await sign('coveted.ark', me, second);
+  const tooOld = () => refusal(504, { detail: 'outcome unknown: the name is at version 3; its history shows which record has version 2' });
+  const { client, finish } = simulate(t, ({ path }) => (path === 'names' ? proof(third) : tooOld()), { history: [second] });
+  assert.equal((await finish(client.set(mine, utf8('; saved'), [owner]))).record?.digest, second.digest);
+  assert.ok((await finish(client.set(mine, utf8('; rival'), [owner]))) instanceof LostError);
+});
+
+test('the same call finds a saved claim, although the seats turn it away', async (t) => {
+  const { client, claim } = simulate(t, ({ path }) => (path === 'names' ? proof(mine) : refusal(402)));
+  t.mock.method(client, 'lookup', async () => mine);
+  assert.equal((await claim()).record?.digest, mine.digest);
 });

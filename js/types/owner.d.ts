@@ -10,8 +10,8 @@ export interface Key {
 
 export interface Saved {
   record: NameRecord;
-  /** The text of a file for `ark verify`. */
-  certificate: string;
+  /** The text of a file for `ark verify`, or null if the name is over 256 versions further on. */
+  certificate: string | null;
 }
 
 export interface Claimed {

@@ -60,15 +60,20 @@ class Memory:
                     if self.is_named:
                         raise
                     warnings.warn(f"{CANNOT_REMEMBER}: {error}", RuntimeWarning, stacklevel=1)
+                    return  # The next call tries again.
         self.heard = self.registry.newest, self.registry.forked
 
     def store(self, chain: bytes) -> None:
         self.make_directory()
-        with tempfile.NamedTemporaryFile(dir=self.directory, delete=False) as file:
-            file.write(chain)
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(file.name, self.path_of(chain))
+        descriptor, temporary = tempfile.mkstemp(dir=self.directory)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(chain)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(temporary, self.path_of(chain))
+        finally:
+            Path(temporary).unlink(missing_ok=True)
         if os.name == "posix":  # Windows cannot open a directory.
             directory = os.open(self.directory, os.O_RDONLY)
             try:

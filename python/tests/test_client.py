@@ -84,6 +84,13 @@ class Offline(unittest.TestCase):
         kept.write_bytes(b"")
         self.assertRaisesRegex(OSError, "is damaged", self.show, "state", CHANGE)
 
+    def test_a_change_that_could_not_be_stored_is_stored_by_a_later_call(self) -> None:
+        reader = Client(self.genesis)
+        with patch.object(os, "fsync", side_effect=OSError("the disk is full")), self.assertWarns(RuntimeWarning):
+            reader.check_file(write_block(CHANGE, bytes.fromhex(FILE["changes"][0])))
+        reader.available([])
+        self.assertEqual((len(Client(self.genesis)._registry.rosters), len(list(self.dir.glob("home/*/*")))), (2, 1))
+
     def test_a_bad_list_is_refused_before_anything_is_sent(self) -> None:
         with patch.object(client, "connect", side_effect=AssertionError):
             self.assertRaises(TypeError, Client(self.genesis).available, "example")

@@ -21,8 +21,6 @@ func TestAClaimThatHasWonNeedsNoAllowanceInThePage(t *testing.T) {
 	})
 	o.fill("wanted", "shop")
 	o.click("#claim")
-	o.outcome("Not known")
-	o.agree("#names .choose", "Send the claim of shop.ark again")
 	o.outcome("Saved.*version 1")
 	o.holds(`!mine.hidden`)
 }

@@ -126,6 +126,22 @@ func TestATransferThatIsLeftIsNotSentAgainAndNotForgotten(t *testing.T) {
 	d.match("#names", "^shop.arkversion 2Forget$")
 }
 
+// Chromium writes localStorage to its disk late, so a kill can lose all of it.
+func TestASentTransferOutlastsACrashOfTheBrowser(t *testing.T) {
+	d := newDesktop(t)
+	d.claimElsewhere("shop", "")
+	d.open("shop")
+	d.holdsWrites.Store(true)
+	d.fill("recipient", record.GenerateKey().Public().Checksummed())
+	d.agree("#review-transfer", "Nobody can undo")
+	await(t, "the transfer to be sent", func() bool { return d.held.Load() > 0 })
+	d.click("#waiting button")
+	d.outcome("Not known")
+	d.eval(`localStorage.clear()`)
+	d.restart()
+	d.expect("#names", "shop.arkchange not confirmed")
+}
+
 func TestThePageSaysThatItsEarlierTryWasSaved(t *testing.T) {
 	d := newDesktop(t)
 	d.claimElsewhere("shop", "")
