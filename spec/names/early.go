@@ -22,7 +22,7 @@ func (m *model) mark(s *state, i int, r record, to next) {
 	prevFolded := r.prev == 0 || s.folded&r.prev != 0 && o.settled >= r.version-1
 	prevMarked := o.marked()&r.prev != 0 && o.settled < r.version-1
 	switch {
-	case !prevFolded && !prevMarked, // It has nothing to check the update against.
+	case !prevFolded && !prevMarked && !m.certifiedEarly(s, r.id, o.epoch, o.epoch == 0), // It has nothing to check the update against.
 		r.id == Forged && m.keeps("good: the update is valid"),
 		r.isClaim() && m.keeps("good: the record before is no release"),
 		r.version <= o.settled && m.keeps("good: the slot is not settled"),

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -22,8 +23,20 @@ func (d *Desk) mayLackItsPrev(it *item) bool {
 // hastenPrev spends one of those tries. At the first, the repair of that record ceases to wait for the log.
 func (d *Desk) hastenPrev(it *item) {
 	it.chained++
+	d.showPrev(it.update)
 	if prev := d.find(it.update.Prev); it.chained == 1 && prev != nil && prev.repair {
 		d.wake(prev)
 		prev.via = lanes.Item{}
+	}
+}
+
+// showPrev sends all peers the certificate of the version before an update. Those that have missed several versions, as in a pause, could not
+// check that one in a bundle. Each certificate costs a peer nine signatures, so they leave no faster than bundles.
+func (d *Desk) showPrev(r *record.Record) {
+	t := d.parts.Term
+	c := d.parts.Marks.Certificate(record.Slot{Name: r.Slot().Name, Version: r.Version - 1})
+	if c != nil && t.Now >= d.showing.Next(t.Patience) {
+		d.showing.Spend(t.Now, t.BundleEvery)
+		t.Send(t.Live, &wire.Outcome{Slot: c.Record.Slot(), Certified: c})
 	}
 }

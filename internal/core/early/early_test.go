@@ -200,3 +200,16 @@ func TestAChangeOfRosterIsReadOnlyOnceItsSignaturesHavePassed(t *testing.T) {
 		t.Fatalf("the two were refused for %v", errs)
 	}
 }
+
+func TestOnlyAnEarlyCertificateOfThisEpochStandsInForTheVersionsBefore(t *testing.T) {
+	r := newRig(t)
+	missed := r.Update(r.a, "missed")
+	next, certified := r.Update(missed, "next"), &cert.Certified{Record: missed, Certificate: r.Quorum(cert.EarlyEntry(missed))}
+	r.Term.Epoch++
+	r.Adopt(certified)
+	r.Term.Epoch--
+	r.Adopt(&cert.Certified{Record: missed, Certificate: r.Quorum(cert.Entry{Kind: cert.KindWinners})})
+	r.marks(next, "nothing")
+	r.Adopt(certified)
+	r.marks(next, "first")
+}

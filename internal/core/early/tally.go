@@ -84,12 +84,33 @@ func (ms *Marks) certify(t *tally) {
 			continue
 		}
 		m.tally, m.index = t, i
-		name := m.Record.Slot().Name
-		if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
-			ms.certified[name] = m
-		}
-		ms.Certified = append(ms.Certified, m.Record.Slot())
-		ms.term.Counters.Early++
+		ms.noteCertified(m)
+	}
+}
+
+func (ms *Marks) noteCertified(m *mark) {
+	name := m.Record.Slot().Name
+	if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
+		ms.certified[name] = m
+	}
+	ms.Certified = append(ms.Certified, m.Record.Slot())
+	ms.term.Counters.Early++
+}
+
+// Adopt takes a verified certificate from a peer. If that is an early one of this epoch, five honest operators have checked its update. So an
+// operator that has missed the versions before can mark it good, and then check the next.
+func (ms *Marks) Adopt(c *cert.Certified) {
+	q := c.Certificate
+	if q == nil || q.Entry != cert.EarlyEntry(c.Record) || !ms.term.Owns(q.Members[0].Header) || !ms.mayMarkGood(c.Record) {
+		return
+	}
+	m, fresh := ms.good(c.Record, ms.term.Self)
+	if fresh {
+		ms.store(m)
+	}
+	if !m.isCertified() {
+		m.quorum = q
+		ms.noteCertified(m)
 	}
 }
 

@@ -68,6 +68,9 @@ func (s *State) extendWindow(current *roster.Roster) {
 // adjourned reports whether a window waits for the next epoch. Between two windows, none has been extended.
 func (g *Gate) adjourned() bool { return g.Phase == Paused && g.extended > 0 }
 
+// Awaits reports whether the present window has been extended, and windows have lately waited for a seat.
+func (g *Gate) Awaits(seat int) bool { return g.extended > 0 && g.awaited[seat] > 0 }
+
 // missed returns the seats whose receipts a stuck claim lacks through their own fault. A liar can keep its bundles from any seat, and make up
 // receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.
 func (s *State) missed(size roster.Size) (missed roster.Set) {

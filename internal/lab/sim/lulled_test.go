@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // An owner sends an update to a liar first, while the log stands still. The liars show it to the honest in two bundles, and mark both
@@ -43,5 +44,23 @@ func followAnUpdateOfFive(t *testing.T, send func(w *world, next *record.Record)
 		w.certifyAhead(setOf(1, 2, 4, 5, 7), 3, 0, update)
 		w.pass(time.Second)
 		w.inTime(5*time.Second, "an update", func() { w.mustWin(send(w, w.sign(claim.Name, update))) })
+	})
+}
+
+// Nobody lies. Four operators miss three versions, and then four others stop.
+func TestOperatorsThatHaveMissedSeveralVersionsHelpWithTheNextWhileTheLogStandsStill(t *testing.T) {
+	play(t, usual(13, 0), func(w *world) {
+		newest := w.claimed("a.ark")
+		for _, absent := range []roster.Set{setOf(5, 6, 7, 8), setOf(9, 10, 11, 12)} {
+			mend := w.drop(func(_, to *machine, m wire.Message) bool { return is[*wire.Proposal](m) || absent.Has(to.seat) })
+			for seat := 3; seat > 0; seat-- {
+				newest = w.sign(newest.Name, newest)
+				owner := w.submit(newest, setOf(seat))
+				if w.pass(2 * time.Second); owner.outcome == nil {
+					w.violate("version %d waits for the log", newest.Version)
+				}
+			}
+			mend()
+		}
 	})
 }

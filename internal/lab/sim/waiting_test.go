@@ -34,3 +34,16 @@ func TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster(t *testing.T) {
 		})
 	})
 }
+
+// Under the first rules no epoch ends in a window, so only a vouch can keep it from the liars.
+func TestAnOperatorAsksForAVouchWhileAWindowWaitsForIt(t *testing.T) {
+	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) {
+		booted := w.at(3)
+		booted.bootUnvouched(time.Second)
+		w.after(15*time.Second, func() {
+			if booted.doubtful = false; booted.status().Awaits != wire.AVouch {
+				w.violate("%v does not ask for a vouch", booted)
+			}
+		})
+	})
+}
