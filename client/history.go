@@ -11,6 +11,9 @@ import (
 
 // History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
 // It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid.
+//
+// A Client reads at most 256 MiB of histories at once, which is some 56,000 versions of 4 KiB. Beyond that it refuses with
+// record.ErrTooLarge, and the refusal is temporary if other calls hold a part. Versions reads a history of any length.
 func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
 	return c.reader.History(ctx, name)
 }

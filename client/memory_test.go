@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -94,6 +95,9 @@ func TestHistoriesShareOneBudgetThatAClaimDoesNotNeed(t *testing.T) {
 		release := c.HoldHistoryBudget()
 		_, err := c.History(ctx, "a.ark")
 		wantRefused(t, err, record.ErrTooLarge)
+		if refusal, _ := errors.AsType[*client.RefusedError](err); !refusal.Temporary() {
+			t.Error("a short history is refused for good, because others are long")
+		}
 		// Otherwise an owner could keep others from a released name by giving it a long history first.
 		expect(t, cluster, true, 3)(c.Claim(ctx, "a.ark", sole(bob), nil, bob))
 		release()

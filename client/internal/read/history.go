@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/conn"
@@ -55,7 +56,7 @@ func (rd *Reader) rosterHistory(ctx context.Context, newest *record.Record) ([]*
 // and a gateway walks the history of any name that a stranger picks.
 const MaxHistoryBytes = 256 << 20
 
-var errHistoryTooLong = &fault.RefusedError{Reason: fmt.Errorf("%w: the histories being read take more than %d MiB", record.ErrTooLarge, MaxHistoryBytes>>20)}
+var errHistoryTooLong = fmt.Errorf("%w: the histories being read take more than %d MiB", record.ErrTooLarge, MaxHistoryBytes>>20)
 
 // footprint estimates the memory that records take: their bytes, and their decoded form.
 func footprint(records []*record.Record) (bytes int64) {
@@ -80,8 +81,10 @@ func (rd *Reader) versions(ctx context.Context, oldest uint64, newest *record.Re
 		size := footprint(older)
 		held += size
 		total := rd.HistoryBytes.Add(size)
-		if total > MaxHistoryBytes {
-			return nil, errHistoryTooLong
+		if held > MaxHistoryBytes {
+			return nil, &fault.RefusedError{Reason: errHistoryTooLong}
+		} else if total > MaxHistoryBytes { // There will be room once the other walks have ended.
+			return nil, &fault.RefusedError{Reason: errHistoryTooLong, RetryAfter: time.Second}
 		}
 		chain = append(chain, older...)
 	}

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/async"
+	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -44,6 +46,26 @@ func (ws *writes) heedOpening(w *write) {
 	if w.isEntering() {
 		ws.short = max(ws.short, w.size.OneHonest()-ws.forClaims.connected.Len())
 	}
+}
+
+// A PriceError refuses a claim that costs more than a seat may save up, so that no wait would get it in.
+type PriceError struct{ price, burst int }
+
+func (e *PriceError) Error() string {
+	return fmt.Sprintf("the claim counts as %d by its size, and a seat may save up only %d: claim the name with less data, and set the rest afterwards", e.price, e.burst)
+}
+
+func (e *PriceError) Unwrap() []error { return []error{record.ErrTooLarge, fault.ErrNoAllowance} }
+
+// checkPrice returns the refusal of a claim that no seat could pay for, unless a seat may have it already.
+func (w *write) checkPrice() error {
+	if !w.isClaim || w.hasLeft() {
+		return nil
+	}
+	if price, rules := wire.PriceOf(w.envelope), w.sealedFor.Rules; rules.Rationed() && price > rules.ClaimsBurst {
+		return &fault.RefusedError{Reason: &PriceError{price, rules.ClaimsBurst}}
+	}
+	return nil
 }
 
 // expectBurst has a seat abridge its outcomes, if it owes several during draws. A window's all come at once, from five seats, and an update's

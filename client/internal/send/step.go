@@ -144,6 +144,10 @@ func (ws *writes) askAnother(w *write, now time.Time, then *async.Callbacks) {
 		w.stuckSince = now
 		return
 	}
+	if err := w.checkPrice(); err != nil && ss.connected != 0 { // The roster has been proven, above.
+		ws.end(w, nil, err, then)
+		return
+	}
 	ws.heedOpening(w)
 	seat, alone, found := ss.choose(w.asked, now)
 	if !found && (w.asked == w.size.All() || !w.stuckSince.IsZero() && now.Sub(w.stuckSince) >= limits.NewSeatWait) {

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/client/internal/send"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -38,6 +39,9 @@ func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Cer
 		if decided, _ := wr.readOutcome(ctx, r); decided != nil {
 			return decided, nil
 		}
+	}
+	if _, tooDear := errors.AsType[*send.PriceError](err); tooDear && ctx.Value(repeatedKey{}) != nil {
+		return nil, fault.Undetermined("it may have been sent before, and the rules may change", err)
 	}
 	return shown, err
 }
