@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/server/relay"
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestARevokedRelayIsAStranger(t *testing.T) {
@@ -31,6 +34,16 @@ func TestARevokedRelayIsAStranger(t *testing.T) {
 		reply, _ := conn.Recv()
 		if _, taken := reply.(*wire.Taken); taken != mayRelay {
 			t.Errorf("a relay that is revoked (%t) got %T", !mayRelay, reply)
+		}
+
+		uplink := must(dialer.Dial(ctx, listener.Addr().String(), 0, c.Keys[0].Public()))
+		r, disowned := relay.NewSeat(*dialer.Key, dialer.Warrant, 1, roster.Size(len(c.Keys))).Shards[0], make(chan bool, 1)
+		go func() { disowned <- r.Serve(ctx, uplink) }()
+		for len(disowned) == 0 && r.Operator() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if uplink.Close(); <-disowned == mayRelay {
+			t.Errorf("a relay that is revoked (%t) believes the opposite", !mayRelay)
 		}
 	}
 }

@@ -8,6 +8,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int, seats roster
 	s := &Seat{Key: key, Warrant: w}
 	for number := range shards {
 		s.Shards = append(s.Shards, &Relay{
+			key:     key.Public(),
 			shard:   front.Shard{Number: number, Of: shards, Seats: seats},
 			callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{},
 		})
@@ -52,6 +54,7 @@ func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int, seats roster
 
 // A Relay passes on the writes of one shard.
 type Relay struct {
+	key   record.PublicKey
 	shard front.Shard
 
 	mu       sync.Mutex
@@ -190,8 +193,9 @@ func (r *Relay) Operator() *wire.Status {
 	return r.operator
 }
 
-// Serve relays over a connection to the operator until that fails.
-func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
+// Serve relays over a connection to the operator until that fails, or the operator turns out not to count this mirror among its own.
+// It would still answer pings then, as it does any stranger's, and hang up at the first write.
+func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) (disowned bool) {
 	r.mu.Lock()
 	r.uplink = uplink
 	r.mu.Unlock()
@@ -200,13 +204,18 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 	defer stop()
 	var abridger wire.Abridger
 	uplink.Send(&wire.Abridge{})
+	uplink.Send(&wire.GetWarrants{})
 	go ping(ctx, uplink)
 	for {
 		m, err := uplink.Recv()
 		if err != nil {
-			return
+			return false
 		}
 		switch m := m.(type) {
+		case *wire.Warrants:
+			if len(m.Warrants) < wire.MaxWarrants && !slices.ContainsFunc(m.Warrants, func(w *warrant.Warrant) bool { return w.Mirror == r.key }) {
+				return true
+			}
 		case *wire.Status:
 			r.mu.Lock()
 			r.operator = m

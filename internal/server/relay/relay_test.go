@@ -63,7 +63,7 @@ func connected(t *testing.T) (*Relay, *end) {
 	go r.Serve(t.Context(), operator)
 	t.Cleanup(func() { operator.says <- nil })
 	operator.says <- &wire.Status{State: wire.Live}
-	if got := operator.take(); len(got) != 1 || !reflect.DeepEqual(got[0], &wire.Abridge{}) {
+	if got := operator.take(); !reflect.DeepEqual(got, []wire.Message{&wire.Abridge{}, &wire.GetWarrants{}}) {
 		t.Fatalf("the relay began with %#v", got)
 	}
 	return r, operator
