@@ -50,6 +50,22 @@ func largeProof(name string) dns.RR {
 	return proof
 }
 
+func TestAnAliasIntoTheRegistryComesWithoutTheRootsDenialOfIt(t *testing.T) {
+	r := resolverBehind(t, func(name string, reply *dns.Msg) {
+		reply.Rcode, reply.Answer = dns.RcodeNameError, []dns.RR{&dns.CNAME{Hdr: header(name, dns.TypeCNAME), Target: "a.ark."}}
+		for from, to := range map[string]string{".": "aaa.", "archi.": "army.", "*.example.org.": "z.example.org."} {
+			reply.Ns = append(reply.Ns, &dns.NSEC{Hdr: header(from, dns.TypeNSEC), NextDomain: to})
+		}
+	})
+	r.Gateway = func(context.Context, *dns.Msg) (*dns.Msg, error) {
+		return &dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}, Answer: []dns.RR{&dns.A{Hdr: header("a.ark.", dns.TypeA)}}}, nil
+	}
+	whole, err := r.Resolve(t.Context(), Question{Name: "www.example.org.", Type: dns.TypeA, DNSSEC: true}, nil)
+	if err != nil || len(whole.Answer) != 2 || len(whole.Ns) != 1 || owner(whole.Ns[0]) != "*.example.org." {
+		t.Errorf("the answer should have only the wildcard's proof: %v, %v", whole, err)
+	}
+}
+
 func TestAllTheStepsOfAQueryShareOneBudget(t *testing.T) {
 	r := resolverBehind(t, func(name string, reply *dns.Msg) {
 		reply.Ns = []dns.RR{largeProof(name)}

@@ -91,6 +91,10 @@ func (t *task) resolve(q Question, first *dns.Msg) (*dns.Msg, error) {
 		chain, end, complete := follow(reply, q, speaksFor)
 		whole.Answer = append(whole.Answer, chain...)
 		for _, rr := range reply.Ns {
+			// The upstream follows an alias into .ark by itself, and the root's proof that there is no .ark would contradict the answer.
+			if !inRegistry(q.Name) && inRegistry(end) && dns.CountLabel(owner(rr)) <= 1 {
+				continue
+			}
 			// A proof that a wildcard applies is needed wherever in the chain it was used. Only the last SOA is.
 			if kind := typeOf(rr); speaksFor(owner(rr)) && (kind == dns.TypeNSEC || kind == dns.TypeNSEC3 || complete && kind == dns.TypeSOA) {
 				whole.Ns = append(whole.Ns, rr)
