@@ -15,6 +15,8 @@ A mirror also keeps room to fetch one fresh write for each source, so hiding tho
 
 **The cost.** Each turn looks at every waiting source, of which there are 4,096 at most.
 
-**What is left.** A reader that needs much, such as a mirror that catches up, gets one source's share. A mob with a new address for each request looks like a crowd. The seat with a queue was not reproduced, and is unchanged.
+**What is left.** A reader that needs much, such as a mirror that catches up, gets one source's share. A mob with a new address for each request looks like a crowd.
+
+**The seat with a queue** is unchanged, since 80 addresses do not shut it. In the simulator, with narrow windows and a quarter of the usual lanes, they had 41 to 60% of newcomers' single tries refused with small envelopes, and 8 to 13% with large ones. 320 addresses had up to 91% refused. `TestEightyAddressesDoNotShutNewcomersOutOfASeatWithAQueue` keeps that so.
 
 **The tests.** `TestThreeDozenAddressesThatAskForLargeHistoriesDoNotShutOutASmallOne` and `TestAHundredAddressesCannotKeepAMirrorFromFetchingANewcomersFreshWrite`.
