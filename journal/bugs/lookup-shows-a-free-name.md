@@ -13,4 +13,6 @@ Sharing branches would help only in a small registry. In a large one each name h
 
 **What is fixed.** `ark lookup --allow-stale` asks privately unless there is no fresh answer.
 
+**No claim makes such a lookup,** by reading. `Claim`, `ark claim`, `ark bulk claim`, EPP's `create` and JavaScript's `claim` ask for a name's hash only once a version of it is decided, and `ark available`, EPP's `check` and the page ask the tree. Go's `Reclaim` and JavaScript's `reclaim` do, if they are told of a release that never was.
+
 **The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`, for `Lookup` alone.
