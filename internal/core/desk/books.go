@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ark-registry/ark/internal/core/lanes"
@@ -18,15 +19,16 @@ type Books struct {
 	Quotas   []Quota                        // those that were in force, in books that are restored
 	Names    map[Sponsor]string             `json:"-"` // of the tabs' sponsors, likewise
 	Payments [roster.MaxSeats]wire.Payments // each seat's latest
+	Undrawn  map[wire.BundleKey]Wait        `json:"-"` // some of those
 }
 
 // Books returns how the accounts stand.
 func (d *Desk) Books() Books {
-	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments}
+	b := Books{Serial: d.clerk.serial, Filled: d.quotas.filled, Accounts: make([]Account, len(d.quotas.accounts)), Payments: d.payments, Undrawn: maps.Clone(d.undrawn)}
 	for i, a := range d.quotas.accounts {
 		b.Accounts[i] = a.Account
 	}
-	for _, t := range slices.Concat(d.paidTabs, d.tabs) {
+	for _, t := range slices.Concat(d.paidTabs, d.unbilled, d.tabs) {
 		if t.Paid || d.quotas.hasSponsors() {
 			b.Tabs = append(b.Tabs, t.Tab)
 		}
@@ -38,17 +40,18 @@ func (d *Desk) Books() Books {
 func (d *Desk) RestoreBooks(b Books) {
 	d.quotas.restore(b)
 	d.payments = b.Payments
+	maps.Copy(d.undrawn, b.Undrawn)
 	for _, t := range b.Tabs {
-		if !t.Paid {
+		switch {
+		case !t.Paid:
 			d.tabs = append(d.tabs, tab{Tab: t})
-			continue
-		}
-		d.paidTabs = append(d.paidTabs, tab{Tab: t})
-		if t.Waits != 0 {
-			continue
-		}
-		for _, c := range t.Charges {
-			d.billed.add(c.Envelope)
+		case t.Waits != 0:
+			d.unbilled = append(d.unbilled, tab{Tab: t})
+		default:
+			d.paidTabs = append(d.paidTabs, tab{Tab: t})
+			for _, c := range t.Charges {
+				d.billed.addCharge(c)
+			}
 		}
 	}
 }

@@ -54,6 +54,22 @@ func TestOfTwoSeatsThatEnterAClaimOnlyTheFirstBillsIt(t *testing.T) {
 	}
 }
 
+func TestASeatThatGetsTheFirstSeatsBundleLateDoesNotBillTheClaim(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	e := r.envelope()
+	r.submit(&sponsorClient{key: acme}, e)
+	r.bundled()
+	peers, own := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{e}}, r.lastBundle()
+	r.decide(peers.Key(), wire.All(1))
+	r.decide(own, wire.All(1))
+	r.bundled()
+	r.lanes.Receive(5, peers)
+	r.bundled()
+	if r.bundled(); len(r.due) > 0 || r.account(acme).Use != (Use{}) || r.account(acme).Left() != 9 {
+		t.Errorf("%d claims have no verdict, and the account is %+v", len(r.due), r.account(acme))
+	}
+}
+
 func TestASponsorsClaimLeavesOnlyOnceItsTabIsStored(t *testing.T) {
 	r, stored := newRationedRig(t, 100, Quota{acme, 10}), 0
 	r.desk.StoreBooksWith(func(b Books) error {

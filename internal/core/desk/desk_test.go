@@ -28,6 +28,7 @@ func (c *client) Send(m wire.Message) {
 
 type rig struct {
 	*coretest.Rig
+	due    []lanes.Item // that await their verdicts
 	desk   *Desk
 	lanes  *lanes.Lanes
 	sealer *seal.Sealer
@@ -58,10 +59,18 @@ func (r *rig) bundled() uint64 {
 	for _, b := range world.Take(&r.lanes.Arrived) {
 		r.desk.Arrived(b)
 	}
+	r.judge()
 	r.desk.Tick()
 	r.lanes.Tick(r.behind)
 	r.Work()
 	return r.Counters.Bundled
+}
+
+// judge gives the verdicts that the fold would.
+func (r *rig) judge() {
+	for ; len(r.due) > 0 && r.due[0].Bundle.Bundle != nil; r.due = r.due[1:] { // The fold judges in order, and waits for each bundle.
+		r.desk.noteVerdict(fold.Verdict{Via: r.due[0]})
+	}
 }
 
 func TestABackupWaitsForThisSeatsReceiptAndNotForTheClock(t *testing.T) {

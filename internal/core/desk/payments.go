@@ -10,12 +10,55 @@ import (
 // them. So every operator stores every seat's latest payments before it signs a checkpoint, and tells a seat of its own. A checkpoint has
 // five honest signers, so a seat finds each payment in its own books or hears of it from five peers, and four liars cannot invent one.
 
+// A Wait is that of a payment whose claims have yet to be drawn. A rescue drops such claims, and their clients send them again.
+type Wait struct {
+	Roster uint64 // under which it was paid
+	Until  uint64 // the checkpoint that has its verdicts, unless it waits for a window to end
+}
+
+// awaitDraw allows for a window's claims being drawn just after the checkpoint that ends it.
+func (d *Desk) awaitDraw(key wire.BundleKey) {
+	_, ended := d.parts.Fold.Epoch()
+	d.undrawn[key] = Wait{d.parts.Term.Roster.Version(), ended + 2}
+	d.clerk.serial++
+}
+
+func (d *Desk) noteDrawn(key wire.BundleKey) {
+	delete(d.undrawn, key)
+	d.clerk.serial++
+}
+
+// reviewUndrawn ends the wait for verdicts that the operator has passed by, in catching up, and for peers' payments that it has forgotten.
+func (d *Desk) reviewUndrawn() {
+	stored := d.world.Ledger.Checkpoint()
+	for key, wait := range d.undrawn {
+		switch {
+		case key.Seat != d.world.Self && !includes(&d.payments[key.Seat], key):
+			d.noteDrawn(key)
+		case waits(d.parts.Lanes.Known(key)):
+			d.awaitDraw(key)
+		case stored != nil && stored.Number >= wait.Until:
+			d.noteDrawn(key)
+		}
+	}
+}
+
+// forgetUndrawn forgets the payments for claims that a rescue has dropped, so that no seat is told to bill those.
+func (d *Desk) forgetUndrawn() {
+	for key, wait := range d.undrawn {
+		if p := &d.payments[key.Seat]; wait.Roster < d.world.Verifier.LastRescue() {
+			p.Bundles = slices.DeleteFunc(slices.Clone(p.Bundles), func(id [8]byte) bool { return id == [8]byte(key.ID[:]) })
+			d.noteDrawn(key)
+		}
+	}
+}
+
 // notePayments takes those of the blocks that the fold has applied. A restarted operator applies some again.
 func (d *Desk) notePayments() {
 	for _, key := range d.parts.Lanes.TakePaid() {
 		if p := &d.payments[key.Seat]; !includes(p, key) {
 			p.Bundles = append(p.Bundles[max(len(p.Bundles)+1-wire.MaxPayments, 0):], [8]byte(key.ID[:]))
-			d.clerk.serial++
+			d.awaitDraw(key)
 		}
 	}
 }
@@ -31,9 +74,9 @@ func (d *Desk) askForPayments() {
 	}
 }
 
-// WantPayments answers a peer, unless that has had its share of help.
+// WantPayments answers a peer, unless that has had its share of help. Before a term, the payments may be from before a rescue.
 func (d *Desk) WantPayments(peer int) {
-	if p := d.payments[peer]; len(p.Bundles) > 0 && d.world.MayProve(peer) {
+	if p := d.payments[peer]; d.parts != nil && len(p.Bundles) > 0 && d.world.MayProve(peer) {
 		d.world.Prove(peer, &p, 8*len(p.Bundles))
 	}
 }

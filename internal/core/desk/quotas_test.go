@@ -49,6 +49,9 @@ func (r *rig) decide(key wire.BundleKey, good wire.Selection) {
 		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: key, Good: good}}}))
 	}
 	r.desk.parts.Fold.Apply(block, r.lanes)
+	for i := range good.Indexes() {
+		r.due = append(r.due, lanes.Item{Bundle: r.lanes.Known(key), Index: i})
+	}
 }
 
 func (r *rig) lastBundle() wire.BundleKey { return r.desk.tabs[len(r.desk.tabs)-1].bundle.Key() }
@@ -56,6 +59,7 @@ func (r *rig) lastBundle() wire.BundleKey { return r.desk.tabs[len(r.desk.tabs)-
 func (r *rig) account(s Sponsor) *account { return r.desk.quotas.bySponsor[s] }
 
 func (r *rig) nextEpoch() {
+	r.judge()
 	r.desk.End()
 	old, term := r.lanes, *r.Term
 	term.Epoch++

@@ -15,9 +15,10 @@ import (
 type contest struct {
 	entries []int // indexes into the job's claims
 	winner  *record.Record
-	isNext  bool   // they follow the ledger's leaf
-	lost    bool   // their slot has a winner already
-	first   [1]int // has room for the entries of nearly every contest
+	isNext  bool          // they follow the ledger's leaf
+	lost    bool          // their slot has a winner already
+	stored  record.Digest // of their name's newest record in the ledger
+	first   [1]int        // has room for the entries of nearly every contest
 }
 
 // decidedRaces holds some of the slots that a claim has lately lost. The claims of a race fall due in many blocks, and each block would
@@ -87,13 +88,13 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 		c := bySubject[s]
 		if c == nil {
 			leaf := f.term.Ledger.Newest(s.slot.Name)
-			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot)}
+			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot), stored: leaf.Digest}
 			c.entries = c.first[:0]
 			if bySubject[s] = c; !c.lost {
 				contests = append(contests, c)
 			}
 		}
-		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost}
+		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost, hadWon: c.lost && r.Digest() == c.stored}
 	}
 	ranks := make([]record.Digest, len(j.claims))
 	for _, c := range contests {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/sponsors"
@@ -128,9 +127,21 @@ func TestADrawsClaimsThatWereUnderWayAtARescueAreBilledOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { rescueInMidJob(t, 20, 2*time.Second) })
 }
 
+// Other seats answer the client for the claims that its seat had sent, so it never brings those again.
+func TestClaimsThatWereDrawnWhileTheirSeatWasAwayAreBilledAfterARescue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rescueInMidJob(t, 0, 20*time.Second) })
+}
+
+func TestAWindowThatEndedWhileItsSeatWasAwayIsBilledAfterARescue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rescueInMidJob(t, 20, 40*time.Second) })
+}
+
+func TestAJobThatARescueCutsShortIsBilledOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rescueInMidJob(t, 0, 0) })
+}
+
 // The second Save stands for a client that had no answer, and seals its record again for the rescue's roster.
 func TestAClaimThatARescueHasKeptIsNotBilledAgain(t *testing.T) {
-	knownbug.Expect(t, "rescue-bills-a-carried-claim-twice", "the statement has")
 	synctest.Test(t, func(t *testing.T) {
 		acme := record.GenerateKey()
 		m := newMarket(t, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 500}}})

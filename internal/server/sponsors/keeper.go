@@ -3,6 +3,7 @@ package sponsors
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Version 1 ends after the accounts, and version 2 may end before the payments.
+// Version 1 ends after the accounts, and version 2 may end before the payments, the names or the records.
 var quotasFormat = disk.Format{Kind: "quotas", Version: 2, Alike: 1, Dispensable: true}
 
 // Saved is the list that was last in force, and the books.
@@ -80,7 +81,29 @@ func (f *quotasFile) Code(c *codec.Codec) {
 			}
 		}
 	}
-	f.Books.Names = names
+	if f.Books.Names = names; c.Reading() && !c.More() {
+		return
+	}
+	for _, t := range f.Books.Tabs {
+		for i := range t.Charges {
+			c.Fixed(t.Charges[i].Record[:])
+		}
+	}
+	codeUndrawn(&f.Books.Undrawn, c)
+}
+
+func codeUndrawn(undrawn *map[wire.BundleKey]desk.Wait, c *codec.Codec) {
+	keys, coded := slices.Collect(maps.Keys(*undrawn)), map[wire.BundleKey]desk.Wait{}
+	codec.List(c, &keys, math.MaxInt32, func(key *wire.BundleKey, c *codec.Codec) {
+		wait := (*undrawn)[*key]
+		key.Code(c)
+		c.Uint64(&wait.Roster)
+		c.Uint64(&wait.Until)
+		coded[*key] = wait
+	})
+	if len(coded) > 0 {
+		*undrawn = coded
+	}
 }
 
 func codeTab(t *desk.Tab, c *codec.Codec) {
