@@ -70,7 +70,7 @@ func parseSponsors(path string, text []byte) (list sponsors.List, _ error) {
 		p.require(isSponsorName(name), "%s needs a name that begins with a letter or a digit, on one line of at most %d bytes", who, sponsors.MaxName)
 		p.require(!strings.EqualFold(name, sponsors.Public), "%s needs another name: the public's quota goes under [public]", who)
 		p.require(name == "" || !names[name], "%s has the name of an earlier one", who)
-		key, err := record.ParsePublicKey(lastWord(entry.Key))
+		key, err := ParseKey(entry.Key)
 		p.require(err == nil, "%s needs a key, as \"ark pubkey\" prints it: %v", who, err)
 		p.require(err != nil || keys[key] == "", "%s has the key of %s", who, keys[key])
 		names[name], keys[key] = true, who
@@ -79,7 +79,9 @@ func parseSponsors(path string, text []byte) (list sponsors.List, _ error) {
 	return list, errors.Join(p.found...)
 }
 
-// lastWord lets a key be given as the whole line of its .pub file.
+// ParseKey reads a public key, which may be given as the whole line of its .pub file.
+func ParseKey(text string) (record.PublicKey, error) { return record.ParsePublicKey(lastWord(text)) }
+
 func lastWord(text string) string {
 	text = strings.TrimSpace(text)
 	return text[strings.LastIndexByte(text, ' ')+1:]

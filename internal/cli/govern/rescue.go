@@ -61,6 +61,9 @@ func (a *App) halt(s *serve.OperatorSetup, out string) error {
 	if err != nil {
 		return err
 	}
+	if err := data.PostNotice(); err != nil {
+		a.Notef("warning: the halt cannot be noted beside the configuration: %v.\nIf a volume with this operator's data comes back, halt again before the operator starts.", err)
+	}
 	if err := files.WriteJSON(files.Create, out, surveyFile{surveyFormat, codec.Append(nil, survey)}); err != nil {
 		return shell.ExplainExists(err)
 	}

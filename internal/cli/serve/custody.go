@@ -25,7 +25,9 @@ import (
 
 // Paths says where the operator keeps its data, and what outlives that.
 func (s *OperatorSetup) Paths() custody.Paths {
-	return custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard).For(s.PrivateKey)
+	paths := custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard).For(s.PrivateKey)
+	paths.Notice = s.notice
+	return paths
 }
 
 // lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.

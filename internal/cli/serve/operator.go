@@ -73,6 +73,7 @@ type OperatorSetup struct {
 	Registry   *roster.Genesis   // what the file Genesis holds
 	PrivateKey record.PrivateKey // what the file Key holds
 	sponsors   config.SponsorsFile
+	notice     string // the path of a halt's, beside the configuration
 	trueEnd    record.Digest
 	revoked    []record.PublicKey
 	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
@@ -120,6 +121,7 @@ func readSetup(path string, read func(string) (config.Operator, error)) (s *Oper
 	if err != nil {
 		return nil, err
 	}
+	s.notice = path + ".halted"
 	s.sponsors.Path = cmp.Or(s.Sponsors, filepath.Join(filepath.Dir(path), config.DefaultSponsors))
 	s.rosters, err = home.ReadRegistry(s.Genesis)
 	if err != nil {
@@ -127,7 +129,7 @@ func readSetup(path string, read func(string) (config.Operator, error)) (s *Oper
 	}
 	s.Registry = s.rosters.Genesis()
 	for _, text := range s.RevokedRelays {
-		key, err := record.ParsePublicKey(text)
+		key, err := config.ParseKey(text)
 		if err != nil {
 			return nil, fmt.Errorf("%s: revoked_relays: %q: %w", path, text, err)
 		}

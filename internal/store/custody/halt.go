@@ -32,7 +32,7 @@ func (d *Dir) settleHalt() error {
 	case Copied:
 		halted = members.CheckNotHalted(d.Dir)
 	case Current:
-		if halted = members.CheckNotHalted(d.Keep); d.records.memo.halted {
+		if halted = members.CheckNotHalted(d.Keep); d.records.memo.halted || d.records.hasNews() {
 			halted = members.ErrHalted
 		}
 	}
@@ -47,6 +47,9 @@ func (d *Dir) settleHalt() error {
 }
 
 func (d *Dir) forgetHalt() error {
+	if err := d.heedNotice(); err != nil {
+		return err
+	}
 	if err := members.CheckNotHalted(d.Keep); !errors.Is(err, members.ErrHalted) {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 )
@@ -48,9 +47,11 @@ func TestAnInterruptedStartOfOneKeyLeavesTheOtherItsLog(t *testing.T) {
 func haltUnmounted(t *testing.T) *machine {
 	m := provenMachine(t)
 	m.stop()
+	m.Notice = filepath.Join(t.TempDir(), "0.toml.halted")
 	standIn := *m
 	standIn.Data, standIn.Keep = t.TempDir(), t.TempDir()
 	m.check(standIn.do((*Dir).NoteHalt))
+	m.check(standIn.do((*Dir).PostNotice))
 	return m
 }
 
@@ -70,9 +71,49 @@ func TestAVolumeThatWasAbsentWithItsKeepIsHaltedWhenItReturns(t *testing.T) {
 }
 
 func TestAVolumeThatWasAbsentWithItsKeepIsHaltedAfterABootToo(t *testing.T) {
-	knownbug.Expect(t, "halt-misses-an-absent-keep", "could run on")
 	m := haltUnmounted(t)
 	if m.boot(); !m.isHalted() {
-		t.Error("the key has given a survey, and could run on")
+		t.Fatal("the key has given a survey, and could run on")
+	}
+	if m.check(os.Remove(filepath.Join(m.Data, "halted"))); m.isHalted() {
+		t.Error("the halt cannot be called off")
+	}
+	m.wantFrames(3)
+}
+
+func TestANoticeHaltsNoDirectoryThatIsBegunAfterIt(t *testing.T) {
+	m := haltUnmounted(t)
+	m.boot()
+	m.Data, m.Keep = t.TempDir(), t.TempDir()
+	if m.run(1); m.isHalted() {
+		t.Error("the directory that has replaced a lost one is halted")
+	}
+	m.Data, m.key = t.TempDir(), record.GenerateKey().Public()
+	if withOneFrameOn(m, (*Dir).Prepare, (*Dir).Declare).isHalted() {
+		t.Error("a new key's directory is halted")
+	}
+}
+
+func TestTwoKeysThatShareAKeepRunAndHaltInAnyOrder(t *testing.T) {
+	const steps = 3
+	for order := range 1 << (2 * steps) {
+		old, next := newMachine(t), newMachine(t)
+		old.run(3)
+		time.Sleep(20 * time.Millisecond) // Files that are made within one tick of the kernel's clock have one birth.
+		next.Keep, next.key = old.Keep, record.GenerateKey().Public()
+		withOneFrameOn(next, (*Dir).Prepare, (*Dir).Declare)
+		for step := range steps {
+			choice := order >> (2 * step)
+			if m := []*machine{old, next}[choice&1]; choice&2 == 0 {
+				m.run(0)
+			} else {
+				m.check(m.do((*Dir).NoteHalt))
+			}
+			for _, m := range []*machine{old, next} {
+				if found, err := Inspect(m.Paths, m.key); err != nil || found.Verdict() != Current {
+					t.Fatalf("after step %d of order %06b, a key has lost its log: %+v, %v", step, order, found, err)
+				}
+			}
+		}
 	}
 }

@@ -27,7 +27,7 @@ func (r *records) resume(key record.PublicKey) {
 	switch {
 	case r.awaitsFirstStart(key), r.startWasCutShort():
 		r.displaced = r.progress
-	case r.isOlderThan(r.progress.run) && r.stamp.run == r.paused.run && key != r.paused.to && r.keys.find(key).ranUnder > 0:
+	case r.isOlderThan(r.progress.run) && r.stamp.run == r.paused.run && key != r.paused.to && r.keys.find(key).key == key:
 		r.displaced, r.progress = r.progress, r.paused.progress
 	}
 }
