@@ -59,16 +59,19 @@ func (r *rig) bundled() uint64 {
 	for _, b := range world.Take(&r.lanes.Arrived) {
 		r.desk.Arrived(b)
 	}
-	r.judge()
+	r.giveVerdicts()
 	r.desk.Tick()
 	r.lanes.Tick(r.behind)
 	r.Work()
 	return r.Counters.Bundled
 }
 
-// judge gives the verdicts that the fold would.
-func (r *rig) judge() {
+// giveVerdicts gives those that the fold would.
+func (r *rig) giveVerdicts() {
 	for ; len(r.due) > 0 && r.due[0].Bundle.Bundle != nil; r.due = r.due[1:] { // The fold judges in order, and waits for each bundle.
+		for _, b := range world.Take(&r.lanes.Arrived) {
+			r.desk.Arrived(b)
+		}
 		r.desk.noteVerdict(fold.Verdict{Via: r.due[0]})
 	}
 }

@@ -59,7 +59,7 @@ func (r *rig) lastBundle() wire.BundleKey { return r.desk.tabs[len(r.desk.tabs)-
 func (r *rig) account(s Sponsor) *account { return r.desk.quotas.bySponsor[s] }
 
 func (r *rig) nextEpoch() {
-	r.judge()
+	r.giveVerdicts()
 	r.desk.End()
 	old, term := r.lanes, *r.Term
 	term.Epoch++
