@@ -89,6 +89,27 @@ func TestOwnersThawAVersionForWhichNoCertificateExists(t *testing.T) {
 	}
 }
 
+func TestClaimantsThawANameForWhichNoCertificateExists(t *testing.T) {
+	u := clitest.NewUser(t)
+	keys := map[int]string{1: u.File("one.key"), 3: u.File("other.key")}
+	holders := map[record.PublicKey]string{}
+	plan := u.Cluster.RescueFrom(func(seat int, s *rescue.Survey) {
+		if path, says := keys[seat]; says && s.Shard == record.HashName("shop.ark").Shard(u.Cluster.Genesis.Roster.Shards()) {
+			u.Want(exit.OK, "keygen", path)
+			key := clitest.Must(keyfile.Read(path))
+			holders[key.Public()] = path
+			s.Won = append(s.Won, clitest.Must(record.Content{Name: "shop.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(u.Cluster.Genesis.ID(), nil, key)))
+		}
+	}, 0, 1, 2, 3)
+	for _, account := range plan.Accounts {
+		for _, stake := range account.Stakes {
+			u.Want(exit.Refused, "claim", "shop", "--key", keys[1])
+			u.Want(exit.OK, "release", stake.Stake, "--key", holders[stake.Holder.Keys[0]], "--yes")
+		}
+	}
+	u.Want(exit.OK, "claim", "shop")
+}
+
 func TestASavedLookupPutsBackAFrozenWrite(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Cluster.Stop(0)

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A saved write has five honest signers. If one of them still has its disk, a survey shows that the write was endorsed. A plan that cannot
@@ -31,6 +32,7 @@ type hold struct {
 	version uint64
 	prev    record.Digest
 	holders owners // of its stakes
+	belated bool   // an earlier rescue has frozen it, and this one only gives the stakes
 }
 
 func (h hold) slot() record.Slot {
@@ -83,7 +85,7 @@ func (t *tally) freeze(l *ledger.Ledger, carried []*record.Record, a *Account) (
 // freezeName takes the newest record that is kept of a name, or nil, and the later ones that are not carried over.
 //
 // It freezes whole slots, since an owner may have signed records that no survey shows. A slot may have had no saved record at all, and then
-// no certificate will ever come. So it has a stake for the owner before it, and for each who may have got the name there or later.
+// no certificate will ever come. So it has a stake for the owner before it, if any, and for each who may have got the name there or later.
 func (t *tally) freezeName(kept *record.Record, records []*record.Record) (holds []hold) {
 	next := hold{name: records[0].Name, version: 1}
 	if kept != nil {
@@ -117,14 +119,42 @@ func (t *tally) freezeName(kept *record.Record, records []*record.Record) (holds
 		}
 	}
 	for _, h := range atStake {
-		if prev := known[h.prev]; prev.Held() {
-			if holders := (owners{prev.Owner}).with(heirs[h.prev]...); len(holders) <= maxStakes {
-				h.holders = holders
-			}
+		var holders owners
+		prev, follows := known[h.prev]
+		if prev.Held() {
+			holders = owners{prev.Owner}
+		}
+		if holders = holders.with(heirs[h.prev]...); follows && len(holders) <= maxStakes {
+			h.holders = holders
 		}
 		holds = append(holds, h)
 	}
 	return holds
+}
+
+// stakeless returns the next versions of held names that an earlier rescue has frozen without stakes. Markers are hashes, so it tries every name.
+//
+// Only that rescue's surveys showed who may have bought such a name, and a stake for the owner alone would let it undo a saved sale. So the
+// parties, who published those surveys, get stakes in the buyers' place.
+func (t *tally) stakeless(l *ledger.Ledger, parties []roster.Operator) (holds []hold, _ error) {
+	try := func(r, _ *record.Record) {
+		h := hold{name: r.Name, version: r.Version + 1, prev: r.Digest(), belated: true}
+		if r.Held() && t.frozen.LacksStakes(frozen.Slot(h.slot(), h.prev)) {
+			h.holders = owners{r.Owner}
+			for _, party := range parties {
+				h.holders = append(h.holders, record.Sole(party.Key))
+			}
+			holds = append(holds, h)
+		}
+	}
+	for mark := (ledger.Mark{}); !t.frozen.IsEmpty(); {
+		next, err := l.ReadAfter(mark, try)
+		if err != nil || next == mark {
+			return slices.DeleteFunc(holds, func(h hold) bool { return l.Newest(h.slot().Name).Digest != h.prev }), err
+		}
+		mark = next
+	}
+	return nil, nil
 }
 
 // markers returns the records by which a restart names its rescue, freezes some slots and gives out their stakes. It lists those in a.
@@ -135,7 +165,11 @@ func markers(registry record.Digest, rescue frozen.Rescue, holds []hold, a *Acco
 	}
 	for _, h := range holds {
 		slot := frozen.Slot(h.slot(), h.prev)
-		keys = append(keys, slot)
+		if h.belated {
+			slot = frozen.Belated(slot)
+		} else {
+			keys = append(keys, slot)
+		}
 		for number, holder := range h.holders {
 			stake, err := rescue.GiveStake(registry, frozen.Stake(slot, number), holder, h.name, h.version)
 			if err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/frozen"
-	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -40,33 +39,6 @@ func TestRetiredKeysAndLiarsCannotThawARival(t *testing.T) {
 	s.apply()
 	if proof, err := frozen.Prove(s.v, forged); err == nil && s.frozen(t).Thaws(proof) {
 		t.Error("a thief's claim takes the place of a saved one")
-	}
-}
-
-// Neither claim has a certificate, and none will come.
-func TestAContestedClaimCanBeGivenUp(t *testing.T) {
-	knownbug.Expect(t, "contested-claim-stays-frozen", "nobody can thaw")
-	s := newScene()
-	s.say(won, s.claim(1)[0], 0)
-	s.say(won, s.claim(1)[0], 12)
-	if stakes := s.apply().Accounts[0].Stakes; len(stakes) == 0 && s.frozen(t).Since(s.claim(1)[0]) != 0 {
-		t.Error("nobody can thaw the name")
-	}
-}
-
-// The ledger gets the markers that a rescue by 691265f4 made for a contested sale, and then has a second rescue.
-func TestASlotThatWasFrozenWithoutStakesCanBeGivenUp(t *testing.T) {
-	knownbug.Expect(t, "stakeless-slot-stays-frozen", "nobody can thaw")
-	f := newFamily()
-	next := f.child(f.root, "next", false)
-	f.apply()
-	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
-	for _, key := range []frozen.Key{frozen.Some, frozen.Slot(next.Slot(), next.Prev)} {
-		f.commit(l, must(frozen.Rescue{Version: 2, Shards: 1}.Marker(f.v.ID(), key)))
-	}
-	must(0, l.Close())
-	if stakes := f.apply().Accounts[0].Stakes; len(stakes) == 0 && f.frozen(t).Since(next) != 0 {
-		t.Error("nobody can thaw the name")
 	}
 }
 

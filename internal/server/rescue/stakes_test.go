@@ -211,3 +211,64 @@ func TestAMissingVersionHasAStake(t *testing.T) {
 		t.Error("the owner cannot make its change again")
 	}
 }
+
+// Neither claim has a certificate, and none will come.
+func TestAContestedClaimCanBeGivenUp(t *testing.T) {
+	f := family{scene: newScene(), signers: map[record.PublicKey]record.PrivateKey{}}
+	for _, seat := range []int{0, 12} {
+		claim := f.claim(1)[0]
+		f.say(won, claim, seat)
+		f.signers[claim.Owner.Keys[0]] = f.owners[claim.Digest()]
+	}
+	stakes, third := f.apply().Accounts[0].Stakes, f.claim(1)[0]
+	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
+	defer l.Close()
+	set := frozen.In(l, f.v, 0)
+	for _, s := range stakes {
+		if set.Since(third) == 0 {
+			t.Fatal("the name has thawed while a claimant keeps its stake")
+		}
+		f.release(l, s)
+	}
+	if len(stakes) != 2 || set.Since(third) != 0 {
+		t.Errorf("nobody can thaw the name, whose stakes are %+v", stakes)
+	}
+}
+
+// The ledger gets the markers that a rescue by 691265f4 made for a contested sale, and then has a second rescue.
+func TestASlotThatWasFrozenWithoutStakesCanBeGivenUp(t *testing.T) {
+	f := newFamily()
+	next := f.child(f.root, "next", false)
+	f.apply()
+	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
+	for _, key := range []frozen.Key{frozen.Some, frozen.Slot(next.Slot(), next.Prev)} {
+		f.commit(l, must(frozen.Rescue{Version: 2, Shards: 1}.Marker(f.v.ID(), key)))
+	}
+	must(0, l.Close())
+	f.say(won, next, liars...) // This gets the seller a stake of the ordinary kind too.
+	p := f.apply()
+	l = must(ledger.Open(f.Ledgers[0], f.v, 0))
+	defer l.Close()
+	var parties []rescue.Stake
+	for _, s := range p.Accounts[0].Stakes {
+		if s.Holder.Equal(f.root.Owner) {
+			f.release(l, s)
+		} else {
+			parties = append(parties, s)
+		}
+	}
+	if len(parties) != len(f.keys) {
+		t.Fatalf("nobody can thaw the name, whose stakes are %+v", p.Accounts[0].Stakes)
+	}
+	set := frozen.In(l, f.v, 0)
+	for seat, s := range parties[:len(quorum)] {
+		if set.Since(next) == 0 {
+			t.Fatalf("the seller and %d parties can undo a sale", seat)
+		}
+		f.signers[f.keys[seat].Public()] = f.keys[seat]
+		f.release(l, s)
+	}
+	if set.Since(next) != 0 {
+		t.Error("the name is frozen, though its owner and nine parties have given it up")
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A Key is what a marker stands for.
@@ -44,6 +45,10 @@ func Record(r *record.Record) Key { return Key("record " + r.Digest().String()) 
 
 // Stake returns the key of one of the stakes in a Slot. They are numbered from 0.
 func Stake(slot Key, number int) Key { return Key(fmt.Sprintf("stake %d %s", number, slot)) }
+
+// Belated returns what stands for a Slot in the stakes that a later rescue gives, if the one that froze it gave none. The first is the
+// owner's, and the rest are the seats'. The slot thaws once the owner and a quorum have released theirs.
+func Belated(slot Key) Key { return "belated " + slot }
 
 // stakeGiven is the version at which a stake has its holder. Any next version gives the stake up, since only the holder can sign one. It
 // would not do to ask whether the stake is released now, because a stranger can claim a released name.
@@ -94,24 +99,9 @@ func (r Rescue) GiveStake(registry record.Digest, key Key, holder record.Owner, 
 	return []*record.Record{marker, gift}, err
 }
 
-// holds reports whether the rescue has frozen a slot, and those with a stake in it have not all given it up. The slot of a claim has no
-// stakes, so the fold's verdict on a sealed claim never depends on how far an operator's ledger has come.
-func (r Rescue) holds(l *ledger.Ledger, slot Key) bool {
-	if !r.IsIn(l, slot) {
-		return false
-	}
-	for number := 0; ; number++ {
-		if version := r.versionIn(l, Stake(slot, number)); version <= stakeGiven {
-			return version > 0 || number == 0
-		}
-	}
-}
-
 // IsIn reports whether a ledger has the marker of a key.
-func (r Rescue) IsIn(l *ledger.Ledger, key Key) bool { return r.versionIn(l, key) > 0 }
-
-func (r Rescue) versionIn(l *ledger.Ledger, key Key) uint64 {
-	return l.Newest(record.HashName(r.Name(key))).Slot.Version
+func (r Rescue) IsIn(l *ledger.Ledger, key Key) bool {
+	return Set{newest: l.Newest}.version(r, key) > 0
 }
 
 // IsMarker reports whether a name has the form of a marker's.
@@ -121,14 +111,15 @@ func IsMarker(name string) bool {
 
 // A Set is what the rescues that a ledger has been through have frozen there. The zero Set has nothing.
 type Set struct {
-	ledger  *ledger.Ledger
+	newest  func(record.NameHash) cert.Leaf
+	size    roster.Size
 	rescues []Rescue // that have frozen anything, oldest first
 	last    uint64   // the version of the last rescue
 }
 
 // In returns the Set of a ledger.
 func In(l *ledger.Ledger, v *cert.Verifier, shard int) Set {
-	s := Set{ledger: l, last: v.LastRescue()}
+	s := Set{newest: l.Newest, size: v.Size(), last: v.LastRescue()}
 	for _, change := range v.Rescues() {
 		if r := (Rescue{change.Record.Version, shard, v.Shards()}); r.IsIn(l, Some) {
 			s.rescues = append(s.rescues, r)
@@ -137,13 +128,61 @@ func In(l *ledger.Ledger, v *cert.Verifier, shard int) Set {
 	return s
 }
 
+// After returns the Set as it stands after some records that are beyond its ledger. newest gives a name's newest leaf, with those.
+func (s Set) After(newest func(record.NameHash) cert.Leaf) Set {
+	s.newest = newest
+	return s
+}
+
+func (s Set) version(r Rescue, key Key) uint64 {
+	return s.newest(record.HashName(r.Name(key))).Slot.Version
+}
+
+// holds reports whether a rescue has frozen a slot, and those with a stake in it have not all given it up.
+func (s Set) holds(r Rescue, slot Key) bool {
+	if s.version(r, slot) == 0 {
+		return false
+	}
+	if s.hasStakes(r, slot) {
+		return len(s.keptStakes(r, slot)) > 0
+	}
+	for _, later := range slices.Backward(s.rescues) {
+		if later.Version > r.Version && s.hasStakes(later, Belated(slot)) {
+			kept := s.keptStakes(later, Belated(slot))
+			return slices.Contains(kept, 0) || len(kept) > int(s.size)-s.size.Quorum()
+		}
+	}
+	return true
+}
+
+func (s Set) hasStakes(r Rescue, slot Key) bool { return s.version(r, Stake(slot, 0)) > 0 }
+
+// keptStakes returns the numbers of those that have not been released.
+func (s Set) keptStakes(r Rescue, slot Key) (numbers []int) {
+	for number := 0; ; number++ {
+		if version := s.version(r, Stake(slot, number)); version == 0 {
+			return numbers
+		} else if version <= stakeGiven {
+			numbers = append(numbers, number)
+		}
+	}
+}
+
+// IsEmpty reports whether no rescue has frozen anything.
+func (s Set) IsEmpty() bool { return len(s.rescues) == 0 }
+
+// LacksStakes reports whether a Slot is kept frozen by a rescue that gave no stakes in it.
+func (s Set) LacksStakes(slot Key) bool {
+	return slices.ContainsFunc(s.rescues, func(r Rescue) bool { return s.holds(r, slot) && !s.hasStakes(r, slot) })
+}
+
 // Since returns the version of the first rescue that keeps a record frozen, or 0 if none does.
 func (s Set) Since(r *record.Record) uint64 {
 	if r.Version == stakeGiven && IsMarker(r.Name) { // Anyone can sign as the notary, and only a rescue may give a marker away.
 		return s.last
 	}
 	for _, rescue := range s.rescues {
-		if rescue.holds(s.ledger, Slot(r.Slot(), r.Prev)) || rescue.IsIn(s.ledger, Record(r)) {
+		if s.holds(rescue, Slot(r.Slot(), r.Prev)) || s.version(rescue, Record(r)) > 0 {
 			return rescue.Version
 		}
 	}
