@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
@@ -18,8 +16,6 @@ const (
 	repairTurn = 5 * time.Second
 	// repairPause is how long Repair waits before it tries such a gap again.
 	repairPause = 5 * time.Second
-	// borrowPatience is how long one peer may take in all over the excerpts of its file.
-	borrowPatience = 8 * time.Second
 	// rebuildPatience is how long a server waits for a damaged page, if it cannot rebuild a damaged image without that.
 	rebuildPatience = 20 * time.Second
 )
@@ -34,7 +30,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
 	workers.Go(func() { Tend(ctx, f.ledger) })
 	workers.Go(func() { scrub(ctx, f.ledger) })
-	for ctx.Err() == nil {
+	for patience := borrowPatience; ctx.Err() == nil; {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time
 		for _, gap := range gaps {
@@ -49,8 +45,11 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 		}
 		// A turn that has brought no page may mean that every peer has lost some hashes too. A page in another's place leaves no gap at all.
 		if f.ledger.Adrift() && (len(gaps) == 0 || f.ledger.Lacks(0) == gaps[0].First) {
-			if err := f.borrow(ctx); err != nil {
+			if err := f.borrow(ctx, patience); err != nil {
 				return err
+			}
+			if patience = min(2*patience, longestBorrowing); !f.ledger.Adrift() {
+				patience = borrowPatience
 			}
 			again = time.After(repairPause)
 		}
@@ -98,49 +97,4 @@ func (f *Fetcher) fill(ctx context.Context, gap ledger.Gap) error {
 			return gap.Proof.Pages // The ledger has given those pages up.
 		})
 	})
-}
-
-// borrow tries the file of one peer after another, for as long as the ledger is adrift.
-func (f *Fetcher) borrow(ctx context.Context) error {
-	for _, p := range f.peers {
-		if ctx.Err() != nil || !f.ledger.Adrift() {
-			break
-		}
-		patience := borrowPatience
-		err := f.ledger.Borrow(ctx, func(position int64) []byte {
-			if patience <= 0 {
-				return nil
-			}
-			began := time.Now()
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			data := f.excerpt(ctx, p.seat, position)
-			patience -= time.Since(began)
-			return data
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// excerpt returns what a peer says that its file of pages holds from a position on, or nothing.
-func (f *Fetcher) excerpt(ctx context.Context, seat int, position int64) []byte {
-	conn, err := f.dial(ctx, seat)
-	if err != nil {
-		return nil
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Send(&wire.GetPages{ID: 1, First: uint64(position), Size: wire.Unproven})
-	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
-		switch m := m.(type) {
-		case *wire.Pages:
-			return bytes.Join(m.Pages, nil)
-		case *wire.Refusal:
-			return nil
-		}
-	}
-	return nil
 }
