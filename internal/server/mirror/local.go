@@ -83,13 +83,18 @@ func NewLocal(cfg LocalConfig) *Local {
 // Run follows every shard until ctx ends. It returns an error if a ledger cannot be opened. If a disk fails after that, Run logs it, and
 // the lookups of that shard are refused from then on.
 func (l *Local) Run(ctx context.Context) error {
-	return l.mirror.withLedgers(func([]*ledger.Ledger) error {
-		l.followShards(ctx)
+	return l.mirror.withLedgers(func(ledgers []*ledger.Ledger) error {
+		if err := ledger.Guard(ctx, l.followShards, ledgers...); err != nil {
+			l.mirror.Log.Error(outOfUse, "err", err)
+			<-ctx.Done() // Some lookups may still be reading, so the ledgers stay open.
+		}
 		return nil
 	})
 }
 
-func (l *Local) followShards(ctx context.Context) {
+const outOfUse = "the copy of the ledger has failed, and is out of use until a restart"
+
+func (l *Local) followShards(ctx context.Context) error {
 	m := l.mirror
 	var running sync.WaitGroup
 	for shard, f := range m.followers {
@@ -101,12 +106,13 @@ func (l *Local) followShards(ctx context.Context) {
 			group.Go(func() error { m.chooseNeighbours(following, f); return nil })
 			group.Go(func() error { l.shards[shard].run(following, f); return nil })
 			if err := group.Wait(); err != nil && ctx.Err() == nil {
-				f.Log.Error("the copy of the ledger has failed, and is out of use until a restart", "err", err)
+				f.Log.Error(outOfUse, "err", err)
 			}
 		})
 	}
 	running.Go(func() { m.seekOperators(ctx) })
 	running.Wait()
+	return nil
 }
 
 // Lookup calls done once, with a name's record, or with nil if the name has never been claimed. Unless there is an error, that is at

@@ -24,6 +24,8 @@ var markKey = []byte("mark of layout 1")
 const (
 	// saveBytes is how much is written between two saves at most. Each is waited for, which holds a rebuild to the pace of the disk.
 	saveBytes = 8 << 20
+	// reserve is the room that a large index leaves for the ledger, as the images do. A smaller one leaves as much as it takes.
+	reserve = 1 << 30
 	// closePatience is how long a server that is stopping waits for the last save.
 	closePatience = 2 * time.Second
 )
@@ -34,6 +36,7 @@ const (
 // a kill leaves the index of some earlier mark.
 type store struct {
 	db      *pebble.DB
+	usage   func() (vfs.DiskUsage, error)
 	mark    ledger.Mark
 	unsaved int
 	// sound ends with the first failure of the database, wherever that is met, or when the server stops.
@@ -53,7 +56,7 @@ func openStore(ctx context.Context, dir string) (*store, error) {
 }
 
 func openStoreOn(ctx context.Context, fs vfs.FS, dir string) (_ *store, err error) {
-	s := new(store)
+	s := &store{usage: func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(dir) }}
 	s.sound, s.fail = context.WithCancelCause(ctx)
 	s.db, err = pebble.Open(dir, &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, MemTableSize: 4 * saveBytes, MaxOpenFiles: 128,
@@ -103,9 +106,16 @@ func (s *store) close() {
 	_ = s.db.Close()
 }
 
+var errNoRoom = errors.New("the disk is nearly full, and the ledger needs the room")
+
 // save makes what has been committed durable.
 func (s *store) save() {
 	if s.unsaved == 0 {
+		return
+	}
+	size := s.db.Metrics().DiskSpaceUsage() + uint64(s.unsaved)
+	if disk, err := s.usage(); err == nil && disk.AvailBytes < uint64(s.unsaved)+min(size, reserve) {
+		s.fail(errNoRoom)
 		return
 	}
 	s.unsaved = 0
