@@ -2,11 +2,23 @@ package serve
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 )
+
+func TestARevokedRelayMayBeGivenAsItsPubFileHasIt(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("relay.key"))
+	line := strings.TrimSpace(string(clitest.Must(os.ReadFile(u.File("relay.pub")))))
+	settings := "genesis = 'genesis.json'\nkey = 'relay.key'\ndata = 'data'\nlisten = ':7400'\nrevoked_relays = ['" + line + "']\n"
+	clitest.Must(0, os.WriteFile(u.File("0.toml"), []byte(settings), 0o600))
+	if s, err := ReadOperatorSetup(u.File("0.toml")); err != nil || s.revoked[0] != s.PrivateKey.Public() {
+		t.Errorf("the key is not revoked: %v", err)
+	}
+}
 
 func TestAStatementNeedsNoVariableOfTheKeysPath(t *testing.T) {
 	u := clitest.NewUser(t)

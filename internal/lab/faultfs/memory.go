@@ -35,6 +35,7 @@ type Memory struct {
 	steps    int
 	failAt   int
 	failure  Failure
+	hung     chan struct{} // is closed when syncs may go on
 }
 
 type inode struct {
@@ -59,6 +60,15 @@ func (n *inode) dropUnstored(from, to int) {
 		}
 	}
 	n.unstored = before
+}
+
+// Hang has every Sync wait, until the function that it returns is called.
+func (m *Memory) Hang() (resume func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	hung := make(chan struct{})
+	m.hung = hung
+	return func() { close(hung) }
 }
 
 // NewMemory returns an empty directory.
@@ -219,6 +229,11 @@ func (f *memoryFile) Append(data []byte) error {
 }
 
 func (f *memoryFile) Sync() error {
+	f.dir.mu.RLock()
+	hung := f.dir.hung
+	if f.dir.mu.RUnlock(); hung != nil {
+		<-hung
+	}
 	err := f.step(func() error { f.node.synced = len(f.node.data); return nil })
 	if err == ErrInjected {
 		f.dir.mu.Lock()

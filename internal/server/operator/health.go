@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,6 +38,7 @@ type health struct {
 	faults     map[linkID]error // why each connection that is down is so
 	probed     transport.Conn   // the connection that probes go on, while it is up
 	askedAt    time.Time        // when the probe that awaits its answer was sent, or zero
+	owedSince  time.Time        // the same for one that was lost with its connection, until another is answered
 	nextProbe  time.Time
 	roundTrip  time.Duration // of the last probe, or 0 if there has been none on this connection
 	release    string        // the peer's own word
@@ -70,6 +72,7 @@ func (h *health) down(id linkID, why error) {
 		h.voting, h.votedUntil = false, time.Now()
 	}
 	if id == probedLink {
+		h.owedSince = cmp.Or(h.owedSince, h.askedAt)
 		h.probed, h.askedAt, h.roundTrip = nil, time.Time{}, 0
 	}
 }
@@ -88,6 +91,7 @@ func (h *health) answered(now time.Time, m *wire.Status) {
 	defer h.mu.Unlock()
 	if !h.askedAt.IsZero() {
 		h.roundTrip, h.askedAt = max(now.Sub(h.askedAt), time.Microsecond), time.Time{}
+		h.owedSince = time.Time{}
 		h.release = strings.ToValidUTF8(m.Release, "?") // Prometheus takes no other label.
 	}
 }
@@ -109,7 +113,8 @@ func (h *health) fault(now time.Time) error {
 func (h *health) isUnheard(now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.fault(now) == errSilent || h.faults[votesLink] != nil && now.Sub(h.votedUntil) > probePatience
+	asked := cmp.Or(h.owedSince, h.askedAt)
+	return !asked.IsZero() && now.Sub(asked) > probePatience || h.faults[votesLink] != nil && now.Sub(h.votedUntil) > probePatience
 }
 
 // account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.

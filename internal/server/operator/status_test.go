@@ -36,3 +36,17 @@ func TestAnOperatorWhoseLoopStandsSaysThatItHearsFromNoPeer(t *testing.T) {
 		}
 	})
 }
+
+func TestASilentPeerStaysUnreachedWhenItsConnectionsBreak(t *testing.T) {
+	h := health{voting: true, askedAt: time.Now().Add(-2 * probePatience)}
+	for _, id := range []linkID{probedLink, votesLink} {
+		if h.down(id, errSilent); !h.isUnheard(time.Now()) {
+			t.Errorf("it counts as reached once %v is down", id.channel)
+		}
+	}
+	h.up(time.Now(), votesLink, nil)
+	h.askedAt = time.Now()
+	if h.answered(time.Now(), new(wire.Status)); h.isUnheard(time.Now()) {
+		t.Error("it counts as unreached after it has answered")
+	}
+}
