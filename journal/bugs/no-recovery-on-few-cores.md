@@ -1,28 +1,21 @@
-# Operators that are short of processors may not recover from an outage while the load lasts
+# On few processors, a registry took a minute or more to be ready again after wipes and an outage
 
-**It is open.** It has not been shown with a load that was carried before the outage, and so has no test.
+**It is fixed**, by the cure of [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md). Release 691265f4 has it.
 
-**Found by** a tester, a model. With 26 operators on 3 or 4 shared cores, the registry was not ready 90 s after eight of them had restarted. No answer was wrong.
+**Found by** a tester, a model. With 26 operators on 3 or 4 shared cores, two parties were wiped and eight restarted. The registry was not ready 90 s later. No answer was wrong.
 
-**What was tried.** Eight of 13 operators were killed and restarted under load, in one run each.
+**How it was reproduced.** Thirty runs that judged only the clients' requests all recovered. The tester had also demanded that every operator be ready. With its harness on 3 cores, beside loops that took the cores for 5 s in 8, that took:
 
-| Where | Load | Result |
-|---|---|---|
-| Real processes on 3 cores, of which they kept 2.5 busy | 60 writes a second | None was refused, and all was as before within 8 s of the restart |
-| Real processes on 2 cores | 300 writes a second | Claims took 8 s before the outage, and 10 s after it |
-| The simulator, with 13 ms for each piece of background work | a fifth of a landrush | It recovered |
-| The same, with 14 or 15 ms | the same | Claims went unanswered with no outage too |
+| Busy loops | Release 691265f4 | Now |
+|--:|--:|--:|
+| none | 36 s | 12 s |
+| 6 | 61 s | 23 s |
+| 24, in two runs | 48 and 58 s | 21 and 28 s |
 
-So each run that did not recover had too few processors for its load anyway. **The cause** of the tester's runs is unknown.
+No run reached the tester's 90 s, so it is an inference that its runs had the same cause.
 
-The tester's case was then repeated with no other work on its cores: 26 operators and their load on 3 cores, two parties wiped, and eight killed for 3 s. Each row has six runs, half of them of release 691265f4.
+**The cause** is no backlog. Starved founders start late, and their rejoins used the day's two free ones. The wiped operators then had to wait until the epoch had had 30 checkpoints, and a checkpoint took up to three times as long as usual.
 
-| Writes a second | Claims' median before the faults | From 30 to 45 s after the restart | Failed then |
-|--:|--:|--:|--:|
-| 20 | 1.2 to 1.6 s | 1.1 to 1.3 s | under 1% |
-| 120 | 2.2 to 8.2 s | 1.5 to 2.3 s | under 1% |
-| 480 | 6.3 to 12.2 s | 5.9 to 12.1 s | under 1% |
+**The fix.** A seat's first rejoin of a day does not wait. A later one [still does](killed-rejoin-starts-again.md), and for longer where checkpoints are slow. A load that the processors cannot carry before a fault is not carried after it either.
 
-All recovered, and so did twelve runs at loads in between. The runs had 11 to 48 changes of view each.
-
-**What to try next.** The same beside other work that takes the cores in bursts, as on the tester's machine.
+**The test.** `TestWipedOperatorsReturnSoonThoughCheckpointsAreSlow` in the simulator, with a mutation under which the return takes 47 s.

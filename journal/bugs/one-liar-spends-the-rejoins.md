@@ -9,6 +9,6 @@
 **The fix.** The fold lets nobody wait when five seats ask. So proven operators *second* a seat's first request of a day, by asking too under the nonces that they have. Neither the fold nor a message changes, so operators of release 691265f4 follow.
 A ration for each seat in the fold had been tried, and those [could not follow it](urge-stops-a-half-upgraded-log.md).
 
-**The cost.** A second liar's request looks like an honest one. So four liars end five epochs at once in a day, where they ended two. Each operator counts in its memory, so after an honest operator's restart they can end four more.
+**The cost.** A second liar's request looks like an honest one. So four liars [end five epochs at once](five-ends-at-once.md) in a day, where they ended two. Each operator counts in its memory, so after an honest operator's restart they can end four more.
 
 **The tests.** `TestAttackBySpendingTheRejoins` and `TestAttackByHavingEveryRequestSeconded` in the simulator, each with a mutation.

@@ -4,12 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
 var seconding = []mutation{
 	{"a seat whose rejoins others can spend", termGo, theAttack("BySpendingTheRejoins"), []string{"n.second(t, standing)", "_ = standing"}},
+	{"a rejoin that waits for slow checkpoints", termGo, "^TestWipedOperatorsReturnSoon", []string{"n.second(t, standing)", "_ = standing"}},
 	{"seconding every request", "epoch/seconds.go", theAttack("ByHavingEveryRequestSeconded"), []string{"now >= r.quietFrom[seat]", "true"}},
 }
 
@@ -51,8 +54,8 @@ func TestAttackBySpendingTheRejoins(t *testing.T) {
 	})
 }
 
-// Each liar's first request is seconded, and the first liar's second is the last that is free. No operator that seconds ceases to answer for it.
-func TestAttackByHavingEveryRequestSeconded(t *testing.T) {
+// spendEveryRejoin has the liars ask in turn, two seconds apart, in a busy shard. That takes fewer checkpoints than a rejoin can be made to wait.
+func spendEveryRejoin(t *testing.T, then func(w *world, ends uint64)) {
 	s := usual(13, followers)
 	s.rules = roster.DefaultRules()
 	play(t, s, func(w *world) {
@@ -70,8 +73,48 @@ func TestAttackByHavingEveryRequestSeconded(t *testing.T) {
 				}
 			}
 		}
-		if ends := w.at(0).node.Stats().Epochs; ends != 5 {
+		then(w, w.at(0).node.Stats().Epochs)
+	})
+}
+
+// Each liar's first request is seconded, and the first liar's second is the last that is free. No operator that seconds ceases to answer for it.
+func TestAttackByHavingEveryRequestSeconded(t *testing.T) {
+	spendEveryRejoin(t, func(w *world, ends uint64) {
+		if ends != 5 {
 			w.violate("the liars have ended %d epochs", ends)
 		}
+	})
+}
+
+func TestLiarsGetOnlyTwoFreeRejoins(t *testing.T) {
+	knownbug.Expect(t, "five-ends-at-once", "the liars have ended")
+	spendEveryRejoin(t, func(w *world, ends uint64) {
+		if ends > 2+1 {
+			w.violate("the liars have ended %d epochs", ends)
+		}
+	})
+}
+
+func TestABootedOperatorAnswersSoonWhateverRejoinsTheLiarsHaveSpent(t *testing.T) {
+	spendEveryRejoin(t, func(w *world, _ uint64) {
+		w.at(2).crash(0)
+		w.inTime(5*time.Second, "the wait of readers", func() { w.until(w.at(2).answers) })
+	})
+}
+
+// Nobody lies. Checkpoints take seconds, as on starved processors, and two reboots have had the day's free rejoins.
+func TestWipedOperatorsReturnSoonThoughCheckpointsAreSlow(t *testing.T) {
+	s := usual(7, 0)
+	s.rules, s.limits.TickAfter = roster.DefaultRules(), 1500*ms
+	play(t, s, func(w *world) {
+		w.claimed("a.ark")
+		w.keepBusy()
+		for _, seat := range []int{5, 6} {
+			w.pass(2 * time.Second)
+			w.at(seat).bootUnvouched(0)
+			w.until(w.at(seat).answers)
+		}
+		w.at(2).replaceDisk(faultfs.NewMemory())
+		w.inTime(15*time.Second, "the return", func() { w.until(w.at(2).answers) })
 	})
 }
