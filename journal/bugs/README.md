@@ -21,17 +21,22 @@ These are in the order of their names.
 | [bill-loses-use](bill-loses-use.md) | An operator that caught up by a checkpoint did not bill all the claims that were under way |
 | [billed-twice](billed-twice.md) | A claim that was handed in again after the operator's restart was billed again |
 | [blank-frame-taken-for-torn](blank-frame-taken-for-torn.md) | A synced frame that a power cut had blanked passed for a torn write |
+| [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Four liars won a draw's names if one honest machine booted in its window and got no vouch |
 | [bulk-drops-a-row-with-a-hash](bulk-drops-a-row-with-a-hash.md) | A bulk job left out, in silence, a row whose first cell began with "# " |
 | [bulk-overruns-the-agent](bulk-overruns-the-agent.md) | With a key in an SSH agent, a bulk job had most of its rows refused |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
+| [chain-stops-after-pauses](chain-stops-after-pauses.md) | A busy name's next update waited for the log, once five operators had been paused in turn |
 | [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
 | [client-keeps-a-withdrawn-time](client-keeps-a-withdrawn-time.md) | A long-lived client sent claims before the opening, after a change of roster had put the agreed time back |
 | [clients-judge-names-differently](clients-judge-names-differently.md) | Go, JavaScript and Python differed on which typed names can be claimed |
+| [clock-jump-stops-all-claims](clock-jump-stops-all-claims.md) | After seven clocks had been a day ahead, allowances did not grow for a day |
+| [clock-step-hides-a-silent-server](clock-step-hides-a-silent-server.md) | After its clock was set back, a client took a silent server for one that had just spoken |
 | [clock-step-makes-a-mirror-current](clock-step-makes-a-mirror-current.md) | After its clock had been set back, a mirror that was cut off called itself up to date |
 | [cold-key-name-is-never-watched](cold-key-name-is-never-watched.md) | `ark list` and `ark watch` left out a name whose key is kept on another machine |
 | [container-has-no-time-zones](container-has-no-time-zones.md) | A time in `Europe/Zurich` was refused in the container |
+| [contested-claim-stays-frozen](contested-claim-stays-frozen.md) | A free name whose claim a liar contests in a rescue can stay frozen for good |
 | [corrected-back-row-called-saved](corrected-back-row-called-saved.md) | A bulk row that was corrected and then put back was called saved, and not written |
 | [crash-bills-the-wrong-sponsor](crash-bills-the-wrong-sponsor.md) | After a catch-up, one sponsor could be billed for another's claim |
 | [crossed-secondaries-never-resolve](crossed-secondaries-never-resolve.md) | Two names with a name server in each other got SERVFAIL |
@@ -42,6 +47,7 @@ These are in the order of their names.
 | [damaged-key-opens-as-another](damaged-key-opens-as-another.md) | A key file with one wrong letter opened as another key |
 | [dates-are-charged-too-little](dates-are-charged-too-little.md) | A request for dates cost a server more than its sender was charged |
 | [deaf-relays-hold-a-claim](deaf-relays-hold-a-claim.md) | A claim was thought to have no outcome when the seats' relays cannot hear their operators |
+| [dear-claim-waits-for-ever](dear-claim-waits-for-ever.md) | A claim that no seat could ever pay for was told to try again later |
 | [deceived-reader-lingers](deceived-reader-lingers.md) | A client that retired keys served could believe them for minutes, although an honest seat was in reach |
 | [default-keep-runs-a-shard-twice](default-keep-runs-a-shard-twice.md) | With the default keep, one machine could run a shard twice under one key |
 | [default-lookups-collapse](default-lookups-collapse.md) | A Go program that made many lookups at once had most of them refused |
@@ -50,18 +56,22 @@ These are in the order of their names.
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
 | [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
 | [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
+| [draw-hides-the-need-for-a-vouch](draw-hides-the-need-for-a-vouch.md) | Nobody was asked for the vouch that a draw's window waited for |
 | [draw-window-lengthened](draw-window-lengthened.md) | The test of a change of roster during draws had been given a longer window |
 | [draws-move-a-debt-to-another-sponsor](draws-move-a-debt-to-another-sponsor.md) | A spell of draws gave a sponsor its spent quota back, out of an idle sponsor's |
 | [dropped-sponsor-is-billed-as-public](dropped-sponsor-is-billed-as-public.md) | A sponsor that was dropped during a draw was billed as the public after a restart |
+| [dynamic-update-waits-for-a-checkpoint](dynamic-update-waits-for-a-checkpoint.md) | A dynamic update waits for a checkpoint if another writer has just made two versions |
 | [echo-of-retired-keys](echo-of-retired-keys.md) | After a draw, a claimant could be sent a certificate of retired keys |
 | [edit-loses-a-ttl](edit-loses-a-ttl.md) | Removing a set's first line in an editor changed the TTL of the others |
 | [edited-name-refused-on-a-slow-link](edited-name-refused-on-a-slow-link.md) | Over 256 kbit/s, `ark lookup` and `ark available` were refused for a name that had been edited |
+| [elements-exhaust-the-epp-gateway](elements-exhaust-the-epp-gateway.md) | Frames full of empty elements took gigabytes of the EPP gateway |
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
 | [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
 | [epp-delete-just-after-a-restore](epp-delete-just-after-a-restore.md) | Just after a restore, an EPP delete was judged by outdated name servers |
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
+| [epp-delete-misses-a-new-update](epp-delete-misses-a-new-update.md) | An EPP delete released a name in which another had just got its server |
 | [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
 | [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
@@ -82,17 +92,20 @@ These are in the order of their names.
 | [epp-new-key-frees-a-held-server](epp-new-key-frees-a-held-server.md) | After a registrar changed its key, an EPP delete released the name of a held domain's server |
 | [epp-new-key-silences-poll](epp-new-key-silences-poll.md) | After a registrar changed its key, `poll` missed a release, and a domain's registrant could be deleted |
 | [epp-new-store-mends-no-note](epp-new-store-mends-no-note.md) | After an EPP store was lost, `ark bulk set` unlocked a domain |
+| [epp-note-rivals-a-saved-write](epp-note-rivals-a-saved-write.md) | After a rescue, a running EPP gateway took the versions of its own saved writes |
 | [epp-one-shard-stops-checks](epp-one-shard-stops-checks.md) | One shard's outage stopped an EPP gateway's checks in all shards |
 | [epp-other-key-erases-domains](epp-other-key-erases-domains.md) | An EPP gateway that was started with another key erased its domains |
 | [epp-pending-create-given-up](epp-pending-create-given-up.md) | An EPP create in an outage got 1001, and was given up at once |
 | [epp-pending-create-stops-poll](epp-pending-create-stops-poll.md) | A waiting EPP create whose name was taken stopped all messages about changes |
 | [epp-plan-change-not-polled](epp-plan-change-not-polled.md) | EPP's `poll` did not tell of changes to a managed name's plan |
+| [epp-poll-invents-a-customer](epp-poll-invents-a-customer.md) | EPP's `poll` said that a name had gone to a customer's key when it had not |
 | [epp-refused-password-takes-effect](epp-refused-password-takes-effect.md) | A new EPP password that got 2400 took effect at the next restart |
 | [epp-refuses-lxmls-encoding](epp-refuses-lxmls-encoding.md) | An EPP frame that declared the encoding `ASCII` or `utf8` got 2001 |
 | [epp-released-name-billed-twice](epp-released-name-billed-twice.md) | An EPP create of a name that somebody else had released was billed twice |
 | [epp-resend-told-nothing-changed](epp-resend-told-nothing-changed.md) | A saved EPP command that was sent again in an outage was told that nothing had changed |
 | [epp-restart-in-a-draw-bills-again](epp-restart-in-a-draw-bills-again.md) | A restart of the EPP gateway during a draw billed its creates again |
 | [epp-restore-revives-a-deleted-domains-hold](epp-restore-revives-a-deleted-domains-hold.md) | A restored EPP gateway gave a new domain the hold, locks and name servers of a deleted one |
+| [epp-returned-name-regains-its-hold](epp-returned-name-regains-its-hold.md) | A name that left a registrar and returned without a code regained its old hold |
 | [epp-spare-key-removed](epp-spare-key-removed.md) | An EPP lock or a new transfer code silently removed a name's spare key |
 | [epp-spins-on-a-full-disk](epp-spins-on-a-full-disk.md) | On a full disk, `ark epp` neither started nor ended, and flooded its log |
 | [epp-unnamed-domains-hosts-missing](epp-unnamed-domains-hosts-missing.md) | EPP denied the hosts of a domain that no command had named |
@@ -105,6 +118,7 @@ These are in the order of their names.
 | [failed-sync-forgotten](failed-sync-forgotten.md) | After a failed sync and a restart, a server relied on bytes that its disk had never stored |
 | [firefox-cuts-waiting-requests](firefox-cuts-waiting-requests.md) | The page's test of a hanging mirror failed when the machine's network changed |
 | [flipped-bit-changes-a-date](flipped-bit-changes-a-date.md) | One flipped bit in a ledger gave names a false date |
+| [form-loses-a-default-ttl](form-loses-a-default-ttl.md) | Removing a set's first row in the page's form lost a TTL that came from `$TTL` |
 | [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
 | [frozen-for-good](frozen-for-good.md) | After a rescue, a name could be frozen for good |
 | [frozen-update-lost](frozen-update-lost.md) | After a rescue, an old draft could take the place of a saved update |
@@ -112,6 +126,7 @@ These are in the order of their names.
 | [full-disk-spends-anothers-quota](full-disk-spends-anothers-quota.md) | When a disk filled, one sponsor's claims went unbilled and came out of another's quota |
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
 | [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
+| [halt-misses-an-absent-keep](halt-misses-an-absent-keep.md) | An operator that halts while its data and keep are unmounted can vote again after a reboot |
 | [halt-misses-an-absent-volume](halt-misses-an-absent-volume.md) | An operator that had halted on an empty directory voted again once its volume was back |
 | [handed-in-lookup-locks-a-name](handed-in-lookup-locks-a-name.md) | An owner who handed a rescue a saved lookup could lose the use of its name |
 | [hangup-kills-a-server](hangup-kills-a-server.md) | SIGHUP ended every server |
@@ -120,23 +135,30 @@ These are in the order of their names.
 | [import-misreads-octal](import-misreads-octal.md) | `ark import` could give a record to another host than the file meant |
 | [import-misreads-windows-ttls](import-misreads-windows-ttls.md) | `--import` of a Windows DNS export gave records the wrong TTL |
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
+| [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
 | [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
 | [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
+| [js-outcome-unknown-after-256-versions](js-outcome-unknown-after-256-versions.md) | JavaScript's updates stayed unknown for good once the name was over 256 versions further on |
 | [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
 | [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
+| [js-repeat-of-a-saved-claim-refused](js-repeat-of-a-saved-claim-refused.md) | In a closed registry, the repeat of a saved JavaScript claim was refused |
 | [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
 | [killed-move-in-loses-the-log](killed-move-in-loses-the-log.md) | A `move in` that was killed and run again cost the operator its log |
 | [killed-turn-loses-the-other-log](killed-turn-loses-the-other-log.md) | When two keys took turns on one keep, a kill in the start of one cost the other its log |
 | [knot-cannot-reread-an-alpn](knot-cannot-reread-an-alpn.md) | One owner's HTTPS record kept Knot from reading the zone file that it had written |
+| [large-answer-never-comes](large-answer-never-comes.md) | `ark updates` gave no reply to a query whose answer was over 64 KiB |
 | [large-set-stops-bind](large-set-stops-bind.md) | One owner's 17 short lines stopped BIND and a signing Knot from taking the zone |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
+| [liars-pass-their-lanes](liars-pass-their-lanes.md) | Liars could add nearly twice what their lanes carry |
+| [libraries-never-store-a-roster-again](libraries-never-store-a-roster-again.md) | JavaScript and Python never stored a change of roster that they had heard on a full disk |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
 | [list-misses-a-moving-name](list-misses-a-moving-name.md) | A list of a key's names missed one that the key had just signed for |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link had lookups refused |
 | [long-manager-history](long-manager-history.md) | A new gateway answered SERVFAIL for a while if a name's manager had written thousands of versions |
 | [long-record-stops-nsd](long-record-stops-nsd.md) | An APL record of 65 prefixes, or an HTTPS record of 63 parameters, stopped NSD from taking the zone |
+| [lookup-outlasts-five-seconds](lookup-outlasts-five-seconds.md) | A first lookup could take far longer than its five seconds |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
 | [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
@@ -151,17 +173,20 @@ These are in the order of their names.
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
 | [old-release-in-a-rescue-is-convicted](old-release-in-a-rescue-is-convicted.md) | An operator that applied a rescue with the last release was convicted of lying when it upgraded |
 | [oldest-write-starves](oldest-write-starves.md) | Under load, a client's oldest claims could wait for over 20 s while its newer ones were served |
+| [one-callers-limit-binds-the-gateway](one-callers-limit-binds-the-gateway.md) | A mirror whose `claims_per_source` is under 157 holds all its HTTP callers together to that limit |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
 | [one-survey-freezes-after-a-key-change](one-survey-freezes-after-a-key-change.md) | Once a key has been replaced, one false survey can freeze a version until its owners release their stakes |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
 | [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
 | [pacer-is-by-name](pacer-is-by-name.md) | Many included names evaded the primary's pacing, and a hold could delay another owner's write |
+| [page-crash-forgets-a-sent-transfer](page-crash-forgets-a-sent-transfer.md) | A browser that was killed forgot that a transfer had been sent |
 | [page-dots-a-subdomain](page-dots-a-subdomain.md) | The page's form gave a final dot to a target under the name |
 | [page-forgets-a-pending-edit](page-forgets-a-pending-edit.md) | The page forgot an edit or a transfer with no outcome when its tab closed |
 | [page-form-changes-a-target](page-form-changes-a-target.md) | Editing a record's priority in the form changed its target |
 | [page-form-fuses-strings](page-form-fuses-strings.md) | Editing a TXT record in the form joined its strings into one |
 | [page-list-loses-names](page-list-loses-names.md) | The page's list lost names, and with them the only note of an unconfirmed claim |
+| [page-lists-a-strangers-name-after-a-rescue](page-lists-a-strangers-name-after-a-rescue.md) | After a rescue, the page listed a stranger's name as the owner's |
 | [page-locks-a-won-name](page-locks-a-won-name.md) | The page would not open a name that its key had won, while the allowances were empty |
 | [page-misses-a-released-names-draw](page-misses-a-released-names-draw.md) | A claim of a released name from the page never entered its draw |
 | [page-pasted-dkim-broken](page-pasted-dkim-broken.md) | A DKIM key that was pasted into the form was saved with its parentheses, quotes or backslashes |
@@ -181,6 +206,7 @@ These are in the order of their names.
 | [proxied-client-keeps-dead-links](proxied-client-keeps-dead-links.md) | A Go client behind a proxy could not write for minutes after its connections had gone dead |
 | [python-ignores-relays](python-ignores-relays.md) | Python could not read a list from a registry that has relays and no mirrors |
 | [python-waits-for-a-padding-mirror](python-waits-for-a-padding-mirror.md) | One lying mirror made every Python lookup take over half a minute |
+| [python-waits-for-each-hung-server](python-waits-for-each-hung-server.md) | The Python client waited for hung servers one by one |
 | [quota-raised-at-a-restart-takes-anothers](quota-raised-at-a-restart-takes-anothers.md) | A quota that was raised while the operator was stopped was filled from another sponsor's |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
@@ -193,6 +219,7 @@ These are in the order of their names.
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
+| [rescue-bills-a-carried-claim-twice](rescue-bills-a-carried-claim-twice.md) | A claim that a rescue keeps is billed twice if its client had no answer and sends it again |
 | [rescue-bills-a-witnessed-draw-twice](rescue-bills-a-witnessed-draw-twice.md) | A rescue during a draw billed claims twice if they were under way when their seat died |
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
 | [rescue-in-a-draw-bills-twice](rescue-in-a-draw-bills-twice.md) | A rescue during a draw dropped the waiting claims and kept their price |
@@ -202,10 +229,13 @@ These are in the order of their names.
 | [rescue-sign-warns-too-late](rescue-sign-warns-too-late.md) | `ark rescue sign` told of a change of roster only once other keys were bound to the plan |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
 | [restarted-claim-billed-twice](restarted-claim-billed-twice.md) | A sponsor's claim that was run again during a draw could be billed twice |
+| [resumed-job-calls-saved-rows-errors](resumed-job-calls-saved-rows-errors.md) | A job that was resumed on a full disk reported saved transfers as errors |
 | [resumed-job-says-nothing-changed](resumed-job-says-nothing-changed.md) | A resumed bulk job exited with 6, though an earlier run had saved rows |
 | [retry-with-a-server-says-nothing-written](retry-with-a-server-says-nothing-written.md) | A retry said "nothing was written" of its own saved change, if its name server's name had been released |
 | [revert-delegates-to-a-free-name](revert-delegates-to-a-free-name.md) | `ark revert` delegated a name to a server in a name that had no owner |
+| [revoked-relay-does-not-know](revoked-relay-does-not-know.md) | A revoked relay logged nothing, and went on offering to take writes |
 | [revoked-relay-still-counts](revoked-relay-still-counts.md) | Other operators treated a revoked relay as its seat's own until its warrant expired |
+| [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates could not be read while the log stood still |
 | [root-misses-the-note](root-misses-the-note.md) | A rescue that root applied on new disks waited for vouches |
 | [root-takes-a-replaced-file](root-takes-a-replaced-file.md) | `ark passphrase` run by root left the key unreadable to its owner |
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
@@ -215,21 +245,25 @@ These are in the order of their names.
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
+| [short-history-refused-for-good](short-history-refused-for-good.md) | A short history was refused for good while a client read others' long ones |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
 | [signing-bind-misses-an-edition](signing-bind-misses-an-edition.md) | A BIND that signs the zone can stay one edition behind until the next |
 | [simulated-connections-count-as-files](simulated-connections-count-as-files.md) | Simulated tests failed at random on a machine with many cores |
-| [small-mobs-stop-gateways](small-mobs-stop-gateways.md) | A few callers of a gateway could have everybody else's claims refused |
 | [small-mobs](small-mobs.md) | A few dozen addresses could make an operator refuse everybody's histories |
+| [small-mobs-stop-gateways](small-mobs-stop-gateways.md) | A few callers of a gateway could have everybody else's claims refused |
 | [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
 | [spare-without-a-network-does-not-wait](spare-without-a-network-does-not-wait.md) | A spare machine whose network came up late ran beside the first |
 | [sponsor-shares-the-queue](sponsor-shares-the-queue.md) | A mob delays a sponsor's claims, and a stranger at its address its new connections |
+| [stakeless-slot-stays-frozen](stakeless-slot-stays-frozen.md) | A version that a rescue by 691265f4 froze stays frozen if it has no certificate |
 | [stalled-transfers-never-end](stalled-transfers-never-end.md) | Transfers that nobody read shut a secondary out |
 | [statement-needs-the-keys-variable](statement-needs-the-keys-variable.md) | `ark operator statement` failed unless `$CREDENTIALS_DIRECTORY` was set |
 | [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
 | [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read seemed not to end on SIGTERM |
 | [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
+| [suspended-job-wedges-a-tight-home](suspended-job-wedges-a-tight-home.md) | Ctrl-Z in a job made its home unreadable, if the disk had no room for a copy of the database |
 | [third-boot-calls-for-a-person](third-boot-calls-for-a-person.md) | An operator that only waited its turn to rejoin called for a vouch |
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
+| [transfers-exhaust-a-primary](transfers-exhaust-a-primary.md) | Transfers that nobody read took gigabytes of the zone's primary, and kept it from stopping |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars could keep a name from being read for some seconds |
@@ -241,10 +275,12 @@ These are in the order of their names.
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
+| [upstream-denies-the-alias](upstream-denies-the-alias.md) | An answer through an alias into .ark came with the root's proof that there is no .ark |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
 | [urge-stops-a-half-upgraded-log](urge-stops-a-half-upgraded-log.md) | A rejoin could stop all writes while just nine operators had upgraded |
 | [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
 | [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
+| [waiting-claim-misses-a-released-server](waiting-claim-misses-a-released-server.md) | A claim that had waited could delegate to a server in a name that anybody could claim |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
