@@ -77,3 +77,33 @@ func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
 		t.Errorf("the updates have not come back: %s", reply.XML)
 	}
 }
+
+func TestPollTellsOfACreateThatARescueLeavesOutAndRenewPutsBack(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	cluster.Stop(0)
+	p := newParty(t, cluster.Genesis)
+	g := p.initGateway("acme")
+	g.Addr, _ = p.startGateway()
+	session := clitest.Must(g.LogIn())
+	await := func(code int, frame string) (reply *epptest.Reply) {
+		dnstest.Eventually(t, frame, func() bool { reply = clitest.Must(session.Send(frame)); return reply.Code == code })
+		return reply
+	}
+	wantMessage := func(text string) {
+		reply := await(1301, epptest.Command(`<poll op="req"/>`))
+		if !strings.Contains(reply.Get("msg"), text) {
+			t.Fatalf("the message is %q", reply.Get("msg"))
+		}
+		clitest.Must(session.Want(1000, epptest.Command(`<poll op="ack" msgID="`+reply.Get("msgQ@id")+`"/>`)))
+	}
+	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	cluster.Rescue(0, 1, 2, 3)
+	await(2303, epptest.Domain("info", "shop.ark", ""))
+	wantMessage("A rescue has left out version 1 of shop.ark")
+	p.ark(exit.OK, "renew")
+	wantMessage("shop.ark is this registrar's again")
+}

@@ -19,7 +19,7 @@ func (s *Server) markNews(t *tx, r *record.Record) {
 		if use := t.firstUse(planUses.of(r.Name)); use != "" {
 			s.markUnread(t, use.lastWord())
 		}
-	} else if d := get[struct{ Version uint64 }](t, domains.of(r.Name)); d != nil && r.Version > d.Version || d == nil && t.has(writes.of(r.Name)) {
+	} else if d := get[struct{ Version uint64 }](t, domains.of(r.Name)); d != nil && r.Version > d.Version || d == nil && (t.has(writes.of(r.Name)) || t.renewed(r) != nil) {
 		s.markUnread(t, r.Name)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -102,6 +103,7 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 		return err
 	}
 	saved, refusal := s.send(turn, w)
+	s.stopIfDiskFails(refusal)
 	if refusal != nil && (errors.Is(refusal, client.ErrOutcomeUnknown) || s.life.Err() != nil || mayPass(refusal) && w.choose(byReply) == byPoll) {
 		return refusal
 	}
@@ -109,6 +111,7 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 	if refusal != nil {
 		r = s.refusalOf(refusal)
 	} else if err := s.cfg.Keep(saved); err != nil {
+		s.stopIfDiskFails(err)
 		return err
 	}
 	if err := s.finish(w, saved, r); err != nil {
@@ -119,6 +122,13 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 		s.cfg.Log.Warn("a record that has its outcome stays on the disk", "name", w.Change.Name, "err", err)
 	}
 	return nil
+}
+
+// stopIfDiskFails keeps a gateway that can save nothing from seeming healthy.
+func (s *Server) stopIfDiskFails(err error) {
+	if errno, _ := errors.AsType[syscall.Errno](err); errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EIO || errno == syscall.EROFS {
+		s.stop(err)
+	}
 }
 
 // mayPass reports whether a write that has been refused could succeed later. A client that still waits is told, and can send its command

@@ -47,6 +47,9 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		return v, err
 	}
 	return v, s.store.do(func(t *tx) error {
+		if v.stored == nil && t.renewed(v.record()) != nil {
+			t.post(name+" is this registrar's again.", nil)
+		}
 		t.setDomain(name, v.domain)
 		if v.domain == nil {
 			t.put(departures.of(name), v.departure())
@@ -147,6 +150,8 @@ func (v *view) hasOtherRecords() bool {
 func (s *Server) announce(t *tx, v *view) {
 	switch r := v.record(); {
 	case v.stored == nil:
+	case r == nil || r.Version < v.stored.Version:
+		t.post(fmt.Sprintf(`A rescue has left out version %d of %s. Run "ark renew" in the gateway's home.`, v.stored.Version, v.name), nil)
 	case r.Free():
 		t.post(v.name+" has been released, and has no owner.", nil)
 	case v.domain == nil:

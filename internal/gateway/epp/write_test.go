@@ -2,6 +2,7 @@ package epp_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"regexp"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
@@ -236,5 +239,22 @@ func TestARestartSweepsTheRecordsOfFinishedWrites(t *testing.T) {
 	r.start()
 	if left := must(records.Scan("*")); len(left) > 0 {
 		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAGatewayStopsWhenItsHomeIsFull(t *testing.T) {
+	r := newRegistrar(t)
+	r.stop()
+	r.cfg.Keep = func(*cert.Certified) error { return syscall.ENOSPC }
+	server, listener := must(epp.Open(r.cfg)), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	ended := make(chan error)
+	go func() { ended <- server.Serve(ctx, listener) }()
+	r.Addr = listener.Addr().String()
+	must(0, epp.WriteFrame(must(r.LogIn()), []byte(domain("create", "shop.ark", ""))))
+	if err := <-ended; !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the gateway ends with %v", err)
 	}
 }

@@ -74,7 +74,10 @@ func (d *database) transact(write bool, do func(*bbolt.Tx) error) (err error) {
 				d.release()
 				_ = at.reload() // The write's own error says more.
 			}
-			return fmt.Errorf("%s: %v", at.path(), err) // It is not wrapped, lest it pass for the absence of a name's file.
+			if errors.Is(err, fs.ErrNotExist) { // It must not pass for the absence of a name's file.
+				err = errors.New(err.Error())
+			}
+			return fmt.Errorf("%s: %w", at.path(), err)
 		}
 		d.release()
 	}
