@@ -1,6 +1,7 @@
 package own
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -92,7 +93,7 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 			return err
 		}
 	}
-	if err := w.checkSeen(ch, from); err != nil {
+	if err := cmp.Or(w.checkNotLeftOut(from), w.checkSeen(ch, from)); err != nil {
 		return err
 	}
 	switch {
