@@ -4,15 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
 )
 
-// lookupWindow is how many lookups LookupAll has under way. With answers 200 ms away, it allows 40,000 a second.
+// lookupWindow is the most lookups that LookupAll has under way. With answers 200 ms away, it allows 40,000 a second.
 const lookupWindow = 8192
+
+// outageAfter is how many failures in a row show that a shard is down.
+const outageAfter = 64
 
 // LookupAll is Lookup for many names.
 func (rd *Reader) LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
@@ -58,7 +64,12 @@ func (rd *Reader) lookupAll(ctx context.Context, names []record.NameHash, patien
 		}
 	}
 	for len(open) > 0 {
-		rd.lookupOnce(ctx, names, open, patience, keep, errs)
+		var shards sync.WaitGroup // One that is down must not hold the others up.
+		for _, r := range rd.reads {
+			own := slices.DeleteFunc(slices.Clone(open), func(i int) bool { return rd.readsOf(names[i]) != r })
+			shards.Go(func() { rd.lookupOnce(ctx, names, own, patience, keep, errs) })
+		}
+		shards.Wait()
 		var failed []int
 		var pause time.Duration
 		for _, i := range open {
@@ -74,7 +85,7 @@ func (rd *Reader) lookupAll(ctx context.Context, names []record.NameHash, patien
 	return records, errs
 }
 
-// lookupOnce makes one attempt at each of the names that are open. After a whole window of failures in a row it gives the rest the last
+// lookupOnce makes one attempt at each of the names that are open. After many failures in a row it gives the rest the last
 // error, so that an outage is reported in seconds however long the list is.
 func (rd *Reader) lookupOnce(ctx context.Context, names []record.NameHash, open []int, patience time.Duration, keep func(int, *record.Record), errs []error) {
 	type outcome struct {
@@ -82,14 +93,15 @@ func (rd *Reader) lookupOnce(ctx context.Context, names []record.NameHash, open 
 		record *record.Record
 		err    error
 	}
-	window := min(lookupWindow, max(1, rd.maxPending/2))
-	outcomes := make(chan outcome, window)
+	window := max(1, min(lookupWindow, rd.maxPending/2)/len(rd.reads))
+	outcomes := make(chan outcome, min(window, len(open)))
 	for _, i := range open {
 		errs[i] = fault.RefusedClosed
 	}
 	var lastErr error
+	ramp := pace.Ramp{First: 64, Queue: 2 * time.Second}
 	for begun, ended, failures := 0, 0, 0; ended < len(open); {
-		if begun < len(open) && begun-ended < window && failures < window && ctx.Err() == nil {
+		if begun < len(open) && begun-ended < min(window, ramp.Room()) && failures < min(window, outageAfter) && ctx.Err() == nil {
 			i, deadline := open[begun], time.Time{}
 			if patience > 0 {
 				deadline = time.Now().Add(patience)
@@ -114,6 +126,7 @@ func (rd *Reader) lookupOnce(ctx context.Context, names []record.NameHash, open 
 			errs[o.index] = o.err
 			if failures++; o.err == nil {
 				failures = 0
+				ramp.Answered()
 			} else {
 				lastErr = o.err
 			}

@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/owner"
 )
 
 const (
-	// window is how many rows are under way. At a second for each, it allows five times what a server takes from one address.
+	// window is the most rows that are under way. At a second for each, it allows five times what a server takes from one address.
 	window = 10_000
 	// retryPause is the least wait before a row that has had no answer is tried again.
 	retryPause = 250 * time.Millisecond
@@ -29,16 +31,19 @@ func stopsAll(err error) bool { return exit.Of(err) == exit.Closed || exit.Of(er
 
 // each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again while others get theirs, so
 // a file that is more than the servers take at once is only slower. Once none has had an answer for --timeout, the rest are not tried.
-func (a *App) each(ctx context.Context, doing string, rows []*row, do func(*row) error) {
+func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*row, do func(*row) error) {
 	var next, done, lastAnswer atomic.Int64
 	var givenUp atomic.Bool
 	began := time.Now()
 	defer a.showProgress(doing, &done, len(rows))()
+	link := newThrottle()
 	var workers sync.WaitGroup
 	for range min(window, len(rows)) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(rows)); i = next.Add(1) - 1 {
 				r := rows[i]
+				// No claim has an answer before its draw, and all must be in the first.
+				link.enter(func() bool { return a.verb == owner.Claim && v.Roster().Rules.DrawWait(time.Now()) > 0 })
 				for r.err = cmp.Or(r.err, errNotTried); ctx.Err() == nil && !givenUp.Load(); {
 					if r.err = do(r); stopsAll(r.err) {
 						givenUp.Store(true)
@@ -54,6 +59,7 @@ func (a *App) each(ctx context.Context, doing string, rows []*row, do func(*row)
 						time.Sleep(retryPause + rand.N(retryPause))
 					}
 				}
+				link.leave()
 			}
 		})
 	}

@@ -105,7 +105,7 @@ func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) err
 	defer a.PreloadNotes(c.Verifier(), namesOf(settled))()
 	a.lookUp(ctx, c, settled, true)
 	readable := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.err != nil })
-	a.each(ctx, "Checked", readable, func(r *row) error {
+	a.each(ctx, c.Verifier(), "Checked", readable, func(r *row) error {
 		if err := r.change.CheckOtherNames(ctx); err != nil || r.inDoubt || a.verb == owner.Claim {
 			return err
 		}
@@ -131,7 +131,7 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	if err := a.beginJob(c.Verifier()); err != nil {
 		return err
 	}
-	a.each(ctx, "Done", rows, func(r *row) error {
+	a.each(ctx, c.Verifier(), "Done", rows, func(r *row) error {
 		err := r.change.Write(ctx, a.entryOf(c.Verifier(), r))
 		r.inDoubt = r.inDoubt || err != nil && exit.Of(err) == exit.Unknown
 		return err
