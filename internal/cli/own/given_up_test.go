@@ -50,7 +50,7 @@ func TestRenewNamesAWriteThatWasGivenUpThoughAnotherHasTakenItsVersion(t *testin
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
-	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
+	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
 	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, "shop.ark version 2 was given up") {
 		t.Errorf("it does not name the write:\n%s", output)
 	}
@@ -72,8 +72,11 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 			}
 			if len(laterWrites) > 0 {
 				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1", "--from", "1")
+				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+			} else {
+				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1")
+				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--from", "1")
 			}
-			u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 			if now := clitest.Must(u.Cluster.Client().Lookup(t.Context(), "shop")).Record; !strings.Contains(string(now.Data), "www") {
 				t.Errorf("the change is called saved, and the name has %q", now.Data)
 			}
@@ -137,7 +140,7 @@ func TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
-	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
+	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
 	setAside := clitest.Must(filepath.Glob(u.File("*/shop.ark/2.*.cert")))[0]
 	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, filepath.Base(setAside)) || !strings.Contains(output, "remove that file") {
 		t.Errorf("it does not say which file to remove:\n%s", output)
@@ -172,7 +175,8 @@ func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}
 			u.WantVersion(u.Cluster.Client(), 1)
-			u.Want(exit.OK, args...) // The owner has been told, and means it.
+			u.Want(exit.Lost, args...)
+			u.Want(exit.OK, append(args, "--from", "1")...) // The owner has been told, and means it.
 		})
 	}
 }
