@@ -64,6 +64,27 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	return next, from, err
 }
 
+// Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many changes, and has
+// looked all their names up at once. The change must be no claim. Current is nil for a name that was never claimed.
+//
+// Make does not read the name again for a change that has passed. It signs the version after current, and so is Lost if another
+// writer has come between.
+func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) error {
+	ctx, cancel := w.limit(ctx)
+	defer cancel()
+	reader := &Turn{w: w, name: ch.Name}
+	switch made, err := reader.examine(ctx, ch, current); {
+	case made != nil || err != nil:
+		return err
+	case current.Free() && !ch.isNeedlessAt(current):
+		return &client.RefusedError{Reason: client.ErrNotClaimed}
+	case !ch.canSignFor(current.Owner) && (ch.Verb == Set || !ch.isNeedlessAt(current)):
+		return &NotOwnerError{ch.Name, current.Owner}
+	}
+	ch.Current, ch.checked = &client.Result{Name: ch.Name, Record: current}, true
+	return nil
+}
+
 // attempt makes a change to the newest version, once.
 func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, error) {
 	reading, cancel := t.w.limit(ctx)
@@ -147,15 +168,14 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 	if ch.Verb == Claim || from.Free() {
 		return nil
 	}
-	if ch.Revise != nil && ch.Verb == Transfer && !ch.Always && !canSign {
-		ch.Data = from.Data // The transfer may have been made, so that there is nothing to do.
-	} else if ch.Revise != nil {
-		if !canSign {
-			return &NotOwnerError{ch.Name, from.Owner}
-		}
+	if ch.Revise != nil && canSign {
 		if ch.Data, err = ch.Revise(from); err != nil {
 			return err
 		}
+	} else if ch.Revise != nil && ch.Verb == Transfer && !ch.Always {
+		ch.Data = from.Data // The transfer may have been made, so that there is nothing to do.
+	} else if ch.Revise != nil {
+		return &NotOwnerError{ch.Name, from.Owner}
 	}
 	next, err := ch.contentAfter(from)
 	if err != nil || !canSign || from.SameState(&next) || ch.Approve == nil {

@@ -16,10 +16,10 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -120,11 +120,8 @@ func (w *Writer) Take(ctx context.Context, name string) (*Turn, error) {
 	return &Turn{w: w, name: name, store: s, leave: func() { unlock(); leave() }}, nil
 }
 
-// Pending returns, in order, the names that have a record whose outcome has not been reported. A server settles them when it starts.
+// Pending returns, in order, the names that have a record whose outcome has not been reported. It needs a Store.
 func (w *Writer) Pending() ([]string, error) {
-	if w.Store == nil {
-		return nil, nil
-	}
 	found, err := w.Store.Scan(pendingFile)
 	return slices.Sorted(maps.Keys(found)), err
 }
@@ -165,14 +162,13 @@ func (w *Writer) enqueue(ctx context.Context, name string, waiting func()) (leav
 // Reported says that the caller has stored or passed on the last Result, so that its record can be forgotten. Until then a crash
 // leaves the record pending, and the next writer finds the outcome out again.
 func (t *Turn) Reported() error {
-	if t.forget == nil {
-		return nil
+	if t.forget != nil {
+		if err := t.forget(); err != nil {
+			return err
+		}
 	}
-	err := t.forget()
-	if err == nil {
-		t.forget = nil
-	}
-	return err
+	t.forget = nil
+	return nil
 }
 
 // Close lets the name's next writer go on.
@@ -194,14 +190,12 @@ func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	defer cancel()
 	t.earlier = earlier
 	t.w.notify(Settling, t.name, signed.Version)
-	if t.followsNothing(ctx, signed) {
-		return nil, t.drop(signed)
-	}
-	result, err := resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
+	result, err := t.sendAgain(ctx, signed)
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !refused.Temporary() {
-		return nil, t.drop(signed)
-	}
-	if err != nil { // Even a refusal says nothing of the earlier attempt.
+		t.w.notify(Dropped, t.name, signed.Version)
+		t.forget = t.store.forget
+		return nil, t.Reported()
+	} else if err != nil { // Even a refusal says nothing of the earlier attempt.
 		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
 	}
 	result.Old, result.ReplacesData, earlier.result, t.forget = true, earlier.ReplacesData, result, t.store.forget
@@ -215,20 +209,15 @@ func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-func (t *Turn) drop(signed *record.Record) error {
-	t.w.notify(Dropped, t.name, signed.Version)
-	t.forget = t.store.forget
-	return t.Reported()
-}
-
-// followsNothing reports whether a fresh lookup shows that the version before a record does not exist. A rescue may have given it
-// up, or the author of a draft may have invented it. No outcome will come then, and the next version is free to be signed.
-func (t *Turn) followsNothing(ctx context.Context, signed *record.Record) bool {
-	if signed.Version == 1 { // A lookup would give away the name that is being claimed.
-		return false
+// sendAgain refuses a record if a fresh lookup shows that the version before it does not exist. A rescue may have given that up, or the
+// author of a draft may have invented it. No outcome will come then, and the next version is free to be signed.
+func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, error) {
+	if signed.Version != 1 { // A lookup would give away the name that is being claimed.
+		if now, err := t.w.Registry.Lookup(ctx, signed.Name); err == nil && (now.Record == nil || now.Record.Version < signed.Version-1) {
+			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
+		}
 	}
-	now, err := t.w.Registry.Lookup(ctx, signed.Name)
-	return err == nil && (now.Record == nil || now.Record.Version < signed.Version-1)
+	return resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
 }
 
 // begin makes sure that no stored record is replaced before its outcome is known.
@@ -301,18 +290,8 @@ func (w *Writer) notify(event Event, name string, version uint64) {
 func patiently[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	for {
 		value, err := read()
-		if client.RetryAfter(err) == 0 || !pause(ctx, client.RetryAfter(err)) {
+		if client.RetryAfter(err) == 0 || !pace.Sleep(ctx, client.RetryAfter(err)) {
 			return value, err
 		}
-	}
-}
-
-// pause reports whether ctx has outlasted a wait.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

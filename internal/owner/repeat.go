@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,28 +18,21 @@ import (
 func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Record) (*Result, error) {
 	unknown := func(cause error) error { return &UnknownError{Name: t.name, Version: ch.From + 1, Cause: cause} }
 	certified, err := patiently(ctx, func() (*cert.Certified, error) { return t.w.Registry.Certificate(ctx, t.name, ch.From) })
-	if err != nil {
-		return nil, unknown(err)
-	}
-	if len(certified.Later) == 0 { // A rescue has given the later versions up since they were looked up.
-		return nil, unknown(client.ErrNotCertified)
+	if err != nil || len(certified.Later) == 0 { // A rescue may have given the later versions up since they were looked up.
+		return nil, unknown(cmp.Or(err, client.ErrNotCertified))
 	}
 	base, successor := certified.Record, *certified
 	successor.Record, successor.Later = certified.Later[0], certified.Later[1:]
 
 	stale := &StaleError{ch.From, current}
-	if !ch.isFrom(base) {
+	if !ch.isFrom(base) || ch.Recognises != nil && !ch.Recognises(base, successor.Record.Data) {
 		return nil, stale
-	}
-	if ch.Recognises != nil {
-		if ch.Data = successor.Record.Data; !ch.Recognises(base, ch.Data) {
-			return nil, stale
-		}
+	} else if ch.Recognises != nil {
+		ch.Data = successor.Record.Data
 	} else if ch.Revise != nil && base.Held() {
-		switch ch.Data, err = ch.Revise(base); {
-		case errors.Is(err, ErrInapplicable):
+		if ch.Data, err = ch.Revise(base); errors.Is(err, ErrInapplicable) {
 			return nil, stale
-		case err != nil:
+		} else if err != nil {
 			return nil, unknown(err)
 		}
 	}

@@ -54,10 +54,8 @@ func (t *Turn) resume(ctx context.Context, ch *Change) (*Result, error) {
 // ForgetRequest drops the record that is kept for a Change.Request, so that the same word begins a new request. It is for a caller
 // that has stored the outcome, or has staged it in the Writer's Store. It includes Reported.
 func (t *Turn) ForgetRequest(request string) error {
-	if t.store.files != nil {
-		if err := t.store.files.Stage(t.name, requestFile(request), nil); err != nil {
-			return err
-		}
+	if err := t.w.Store.Stage(t.name, requestFile(request), nil); err != nil {
+		return err
 	}
 	if err := t.Reported(); err != nil {
 		return err

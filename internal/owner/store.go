@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -55,7 +56,7 @@ func (s store) lock(ctx context.Context, waiting func()) (unlock func(), err err
 		if unlock, err := s.files.TryLock(s.name); unlock != nil || err != nil {
 			return unlock, err
 		}
-		if waiting(); !pause(ctx, lockInterval) {
+		if waiting(); !pace.Sleep(ctx, lockInterval) {
 			return nil, ctx.Err()
 		}
 	}
@@ -73,13 +74,12 @@ func (s store) read(file string) (*entry, error) {
 		return nil, err
 	}
 	e, path := new(entry), s.files.Path(s.name, file)
-	if err := json.Unmarshal(text, e); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if e.Format != entryFormat {
+	if err = json.Unmarshal(text, e); err == nil && e.Format != entryFormat {
 		return nil, fmt.Errorf("%s has the format %q, and this program knows only %q. The file has been left as it is", path, e.Format, entryFormat)
+	} else if err == nil {
+		e.signed, err = record.Parse(e.Record)
 	}
-	if e.signed, err = record.Parse(e.Record); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return e, nil

@@ -58,3 +58,13 @@ func (l Loop) Run(ctx context.Context, step func(now time.Time) (pause time.Dura
 		}
 	}
 }
+
+// Sleep reports whether ctx has outlasted a wait.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

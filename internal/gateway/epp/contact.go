@@ -186,7 +186,7 @@ func (c *command) showContact() (*reply, error) {
 		if err != nil {
 			return err
 		}
-		data.add(leaf("roid", found.roid(contacts.of(id)))).add(found.statusNodes(t.firstUse(contactUses.of(id)) != "")...)
+		data.add(leaf("roid", found.roid(contacts.of(id)))).add(found.statusNodes(t.user(contactUses.of(id)) != "")...)
 		for _, kind := range slices.Sorted(maps.Keys(found.Postal)) {
 			data.add(found.Postal[kind].node().with("type", kind))
 		}
@@ -251,8 +251,8 @@ func (c *command) deleteContact() (*reply, error) {
 		if err != nil {
 			return err
 		}
-		if use := t.firstUse(contactUses.of(id)); use != "" {
-			return refuse(associationProhibits, "%s is a contact of %s", id, use.lastWord())
+		if user := t.user(contactUses.of(id)); user != "" {
+			return refuse(associationProhibits, "%s is a contact of %s", id, user)
 		}
 		t.remove(contacts.of(id))
 		return found.unless(clientDeleteProhibited)

@@ -28,7 +28,7 @@ func (v *view) departure() departure {
 
 // takeBack stores again the domains that have departed to the gateway's new key, just as if it had not seen them go.
 func (t *tx) takeBack(newKey record.PublicKey) {
-	for _, k := range slices.Collect(t.under(departures, "")) {
+	for _, k := range t.under(departures) {
 		if left := get[departure](t, k); left != nil && slices.Contains(slices.Concat(left.To.Keys, left.PlanTo.Keys), newKey) {
 			t.setDomain(k.lastWord(), t.returning(left))
 			t.remove(transfers.of(k.lastWord()))

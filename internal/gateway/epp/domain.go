@@ -96,19 +96,14 @@ func (t *tx) dropUses(d, other *domain) {
 	}
 }
 
-// firstUse returns a key under a prefix, or "" if there is none.
-func (t *tx) firstUse(prefix key) key {
-	for use := range t.under(prefix, "") {
-		return use
-	}
-	return ""
-}
+// user returns a domain that has a use under a prefix, or "" if there is none.
+func (t *tx) user(prefix key) string { return t.otherUser(prefix, "") }
 
 // otherUser returns a domain besides name that has a use under a prefix, or "" if there is none.
 func (t *tx) otherUser(prefix key, name string) string {
-	for use := range t.under(prefix, "") {
-		if use.lastWord() != name {
-			return use.lastWord()
+	for next := t.some(prefix, "", 1); len(next) > 0; next = t.some(prefix, next[0], 1) {
+		if user := next[0].lastWord(); user != name {
+			return user
 		}
 	}
 	return ""
@@ -142,7 +137,7 @@ func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (
 	}
 	d := &domain{Name: name, Key: s.label.Key, Hosts: map[string]host{}}
 	return d, s.store.do(func(t *tx) error {
-		for k := range t.under(hosts.of(name), "") {
+		for _, k := range t.under(hosts.of(name)) {
 			if h := get[host](t, k); h != nil {
 				h.Addresses = each(records.Addresses(k.lastWord()+"."), addressOf)
 				d.Hosts[k.lastWord()] = *h

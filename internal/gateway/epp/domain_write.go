@@ -92,8 +92,7 @@ func (s *Server) references(d *domain, added parts) func(*tx) error {
 	lastDeletions := func(t *tx) []string {
 		return each(added.servers, func(s server) string { return *cmp.Or(get[string](t, deletions.of(parentOf(s.name))), new(string)) })
 	}
-	var before []string
-	err := s.store.do(func(t *tx) error { before = lastDeletions(t); return nil })
+	before, err := consult(s.store, lastDeletions)
 	return func(t *tx) error {
 		if err != nil {
 			return err
@@ -253,7 +252,7 @@ func (c *command) markShared(servers []server, readded []string, name string) er
 		}
 		user, err := c.sightedUser(name, s.name)
 		if err == nil && user == "" {
-			err = c.store.do(func(t *tx) error { user = t.otherUser(usesOfHost(s.name), name); return nil })
+			user, err = consult(c.store, func(t *tx) string { return t.otherUser(usesOfHost(s.name), name) })
 		}
 		if err != nil {
 			return err

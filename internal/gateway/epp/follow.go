@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/pace"
 )
 
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
@@ -39,14 +40,14 @@ func (s *Server) follow(sh *shard) {
 // is enough to have read its feed until then. The caller has just read a name in the shard live, which shows that neither that shard nor
 // the gateway's network is down.
 func (c *command) awaitFeeds(live *shard) error {
-	if wait := feedLag - time.Since(c.now); wait > 0 && pause(c.life, wait) {
+	if wait := feedLag - time.Since(c.now); wait > 0 && pace.Sleep(c.life, wait) {
 		c.cancel()
 		c.ctx, c.cancel = c.limit(c.life) // That wait was none of the registry's doing.
 	}
 	since := time.Now()
 	for _, sh := range c.shards {
 		last := sh.lastPass.Load()
-		for last.began.Before(since) && pause(c.ctx, 50*time.Millisecond) {
+		for last.began.Before(since) && pace.Sleep(c.ctx, 50*time.Millisecond) {
 			last = sh.lastPass.Load()
 		}
 		if last.began.Before(since) || last.failed && sh == live {
@@ -107,20 +108,17 @@ func (s *Server) moveCursor(sh *shard, to client.Cursor) error {
 
 // inBatches visits the keys under a prefix in several transactions, so that commands can run in between, and calls then after each.
 func (s *Server) inBatches(prefix key, visit func(*tx, key), then func()) error {
-	for after, count := key(""), followedAtOnce; count == followedAtOnce; then() {
-		count = 0
+	for after := key(""); ; then() {
+		var batch []key
 		err := s.store.do(func(t *tx) error {
-			for after = range t.under(prefix, after) {
+			batch = t.some(prefix, after, followedAtOnce)
+			for _, after = range batch {
 				visit(t, after)
-				if count++; count == followedAtOnce {
-					break
-				}
 			}
 			return s.life.Err()
 		})
-		if err != nil {
+		if err != nil || len(batch) == 0 {
 			return err
 		}
 	}
-	return nil
 }

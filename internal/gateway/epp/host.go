@@ -87,8 +87,8 @@ func (t *tx) host(name string) *host {
 	if h := get[host](t, hostKey(name)); h != nil {
 		return h
 	}
-	if use := t.firstUse(usesOfHost(name)); use != "" {
-		return &host{object: object{Created: *cmp.Or(get[time.Time](t, use), new(time.Time))}}
+	if user := t.user(usesOfHost(name)); user != "" {
+		return &host{object: object{Created: *cmp.Or(get[time.Time](t, usesOfHost(name).of(user)), new(time.Time))}}
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (c *command) showHost() (*reply, error) {
 		}
 		h.Addresses = append(h.Addresses, without(v.strayAddresses(name), h.Addresses)...)
 		data.add(leaf("roid", h.roid(hosts.of(name))))
-		data.add(h.statusNodes(t.firstUse(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
+		data.add(h.statusNodes(t.user(usesOfHost(name)) != "", status)...).add(h.addressNodes("addr")...).add(h.historyNodes(c.account.ID, undated)...)
 		return nil
 	})
 }
@@ -236,8 +236,8 @@ func (ch hostChange) vacate(t *tx) error {
 	if ch.from == "" || ch.from == ch.to {
 		return nil
 	}
-	if use := t.firstUse(usesOfHost(ch.from)); use != "" {
-		return errHostInUse(ch.from, use.lastWord())
+	if user := t.user(usesOfHost(ch.from)); user != "" {
+		return errHostInUse(ch.from, user)
 	}
 	t.remove(hostKey(ch.from))
 	return nil

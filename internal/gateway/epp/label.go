@@ -3,7 +3,6 @@ package epp
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -43,7 +42,7 @@ func (s *Server) relabel(t *tx) error {
 func (t *tx) migrate() {
 	t.remove("cursor")
 	for _, table := range []key{"", receipts} {
-		for _, old := range slices.Collect(t.under(table+hosts, "")) {
+		for _, old := range t.under(table + hosts) {
 			t.put(table+hostKey(old.lastWord()), get[json.RawMessage](t, old))
 			t.remove(table + hosts.of(old.lastWord()))
 		}

@@ -16,8 +16,8 @@ import (
 // registrar's key, and could otherwise fill the queue of messages.
 func (s *Server) markNews(t *tx, r *record.Record) {
 	if handover.IsPlan(r.Name) {
-		if use := t.firstUse(planUses.of(r.Name)); use != "" {
-			s.markUnread(t, use.lastWord())
+		if user := t.user(planUses.of(r.Name)); user != "" {
+			s.markUnread(t, user)
 		}
 	} else if d := get[struct{ Version uint64 }](t, domains.of(r.Name)); d != nil && r.Version > d.Version || d == nil && (t.has(writes.of(r.Name)) || t.renewed(r) != nil) {
 		s.markUnread(t, r.Name)

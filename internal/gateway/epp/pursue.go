@@ -24,13 +24,7 @@ func (s *Server) sealRepeatably(t *tx) {
 
 // resumeWrites starts the writes that are in the store. Nobody waits for them, so their outcomes go to the queue of messages.
 func (s *Server) resumeWrites() error {
-	var unfinished []*write
-	err := s.store.do(func(t *tx) error {
-		for k := range t.under(writes, "") {
-			unfinished = append(unfinished, get[write](t, k))
-		}
-		return nil
-	})
+	unfinished, err := consult(s.store, func(t *tx) []*write { return getAll[write](t, t.under(writes)) })
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (s *Server) read(ctx context.Context, name string) (_ *view, err error) {
 	}
 	known := v.stored
 	if known == nil {
-		err = s.store.do(func(t *tx) error { known = t.renewed(v.record()); return nil })
+		known, err = consult(s.store, func(t *tx) *domain { return t.renewed(v.record()) })
 	}
 	if err == nil {
 		v.domain, err = s.catchUp(ctx, v, known)

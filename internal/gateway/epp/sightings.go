@@ -58,14 +58,9 @@ func (c *command) sightedUser(words ...string) (user string, _ error) {
 	}
 	for count := 1; user == ""; count = followedAtOnce { // The first will usually do.
 		var seen []key
-		var versions []*uint64
-		err := c.store.do(func(t *tx) error {
-			for k := range t.under(sightings.of(words...), "") {
-				if seen, versions = append(seen, k), append(versions, get[uint64](t, k)); len(seen) == count {
-					break
-				}
-			}
-			return nil
+		versions, err := consult(c.store, func(t *tx) []*uint64 {
+			seen = t.some(sightings.of(words...), "", count)
+			return getAll[uint64](t, seen)
 		})
 		if err != nil || len(seen) == 0 {
 			return "", err

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"iter"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -134,10 +134,15 @@ func get[T any](t *tx, k key) *T {
 // has reports whether a key is there.
 func (t *tx) has(k key) bool { return get[json.RawMessage](t, k) != nil }
 
-// fetch is get in a transaction of its own.
-func fetch[T any](s *store, k key) (value *T, err error) {
-	err = s.do(func(t *tx) error { value = get[T](t, k); return nil })
+// consult runs a transaction that only reads.
+func consult[T any](s *store, read func(*tx) T) (value T, err error) {
+	err = s.do(func(t *tx) error { value = read(t); return nil })
 	return value, err
+}
+
+// fetch is get in a transaction of its own.
+func fetch[T any](s *store, k key) (*T, error) {
+	return consult(s, func(t *tx) *T { return get[T](t, k) })
 }
 
 func (t *tx) put(k key, value any) {
@@ -147,18 +152,22 @@ func (t *tx) put(k key, value any) {
 
 func (t *tx) remove(k key) { t.note(t.batch.Delete([]byte(k), nil)) }
 
-// under yields, in order, the keys that begin with a prefix and come after another key, which may be empty.
-func (t *tx) under(prefix, after key) iter.Seq[key] {
-	return func(yield func(key) bool) {
-		it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(max(prefix, after+"\x00")), UpperBound: []byte(prefix + "\xff")})
-		if t.note(err); err != nil {
-			return
-		}
-		for it.First(); it.Valid() && yield(key(it.Key())); it.Next() {
-		}
-		t.note(it.Close())
+// some returns, in order, the first keys that begin with a prefix and come after another key, which may be empty.
+func (t *tx) some(prefix, after key, most int) (keys []key) {
+	it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(max(prefix, after+"\x00")), UpperBound: []byte(prefix + "\xff")})
+	if t.note(err); err != nil {
+		return nil
 	}
+	for it.First(); it.Valid() && len(keys) < most; it.Next() {
+		keys = append(keys, key(it.Key()))
+	}
+	t.note(it.Close())
+	return keys
 }
+
+func (t *tx) under(prefix key) []key { return t.some(prefix, "", math.MaxInt) }
+
+func getAll[T any](t *tx, keys []key) []*T { return each(keys, func(k key) *T { return get[T](t, k) }) }
 
 // words returns the words of a key, after the name of its table.
 func (k key) words() []string {

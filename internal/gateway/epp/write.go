@@ -153,8 +153,7 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 		earlier, err := c.answerFromStore(to, err)
 		return &write{Reply: earlier}, err
 	}
-	var earlier *reply
-	if err := c.store.do(func(t *tx) error { earlier = c.repeatedOn(t, to); return nil }); err != nil || earlier != nil {
+	if earlier, err := consult(c.store, func(t *tx) *reply { return c.repeatedOn(t, to) }); err != nil || earlier != nil {
 		return &write{Reply: earlier}, err
 	}
 	w, err := decide(v)
@@ -214,10 +213,8 @@ func (s *Server) refuseRival(ch *change) error {
 // and a key in an SSH agent, which always makes the same signature, could sign the very record of the first create.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
-		var isKnown bool
-		err := c.store.do(func(t *tx) error {
-			isKnown = t.has(domains.of(name)) || t.has(receipts+domains.of(name)) || t.has(releases.of(name))
-			return nil
+		isKnown, err := consult(c.store, func(t *tx) bool {
+			return t.has(domains.of(name)) || t.has(receipts+domains.of(name)) || t.has(releases.of(name))
 		})
 		if !isKnown {
 			return &view{name: name, found: new(client.Result)}, err
