@@ -12,6 +12,8 @@
 
 The rate is not guessed from refusals, since an overloaded seat refuses too. Claims would then queue at the gateway, when their callers should hear at once and turn to another seat.
 
+**A fault of the first fix.** A tester, a model, sent 100 claims a second to a seat that allows 10. They waited in the places that all seats share, so other seats' claims took a median of 7 s, and refusals 11 s. A claim now waits for the seat's budget before it takes a place, and beyond 2 s of that budget the caller that has asked for most is refused at once. In the same run, other seats' claims take 0.1 s. `TestACrowdAtASeatWithALowLimitHoldsUpNoOtherSeatsClaims` shows it.
+
 **The cost.** Once a minute, a gateway under a mob overruns such a seat until the first refusal is back.
 
 **The tests.** `TestAGatewaysLimitForOneCallerDoesNotBindThemAll`, and `TestAGatewaySharesOutABudgetAtASeatThatIsLowerThanItsOwnLimit` for the opposite case.

@@ -17,52 +17,63 @@ const (
 	maxForwards, forwardsPerSecond = 256, 125
 	// limitLife is how long a seat's word on its limit is kept to. Its administrator may raise that, and no refusal would then say so.
 	limitLife = time.Minute
+	// lineLength is how long the line for a seat with a low limit may be. Beyond that, a caller does better to turn to another seat at once.
+	lineLength = 2 * time.Second
 )
 
 // A line is where claims wait for their turn to be forwarded to one seat. Beyond the budget that the seat gives this mirror's address, it
 // would refuse every caller's claims alike, and a few callers could shut out the rest.
 type line struct {
-	admit.Turnstile
+	claims, handshakes admit.Turnstile
 
-	mu     sync.Mutex
-	stated time.Duration // the time for one claim, by the seat's last refusal
-	until  time.Time
+	mu       sync.Mutex
+	interval time.Duration // to leave between two claims, by the seat's last refusal
+	until    time.Time
 }
 
-// interval returns the time to leave between two claims.
-func (l *line) interval() time.Duration {
+// awaitBudget waits for a source's turn, if the seat has stated a limit. It returns false if the line has no room for it, or ctx ends.
+func (l *line) awaitBudget(ctx context.Context, source *admit.Source) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Now().After(l.until) {
-		l.stated = 0
-	}
-	return min(max(time.Second/forwardsPerSecond, l.stated*5/4), time.Second)
-}
-
-// slowTo notes that the seat's budget for this mirror is spent, and earns a claim in each interval.
-func (l *line) slowTo(interval time.Duration) {
-	l.mu.Lock()
-	l.stated, l.until = interval, time.Now().Add(limitLife)
+	interval, until := l.interval, l.until
 	l.mu.Unlock()
-	l.Drain()
+	return ctx.Err() == nil && (time.Now().After(until) || l.claims.Pass(ctx, source, interval, int(lineLength/interval)) == nil)
+}
+
+// slowTo notes that the seat's budget for this mirror is spent, and earns a claim in each stated interval.
+func (l *line) slowTo(stated time.Duration) {
+	l.mu.Lock()
+	l.interval, l.until = min(stated*5/4, time.Second), time.Now().Add(limitLife)
+	l.mu.Unlock()
+	l.claims.Drain()
 }
 
 // forward gives an envelope to a seat through the mirror's own client. The seats see all such writes as the mirror's, so it holds
 // each caller to its own budget. It fines nobody for a refusal, which is the word of one seat that may be lying.
+//
+// A claim waits for the seat's budget before it takes one of the places that all seats share, or a slow seat's claims would hold them all.
 func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (forwarding.Reply, error) {
+	const handshake = time.Second / forwardsPerSecond
 	source, l := sourceOf(ctx), &a.lines[seat]
 	paid := source.Claims.Take(1)
 	if !paid {
 		return forwarding.Reply{}, errTooMany
 	}
-	return inTurn(ctx, a.forwards, func() (reply forwarding.Reply, err error) {
+	send := func() (forwarding.Reply, error) {
 		brief, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		for err = errBusy; brief.Err() == nil && l.Pass(brief, source, l.interval) == nil; l.slowTo(reply.Interval) {
-			if reply, err = forwarding.Through(a.client).Forward(ctx, shard, seat, envelope); reply.Interval == 0 {
-				break
-			}
+		if err := l.handshakes.Pass(brief, source, handshake, maxForwards); err != nil {
+			return forwarding.Reply{}, errBusy
 		}
-		return reply, err
-	})
+		return forwarding.Through(a.client).Forward(ctx, shard, seat, envelope)
+	}
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for l.awaitBudget(brief, source) {
+		reply, err := inTurn(ctx, a.forwards, send)
+		if reply.Interval*5/4 <= handshake {
+			return reply, err
+		}
+		l.slowTo(reply.Interval)
+	}
+	return forwarding.Reply{}, errBusy
 }

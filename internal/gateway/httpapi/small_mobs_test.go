@@ -80,7 +80,7 @@ func TestAGatewaysLimitForOneCallerDoesNotBindThemAll(t *testing.T) {
 		const callers = 30
 		limits := admit.Default()
 		limits.Claims = 2
-		network, c, key := new(wan.Memory), inproc.StartSimulated(t, inproc.Options{}).Client(), record.GenerateKey()
+		network, c := new(wan.Memory), inproc.StartSimulated(t, inproc.Options{}).Client()
 		listener := network.Listen()
 		go Serve(t.Context(), listener, New(c, nil), limits, nil)
 		time.Sleep(5 * time.Second)
@@ -88,12 +88,7 @@ func TestAGatewaysLimitForOneCallerDoesNotBindThemAll(t *testing.T) {
 		var all sync.WaitGroup
 		for host := range byte(callers) {
 			all.Go(func() {
-				caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-					return network.Dial(ctx, netip.AddrFrom4([4]byte{127, 0, 2, host}), listener.Addr().String())
-				}}}
-				body := sealed(c.Verifier(), newClaim(c.Verifier(), fmt.Sprintf("n%d.ark", host), key), `, "seat": 0`)
-				response := must(caller.Post("http://gateway/v1/claims", "", strings.NewReader(body)))
-				if response.Body.Close(); response.StatusCode != http.StatusOK {
+				if !postClaim(c, network, listener, int(host), 0) {
 					refused.Add(1)
 				}
 			})
@@ -101,6 +96,46 @@ func TestAGatewaysLimitForOneCallerDoesNotBindThemAll(t *testing.T) {
 		}
 		if all.Wait(); refused.Load() > 0 {
 			t.Errorf("%d of %d callers with one claim each were refused", refused.Load(), callers)
+		}
+	})
+}
+
+// postClaim has one of many addresses post its only claim, and reports whether that has an outcome.
+func postClaim(c *client.Client, network *wan.Memory, gateway net.Listener, host, seat int) bool {
+	caller := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return network.Dial(ctx, netip.AddrFrom4([4]byte{127, 0, byte(2 + host>>8), byte(host)}), gateway.Addr().String())
+	}}}
+	body := sealed(c.Verifier(), newClaim(c.Verifier(), fmt.Sprintf("n%d.ark", host), record.GenerateKey()), fmt.Sprintf(`, "seat": %d`, seat))
+	response := must(caller.Post("http://gateway/v1/claims", "", strings.NewReader(body)))
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func TestACrowdAtASeatWithALowLimitHoldsUpNoOtherSeatsClaims(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const crowd = 500
+		limits := admit.Default()
+		limits.Claims = 10
+		cluster := inproc.StartSimulated(t, inproc.Options{Limits: &limits})
+		network, c := new(wan.Memory), cluster.ClientWith(client.Config{Dial: cluster.DialFrom(2)})
+		listener := network.Listen()
+		go Serve(t.Context(), listener, New(c, nil), admit.Default(), nil)
+		time.Sleep(5 * time.Second)
+		var slow atomic.Int64
+		var all sync.WaitGroup
+		for host := range crowd {
+			all.Go(func() {
+				if began := time.Now(); !postClaim(c, network, listener, host, 0) && time.Since(began) > time.Second {
+					slow.Add(1)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		if began := time.Now(); !postClaim(c, network, listener, crowd, 1) || time.Since(began) > time.Second {
+			t.Errorf("a claim for another seat has failed, or been late: it took %v", time.Since(began))
+		}
+		if all.Wait(); slow.Load() > 0 {
+			t.Errorf("%d refusals took over a second", slow.Load())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package admit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -49,21 +50,41 @@ type Turnstile struct {
 
 type passage struct {
 	source *Source
-	cost   func() time.Duration
-	open   chan struct{}
+	cost   time.Duration
+	ended  chan error
 }
 
-// Pass waits until a source may spend some time of the budget, or ctx ends. The cost may change while it waits.
-func (t *Turnstile) Pass(ctx context.Context, source *Source, cost func() time.Duration) error {
-	p := &passage{source, cost, make(chan struct{})}
-	t.change(func() { t.waiting = append(t.waiting, p) })
+// Pass waits until a source may spend some time of the budget, or ctx ends. If more than room would be waiting, the one that would
+// go last gets an error at once.
+func (t *Turnstile) Pass(ctx context.Context, source *Source, cost time.Duration, room int) error {
+	p := &passage{source, cost, make(chan error, 1)}
+	t.change(func() {
+		if t.waiting = append(t.waiting, p); len(t.waiting) > room {
+			t.turnAwayLast()
+		}
+	})
 	select {
-	case <-p.open:
-		return nil
+	case err := <-p.ended:
+		return err
 	case <-ctx.Done():
 		t.change(func() { t.remove(p) })
 		return ctx.Err()
 	}
+}
+
+var errNoRoom = errors.New("too many are waiting")
+
+// turnAwayLast ends the newest wait of the source that has most waiting, or else has lately had most.
+func (t *Turnstile) turnAwayLast() {
+	last, counts := t.waiting[0], map[*Source]int{}
+	for _, p := range t.waiting {
+		if counts[p.source]++; cmp.Or(counts[p.source]-counts[last.source], p.source.Usage.Compare(&last.source.Usage)) >= 0 {
+			last = p
+		}
+	}
+	last.source.Usage.Add(last.cost) // Otherwise a source that keeps asking would look like a newcomer until its first turn.
+	t.remove(last)
+	last.ended <- errNoRoom
 }
 
 // Drain spends all that has been saved up.
@@ -91,14 +112,13 @@ func (t *Turnstile) change(edit func()) {
 	}
 	for len(t.waiting) > 0 {
 		next := slices.MinFunc(t.waiting, func(a, b *passage) int { return a.source.Usage.Compare(&b.source.Usage) })
-		cost := next.cost()
-		if wait := time.Until(t.spent.Add(min(cost, time.Second))); wait > 0 {
+		if wait := time.Until(t.spent.Add(min(next.cost, time.Second))); wait > 0 {
 			t.timer = time.AfterFunc(wait, func() { t.change(func() {}) })
 			return
 		}
-		t.spent = t.spent.Add(cost)
-		next.source.Usage.Add(cost)
+		t.spent = t.spent.Add(next.cost)
+		next.source.Usage.Add(next.cost)
 		t.remove(next)
-		close(next.open)
+		next.ended <- nil
 	}
 }
