@@ -1,11 +1,15 @@
-# A free name whose claim a liar contests in a rescue can stay frozen for good
+# A free name whose claim was contested in a rescue stayed frozen for good
 
-**It is open.** A model that read the documents found it.
+**It is fixed.** A model that read the documents found it.
 
-**How it shows.** An honest survey says that one claim has won, and a liar's that another has. Neither was saved, so no certificate comes, and nobody can claim the name.
+**How it showed.** An honest survey said that one claim had won, and a liar's that another had. Neither was saved, so no certificate came, and nobody could claim the name even if both claimants agreed.
 
-**Why it stays.** The plan cannot tell which survey lies, so each claimant may be the slow owner of a saved write. [Stakes](frozen-for-good.md) would have to go to both, and the liar would keep its own. To thaw without it would lose a saved claim when the roles are the other way round, as [the model](../../spec/rescue/stakes.go) shows for a sale. The liar gains no more than by owning the name.
+**The cause.** A claim's slot had no [stakes](frozen-for-good.md). Releases were read from the ledger, and a verdict on a sealed claim must not depend on how far that has come.
 
-**What helps.** The plan lists the name before anyone signs, and the parties can leave the liar's survey out.
+**The fix.** Each claimant gets a stake. The fold counts releases by its own state, which is a function of the log. A frozen record is never endorsed ahead of the log, so a late certificate cannot rival a new claim.
 
-**The test.** `TestAContestedClaimCanBeGivenUp`, in internal/server/rescue, is expected to fail.
+**The cost.** Two markers for each claimant.
+
+**What is left.** A claimant who keeps its stake keeps the name out of use, as it could by owning it. That looks just like a saved claim whose owner is slow.
+
+**The test.** `TestAContestedClaimCanBeGivenUp`, in internal/server/rescue, and `TestClaimantsThawANameForWhichNoCertificateExists`, in internal/cli/read.

@@ -16,5 +16,4 @@ A header that names its page's number would have been simpler, but would have ch
 
 **Tried against it.** On 13 real processes, a second reader wrote 4 KiB of each file of pages over another place in it, and damaged each checkpoint too. The registry was back in 4 s, and its audit was sound. The ledger was small, and those were sectors and not whole pages.
 
-**What is left.** A stray page that is not in the file twice, or that is not as long as the true one, is found only by comparing the files up to its place and on to their end. A peer has 8 s for that.
-So if every ledger has such a page, and they are larger than a link carries in that time, it takes [a rescue](../rescue.md), which compares its copies with no limit of time. That is [a limit](../../docs/security.md#damage-at-every-operator), since repair is promised for four operators at once.
+**What is left.** A stray page that is not in the file twice, or that is not as long as the true one, is found only by comparing the files up to its place and on to their end. [A peer gets more time for that in each round](misplaced-page-in-large-ledgers.md).

@@ -4,6 +4,6 @@
 
 **The cause.** [Peers remembered the payments](bill-loses-use.md) that [the rescue had given back](rescue-in-a-draw-bills-twice.md).
 
-**The fix.** A rescue drops every tab that is not yet billed. So a claim that was under way, and that the rescue keeps, may go unbilled.
+**The fix.** At first a rescue dropped every tab that was not yet billed. That [left claims unbilled](rescue-leaves-claims-unbilled.md), so peers now forget those payments instead.
 
 **The test.** `TestADrawsClaimsThatWereUnderWayAtARescueAreBilledOnce`, in internal/server/operator.

@@ -1,9 +1,15 @@
-# A version that a rescue by 691265f4 froze stays frozen if it has no certificate
+# A version that a rescue by 691265f4 froze stayed frozen if it had no certificate
 
-**It is open.** A model that read the code found it.
+**It is fixed.** A model that read the code found it.
 
-**How it shows.** That release gave out no [stakes](frozen-for-good.md), so the owners have nothing to release. A later rescue gives none either.
+**How it showed.** That release gave out no [stakes](frozen-for-good.md), and a later rescue gave none either.
 
-**Why it stays.** The ledger has only a hash of the frozen slot. Who may have bought the name there was in that rescue's surveys, which nothing certifies or keeps. A stake for the present owner alone would let a seller undo a saved sale, as [the model](../../spec/rescue/stakes.go) shows without the rule "a recipient has a stake too". No cure was built.
+**The cause.** The ledger has only a hash of the slot. Who may have bought the name was in that rescue's surveys, and a stake for the owner alone would let a seller undo a saved sale.
 
-**The test.** `TestASlotThatWasFrozenWithoutStakesCanBeGivenUp`, in internal/server/rescue, is expected to fail.
+**The fix.** A later rescue tries the next version of every held name against the markers. For each that is frozen without stakes, it gives one to the owner and one to each operator key. The version thaws once the owner and nine parties have released theirs. The parties stand in for the buyers, whom the old surveys name; nine of them could give the write up by a rescue anyway.
+
+**The cost.** It takes another rescue. A plan reads the whole ledger if an earlier rescue has frozen anything, which was not timed. The model in spec/rescue does not have these stakes.
+
+**What is left.** A free name that such a rescue froze has no owner to consent, and nothing shows its claimants. It stays out of use until a certificate comes, as if one of them had it.
+
+**The test.** `TestASlotThatWasFrozenWithoutStakesCanBeGivenUp`, in internal/server/rescue.

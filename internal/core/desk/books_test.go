@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/early"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -139,6 +140,35 @@ func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
 		r.witness(r.Size.Liars(), keys...)
 		if r.witness(r.Size.OneHonest(), keys[:paid]...); r.account(acme).Claims != uint64(paid) {
 			t.Errorf("the seat has paid for %d claims, and bills %d", paid, r.account(acme).Claims)
+		}
+	}
+}
+
+// The first desk sees both entries, as every peer does. The second has only the books from before those, and the peers' word.
+func TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered(t *testing.T) {
+	knownbug.Expect(t, "absent-seat-bills-a-repeat", "it bills the claim too")
+	for _, liars := range []int{0, 1} {
+		r := newRationedRig(t, 100, Quota{acme, 10})
+		e := r.envelope()
+		r.submit(&sponsorClient{key: acme}, e)
+		r.bundled()
+		peers, own, books := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{e}}, r.lastBundle(), r.desk.Books()
+		r.lanes.Receive(5, peers)
+		r.bundled()
+		r.decide(peers.Key(), wire.All(1))
+		r.decide(own, wire.All(1))
+		r.bundled()
+		word := r.desk.payments[0]
+		r.restart(books, Quota{acme, 10})
+		r.witness(liars, own)
+		for peer := 1 + liars; peer < r.Size.Quorum(); peer++ {
+			r.desk.Payments(peer, &word)
+			r.bundled()
+		}
+		if a := r.account(acme); a.level() != 9 {
+			t.Fatalf("the tab is not charged: %+v", a)
+		} else if a.Claims != 0 {
+			t.Errorf("beside %d liars it bills the claim too", liars)
 		}
 	}
 }
