@@ -29,6 +29,7 @@ func (d *Desk) noteVerdict(v fold.Verdict) {
 		return
 	}
 	d.notePayments()
+	d.noteRepeats(c)
 	if d.noteDrawn(c.Key()); own {
 		d.billDrawn(d.isDrawn)
 	}

@@ -146,7 +146,6 @@ func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
 
 // The first desk sees both entries, as every peer does. The second has only the books from before those, and the peers' word.
 func TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered(t *testing.T) {
-	knownbug.Expect(t, "absent-seat-bills-a-repeat", "it bills the claim too")
 	for _, liars := range []int{0, 1} {
 		r := newRationedRig(t, 100, Quota{acme, 10})
 		e := r.envelope()
@@ -169,6 +168,21 @@ func TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered(t *testing.T) {
 			t.Fatalf("the tab is not charged: %+v", a)
 		} else if a.Claims != 0 {
 			t.Errorf("beside %d liars it bills the claim too", liars)
+		}
+	}
+}
+
+// The books of 691265f4 have no tabs. The seat has since paid for ten claims of acme's that were under way.
+func TestAnUpgradeTakesNothingFromAnIdleQuota(t *testing.T) {
+	knownbug.Expect(t, "upgrade-spends-an-idle-quota", "the idle sponsor has")
+	for _, used := range [][2]int{{20, 0}, {0, 0}, {0, 20}} {
+		q := newQuotas()
+		q.restore(Books{Filled: 1, Quotas: []Quota{{acme, 500}, {zenith, 500}}, Accounts: []Account{
+			{Sponsor: acme, Owed: uint64(used[0]) * secondsInADay}, {Sponsor: zenith, Owed: uint64(used[1]) * secondsInADay},
+		}})
+		q.follow(bucket{perDay: 1000, burst: 1000, level: 990 - used[0] - used[1], filled: 1}, func() {})
+		if lost := 500 - used[1] - q.bySponsor[zenith].Left(); lost != 0 {
+			t.Errorf("after a use of %v, the idle sponsor has lost %d", used, lost)
 		}
 	}
 }

@@ -3,7 +3,9 @@ package desk
 import (
 	"slices"
 
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // An operator that catches up by a checkpoint never sees the blocks in which its last bundles were paid for, and the checkpoint does not name
@@ -63,6 +65,30 @@ func (d *Desk) notePayments() {
 	}
 }
 
+// noteRepeats notes which envelopes of a drawn bundle another seat had entered first, in case its own seat is away.
+func (d *Desk) noteRepeats(c *cargo) {
+	key := c.Key()
+	p, noted := &d.payments[key.Seat], wire.Repeats{Bundle: [8]byte(key.ID[:])}
+	for i := range c.Due.Without(c.glimpsed).Indexes() {
+		if d.enteredEarlier(lanes.Item{Bundle: c.Bundle, Index: i}) {
+			noted.Items.Add(i)
+		}
+	}
+	if noted.Items.Len() == 0 {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(p.Repeats), func(r wire.Repeats) bool { return r.Bundle == noted.Bundle || !slices.Contains(p.Bundles, r.Bundle) })
+	p.Repeats = append(others[max(len(others)+1-wire.MaxPayments, 0):], noted)
+	d.clerk.serial++
+}
+
+func repeatsIn(p *wire.Payments, key wire.BundleKey) wire.Selection {
+	if at := slices.IndexFunc(p.Repeats, func(r wire.Repeats) bool { return r.Bundle == [8]byte(key.ID[:]) }); at >= 0 {
+		return p.Repeats[at].Items
+	}
+	return wire.Selection{}
+}
+
 func includes(p *wire.Payments, key wire.BundleKey) bool {
 	return slices.Contains(p.Bundles, [8]byte(key.ID[:]))
 }
@@ -83,14 +109,35 @@ func (d *Desk) WantPayments(peer int) {
 
 // Payments takes a peer's word for this seat's.
 func (d *Desk) Payments(peer int, p *wire.Payments) {
-	for i, t := range d.tabs {
-		if t.isAdrift() && includes(p, t.Bundle) {
-			d.tabs[i].witnesses = t.witnesses.With(peer)
+	for i := range d.tabs {
+		t := &d.tabs[i]
+		if !t.isAdrift() || !includes(p, t.Bundle) {
+			continue
+		}
+		if t.witnesses == nil {
+			t.witnesses = map[wire.Selection]roster.Set{}
+		}
+		for said, peers := range t.witnesses { // Only a peer's last word counts, so a liar cannot fill the map.
+			if t.witnesses[said] = peers.Without(peer); t.witnesses[said] == 0 {
+				delete(t.witnesses, said)
+			}
+		}
+		repeats := repeatsIn(p, t.Bundle)
+		if t.witnesses[repeats] = t.witnesses[repeats].With(peer); d.believes(t.witnesses[repeats]) {
+			t.Repeats = repeats
 		}
 	}
 }
 
-// isWitnessed reports whether an honest operator says that a tab has been paid.
+func (d *Desk) believes(witnesses roster.Set) bool {
+	return witnesses.Has(d.world.Self) || witnesses.Len() >= d.world.Size.OneHonest()
+}
+
+// isWitnessed reports whether an honest operator says that a tab has been paid. Until the tab would lapse, they must agree on its repeats too.
 func (d *Desk) isWitnessed(t tab) bool {
-	return t.witnesses.Has(d.world.Self) || t.witnesses.Len() >= d.world.Size.OneHonest()
+	var all roster.Set
+	for _, peers := range t.witnesses {
+		all |= peers
+	}
+	return d.believes(t.witnesses[t.Repeats]) || d.checkpoints >= t.until && d.believes(all)
 }

@@ -61,7 +61,7 @@ func (f *quotasFile) Code(c *codec.Codec) {
 		return
 	}
 	for seat := range f.Books.Payments {
-		f.Books.Payments[seat].Code(c)
+		f.Books.Payments[seat].CodeBundles(c)
 	}
 	for i := range f.Books.Tabs {
 		t := &f.Books.Tabs[i]
@@ -90,6 +90,9 @@ func (f *quotasFile) Code(c *codec.Codec) {
 		}
 	}
 	codeUndrawn(&f.Books.Undrawn, c)
+	for seat := range f.Books.Payments {
+		f.Books.Payments[seat].CodeRepeats(c)
+	}
 }
 
 func codeUndrawn(undrawn *map[wire.BundleKey]desk.Wait, c *codec.Codec) {
