@@ -1,11 +1,15 @@
-# A seat that is away at a claim's verdict bills it although another seat has
+# A seat that was away at a claim's verdict billed it although another seat had
 
-**It is open.** A model that read the code found it.
+**It is fixed.** A model that read the code found it.
 
-**How it shows.** Two sponsoring seats enter one claim. The second stops before the verdict, and catches up by a checkpoint. Both bill the claim. Likewise, a claim that lost while its seat was away is billed again if its client brings it back after a rescue.
+**How it showed.** Two sponsoring seats enter one claim. The second stops before the verdict, and catches up by a checkpoint. Both bill the claim. A tester, a model, saw 200 claims of a draw billed twice so.
 
-**The cause.** Peers tell such a seat which of its bundles were paid for, but not what was in them.
+**The causes.** Peers told such a seat which of its bundles were paid for, but not what was in them. And since [bills rest on verdicts](rescue-bills-a-carried-claim-twice.md), it no longer noted what it had seen when it paid.
 
-**What a fix needs.** Peers could store the repeats of each payment, and name those too. That has not been tried.
+**The fix.** It notes that again. Peers store the repeats of each payment, and the seat believes five that agree on those.
 
-**The test.** `TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered`, in internal/core/desk, is expected to fail.
+**The cost.** `Payments` and `quotas` gain a list. If no five agree, the bill waits until the tab would lapse, and is then for the whole bundle.
+
+**What is left.** By reading, a repeat is still billed if the seat learns of its payment before the draw, has not seen the other's entry, and misses the verdict too. So is a claim that lost while its seat was away, and is brought again after a rescue.
+
+**The tests.** `TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered` and `TestASeatThatLeavesBeforeTheVerdictRemembersWhoWasFirst`, in internal/core/desk.

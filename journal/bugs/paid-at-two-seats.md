@@ -4,7 +4,7 @@
 
 **The cause.** A client hands a claim to a second seat if the first is slow. If both entered it, both billed it.
 
-**The fix.** A seat does not bill an envelope that the log had taken from another seat before. All seats see the same order. A seat can tell only if it has the other's bundle and has folded both blocks, so one that catches up by a checkpoint just then may still bill.
+**The fix.** A seat does not bill an envelope that the log had taken from another seat before. All seats see the same order. Later fixes cover [a bundle that comes late](late-bundle-billed-at-two-seats.md), and [a seat that is away](absent-seat-bills-a-repeat.md).
 
 **The cost.** The second seat pays from its allowance, and bills nobody. That still comes out of the sponsor's quota, as does a claim that is paid for again after an epoch's end. Otherwise it would come out of somebody else's.
 

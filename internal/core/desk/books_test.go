@@ -144,18 +144,24 @@ func TestWhatASeatBillsForBlocksThatItHasNotSeen(t *testing.T) {
 	}
 }
 
+// enterSecond has the log take a sponsor's claim from a peer, and then from this seat. It returns this seat's bundle, and its books from before.
+func (r *rig) enterSecond() (wire.BundleKey, Books) {
+	e := r.envelope()
+	r.submit(&sponsorClient{key: acme}, e)
+	r.bundled()
+	peers, own, books := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{e}}, r.lastBundle(), r.desk.Books()
+	r.lanes.Receive(5, peers)
+	r.bundled()
+	r.decide(peers.Key(), wire.All(1))
+	r.decide(own, wire.All(1))
+	return own, books
+}
+
 // The first desk sees both entries, as every peer does. The second has only the books from before those, and the peers' word.
 func TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered(t *testing.T) {
 	for _, liars := range []int{0, 1} {
 		r := newRationedRig(t, 100, Quota{acme, 10})
-		e := r.envelope()
-		r.submit(&sponsorClient{key: acme}, e)
-		r.bundled()
-		peers, own, books := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{e}}, r.lastBundle(), r.desk.Books()
-		r.lanes.Receive(5, peers)
-		r.bundled()
-		r.decide(peers.Key(), wire.All(1))
-		r.decide(own, wire.All(1))
+		own, books := r.enterSecond()
 		r.bundled()
 		word := r.desk.payments[0]
 		r.restart(books, Quota{acme, 10})
@@ -169,6 +175,18 @@ func TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered(t *testing.T) {
 		} else if a.Claims != 0 {
 			t.Errorf("beside %d liars it bills the claim too", liars)
 		}
+	}
+}
+
+func TestASeatThatLeavesBeforeTheVerdictRemembersWhoWasFirst(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	r.enterSecond()
+	r.due = nil
+	r.bundled()
+	books := r.desk.Books()
+	books.Undrawn = nil // It has caught up past the draw.
+	if r.restart(books, Quota{acme, 10}); len(r.desk.paidTabs) != 1 || r.account(acme).Claims != 0 {
+		t.Errorf("the books are %+v", r.desk.Books())
 	}
 }
 

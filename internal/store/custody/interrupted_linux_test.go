@@ -88,6 +88,9 @@ func TestANoticeHaltsNoDirectoryThatIsBegunAfterIt(t *testing.T) {
 	if m.run(1); m.isHalted() {
 		t.Error("the directory that has replaced a lost one is halted")
 	}
+	if m.check(os.Truncate(filepath.Join(m.Data, "heeded"), 40)); m.isHalted() {
+		t.Error("a damaged file halts the directory")
+	}
 	m.Data, m.key = t.TempDir(), record.GenerateKey().Public()
 	if withOneFrameOn(m, (*Dir).Prepare, (*Dir).Declare).isHalted() {
 		t.Error("a new key's directory is halted")

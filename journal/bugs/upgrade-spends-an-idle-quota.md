@@ -1,0 +1,13 @@
+# Upgrading a seat from 691265f4 while claims are under way can take some out of an idle sponsor's quota
+
+**It is open.** A tester, a model, found it.
+
+**How it shows.** A seat was upgraded during a job of 500 claims. In 1 of 3 runs, 499 were billed, and a sponsor that had sent nothing lost one of its 5,000.
+
+**The cause.** That release stores nothing about the claims under way. The new one finds the allowance lower than the quotas, and cannot tell who has spent it. It takes the difference from the public, and then from all in proportion.
+
+**What was tried.** [A patch](../../experiments/recovery/charge-the-busy.patch) takes it first from the quotas that are in use. With ten claims under way, the idle sponsor then loses none if only the other had claimed before. But it still loses 5 if neither had, and all 10 if only it had.
+
+**What helps.** Upgrade a seat between its sponsors' jobs. The quota fills again at its daily rate.
+
+**The test.** `TestAnUpgradeTakesNothingFromAnIdleQuota`, in internal/core/desk, is expected to fail.
