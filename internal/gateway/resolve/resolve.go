@@ -170,6 +170,8 @@ func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dn
 		case next == "":
 			// After a CNAME, a reply with no SOA denies nothing: the name may belong to another server.
 			return chain, end, end == q.Name || slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeSOA })
+		case q.Type == dns.TypeDS && inRegistry(next) && !speaksFor(zone.Parent(next)): // The DS records of a zone's top are its parent's to give.
+			return chain, next, false
 		case !speaksFor(next) || slices.Contains(passed, next) || len(chain) > maxChain:
 			return chain, next, false
 		}

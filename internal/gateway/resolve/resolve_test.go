@@ -7,6 +7,19 @@ import (
 	"github.com/miekg/dns"
 )
 
+func TestAnOwnersServerCannotDenyItsOwnDSRecordThroughAnAlias(t *testing.T) {
+	isOwners := func(name string) bool { return dns.IsSubDomain("a.ark.", name) }
+	for target, isBelieved := range map[string]bool{"a.ark.": false, "sub.a.ark.": true} {
+		reply := &dns.Msg{
+			Answer: []dns.RR{&dns.CNAME{Hdr: header("www.a.ark.", dns.TypeCNAME), Target: target}},
+			Ns:     []dns.RR{&dns.SOA{Hdr: header("a.ark.", dns.TypeSOA)}},
+		}
+		if _, end, complete := follow(reply, Question{Name: "www.a.ark.", Type: dns.TypeDS}, isOwners); end != target || complete != isBelieved {
+			t.Errorf("an alias of %s ends at %s, and the denial is believed: %t", target, end, complete)
+		}
+	}
+}
+
 func TestAnOwnerCannotAimQueriesAtTheResolversOwnNetwork(t *testing.T) {
 	for address, asked := range map[string]bool{
 		"A 192.0.2.1": true, "AAAA 2001:db8::1": true,
