@@ -19,6 +19,14 @@
 | Four liars and a booted operator | When its administrator vouches, which the operator asks for, or when one liar helps |
 | Four liars and a lost disk | When one liar helps, or by a rescue. Those five faults could stop every write before, too |
 
-**The cost.** In the last two rows a draw waits, where it went to the liars. An operator that has lost its disk may lack its shares of what waits, so it [counts as faulty until the window ends](wipes-in-a-window-stop-the-shard.md), although it is live again.
+The liars had 29% of the entries in these runs on real processes, one of each.
+
+| The tester's case | Result |
+|---|---|
+| With no updates in the load | The operator was back in 2.5 s, and the liars won 13 of 60 names |
+| With updates, and a vouch after 15 s | They won 7 of 60 |
+| With updates, and no vouch | They kept the epoch from ending. No race was decided while they did, and the operator was back after 215 s |
+
+**The cost.** In the last two rows a draw waits, where it went to the liars. An operator that has lost its disk may lack its shares of what waits, so it [counts as faulty until the window ends](wipes-in-an-adjourned-window.md).
 
 **The tests.** `TestAWindowWaitsForAnOperatorThatMustRejoin` and those of adjourning_test.go in the simulator, with six mutations; `TestLiarsCannotCornerADrawWhileAnOperatorRejoins` in internal/lab/gang; and four rules of `spec/gate`.

@@ -12,4 +12,6 @@ By reading, two liars can bring it about with no boot, and a stranger's spoilt e
 **The fix.** Only a roster with the revised rules adjourns a window, and the older release neither votes for such a roster nor takes part in claims under it. The log cannot switch it on: if all 13 seats had to show that they can, one liar could refuse, and if nine had to, four honest ones could be left behind.
 An operator also signs no checkpoint unlike the one that its log has under that number. It waits for the certified one, and resumes from that. The cost is that a checkpoint which five operators have got wrong is never certified, and needs a rescue.
 
+In one run on real processes, a half-upgraded registry went through a draw with a boot beside four liars. In another, one operator was left on the older release under the revised rules, and was upgraded after a window had been adjourned. Nobody was convicted in either.
+
 **The tests.** `TestAnOperatorSignsNoSecondEntryForACheckpoint` and `TestNoWindowIsAdjournedUnderARosterThatTheLastReleaseRuns` in internal/core/fold.

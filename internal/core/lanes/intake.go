@@ -7,7 +7,7 @@ import (
 
 // Beside four liars a bundle needs only five of the nine honest operators. If each of those metered only what it gave receipts for, liars who
 // showed each bundle to another five would get 9/5 of their lane's rate. But all that is due comes to every operator, as a copy if need be.
-// So each also meters all that comes by a lane, and gives it no receipts while that is far ahead of its rate.
+// So each also meters all that comes by a lane, and takes no more from its seat while that is far ahead of its rate.
 // See journal/bugs/liars-pass-their-lanes.md.
 
 // meter takes a bundle that has come over the network for the first time. It counts as no more than its seat has paid to send it, so an honest
@@ -22,5 +22,8 @@ func (l *Lanes) meter(m *wire.Bundle) {
 	}
 }
 
-// overruns reports whether a lane is further ahead of its rate than all that its seat may have taken on.
-func (l *Lanes) overruns(lane *lane) bool { return !l.term.Reached(lane.intake.Next(l.term.Places)) }
+// overruns reports whether a bundle's lane is further ahead of its rate than all that its seat may have taken on. The bundle must then be
+// dropped. If it were queued, a desk would rely on it, and liars could keep it there for ever.
+func (l *Lanes) overruns(m *wire.Bundle) bool {
+	return l.term.Now < l.roads[classOf(m)].lanes[m.Seat].intake.Next(l.term.Places)
+}

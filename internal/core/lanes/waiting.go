@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // A draw's window that is adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
@@ -32,4 +33,14 @@ func (l *Lanes) retain(hand *Hand, promised *promise) {
 	if promised != nil {
 		b.own = &promise{frame: promised.frame}
 	}
+}
+
+// Lost returns a waiting bundle that the fold counts this operator as holding, and that its disk no longer has, or nil.
+func (l *Lanes) Lost(counted func(wire.BundleKey) bool) *Bundle {
+	for _, b := range l.all {
+		if b.Waits && b.own == nil && counted(b.key) {
+			return b
+		}
+	}
+	return nil
 }

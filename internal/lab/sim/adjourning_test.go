@@ -21,6 +21,7 @@ var adjourning = []mutation{
 	{"reading no waiting bundle of an earlier epoch", termGo, keepsWhatWaits, []string{"found...))", "frames...))"}},
 	{"trimming the waiting bundles at an epoch's end", termGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, landing.Frame)", "landing.Frame"}},
 	{"trimming the waiting bundles after a leap", resumeGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, n.leapFrame)", "n.leapFrame"}},
+	{"a wiped holder that seems ready", "node/status.go", "^TestAWipedHolderIsNotReady", []string{" || n.term.lacksShares()", ""}},
 	{"a new roster in an adjourned window", "fold/state.go", "^TestARosterDoesNotTakeOverInAnAdjournedWindow$", []string{"s.Epoch.Changing = 0", ""}},
 }
 
@@ -127,6 +128,26 @@ func TestAnOperatorKeepsWhatWaitsForADraw(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Administrators replace the next disk once all operators are ready, and lost shares must not add up.
+func TestAWipedHolderIsNotReadyUntilItsWindowIsDrawn(t *testing.T) {
+	playFeint(t, 30, func(w *world, e *entrant, feint func()) {
+		wiped := w.at(2)
+		w.pass(time.Second)
+		wiped.replaceDisk(faultfs.NewMemory())
+		feint()
+		w.until(wiped.answers)
+		w.pass(2 * time.Second) // so that a restart needs no new rejoin
+		w.assume(e.outcome == nil)
+		for wiped.kill(0); e.outcome == nil; w.pass(100 * ms) {
+			if wiped.node != nil && !wiped.status().Unproven || w.at(1).status().Unproven {
+				w.violate("%v seems to hold its shares, or an operator that does seems not to", wiped)
+			}
+			w.assume(w.now < patience)
+		}
+		w.inTime(10*time.Second, "its return", func() { w.until(func() bool { return !wiped.status().Unproven }) })
+	})
 }
 
 // The change is certified just before the window is adjourned, and the log hears of that just after.

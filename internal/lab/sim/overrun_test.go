@@ -73,3 +73,50 @@ func TestAttackByShowingEachBundleToAnotherFive(t *testing.T) {
 		})
 	}
 }
+
+// A liar keeps its lane over its meter at four honest seats, by copies alone, and then shows those four a client's envelope.
+func TestAttackByKeepingALaneOverItsMeter(t *testing.T) {
+	const rate, junk = 30_000, 9500 * ms
+	s := usual(13, followers)
+	s.rules.ClaimBytes, s.segment = rate, 0
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		five := setOf(0, 1, 2, 4, 5)
+		four, number := w.honest()&^five, uint64(0)
+		fresh := func() (*wire.Bundle, time.Duration) {
+			b := &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{w.seal(w.sign(w.coin(0), nil))}}
+			return b, time.Duration(b.Cost()) * time.Second / rate
+		}
+		stream := func() time.Duration {
+			b, takes := fresh()
+			w.tell(five, 3, b)
+			w.liarsReport(w.honest(), vouch(number, b))
+			number++
+			return takes
+		}
+		for sent := time.Duration(0); sent < junk; {
+			b, takes := fresh()
+			w.tell(four, 3, b)
+			sent += takes
+			w.pass(stream())
+		}
+		for ahead := time.Duration(0); ahead < 1200*ms; {
+			ahead += stream()
+		}
+		for until := w.now + time.Second; w.now < until; {
+			w.pass(stream())
+		}
+		c := w.newClient(w.sign("victim.ark", nil))
+		w.tell(four, 3, &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{c.envelope}})
+		w.pass(stream())
+		c.send(four)
+		began := w.now
+		for c.outcome == nil && w.now < began+25*time.Second {
+			w.pass(stream())
+		}
+		if w.now-began > 2*time.Second {
+			w.violate("a claim at four honest seats has waited %v", w.now-began)
+		}
+	})
+}
