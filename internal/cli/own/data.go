@@ -116,6 +116,9 @@ func (a *App) checkData(name string, before, data []byte) error {
 }
 
 func (a *App) warnOfRecords(warnings []string) {
+	if a.hasWarned {
+		return
+	}
 	for _, warning := range warnings {
 		a.Notef("warning: %s", shell.Printable(warning))
 	}

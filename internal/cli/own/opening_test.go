@@ -66,6 +66,14 @@ func TestALoserCanCheckTheDrawLater(t *testing.T) {
 	u.Want(exit.Invalid, "verify", "--draw", u.File("genesis.json"))
 }
 
+func TestAWaitingClaimWarnsOnce(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "hoster")
+	if said := u.Want(exit.OK, "claim", "shop", "@ NS ns.hoster.ark.", "--wait"); strings.Count(said, "no address") != 1 {
+		t.Error(said)
+	}
+}
+
 func TestAClaimThatHasWaitedChecksItsServersAgain(t *testing.T) {
 	for _, how := range []string{"wait", "bulk", "at"} {
 		t.Run(how, func(t *testing.T) {

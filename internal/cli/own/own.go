@@ -16,6 +16,7 @@ type App struct {
 	claimAt      time.Time       // when to send the command's claim; zero for at once
 	lastProgress client.Progress // the last that was shown
 	Handover     bool            // the write is a change of roster whose new key takes over the old key's directory
+	hasWarned    bool            // the claim's data is being checked a second time
 	others       *otherNames     // nil unless the write is one of a Batch
 }
 

@@ -60,7 +60,7 @@ const recheckPatience = 2 * time.Second
 func (w *writer) checkAgain(ctx context.Context, ch change) error {
 	ctx, cancel := context.WithTimeout(ctx, recheckPatience)
 	defer cancel()
-	w.Client = w.client
+	w.Client, w.hasWarned = w.client, true
 	err := w.checkServers(ctx, w.flags, ch.Name, nil, ch.Data)
 	if exit.Of(err) == exit.Unavailable {
 		w.Notef("warning: could not check that the names on which %s depends still have their owners", ch.Name)
