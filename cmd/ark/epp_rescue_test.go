@@ -78,6 +78,29 @@ func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
 	}
 }
 
+func TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	p, other := newParty(t, cluster.Genesis), newParty(t, cluster.Genesis)
+	g := p.initGateway("acme")
+	g.Addr, _ = p.startGateway()
+	session, info := clitest.Must(g.LogIn()), epptest.Domain("info", "shop.ark", "")
+	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
+	c := cluster.Client()
+	dnstest.Eventually(t, "the first ledger has the claim", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Names > 0 })
+	cluster.Stop(0)
+	other.ark(exit.OK, "add", "shop", "www A 192.0.2.1", "--key", p.home+"/owner.key")
+	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", `<add><status s="clientDeleteProhibited"/></add>`)))
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	cluster.Rescue(0, 1, 2, 3)
+	dnstest.Eventually(t, "the gateway reads the name", func() bool { return clitest.Must(session.Send(info)).Code == 1000 })
+	time.Sleep(3 * time.Second) // A gateway that mended its note would have done so by now.
+	other.ark(exit.OK, "renew")
+	p.ark(exit.OK, "renew")
+}
+
 func TestPollTellsOfACreateThatARescueLeavesOutAndRenewPutsBack(t *testing.T) {
 	t.Parallel()
 	cluster := inproc.Start(t, inproc.Options{})

@@ -8,7 +8,7 @@
 
 **The cause.** The stored domain had statuses that the ledger's older version lacked, which the gateway took for a note that another program had removed.
 
-**The fix.** After a rescue the gateway makes no change whose version has a certificate in its home that follows the same record. That holds for commands too.
+**The fix.** After a rescue the gateway makes no change whose version has a certificate in its home that follows the same record. That holds for commands too. Versions from another home have [their own page](epp-note-rivals-another-homes-write.md).
 
 **The cost.** Such a name's changes get 2400 until `ark renew` has run. After a rescue, each write reads the home once more.
 

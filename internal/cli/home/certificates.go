@@ -42,17 +42,32 @@ func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*recor
 	return file.Certificates[0].Record, nil
 }
 
-// LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
-// the version after it.
-func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
+// keptVersions returns, in order, the versions of a name that have certificates.
+func (h *Home) keptVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
 	found, err := h.Files(v).Files(name, "*.cert")
-	var versions []uint64
 	for _, file := range found {
 		if version, err := strconv.ParseUint(strings.TrimSuffix(file, ".cert"), 10, 64); err == nil {
 			versions = append(versions, version)
 		}
 	}
-	if slices.Sort(versions); err != nil || len(versions) == 0 {
+	slices.Sort(versions)
+	return versions, err
+}
+
+// KeptAfter returns the first record after a version that has a certificate, or nil.
+func (h *Home) KeptAfter(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
+	versions, err := h.keptVersions(v, name)
+	if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
+		return h.KeptRecord(v, name, versions[i])
+	}
+	return nil, err
+}
+
+// LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
+// the version after it.
+func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
+	versions, err := h.keptVersions(v, name)
+	if err != nil || len(versions) == 0 {
 		return nil, err
 	}
 	for len(versions) > 1 && versions[1] == versions[0]+1 {

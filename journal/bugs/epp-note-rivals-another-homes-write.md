@@ -1,0 +1,15 @@
+# After a rescue, an EPP gateway's note took the version of another home's write
+
+**It is fixed.**
+
+**Found by** a tester, a model.
+
+**How it showed.** A rescue left out version 2, from another home, and the gateway's version 3. An `info` had the gateway write its note as version 2, and both were lost.
+
+**The cause.** [The guard](epp-note-rivals-a-saved-write.md) looked only for a certificate of the next version.
+
+**The fix.** The gateway writes no note unasked while its home has a certificate beyond the next version.
+
+**The cost.** A command still takes such a version, since the other home may never renew.
+
+**The test.** `TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome` in cmd/ark.
