@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -36,12 +37,16 @@ func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*
 	var givenUp atomic.Bool
 	began := time.Now()
 	defer a.showProgress(doing, &done, len(rows))()
-	link := newThrottle()
+	throttles := make([]*throttle, v.Shards()) // The rows of a shard that is down must not keep the others waiting.
+	for shard := range throttles {
+		throttles[shard] = newThrottle()
+	}
 	var workers sync.WaitGroup
 	for range min(window, len(rows)) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(rows)); i = next.Add(1) - 1 {
 				r := rows[i]
+				link := throttles[record.HashName(r.name).Shard(len(throttles))]
 				// No claim has an answer before its draw, and all must be in the first.
 				link.enter(func() bool { return a.verb == owner.Claim && v.Roster().Rules.DrawWait(time.Now()) > 0 })
 				for r.err = cmp.Or(r.err, errNotTried); ctx.Err() == nil && !givenUp.Load(); {

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,11 +17,15 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 const packetBytes = 1500
@@ -47,33 +52,85 @@ func (c slowConn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// overSlowLink returns a function that runs a command in a new home, with a new client each time. It reaches only the first shard.
+func overSlowLink(t *testing.T, cluster *inproc.Cluster, kbits rate.Limit) func(want exit.Code, args ...string) string {
+	dir := t.TempDir()
+	genesis := filepath.Join(dir, "genesis.json")
+	clitest.Must(0, files.WriteJSON(files.Create, genesis, cluster.Genesis))
+	clitest.Must(keyfile.Generate(filepath.Join(dir, "owner.key")))
+	up, down := rate.NewLimiter(kbits*1000/8, packetBytes), rate.NewLimiter(kbits*1000/8, packetBytes)
+	return func(want exit.Code, args ...string) string {
+		var results strings.Builder
+		h := &home.Home{Shell: &shell.Shell{Stdout: &results, Stderr: io.Discard}}
+		h.Client = cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return slices.Index(o.Addrs, addr) > 0 }) {
+				return nil, net.ErrClosed
+			}
+			conn, err := cluster.Dial(ctx, addr)
+			return slowConn{conn, up, down}, err
+		}})
+		root, began := clitest.Root(h), time.Now()
+		root.SetArgs(append(args, "--home", dir, "--genesis", genesis))
+		err := root.ExecuteContext(t.Context())
+		h.Files(h.Client.Verifier()).Close()
+		if t.Log(args[:2], time.Since(began)); err != nil && exit.Of(err) != want {
+			t.Fatal(err)
+		}
+		return results.String()
+	}
+}
+
 func TestALargeJobCrossesASlowLink(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const rows, bytesPerSecond = 5000, 125_000
-		cluster, dir := inproc.StartSimulated(t, inproc.Options{}), t.TempDir()
-		clitest.Must(0, files.WriteJSON(files.Create, filepath.Join(dir, "genesis.json"), cluster.Genesis))
-		clitest.Must(keyfile.Generate(filepath.Join(dir, "owner.key")))
-		up, down := rate.NewLimiter(bytesPerSecond, packetBytes), rate.NewLimiter(bytesPerSecond, packetBytes)
+		ark, path := overSlowLink(t, inproc.StartSimulated(t, inproc.Options{}), 1000), filepath.Join(t.TempDir(), "in.csv")
 		for _, verb := range []string{"claim", "set"} {
-			var sheet, results, notes strings.Builder
-			for i := range rows {
-				fmt.Fprintf(&sheet, "name%d,; %s\n", i, verb)
+			sheet := []byte("name,data\n")
+			for i := range 5000 {
+				sheet = fmt.Appendf(sheet, "name%d,; %s\n", i, verb)
 			}
-			path := filepath.Join(dir, "in.csv")
-			clitest.Must(0, os.WriteFile(path, []byte("name,data\n"+sheet.String()), 0o600))
-			h := &home.Home{Shell: &shell.Shell{Stdout: &results, Stderr: &notes}}
-			h.Client = cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-				conn, err := cluster.Dial(ctx, addr)
-				return slowConn{conn, up, down}, err
-			}})
-			root, began := clitest.Root(h), time.Now()
-			root.SetArgs([]string{"bulk", verb, path, "--home", dir, "--genesis", filepath.Join(dir, "genesis.json")})
-			err := root.ExecuteContext(t.Context())
-			h.Files(h.Client.Verifier()).Close()
-			if t.Logf("%s: %d saved in %v", verb, strings.Count(results.String(), ",saved,"), time.Since(began)); err != nil {
-				t.Fatal(err)
-			}
+			clitest.Must(0, os.WriteFile(path, sheet, 0o600))
+			ark(exit.OK, "bulk", verb, path)
 		}
 	})
+}
+
+func TestAShardThatIsDownHoldsUpNoRowOfAnother(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ark, path := overSlowLink(t, inproc.StartSimulated(t, inproc.Options{Shards: 2}), 1000), filepath.Join(t.TempDir(), "in.csv")
+		sheet, live := "", 0
+		for i := range 4000 {
+			name := fmt.Sprintf("name%d.ark", i)
+			sheet, live = sheet+name+"\n", live+1-record.HashName(name).Shard(2)
+		}
+		clitest.Must(0, os.WriteFile(path, []byte(sheet), 0o600))
+		if saved := strings.Count(ark(exit.Unknown, "bulk", "claim", path), ",saved,"); saved != live {
+			t.Errorf("%d of the live shard's %d rows are saved", saved, live)
+		}
+	})
+}
+
+func showALongChain(t *testing.T, operators, changes int) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{Operators: operators})
+		c := cluster.Client()
+		for range changes {
+			present := c.Verifier().Roster().Record
+			clitest.Must(c.ChangeRoster(t.Context(), clitest.Must(present.Next().Sign(cluster.Genesis.ID(), present, cluster.OfflineKeys...))))
+		}
+		time.Sleep(5 * time.Second)
+		overSlowLink(t, cluster, 64)(exit.OK, "roster", "show", "--timeout", "10m")
+	})
+}
+
+func TestACommandWaitsForALongChainOfRosters(t *testing.T) {
+	t.Parallel()
+	showALongChain(t, 4, 20)
+}
+
+func TestThirteenCopiesOfALongChainCrossASlowLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "chain-from-every-seat", "cannot read the roster")
+	showALongChain(t, 13, 12)
 }
