@@ -8,7 +8,7 @@
 
 **The cause.** Each server had its whole time before the next was dialled.
 
-**The fix.** Once one has used up its time, all the rest are probed at once, and only those that reply are asked.
+**The fix.** Once one has taken a fifth of its time to fail, all the rest are probed at once, and only those that answer are asked. The probe is a lookup, since servers that wait for hung operators reply to anything else.
 
 **The cost.** One more connection to each server in such a call. A liar that answers the probe and then stalls still has its time.
 

@@ -31,7 +31,7 @@ const TTL = /\d\w*/;
 
 const DEFAULT_TTL = '300';
 
-const setOf = ({ name, type }, domain) => `${relative(name, domain).toLowerCase()} ${type}`;
+const setOf = ({ name, type }, domain) => `${(name.endsWith('.') ? relative(name, domain) : name).toLowerCase()} ${type}`;
 
 /** Returns a line with its quoted and escaped parts blanked out, so that only the punctuation which counts is left. */
 export const masked = (line) => line.replace(QUOTED_OR_ESCAPED, (part) => '_'.repeat(part.length));
@@ -51,7 +51,7 @@ export function toRows(text, domain = '') {
     const entry = line.slice(0, bare.length).trimEnd();
     const first = entry.match(/^[^\s$]\S*/)?.[0];
     owner = first ?? owner;
-    defaultTTL = entry.match(/^\$TTL\s+(\d\w*)$/i)?.[1] ?? defaultTTL;
+    defaultTTL = entry.match(/^\$TTL[\s(]+(\d\w*)[\s)]*$/i)?.[1] ?? defaultTTL;
     const [isRecord, , ttlAndClass, type, written = ''] = entry.match(RECORD) ?? [];
     if (!isRecord) {
       rows.push({ read: { line, name: first } });

@@ -79,6 +79,8 @@ test('the rest of a set keeps a TTL that its first row had from $TTL, or by defa
     ['$TTL 60\nwww A 192.0.2.1\n$TTL 1h\nwww A 192.0.2.2\n', '$TTL 60\n$TTL 1h\nwww 60 A 192.0.2.2\n'],
     ['www A 192.0.2.1\n$ttl 60 ; short\nwww A 192.0.2.2\n', '$ttl 60 ; short\nwww 300 A 192.0.2.2\n'],
     ['$TTL 60\nwww A 192.0.2.1\nwww A 192.0.2.2\n', '$TTL 60\nwww A 192.0.2.2\n'],
+    ['www.shop.ark 30 A 192.0.2.1\nwww A 192.0.2.2\n', 'www A 192.0.2.2\n'],
+    ['$TTL (60)\nwww A 192.0.2.1\n$TTL 1h\nwww A 192.0.2.2\n', '$TTL (60)\n$TTL 1h\nwww 60 A 192.0.2.2\n'],
     ['www.shop.ark. 30 A 192.0.2.1\nwww A 192.0.2.2\n', 'www 30 A 192.0.2.2\n'],
   ]) {
     assert.equal(toText(toRows(saved, 'shop.ark')?.filter(({ read }) => !read.line.endsWith('.1')), 'shop.ark'), wanted);

@@ -142,21 +142,26 @@ def ask_server(registry, address, name, patience):
     return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, put_ask(ask)))
 
 
-def is_awake(registry: Registry, address: str, shard: int, patience: float) -> bool:
-    """Reports whether a server replies at all. No request has a shorter reply than this one, and nothing is learnt from it."""
+def is_awake(registry: Registry, address: str, shard: int, patience: float, fresh: bool) -> bool:
+    """Reports whether a server answers a lookup of a random name, or with no need for that, replies at all. Nothing is learnt from the reply."""
     try:
         connection = Connection(registry, address, shard, patience)
         with connection.socket:
-            connection.send(GET_ROSTERS, put_int(1 << 32))
-            return bool(connection.receive(1))
-    except OSError:
+            if not fresh:
+                connection.send(GET_ROSTERS, put_int(1 << 32))
+                return bool(connection.receive(1))
+            while registry.shard_of(name_hash(name := f"{secrets.token_hex(12)}.ark".encode())) != shard:
+                pass
+            connection.request(ASK, put_ask(ask_for(name, secrets.token_bytes(16))), ANSWER)
+            return True
+    except (Rejected, OSError):
         return False
 
 
-def addresses(registry, name, patience=5, favourites=()):
+def addresses(registry, name, patience=5, favourites=(), fresh=True):
     """Yields each mirror, then each seat's relays, and then each operator once. Any of them may show that the others have moved.
 
-    Once one has used up its time, others may be hung too. They are then all probed at once, and only those that reply are yielded.
+    Once one has been slow to fail, others may be too. They are then all probed at once, and only those that answer are yielded.
     """
     shard, tried, probes = registry.shard_of(name_hash(name)), set(), None
     while True:
@@ -170,14 +175,14 @@ def addresses(registry, name, patience=5, favourites=()):
         tried.add(address)
         began = time.monotonic()
         yield address
-        if 0 < patience <= time.monotonic() - began:
-            probes = probes or Probes(lambda address: is_awake(registry, address, shard, patience))
+        if 0 < patience / 5 <= time.monotonic() - began:
+            probes = probes or Probes(lambda address: is_awake(registry, address, shard, patience, fresh))
 
 
 def peek_all(registry, name, patience):
     """Asks each server once. Returns the authentic records, and whether any server is catching up, or is in a change of key."""
     answers, records, catching_up = [], [], False
-    for address in addresses(registry, name, patience):
+    for address in addresses(registry, name, patience, (), False):
         try:
             answers.append(request_answer(registry, address, name, patience, PEEK, name_hash(name)))
         except (Rejected, OSError) as error:

@@ -38,3 +38,9 @@ class HungServers(unittest.TestCase):
                 asked.append(address)
                 time.sleep(0 if address in awake else PATIENCE)
         self.assertEqual(sorted(asked), sorted({self.hung[0], *awake}))
+
+    def test_a_server_that_waits_for_hung_operators_is_asked_only_for_stale_records(self) -> None:
+        with patch.object(live, "Connection") as connection:
+            connection.return_value.socket.__exit__.return_value = False
+            connection.return_value.request.side_effect = ConnectionError("the server refused")
+            self.assertEqual([live.is_awake(self.client._registry, "a:1", 0, PATIENCE, fresh) for fresh in (True, False)], [False, True])
