@@ -10,6 +10,6 @@
 
 **The cost.** It takes another rescue. A plan reads the whole ledger if an earlier rescue has frozen anything, which was not timed. The model in spec/rescue does not have these stakes.
 
-**What is left.** A free name that such a rescue froze has no owner to consent, and nothing shows its claimants. It stays out of use until a certificate comes, as if one of them had it.
+**What is left.** [A free name that such a rescue froze](stakeless-claim-stays-frozen.md) has no owner to consent.
 
 **The test.** `TestASlotThatWasFrozenWithoutStakesCanBeGivenUp`, in internal/server/rescue.

@@ -42,6 +42,17 @@ func TestRetiredKeysAndLiarsCannotThawARival(t *testing.T) {
 	}
 }
 
+func TestAClaimThatWasFrozenWithoutStakesCanBeGivenUp(t *testing.T) {
+	knownbug.Expect(t, "stakeless-claim-stays-frozen", "nobody can thaw")
+	f := family{scene: newScene()}
+	claim := f.claim(1)[0]
+	f.freezeWithoutStakes(claim)
+	f.say(marked, claim, 0)
+	if stakes := f.apply().Accounts[0].Stakes; len(stakes) == 0 && f.frozen(t).Since(claim) != 0 {
+		t.Error("nobody can thaw the name")
+	}
+}
+
 func TestASavedWriteThatNoSurveyShowsIsKeptForItsCertificate(t *testing.T) {
 	knownbug.Expect(t, "rescue-loses-unlisted", "is given up")
 	s := newScene()

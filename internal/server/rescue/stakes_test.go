@@ -235,19 +235,23 @@ func TestAContestedClaimCanBeGivenUp(t *testing.T) {
 	}
 }
 
-// The ledger gets the markers that a rescue by 691265f4 made for a contested sale, and then has a second rescue.
-func TestASlotThatWasFrozenWithoutStakesCanBeGivenUp(t *testing.T) {
-	f := newFamily()
-	next := f.child(f.root, "next", false)
+// freezeWithoutStakes has a rescue, and gives the ledger the markers by which 691265f4 froze a slot.
+func (f family) freezeWithoutStakes(next *record.Record) {
 	f.apply()
 	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
 	for _, key := range []frozen.Key{frozen.Some, frozen.Slot(next.Slot(), next.Prev)} {
 		f.commit(l, must(frozen.Rescue{Version: 2, Shards: 1}.Marker(f.v.ID(), key)))
 	}
 	must(0, l.Close())
+}
+
+func TestASlotThatWasFrozenWithoutStakesCanBeGivenUp(t *testing.T) {
+	f := newFamily()
+	next := f.child(f.root, "next", false)
+	f.freezeWithoutStakes(next)
 	f.say(won, next, liars...) // This gets the seller a stake of the ordinary kind too.
 	p := f.apply()
-	l = must(ledger.Open(f.Ledgers[0], f.v, 0))
+	l := must(ledger.Open(f.Ledgers[0], f.v, 0))
 	defer l.Close()
 	var parties []rescue.Stake
 	for _, s := range p.Accounts[0].Stakes {
