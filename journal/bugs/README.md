@@ -14,6 +14,8 @@ These are in the order of their names.
 | | |
 |---|---|
 | [abandoned-job-ends-the-checks](abandoned-job-ends-the-checks.md) | After a killed job, later jobs no longer checked its names before they wrote |
+| [absent-seat-bills-a-repeat](absent-seat-bills-a-repeat.md) | A seat that was away at a claim's verdict billed it although another seat had |
+| [alias-hides-a-ds-record](alias-hides-a-ds-record.md) | With `--upstream`, a DS query through an owner's alias denied a DS record that the ledger has |
 | [anyone-takes-a-rescue-marker](anyone-takes-a-rescue-marker.md) | A stranger could take a rescue's marker, and have its records served |
 | [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
 | [appoint-saved-exits-as-lost](appoint-saved-exits-as-lost.md) | A saved `ark appoint --from` exited with 3 when it was repeated after the manager had written |
@@ -25,8 +27,10 @@ These are in the order of their names.
 | [bulk-drops-a-row-with-a-hash](bulk-drops-a-row-with-a-hash.md) | A bulk job left out, in silence, a row whose first cell began with "# " |
 | [bulk-overruns-the-agent](bulk-overruns-the-agent.md) | With a key in an SSH agent, a bulk job had most of its rows refused |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
+| [catch-up-raises-the-epoch-alert](catch-up-raises-the-epoch-alert.md) | An operator that was catching up reported that the epoch could not end |
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
 | [chain-stops-after-pauses](chain-stops-after-pauses.md) | A busy name's next update waited for the log, once five operators had been paused in turn |
+| [change-rivals-a-left-out-write](change-rivals-a-left-out-write.md) | After a rescue, a command took the version of its own home's saved write |
 | [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
 | [client-keeps-a-withdrawn-time](client-keeps-a-withdrawn-time.md) | A long-lived client sent claims before the opening, after a change of roster had put the agreed time back |
@@ -44,6 +48,7 @@ These are in the order of their names.
 | [cut-off-operators-count-as-live](cut-off-operators-count-as-live.md) | Operators that could reach no quorum counted as live and ready |
 | [damage-everywhere-stops](damage-everywhere-stops.md) | The registry stopped until a rescue if every operator lost both copies of its checkpoint |
 | [damaged-first-log-wedges-init-and-run](damaged-first-log-wedges-init-and-run.md) | A log that was damaged before the first start stopped both `init` and `run` |
+| [damaged-heeded-halts-again](damaged-heeded-halts-again.md) | A damaged file halted a rescued operator again |
 | [damaged-key-opens-as-another](damaged-key-opens-as-another.md) | A key file with one wrong letter opened as another key |
 | [dates-are-charged-too-little](dates-are-charged-too-little.md) | A request for dates cost a server more than its sender was charged |
 | [deaf-relays-hold-a-claim](deaf-relays-hold-a-claim.md) | A claim was thought to have no outcome when the seats' relays cannot hear their operators |
@@ -76,6 +81,7 @@ These are in the order of their names.
 | [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
 | [epp-failed-delete-is-sent-later](epp-failed-delete-is-sent-later.md) | An EPP `delete` that was told "nothing was changed" was sent by the next update |
+| [epp-full-disk-stays-ready](epp-full-disk-stays-ready.md) | An EPP gateway with a full disk stayed ready, and saved nothing |
 | [epp-hold-cannot-end](epp-hold-cannot-end.md) | EPP put a domain with an unusual DS record on hold, and refused to end the hold |
 | [epp-hold-only-on-one-disk](epp-hold-only-on-one-disk.md) | An EPP gateway with an old or empty disk lost the name servers of a domain on hold |
 | [epp-host-delete-just-after-a-restore](epp-host-delete-just-after-a-restore.md) | Just after a restore, EPP deleted the only name server of a newer domain |
@@ -93,6 +99,7 @@ These are in the order of their names.
 | [epp-new-key-silences-poll](epp-new-key-silences-poll.md) | After a registrar changed its key, `poll` missed a release, and a domain's registrant could be deleted |
 | [epp-new-store-mends-no-note](epp-new-store-mends-no-note.md) | After an EPP store was lost, `ark bulk set` unlocked a domain |
 | [epp-note-rivals-a-saved-write](epp-note-rivals-a-saved-write.md) | After a rescue, a running EPP gateway took the versions of its own saved writes |
+| [epp-note-rivals-another-homes-write](epp-note-rivals-another-homes-write.md) | After a rescue, an EPP gateway's note took the version of another home's write |
 | [epp-one-shard-stops-checks](epp-one-shard-stops-checks.md) | One shard's outage stopped an EPP gateway's checks in all shards |
 | [epp-other-key-erases-domains](epp-other-key-erases-domains.md) | An EPP gateway that was started with another key erased its domains |
 | [epp-pending-create-given-up](epp-pending-create-given-up.md) | An EPP create in an outage got 1001, and was given up at once |
@@ -102,6 +109,7 @@ These are in the order of their names.
 | [epp-refused-password-takes-effect](epp-refused-password-takes-effect.md) | A new EPP password that got 2400 took effect at the next restart |
 | [epp-refuses-lxmls-encoding](epp-refuses-lxmls-encoding.md) | An EPP frame that declared the encoding `ASCII` or `utf8` got 2001 |
 | [epp-released-name-billed-twice](epp-released-name-billed-twice.md) | An EPP create of a name that somebody else had released was billed twice |
+| [epp-renewed-name-stays-released](epp-renewed-name-stays-released.md) | After a rescue, `poll` said that a name had been released, and never that it was back |
 | [epp-resend-told-nothing-changed](epp-resend-told-nothing-changed.md) | A saved EPP command that was sent again in an outage was told that nothing had changed |
 | [epp-restart-in-a-draw-bills-again](epp-restart-in-a-draw-bills-again.md) | A restart of the EPP gateway during a draw billed its creates again |
 | [epp-restore-revives-a-deleted-domains-hold](epp-restore-revives-a-deleted-domains-hold.md) | A restored EPP gateway gave a new domain the hold, locks and name servers of a deleted one |
@@ -126,16 +134,20 @@ These are in the order of their names.
 | [full-disk-spends-anothers-quota](full-disk-spends-anothers-quota.md) | When a disk filled, one sponsor's claims went unbilled and came out of another's quota |
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
 | [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
+| [halt-costs-a-second-key-its-log](halt-costs-a-second-key-its-log.md) | Halting two keys that share a keep set the log of the newer aside |
 | [halt-misses-an-absent-keep](halt-misses-an-absent-keep.md) | An operator that halts while its data and keep are unmounted can vote again after a reboot |
 | [halt-misses-an-absent-volume](halt-misses-an-absent-volume.md) | An operator that had halted on an empty directory voted again once its volume was back |
 | [handed-in-lookup-locks-a-name](handed-in-lookup-locks-a-name.md) | An owner who handed a rescue a saved lookup could lose the use of its name |
 | [hangup-kills-a-server](hangup-kills-a-server.md) | SIGHUP ended every server |
 | [hidden-include-outlives-a-transfer](hidden-include-outlives-a-transfer.md) | A losing registrar could hide a manager in a name that it gave up |
+| [hung-disk-counts-as-live](hung-disk-counts-as-live.md) | An operator whose disk hung passed /readyz and counted as live |
 | [hung-disk-stops-a-gateway](hung-disk-stops-a-gateway.md) | A disk that hung at a change of roster stopped a gateway's lookups |
 | [import-misreads-octal](import-misreads-octal.md) | `ark import` could give a record to another host than the file meant |
 | [import-misreads-windows-ttls](import-misreads-windows-ttls.md) | `--import` of a Windows DNS export gave records the wrong TTL |
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
+| [index-takes-the-ledgers-room](index-takes-the-ledgers-room.md) | A mirror's index of keys could take the room that its next checkpoint needed |
 | [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
+| [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
 | [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
 | [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
@@ -148,13 +160,16 @@ These are in the order of their names.
 | [killed-turn-loses-the-other-log](killed-turn-loses-the-other-log.md) | When two keys took turns on one keep, a kill in the start of one cost the other its log |
 | [knot-cannot-reread-an-alpn](knot-cannot-reread-an-alpn.md) | One owner's HTTPS record kept Knot from reading the zone file that it had written |
 | [large-answer-never-comes](large-answer-never-comes.md) | `ark updates` gave no reply to a query whose answer was over 64 KiB |
+| [large-job-fails-on-a-slow-link](large-job-fails-on-a-slow-link.md) | A large bulk job failed over a link of 1 Mbit/s |
 | [large-set-stops-bind](large-set-stops-bind.md) | One owner's 17 short lines stopped BIND and a signing Knot from taking the zone |
+| [late-bundle-billed-at-two-seats](late-bundle-billed-at-two-seats.md) | Two seats both billed a claim if the second lacked the first one's bundle |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
 | [liars-pass-their-lanes](liars-pass-their-lanes.md) | Liars could add nearly twice what their lanes carry |
 | [libraries-never-store-a-roster-again](libraries-never-store-a-roster-again.md) | JavaScript and Python never stored a change of roster that they had heard on a full disk |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
 | [list-misses-a-moving-name](list-misses-a-moving-name.md) | A list of a key's names missed one that the key had just signed for |
+| [local-copy-panics](local-copy-panics.md) | `ark dns --data` would panic on a damaged image whose page no peer could mend |
 | [long-chain-on-a-slow-link](long-chain-on-a-slow-link.md) | A long chain of rosters on a slow link had lookups refused |
 | [long-manager-history](long-manager-history.md) | A new gateway answered SERVFAIL for a while if a name's manager had written thousands of versions |
 | [long-record-stops-nsd](long-record-stops-nsd.md) | An APL record of 65 prefixes, or an HTTPS record of 63 parameters, stopped NSD from taking the zone |
@@ -163,10 +178,13 @@ These are in the order of their names.
 | [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
 | [memory-grows-for-ever](memory-grows-for-ever.md) | Operators and mirrors of a shard that was always written to gained 5 GB of memory a year |
+| [misplaced-page-in-large-ledgers](misplaced-page-in-large-ledgers.md) | The registry stopped until a rescue if every large ledger had a page in another's place |
 | [move-back-loses-the-log](move-back-loses-the-log.md) | Moving back from a place that never started cost the operator its log |
 | [move-lets-init-run-again](move-lets-init-run-again.md) | After `move in` on a restored disk, `init` accepted a key that had run |
+| [mute-operator-turns-ready-again](mute-operator-turns-ready-again.md) | A mute operator passed /readyz again for 5 s when its connections timed out |
 | [mute-operators-count-as-live](mute-operators-count-as-live.md) | Operators that could reach no peer counted as live and ready |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars could make a name's next update wait for the log |
+| [no-alert-for-a-dns-gateway](no-alert-for-a-dns-gateway.md) | No alert fired for a DNS gateway that was down, or failed every query |
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
@@ -178,6 +196,7 @@ These are in the order of their names.
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
 | [one-survey-freezes-after-a-key-change](one-survey-freezes-after-a-key-change.md) | Once a key has been replaced, one false survey can freeze a version until its owners release their stakes |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
+| [overrun-lane-holds-a-claim](overrun-lane-holds-a-claim.md) | Liars who kept their lane over its meter could stop four honest seats from bundling a claim |
 | [own-dialer-outlasts-an-outage](own-dialer-outlasts-an-outage.md) | A Go program with its own dialer was refused long after an outage |
 | [pacer-is-by-name](pacer-is-by-name.md) | Many included names evaded the primary's pacing, and a hold could delay another owner's write |
 | [page-crash-forgets-a-sent-transfer](page-crash-forgets-a-sent-transfer.md) | A browser that was killed forgot that a transfer had been sent |
@@ -223,6 +242,7 @@ These are in the order of their names.
 | [rescue-bills-a-witnessed-draw-twice](rescue-bills-a-witnessed-draw-twice.md) | A rescue during a draw billed claims twice if they were under way when their seat died |
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
 | [rescue-in-a-draw-bills-twice](rescue-in-a-draw-bills-twice.md) | A rescue during a draw dropped the waiting claims and kept their price |
+| [rescue-leaves-claims-unbilled](rescue-leaves-claims-unbilled.md) | Claims that were drawn while their seat was away went unbilled after a rescue |
 | [rescue-refills-a-quota-from-anothers](rescue-refills-a-quota-from-anothers.md) | After a rescue, a spent quota was refilled out of another's |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [rescue-reopens-the-draws](rescue-reopens-the-draws.md) | After a rescue, a registry whose draws were over held another window |
@@ -233,6 +253,8 @@ These are in the order of their names.
 | [resumed-job-says-nothing-changed](resumed-job-says-nothing-changed.md) | A resumed bulk job exited with 6, though an earlier run had saved rows |
 | [retry-with-a-server-says-nothing-written](retry-with-a-server-says-nothing-written.md) | A retry said "nothing was written" of its own saved change, if its name server's name had been released |
 | [revert-delegates-to-a-free-name](revert-delegates-to-a-free-name.md) | `ark revert` delegated a name to a server in a name that had no owner |
+| [revision-excuses-bad-names](revision-excuses-bad-names.md) | Under revision 2 of the rules, `ark audit` passed a name that the rules forbid |
+| [revoked-key-as-in-its-file](revoked-key-as-in-its-file.md) | An operator did not start if revoked_relays had a key as its .pub file has it |
 | [revoked-relay-does-not-know](revoked-relay-does-not-know.md) | A revoked relay logged nothing, and went on offering to take writes |
 | [revoked-relay-still-counts](revoked-relay-still-counts.md) | Other operators treated a revoked relay as its seat's own until its warrant expired |
 | [rivals-in-a-standstill](rivals-in-a-standstill.md) | A name with rival updates could not be read while the log stood still |
@@ -286,6 +308,7 @@ These are in the order of their names.
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
 | [windows-keys-unguarded](windows-keys-unguarded.md) | On Windows, `ark` did not check who may read a key, and a new key might not outlast a power cut |
 | [wipes-in-a-window-stop-the-shard](wipes-in-a-window-stop-the-shard.md) | Disks that were replaced in turn within one draw's window could stop the shard for good |
+| [wipes-in-an-adjourned-window](wipes-in-an-adjourned-window.md) | Disks that were replaced in turn within one adjourned window could stop the shard for good |
 | [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |
 
 ## Lost writes and wrong answers
