@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 )
 
@@ -50,4 +53,16 @@ func TestARowThatMayBeSavedIsNotCalledFailedWhenTheHomeFails(t *testing.T) {
 		t.Errorf("the job ends with %d: %v", exit.Of(err), err)
 	}
 	wantText(t, output.String(), "shop.ark,unknown")
+}
+
+func TestAJobSucceedsAgainAfterARescueThoughItsNameHasManyLaterVersions(t *testing.T) {
+	knownbug.Expect(t, "job-stays-retired-on-a-busy-name", "shop.ark,retired")
+	u := clitest.NewUser(t)
+	run(u, exit.OK, "claim", "shop\n", "--job", "j")
+	for i := range 17 {
+		u.Want(exit.OK, "set", "shop", fmt.Sprint("; ", i))
+	}
+	u.Cluster.Rescue(0, 1, 2, 3)
+	dnstest.Eventually(t, "the certificates are renewed", func() bool { code, _ := u.Ark("renew"); return code == exit.OK })
+	run(u, exit.OK, "claim", "shop\n", "--job", "j")
 }

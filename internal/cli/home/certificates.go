@@ -42,6 +42,15 @@ func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*recor
 	return file.Certificates[0].Record, nil
 }
 
+// IsNextLeftOut is given a name's newest record. It reports whether a rescue has left out a saved write of this home's that follows it.
+func (h *Home) IsNextLeftOut(v *cert.Verifier, newest *record.Record) bool {
+	if v.LastRescue() == 0 {
+		return false
+	}
+	saved, _ := h.KeptRecord(v, newest.Name, newest.Version+1)
+	return saved != nil && saved.Prev == newest.Digest()
+}
+
 // keptVersions returns, in order, the versions of a name that have certificates.
 func (h *Home) keptVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
 	found, err := h.Files(v).Files(name, "*.cert")

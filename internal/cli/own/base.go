@@ -88,9 +88,7 @@ func (w *writer) checkSeen(ch change, current *record.Record) error {
 // checkNotLeftOut fails if a change would take the version of a saved write of this home's that a rescue has left out. That could then
 // never be put back.
 func (w *writer) checkNotLeftOut(current *record.Record) error {
-	if f, v := w.flags.base, w.client.Verifier(); f.force || f.version != 0 || v.LastRescue() == 0 {
-		return nil
-	} else if saved, _ := w.KeptRecord(v, current.Name, current.Version+1); saved == nil || saved.Prev != current.Digest() {
+	if f := w.flags.base; f.force || f.version != 0 || !w.IsNextLeftOut(w.client.Verifier(), current) {
 		return nil
 	}
 	return exit.Errorf(exit.Lost, "nothing was written, since a rescue has left out version %d of %s, which was saved from here.\n"+

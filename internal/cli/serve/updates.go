@@ -95,6 +95,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 			return err
 		}
 		defer dir.Close()
+		cfg.IsNextLeftOut = func(r *record.Record) bool { return a.IsNextLeftOut(c.Verifier(), r) }
 		if cfg.Keep, err = a.certificateKeeper(c.Verifier()); err != nil {
 			return err
 		}

@@ -58,12 +58,14 @@ type Config struct {
 	// the names. Turn it on for a name whose loss would not matter. See journal/managers.md.
 	AsOwner bool
 	// Keep may be nil. It durably stores a write's certificate before the client is answered. Only that can put the write back after a rescue.
-	Keep    func(*cert.Certified) error
-	Secrets Secrets
-	Dir     disk.FS       // for what keeps an update from being replayed after a restart
-	Timeout time.Duration // how long a request may wait for the registry
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Keep func(*cert.Certified) error
+	// IsNextLeftOut may be nil. It reports whether a rescue has left out a kept write that follows a record. No update takes its version.
+	IsNextLeftOut func(*record.Record) bool
+	Secrets       Secrets
+	Dir           disk.FS       // for what keeps an update from being replayed after a restart
+	Timeout       time.Duration // how long a request may wait for the registry
+	Log           *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // A Server is safe for concurrent use.
@@ -266,6 +268,9 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	var clashing []dns.RR
 	edited := first.edited().Name
 	revise := func(from *record.Record) (data []byte, err error) {
+		if s.cfg.IsNextLeftOut != nil && s.cfg.IsNextLeftOut(from) {
+			return nil, fmt.Errorf(`a rescue has left out version %d of %s: run "ark renew" in this server's home`, from.Version+1, edited)
+		}
 		t, err := s.findAgain(ctx, u.name, from)
 		if err != nil {
 			return nil, err
