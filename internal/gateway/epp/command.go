@@ -19,6 +19,8 @@ type command struct {
 	cancel context.CancelFunc
 	now    time.Time
 	id     transaction
+	// feedsFrom is when the command first waited for the feeds. One pass from then on serves all its hosts.
+	feedsFrom time.Time
 	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.
 	fingerprint record.Digest
 

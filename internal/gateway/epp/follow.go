@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,13 +45,13 @@ func (c *command) awaitFeeds(live *shard) error {
 		c.cancel()
 		c.ctx, c.cancel = c.limit(c.life) // That wait was none of the registry's doing.
 	}
-	since := time.Now()
+	c.feedsFrom = cmp.Or(c.feedsFrom, time.Now())
 	for _, sh := range c.shards {
 		last := sh.lastPass.Load()
-		for last.began.Before(since) && pace.Sleep(c.ctx, 50*time.Millisecond) {
+		for last.began.Before(c.feedsFrom) && pace.Sleep(c.ctx, 50*time.Millisecond) {
 			last = sh.lastPass.Load()
 		}
-		if last.began.Before(since) || last.failed && sh == live {
+		if last.began.Before(c.feedsFrom) || last.failed && sh == live {
 			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", sh.number)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -200,4 +201,15 @@ func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
 	if reply := must(r.session.Send(domain("delete", "shop.ark", ""))); reply.Code < 2000 {
 		t.Errorf("the delete is taken, with %d", reply.Code)
 	}
+}
+
+func TestAnUpdateWaitsForTheFeedOnceHoweverManyServersItRemoves(t *testing.T) {
+	r := newRegistrar(t)
+	var names []string
+	for _, letter := range "abcdefghijklm" {
+		names = append(names, string(letter)+".shop.ark")
+	}
+	r.want(1000, domain("create", "shop.ark", "<ns>"+epptest.Each("<hostAttr><hostName>%s</hostName><hostAddr>192.0.2.1</hostAddr></hostAttr>", names...)+"</ns>"))
+	r.restart(func() { r.cfg.Timeout = 11 * time.Second })
+	r.want(1000, domain("update", "shop.ark", rem(servers(names...))))
 }
