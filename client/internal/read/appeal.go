@@ -21,8 +21,9 @@ import (
 // lateAt returns when a read has used half of its time.
 func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }
 
-// passedOverAt returns when a lookup is late if a server has passed it over. The registry is not slow then, so there is less reason
-// to spare it. The name may be censored, and liars who stand between the reader and the honest can hold up the panel's answers too.
+// passedOverAt returns when a lookup is late if a server has passed it over, or a trial has just succeeded. The registry is not slow then,
+// so there is less reason to spare it. The name may be censored, and liars who stand between the reader and the honest
+// can hold up the panel's answers too.
 func passedOverAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
 
 // passedOver reports whether a server that was asked for q has answered most of that ask, or of a later one.
@@ -76,7 +77,7 @@ type trial struct {
 }
 
 // bypass puts late lookups to the panel. It holds a trial once a second while there are any, and while trials succeed it puts them all.
-// Otherwise it puts one a second.
+// Otherwise it puts one a second, and those that were passed over with no word of overload, since liars can make the trials slow.
 func (r *reads) bypass(now time.Time) {
 	if now.Sub(r.bypassed) >= raceEvery {
 		r.beginTrial(now)
@@ -85,11 +86,12 @@ func (r *reads) bypass(now time.Time) {
 		return
 	}
 	var late []*query
-	if now.Before(r.upheldUntil) {
-		for q := range r.late(now) {
+	for q := range r.late(now) {
+		if now.Before(r.upheldUntil) || q.refusers == 0 && q.passedOver() {
 			late = append(late, q)
 		}
-	} else if q := r.trial.sample; q != nil && q.waiting() {
+	}
+	if q := r.trial.sample; q != nil && q.waiting() && !slices.Contains(late, q) {
 		late = append(late, q)
 	}
 	for _, c := range r.candidates(r.panel(0, now), now) {
@@ -134,7 +136,7 @@ func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
 			}
 			for _, q := range c.queries {
 				l, isLateAt := q.first, lateAt
-				if q.passedOver() {
+				if now.Before(r.upheldUntil) || q.passedOver() {
 					isLateAt = passedOverAt
 				}
 				for l != nil && (l.ended || now.Before(isLateAt(c.began, l.deadline))) {
