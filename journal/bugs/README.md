@@ -28,6 +28,7 @@ These are in the order of their names.
 | [bulk-overruns-the-agent](bulk-overruns-the-agent.md) | With a key in an SSH agent, a bulk job had most of its rows refused |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [catch-up-raises-the-epoch-alert](catch-up-raises-the-epoch-alert.md) | An operator that was catching up reported that the epoch could not end |
+| [censored-name-misses-the-panel](censored-name-misses-the-panel.md) | A lookup of a censored name was now and then refused, if the honest operators were slow to reach |
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
 | [chain-stops-after-pauses](chain-stops-after-pauses.md) | A busy name's next update waited for the log, once five operators had been paused in turn |
 | [change-rivals-a-left-out-write](change-rivals-a-left-out-write.md) | After a rescue, a command took the version of its own home's saved write |
@@ -120,6 +121,7 @@ These are in the order of their names.
 | [epp-update-hides-a-managers-records](epp-update-hides-a-managers-records.md) | An EPP update could take a manager's records out of service |
 | [epp-upgrade-wedges-a-domain](epp-upgrade-wedges-a-domain.md) | An EPP domain whose note did not fit refused every update, so its transfer code could not be withdrawn |
 | [epp-waiting-creates-stop-all-writes](epp-waiting-creates-stop-all-writes.md) | EPP creates that waited for a quota could stop every other change |
+| [epp-waits-for-each-removed-server](epp-waits-for-each-removed-server.md) | An EPP update waited for the feed once for each server that it removed |
 | [epp-won-name-stays-pending](epp-won-name-stays-pending.md) | An EPP create that had won stayed pending until the quota had filled again |
 | [export-drops-records](export-drops-records.md) | `ark zone` and its secondaries lacked rare records that gateways served, such as LOC |
 | [failed-init-cannot-be-repeated](failed-init-cannot-be-repeated.md) | After an interrupted `init`, both `init` and `run` refused the directory |
@@ -194,6 +196,7 @@ These are in the order of their names.
 | [one-callers-limit-binds-the-gateway](one-callers-limit-binds-the-gateway.md) | A mirror whose `claims_per_source` is under 157 holds all its HTTP callers together to that limit |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
 | [one-rebuild-for-each-page](one-rebuild-for-each-page.md) | A server rebuilt its tree of names once for each damaged page |
+| [one-slow-seat-fills-the-gateway](one-slow-seat-fills-the-gateway.md) | Claims that waited for one seat held up a gateway's claims for the others |
 | [one-survey-freezes-after-a-key-change](one-survey-freezes-after-a-key-change.md) | Once a key has been replaced, one false survey can freeze a version until its owners release their stakes |
 | [overlapping-runs-write-a-row-twice](overlapping-runs-write-a-row-twice.md) | Two overlapping runs of one bulk job wrote a row twice, over a later change |
 | [overrun-lane-holds-a-claim](overrun-lane-holds-a-claim.md) | Liars who kept their lane over its meter could stop four honest seats from bundling a claim |

@@ -13,3 +13,5 @@
 **What is left.** By reading, a repeat is still billed if the seat learns of its payment before the draw, has not seen the other's entry, and misses the verdict too. So is a claim that lost while its seat was away, and is brought again after a rescue.
 
 **The tests.** `TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered` and `TestASeatThatLeavesBeforeTheVerdictRemembersWhoWasFirst`, in internal/core/desk.
+
+A tester, a model, showed it on real processes as `absent-seat-bills-a-drawn-claim-again`.

@@ -8,7 +8,7 @@
 
 **The cause.** Each operator metered only the bundles that it gave receipts for, and beside four liars a bundle needs only five of the nine. A bundle of updates that eight had stored [cost its lane nothing](updates-refused-in-a-stall.md).
 
-**The fix.** All that is due comes to every operator, as a copy if need be. So each also meters all that comes by a lane, and drops its seat's bundles while that is over 10 s ahead of its rate. The same attack now adds 37 to 40 s of the lane.
+**The fix.** All that is due comes to every operator, as a copy if need be. So each also meters all that comes by a lane, and drops its seat's bundles while that is over 10 s ahead of its rate. The same attack now adds 39 to 45 s of the lane.
 
 **The cost.** An operator that is sent over 10 s of a full lane at once drops that lane's bundles until it has fallen short of its rate by up to 2 s.
 

@@ -7,3 +7,5 @@
 **What was tried.** With [a patch](../../experiments/recovery/parties-thaw-a-claim.patch), a later rescue gives the parties alone stakes in such a name, if a survey shows a claim of it. The marked test passes. But the patch's own test shows a rival taking a saved claim whose owner holds the certificate and has given nothing up.
 
 **The test.** `TestAClaimThatWasFrozenWithoutStakesCanBeGivenUp`, in internal/server/rescue, is expected to fail.
+
+A tester, a model, showed it on real processes as `claim-frozen-by-an-old-rescue`.
