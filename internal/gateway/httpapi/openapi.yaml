@@ -141,7 +141,7 @@ paths:
 
         This answer carries no proof. Look each name up with a nonce of your own, and check that its owner includes the key.
         Nothing proves that a list is whole: a mirror can leave a name out, and lists a new one a few seconds late. To be
-        surer, ask several. The status is 503 while the index is being built, and 501 if the server has none.
+        surer, ask several. The status is 503 while the index is being built or the mirror is not up to date, and 501 if the server has none.
       parameters:
         - { name: key, in: path, required: true, schema: { $ref: "#/components/schemas/Key" } }
         - name: given
@@ -642,7 +642,7 @@ components:
               seat: { type: integer }
               name: { type: string }
               country: { type: string }
-              state: { type: string, enum: [unreachable, starting, recovering, live, retired] }
+              state: { type: string, enum: [unreachable, starting, recovering, live, cut off, retired], description: "An operator is `cut off` if it hears from no quorum although a quorum is live." }
               error: { type: string, description: Why it is unreachable. }
               round_trip_ms: { type: number }
               roster: { type: integer, format: int64 }
@@ -689,7 +689,7 @@ components:
         claim_bytes_per_s: { type: integer }
         update_bytes_per_s: { type: integer }
         rejoin_checkpoints: { type: integer }
-        unicode: { type: string, description: The version of the tables by which international names are judged. }
+        unicode: { type: string, description: "The version of the tables by which international names are judged, and then `+2` under revision 2 of draws and allowances." }
         opens_at: { type: integer, description: "No claim is taken before this time, in seconds since 1970. Like the next four, it is left out if there is no such rule." }
         draw_until: { type: integer, description: Until this time a lot decides among the claims of each window. }
         draw_checkpoints: { type: integer, description: The length of a window. }
