@@ -46,24 +46,36 @@ func TestRenewPutsBackAGatewaysCreateThatARescueHasFrozen(t *testing.T) {
 	}
 }
 
-func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
+// startLeavingOut has the gateway create shop.ark, and stops the only operator whose ledger will be left once that has the name.
+func startLeavingOut(t *testing.T) (*inproc.Cluster, party, epptest.Session) {
 	t.Parallel()
 	cluster := inproc.Start(t, inproc.Options{})
 	p := newParty(t, cluster.Genesis)
 	g := p.initGateway("acme")
 	g.Addr, _ = p.startGateway()
-	session, info := clitest.Must(g.LogIn()), epptest.Domain("info", "shop.ark", "")
+	session := clitest.Must(g.LogIn())
 	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
 	c := cluster.Client()
 	dnstest.Eventually(t, "the first ledger has the claim", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Names > 0 })
 	cluster.Stop(0)
-	for _, added := range []string{epptest.Servers("a.example.net"), `<status s="clientDeleteProhibited"/>`} {
-		clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+added+"</add>")))
-	}
+	return cluster, p, session
+}
+
+// rescueFromFirst rescues a registry that has lost all ledgers but the first.
+func rescueFromFirst(cluster *inproc.Cluster) {
 	for seat := 1; seat < 4; seat++ {
 		cluster.Wipe(seat)
 	}
 	cluster.Rescue(0, 1, 2, 3)
+}
+
+func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
+	cluster, p, session := startLeavingOut(t)
+	info := epptest.Domain("info", "shop.ark", "")
+	for _, added := range []string{epptest.Servers("a.example.net"), `<status s="clientDeleteProhibited"/>`} {
+		clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+added+"</add>")))
+	}
+	rescueFromFirst(cluster)
 	dnstest.Eventually(t, "the gateway finds the updates gone", func() bool {
 		reply := clitest.Must(session.Send(info))
 		return reply.Code == 1000 && reply.Get("hostObj") == ""
@@ -79,24 +91,14 @@ func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
 }
 
 func TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome(t *testing.T) {
-	t.Parallel()
-	cluster := inproc.Start(t, inproc.Options{})
-	p, other := newParty(t, cluster.Genesis), newParty(t, cluster.Genesis)
-	g := p.initGateway("acme")
-	g.Addr, _ = p.startGateway()
-	session, info := clitest.Must(g.LogIn()), epptest.Domain("info", "shop.ark", "")
-	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
-	c := cluster.Client()
-	dnstest.Eventually(t, "the first ledger has the claim", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Names > 0 })
-	cluster.Stop(0)
+	cluster, p, session := startLeavingOut(t)
+	other, info := newParty(t, cluster.Genesis), epptest.Domain("info", "shop.ark", "")
 	other.ark(exit.OK, "add", "shop", "www A 192.0.2.1", "--key", p.home+"/owner.key")
 	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", `<add><status s="clientDeleteProhibited"/></add>`)))
-	for seat := 1; seat < 4; seat++ {
-		cluster.Wipe(seat)
-	}
-	cluster.Rescue(0, 1, 2, 3)
+	rescueFromFirst(cluster)
 	dnstest.Eventually(t, "the gateway reads the name", func() bool { return clitest.Must(session.Send(info)).Code == 1000 })
 	time.Sleep(3 * time.Second) // A gateway that mended its note would have done so by now.
+	clitest.Must(session.Want(2400, epptest.Domain("update", "shop.ark", `<add><status s="clientHold"/></add>`)))
 	other.ark(exit.OK, "renew")
 	p.ark(exit.OK, "renew")
 }
@@ -121,12 +123,10 @@ func TestPollTellsOfACreateThatARescueLeavesOutAndRenewPutsBack(t *testing.T) {
 		clitest.Must(session.Want(1000, epptest.Command(`<poll op="ack" msgID="`+reply.Get("msgQ@id")+`"/>`)))
 	}
 	clitest.Must(session.Want(1000, epptest.Domain("create", "shop.ark", "")))
-	for seat := 1; seat < 4; seat++ {
-		cluster.Wipe(seat)
-	}
-	cluster.Rescue(0, 1, 2, 3)
+	rescueFromFirst(cluster)
 	await(2303, epptest.Domain("info", "shop.ark", ""))
 	wantMessage("A rescue has left out version 1 of shop.ark")
+	clitest.Must(session.Want(2400, epptest.Domain("create", "shop.ark", "")))
 	p.ark(exit.OK, "renew")
 	wantMessage("shop.ark is this registrar's again")
 }

@@ -57,6 +57,9 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	if ch.From != 0 && from != nil && !ch.isFrom(from) {
 		return next, nil, &StaleError{ch.From, from}
 	}
+	if err := t.foreseeRival(reading, from); err != nil {
+		return next, nil, err
+	}
 	if err := ch.prepare(from, true); err != nil {
 		return next, nil, err
 	}
@@ -126,10 +129,14 @@ func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (ma
 	case !ch.isFrom(from):
 		err = &StaleError{ch.From, from}
 	}
+	canSign := from != nil && ch.canSignFor(from.Owner)
+	if err == nil && canSign {
+		err = t.foreseeRival(ctx, from)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return nil, ch.prepare(from, from != nil && ch.canSignFor(from.Owner))
+	return nil, ch.prepare(from, canSign)
 }
 
 // newest looks up the version that a change is made from. The result has no record for a name that was never claimed.
@@ -198,6 +205,9 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
+		if err := t.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
+			return err
+		}
 		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }
 		if ch.Hold != nil {
 			return ch.Hold(ctx, store)

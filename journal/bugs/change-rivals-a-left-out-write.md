@@ -8,7 +8,7 @@
 
 **The cause.** Nothing compared a change with the certificates that the home has.
 
-**The fix.** A change is refused if the home has a certificate of the next version that follows the same record. `--from` or `--force` gives that write up.
+**The fix.** A change is refused if the home has a certificate of the next version that follows the same record. [A later guard](updates-buries-a-write-behind-a-gap.md) has replaced this one, and no longer yields to `--from` or `--force`.
 
 **The cost.** A script's change to such a name exits with 3 until `ark renew` has run.
 

@@ -10,6 +10,6 @@
 
 **The fix.** The gateway writes no note unasked while its home has a certificate beyond the next version.
 
-**The cost.** A command still takes such a version, since the other home may never renew.
+**The cost.** Commands wait too, since [one guard](updates-buries-a-write-behind-a-gap.md) has replaced this one. If the other home never renews, `ark renew --give-up` ends the wait.
 
 **The test.** `TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome` in cmd/ark.

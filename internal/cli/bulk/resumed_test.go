@@ -31,7 +31,8 @@ func TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue(t *testing.T) {
 	run(u, exit.OK, "claim", "blog\nshop\nmail\n", "--job", "j")
 	u.Rescued("shop")
 	run(u, exit.Retired, "claim", "blog\n", "--job", "j")
-	u.Want(exit.OK, "claim", "mail", "; another version 1")
+	u.Elsewhere().Want(exit.OK, "claim", "mail", "; another version 1", "--key", u.File("owner.key"))
+	u.Want(exit.OK, "claim", "mail", "; another version 1") // The home now has a valid certificate of that number.
 	u.Want(exit.Lost, "renew")
 	wantText(t, run(u, exit.OK, "claim", "blog\n", "--job", "j"), "blog.ark,saved,1")
 	run(u, exit.Retired, "claim", "shop\n", "--job", "j")

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/certfile"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -42,17 +44,8 @@ func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*recor
 	return file.Certificates[0].Record, nil
 }
 
-// IsNextLeftOut is given a name's newest record. It reports whether a rescue has left out a saved write of this home's that follows it.
-func (h *Home) IsNextLeftOut(v *cert.Verifier, newest *record.Record) bool {
-	if v.LastRescue() == 0 {
-		return false
-	}
-	saved, _ := h.KeptRecord(v, newest.Name, newest.Version+1)
-	return saved != nil && saved.Prev == newest.Digest()
-}
-
-// keptVersions returns, in order, the versions of a name that have certificates.
-func (h *Home) keptVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
+// KeptVersions returns, in order, the versions of a name that have certificates.
+func (h *Home) KeptVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
 	found, err := h.Files(v).Files(name, "*.cert")
 	for _, file := range found {
 		if version, err := strconv.ParseUint(strings.TrimSuffix(file, ".cert"), 10, 64); err == nil {
@@ -63,19 +56,34 @@ func (h *Home) keptVersions(v *cert.Verifier, name string) (versions []uint64, _
 	return versions, err
 }
 
-// KeptAfter returns the first record after a version that has a certificate, or nil.
-func (h *Home) KeptAfter(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
-	versions, err := h.keptVersions(v, name)
-	if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
-		return h.KeptRecord(v, name, versions[i])
+// KeptAfter returns an owner.KeptAfter for the home's certificates.
+func (h *Home) KeptAfter(v *cert.Verifier) func(name string, version uint64) (*record.Record, error) {
+	return func(name string, version uint64) (*record.Record, error) {
+		versions, err := h.KeptVersions(v, name)
+		if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
+			return h.KeptRecord(v, name, versions[i])
+		}
+		return nil, err
 	}
-	return nil, err
+}
+
+// GiveUpCertificate moves the certificate of a version to a loose file that nothing reads, and returns that file's path.
+func (h *Home) GiveUpCertificate(v *cert.Verifier, name string, version uint64) (path string, err error) {
+	text, err := h.Files(v).Read(name, CertificateFile(version))
+	if err != nil {
+		return "", err
+	}
+	path = h.NamePath(v, name, fmt.Sprintf("%d.%.8x.given-up", version, sha256.Sum256(text)))
+	if err := files.Replace(path, text, 0o644); err != nil {
+		return "", err
+	}
+	return path, h.Files(v).Remove(name, CertificateFile(version))
 }
 
 // LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
 // the version after it.
 func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
-	versions, err := h.keptVersions(v, name)
+	versions, err := h.KeptVersions(v, name)
 	if err != nil || len(versions) == 0 {
 		return nil, err
 	}

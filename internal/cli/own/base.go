@@ -85,16 +85,6 @@ func (w *writer) checkSeen(ch change, current *record.Record) error {
 	}
 }
 
-// checkNotLeftOut fails if a change would take the version of a saved write of this home's that a rescue has left out. That could then
-// never be put back.
-func (w *writer) checkNotLeftOut(current *record.Record) error {
-	if f := w.flags.base; f.force || f.version != 0 || !w.IsNextLeftOut(w.client.Verifier(), current) {
-		return nil
-	}
-	return exit.Errorf(exit.Lost, "nothing was written, since a rescue has left out version %d of %s, which was saved from here.\n"+
-		"Put it back with \"ark renew\", or give it up by adding --from %d.", current.Version+1, current.Name, current.Version)
-}
-
 // stale is the error for a change that was made from another record than a name's newest.
 func stale(from uint64, current *record.Record) error {
 	if from == current.Version {

@@ -1,7 +1,6 @@
 package own
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -93,7 +92,7 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 			return err
 		}
 	}
-	if err := cmp.Or(w.checkNotLeftOut(from), w.checkSeen(ch, from)); err != nil {
+	if err := w.checkSeen(ch, from); err != nil {
 		return err
 	}
 	switch {

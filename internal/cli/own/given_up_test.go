@@ -45,12 +45,18 @@ func awaitCheckpoint(u *clitest.User) {
 	}
 }
 
+// takeVersion has another home write version 2, and then gets the user's home a certificate of that, by a change that it has already.
+func takeVersion(u *clitest.User) {
+	u.SetElsewhere("mail A 192.0.2.2\n")
+	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
+}
+
 func TestRenewNamesAWriteThatWasGivenUpThoughAnotherHasTakenItsVersion(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
-	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
+	takeVersion(u)
 	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, "shop.ark version 2 was given up") {
 		t.Errorf("it does not name the write:\n%s", output)
 	}
@@ -75,6 +81,7 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 			} else {
 				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1")
+				u.Want(exit.OK, "renew", "--give-up", "shop")
 				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--from", "1")
 			}
 			if now := clitest.Must(u.Cluster.Client().Lookup(t.Context(), "shop")).Record; !strings.Contains(string(now.Data), "www") {
@@ -131,6 +138,7 @@ func TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
+	u.Want(exit.OK, "renew", "--give-up", "shop")
 	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
 	u.Want(exit.OK, "add", "shop", "ftp A 192.0.2.3", "--from", "2")
 }
@@ -140,7 +148,7 @@ func TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
-	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
+	takeVersion(u)
 	setAside := clitest.Must(filepath.Glob(u.File("*/shop.ark/2.*.cert")))[0]
 	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, filepath.Base(setAside)) || !strings.Contains(output, "remove that file") {
 		t.Errorf("it does not say which file to remove:\n%s", output)
@@ -176,7 +184,8 @@ func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
 			}
 			u.WantVersion(u.Cluster.Client(), 1)
 			u.Want(exit.Lost, args...)
-			u.Want(exit.OK, append(args, "--from", "1")...) // The owner has been told, and means it.
+			u.Want(exit.OK, "renew", "--give-up", "shop") // The owner has been told, and means it.
+			u.Want(exit.OK, append(args, "--from", "1")...)
 		})
 	}
 }

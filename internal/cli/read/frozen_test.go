@@ -37,7 +37,8 @@ func TestRenewPutsBackTheWritesThatARescueHasFrozen(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 
-	if output := u.Want(exit.Refused, "claim", "shop", "@ TXT again"); !strings.Contains(output, "frozen") {
+	u.Want(exit.Lost, "claim", "shop", "@ TXT again") // This home is told to renew.
+	if output := u.Elsewhere().Want(exit.Refused, "claim", "shop", "@ TXT again"); !strings.Contains(output, "frozen") {
 		t.Errorf("a new claim is not told why it is refused:\n%s", output)
 	}
 	u.Want(exit.OK, "renew")

@@ -24,7 +24,8 @@ import (
 )
 
 func (a *App) RenewCommand() *cobra.Command {
-	return a.RegisterSponsor(&cobra.Command{
+	var givenUp string
+	cmd := a.RegisterSponsor(&cobra.Command{
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
 		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
@@ -37,13 +38,23 @@ older one, name its file.
 The name itself is never affected: names do not expire. A rescue of the registry also ends every
 certificate, and may have left out the last writes before it. This puts back each whose version is still
 free or frozen, and otherwise writes nothing. It names any others, and exits with 3.
-A saved lookup from before the rescue puts its write back too, and stays as it is.`,
+A saved lookup from before the rescue puts its write back too, and stays as it is.
+
+Until a left-out write is back, no other write from this home may take its place. If the versions
+before it are in a home that is lost, it can never come back: then use --give-up.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if cmd.Flags().Changed("give-up") {
+				return a.giveUp(cmd.Context(), givenUp, paths)
+			}
 			a.Form = namefiles.Packed
 			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
 		},
 	})
+	// --give-up lets a name be written again although a saved write of it is not back. It is off because that write is then lost. Give it
+	// when the write cannot be put back, or is not wanted. See journal/bugs/updates-buries-a-write-behind-a-gap.md.
+	cmd.Flags().StringVar(&givenUp, "give-up", "", "renew nothing, and give up this `name`'s writes that a rescue has left out")
+	return cmd
 }
 
 func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error {

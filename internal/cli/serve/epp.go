@@ -118,9 +118,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
-				Keep: keep, KeptAfter: func(name string, version uint64) (*record.Record, error) {
-					return a.KeptAfter(c.Verifier(), name, version)
-				},
+				Keep: keep, KeptAfter: a.KeptAfter(c.Verifier()),
 			})
 			if err != nil {
 				return explain(err)

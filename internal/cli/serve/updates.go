@@ -95,7 +95,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 			return err
 		}
 		defer dir.Close()
-		cfg.IsNextLeftOut = func(r *record.Record) bool { return a.IsNextLeftOut(c.Verifier(), r) }
+		cfg.KeptAfter = a.KeptAfter(c.Verifier())
 		if cfg.Keep, err = a.certificateKeeper(c.Verifier()); err != nil {
 			return err
 		}

@@ -165,9 +165,7 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 
 // enter stores a write and adds it to the backlog, or applies it at once if it has no Change.
 func (s *Server) enter(w *write, v *view) error {
-	if err := s.refuseRival(w); err != nil {
-		return err
-	} else if w.Change != nil && !s.backlog.add(w, s.classOf(w)) {
+	if w.Change != nil && !s.backlog.add(w, s.classOf(w)) {
 		return errors.New("too many writes wait for the registry")
 	}
 	err := s.store.do(func(t *tx) error {
@@ -188,20 +186,6 @@ func (s *Server) enter(w *write, v *view) error {
 		s.backlog.remove(w, s.classOf(w))
 	}
 	return err
-}
-
-// refuseRival returns an error if a write would keep a saved one that a rescue has left out from ever being put back. If another home
-// has the versions in between, only the gateway's own writes wait, since that home may never put them back.
-func (s *Server) refuseRival(w *write) error {
-	ch := w.Change
-	if ch == nil || ch.Verb == owner.Claim || s.cfg.Client.Verifier().LastRescue() == 0 {
-		return nil
-	}
-	saved, err := s.cfg.KeptAfter(ch.Name, ch.From)
-	if saved == nil || saved.Prev != ch.FromDigest && !(w.Unasked && saved.Version > ch.From+1) {
-		return err
-	}
-	return refuse(failed, `nothing was changed, since a rescue has left out version %d of %s: run "ark renew" in the gateway's home`, saved.Version, ch.Name)
 }
 
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup

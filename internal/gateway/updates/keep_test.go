@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -20,10 +21,21 @@ func TestAnUpdateIsConfirmedOnlyOnceItsCertificateIsKept(t *testing.T) {
 	}
 }
 
-func TestNoUpdateTakesTheVersionOfALeftOutWrite(t *testing.T) {
+func TestNoUpdateTakesTheVersionOfALeftOutWrite(t *testing.T) { wantNoRival(t, 1) }
+
+func TestNoUpdateTakesTheVersionBeforeALeftOutWrite(t *testing.T) { wantNoRival(t, 2) }
+
+// wantNoRival has the server's home keep a write that is some versions ahead of the rescued registry.
+func wantNoRival(t *testing.T, ahead int) {
 	w := newWorld(t)
+	w.cluster.Rescue(0, 1, 2, 3)
+	dnstest.Eventually(t, "the registry answers", func() bool { _, err := w.client.Lookup(t.Context(), "a"); return err == nil })
 	before := w.newest().Digest()
-	addr, stop := w.serve(Config{IsNextLeftOut: func(r *record.Record) bool { return r.Digest() == before }})
+	kept := w.newest()
+	for range ahead {
+		kept = must(kept.Next().Sign(w.cluster.Genesis.ID(), kept, w.owner))
+	}
+	addr, stop := w.serve(Config{KeptAfter: func(string, uint64) (*record.Record, error) { return kept, nil }})
 	w.expect(dial(t, "tcp", addr), signed(adding("x.a.ark. 5 TXT a"), "all"), "SERVFAIL")
 	if stop(); w.newest().Digest() != before {
 		t.Error("the version has been taken")

@@ -59,13 +59,13 @@ type Config struct {
 	AsOwner bool
 	// Keep may be nil. It durably stores a write's certificate before the client is answered. Only that can put the write back after a rescue.
 	Keep func(*cert.Certified) error
-	// IsNextLeftOut may be nil. It reports whether a rescue has left out a kept write that follows a record. No update takes its version.
-	IsNextLeftOut func(*record.Record) bool
-	Secrets       Secrets
-	Dir           disk.FS       // for what keeps an update from being replayed after a restart
-	Timeout       time.Duration // how long a request may wait for the registry
-	Log           *slog.Logger
-	Metrics       prometheus.Registerer
+	// KeptAfter may be nil too. It reads those certificates.
+	KeptAfter owner.KeptAfter
+	Secrets   Secrets
+	Dir       disk.FS       // for what keeps an update from being replayed after a restart
+	Timeout   time.Duration // how long a request may wait for the registry
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // A Server is safe for concurrent use.
@@ -96,7 +96,7 @@ func New(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		writer: owner.Writer{Registry: cfg.Registry},
+		writer: owner.Writer{Registry: cfg.Registry, KeptAfter: cfg.KeptAfter},
 		reader: zone.NewReader(cfg.Registry),
 		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
@@ -268,9 +268,6 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	var clashing []dns.RR
 	edited := first.edited().Name
 	revise := func(from *record.Record) (data []byte, err error) {
-		if s.cfg.IsNextLeftOut != nil && s.cfg.IsNextLeftOut(from) {
-			return nil, fmt.Errorf(`a rescue has left out version %d of %s: run "ark renew" in this server's home`, from.Version+1, edited)
-		}
 		t, err := s.findAgain(ctx, u.name, from)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,84 @@
+package owner
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// A rescue may leave out the last saved writes of a name, whose versions are then free again. Their certificates can put them back, but
+// only in order, and only until another record takes one of those versions. So no record leaves a Writer while it would end such a write.
+
+// KeptAfter returns the first record after a version of a name whose certificate the caller has, or nil if there is none.
+type KeptAfter func(name string, version uint64) (*record.Record, error)
+
+// A LeftOutError means that a record was not sent, because a rescue has left out a saved write that the record would end.
+type LeftOutError struct {
+	Name    string
+	Version uint64 // of the saved write
+}
+
+func (e *LeftOutError) Error() string {
+	return fmt.Sprintf(`a rescue has left out version %d of %s, whose certificate is in this home. Put it back with "ark renew", `+
+		`first in any home that has written the versions before it. Or give it up with "ark renew --give-up %[2]s"`, e.Version, e.Name)
+}
+
+// An UnreadKeptError means that a record was not sent, because KeptAfter has failed and there has been a rescue.
+type UnreadKeptError struct {
+	Name  string
+	Cause error
+}
+
+func (e *UnreadKeptError) Error() string {
+	return fmt.Sprintf("a rescue may have left out a write of %s, and this home's certificates of that name cannot be read: %v", e.Name, e.Cause)
+}
+
+func (e *UnreadKeptError) Unwrap() error { return e.Cause }
+
+// refuseRival returns an error unless a record can be sent without harm to a left-out write. The digest is zero if the record has yet to
+// be signed.
+func (t *Turn) refuseRival(ctx context.Context, next *record.Content, digest record.Digest) error {
+	if t.w.KeptAfter == nil || t.name == record.RosterName { // A change of roster is never put back.
+		return nil
+	}
+	kept, unread := t.w.KeptAfter(t.name, next.Version-1)
+	if unread == nil && (kept == nil || kept.Digest() == digest || !digest.IsZero() && kept.Prev == digest) {
+		return nil
+	}
+	// The lookup also brings the news of a rescue. Only a certificate shows that the name is no secret.
+	asked := t.name
+	if kept == nil {
+		asked = record.RosterName
+	}
+	now, err := patiently(ctx, func() (*client.Result, error) { return t.w.Registry.Lookup(ctx, asked) })
+	switch {
+	case err != nil:
+		return &ReadError{Name: t.name, Cause: err}
+	case !t.w.knowsOfRescue() || kept != nil && now.Record != nil && now.Record.Version >= next.Version: // The version is decided.
+		return nil
+	}
+	// A write that follows another record than the registry's has been ended already, and so have those that follow it.
+	for isEnded := kept != nil && kept.Version == next.Version && kept.Prev != next.Prev; isEnded; {
+		ended := kept
+		kept, unread = t.w.KeptAfter(t.name, ended.Version)
+		isEnded = kept != nil && kept.Prev == ended.Digest()
+	}
+	if unread != nil {
+		return &UnreadKeptError{t.name, unread}
+	} else if kept != nil {
+		return &LeftOutError{t.name, kept.Version}
+	}
+	return nil
+}
+
+// foreseeRival is refuseRival for the version after one that has just been read, so that nobody edits or confirms in vain.
+func (t *Turn) foreseeRival(ctx context.Context, from *record.Record) error {
+	if from == nil || !t.w.knowsOfRescue() {
+		return nil
+	}
+	return t.refuseRival(ctx, new(from.Next()), record.Digest{})
+}
+
+func (w *Writer) knowsOfRescue() bool { return w.Registry.Verifier().LastRescue() != 0 }
