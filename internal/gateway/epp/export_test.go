@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
 )
 
 // FailAccountSyncs lets the next few writes of the account's file put it in place, and then fail.
@@ -18,6 +19,17 @@ func (s *Server) FailAccountSyncs(count int) {
 		}
 		return err
 	}
+}
+
+// HoldAsFirstFormat stores a domain as 691265f4 did after a hold, given the name's newest record.
+func (s *Server) HoldAsFirstFormat(r *record.Record) error {
+	return s.store.do(func(t *tx) error {
+		d := get[domain](t, domains.of(r.Name))
+		d.setStatuses([]string{clientHold})
+		d.Version, d.Digest, d.Key = r.Version, r.Digest(), record.PublicKey{}
+		t.put(domains.of(r.Name), d)
+		return nil
+	})
 }
 
 // SetRoom lowers the number of writes of one class that may wait, so that a test need not make ten thousand.

@@ -124,12 +124,17 @@ func (s *Server) replay(d *domain, g gap) {
 
 // replayWithPlans is replay for the gap of a name, whose plan is now current, or nil. While a domain has a plan its notes are written
 // there, so a plan that the name has left is replayed too, before the versions that lack it.
-func (s *Server) replayWithPlans(ctx context.Context, d *domain, g gap, current *client.Result) error {
+func (s *Server) replayWithPlans(ctx context.Context, d *domain, g gap, current *client.Result, isFirstFormat bool) error {
 	replayPlan := func(plan *client.Result, err error) error {
 		if plan == nil || err != nil {
 			return err
 		}
 		ofPlan, err := s.gapTo(ctx, plan.Record, d.PlanDigest, 0, s.signsFor)
+		// A store of the first format does not say how much of the plan it has taken account of. But it is newer than any version
+		// from before there were notes, and those would take away a hold, or bring back old addresses.
+		if past := ofPlan.versions; isFirstFormat && len(past) > 0 && !s.noteIn(past[0].Data).isOf(past[0]) {
+			ofPlan = gap{versions: past[len(past)-1:], isJoined: true}
+		}
 		s.replay(d, ofPlan)
 		d.Plan, d.PlanDigest = plan.Name, plan.Record.Digest()
 		return err
@@ -180,7 +185,7 @@ func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.replayWithPlans(ctx, d, ofName, v.plan); err != nil {
+	if err := s.replayWithPlans(ctx, d, ofName, v.plan, stored != nil && stored.lacksKey()); err != nil {
 		return nil, err
 	}
 	d.learnOwner(v.record(), s.label.Key)

@@ -2,6 +2,7 @@ package epp_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/record"
 )
@@ -53,6 +55,19 @@ func (r *registrar) restoreFirstFormat() (old firstFormat) {
 		must(0, db.Set([]byte(key), []byte(strings.NewReplacer(pairs...).Replace(string(value))), pebble.Sync))
 	}
 	return old
+}
+
+func TestAStoreOfTheFirstFormatKeepsTheHoldOfADomainThatHasAPlan(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, host("create", "a.example.net", ""))
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net")))
+	r.restart(func() {
+		plan := r.moveToPlan("shop.ark")
+		must(r.reader.Set(t.Context(), r.record(plan), nil, r.cfg.Key)) // That release wrote no note.
+		server := must(epp.Open(r.cfg))
+		must(0, errors.Join(server.HoldAsFirstFormat(r.record("shop.ark")), server.Close()))
+	})
+	r.want(1000, domain("info", "shop.ark", ""), "status@s=clientHold", "hostObj=a.example.net")
 }
 
 func TestAStoreOfTheFirstFormatOpensWhole(t *testing.T) {
