@@ -90,6 +90,18 @@ func TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew(t *testing.T) {
 	}
 }
 
+func TestAGatewayTakesNoCommandThatRenewWouldUndo(t *testing.T) {
+	cluster, p, session := startLeavingOut(t)
+	const ds = "<dsData><keyTag>1</keyTag><alg>13</alg><digestType>1</digestType><digest>49FD46E6C4B45C55D4AC69CBD3CD34AC1AFE51DE</digest></dsData>"
+	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+epptest.Servers("a.example.net")+"</add>", "<add>"+ds+"</add>")))
+	rescueFromFirst(cluster)
+	dnstest.Eventually(t, "the gateway reads the name", func() bool { return clitest.Must(session.Send(epptest.Domain("info", "shop.ark", ""))).Code == 1000 })
+	unsign := epptest.Domain("update", "shop.ark", "", "<rem><all>true</all></rem>") // The rescued ledger is as this asks.
+	clitest.Must(session.Want(2400, unsign))
+	p.ark(exit.OK, "renew")
+	clitest.Must(session.Want(1000, unsign))
+}
+
 func TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome(t *testing.T) {
 	cluster, p, session := startLeavingOut(t)
 	other, info := newParty(t, cluster.Genesis), epptest.Domain("info", "shop.ark", "")

@@ -57,7 +57,7 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	if ch.From != 0 && from != nil && !ch.isFrom(from) {
 		return next, nil, &StaleError{ch.From, from}
 	}
-	if err := t.foreseeRival(reading, from); err != nil {
+	if err := t.w.CheckNoneLeftOut(reading, t.name, from); err != nil {
 		return next, nil, err
 	}
 	if err := ch.prepare(from, true); err != nil {
@@ -131,7 +131,7 @@ func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (ma
 	}
 	canSign := from != nil && ch.canSignFor(from.Owner)
 	if err == nil && canSign {
-		err = t.foreseeRival(ctx, from)
+		err = t.w.CheckNoneLeftOut(ctx, t.name, from)
 	}
 	if err != nil {
 		return nil, err
@@ -205,7 +205,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		if err := t.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
+		if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
 			return err
 		}
 		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }

@@ -220,7 +220,7 @@ func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, e
 			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
 		}
 	}
-	if err := t.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
+	if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
 		return nil, errors.New(err.Error()) // A refusal of its lookup must not pass for one of the record, which would then be dropped.
 	}
 	return resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
@@ -244,7 +244,7 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	}
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
-	if err := t.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
+	if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
 		return nil, err
 	}
 	if err := t.remember(&entry{signed: signed}, ""); err != nil {

@@ -39,46 +39,52 @@ func (e *UnreadKeptError) Unwrap() error { return e.Cause }
 
 // refuseRival returns an error unless a record can be sent without harm to a left-out write. The digest is zero if the record has yet to
 // be signed.
-func (t *Turn) refuseRival(ctx context.Context, next *record.Content, digest record.Digest) error {
-	if t.w.KeptAfter == nil || t.name == record.RosterName { // A change of roster is never put back.
+func (w *Writer) refuseRival(ctx context.Context, next *record.Content, digest record.Digest) error {
+	if w.KeptAfter == nil || next.Name == record.RosterName { // A change of roster is never put back.
 		return nil
 	}
-	kept, unread := t.w.KeptAfter(t.name, next.Version-1)
+	kept, unread := w.KeptAfter(next.Name, next.Version-1)
 	if unread == nil && (kept == nil || kept.Digest() == digest || !digest.IsZero() && kept.Prev == digest) {
 		return nil
 	}
 	// The lookup also brings the news of a rescue. Only a certificate shows that the name is no secret.
-	asked := t.name
+	asked := next.Name
 	if kept == nil {
 		asked = record.RosterName
 	}
-	now, err := patiently(ctx, func() (*client.Result, error) { return t.w.Registry.Lookup(ctx, asked) })
+	now, err := patiently(ctx, func() (*client.Result, error) { return w.Registry.Lookup(ctx, asked) })
 	switch {
 	case err != nil:
-		return &ReadError{Name: t.name, Cause: err}
-	case !t.w.knowsOfRescue() || kept != nil && now.Record != nil && now.Record.Version >= next.Version: // The version is decided.
+		return &ReadError{Name: next.Name, Cause: err}
+	case !w.knowsOfRescue() || kept != nil && now.Record != nil && now.Record.Version >= next.Version: // The version is decided.
 		return nil
 	}
 	// A write that follows another record than the registry's has been ended already, and so have those that follow it.
 	for isEnded := kept != nil && kept.Version == next.Version && kept.Prev != next.Prev; isEnded; {
 		ended := kept
-		kept, unread = t.w.KeptAfter(t.name, ended.Version)
+		kept, unread = w.KeptAfter(next.Name, ended.Version)
 		isEnded = kept != nil && kept.Prev == ended.Digest()
 	}
 	if unread != nil {
-		return &UnreadKeptError{t.name, unread}
+		return &UnreadKeptError{next.Name, unread}
 	} else if kept != nil {
-		return &LeftOutError{t.name, kept.Version}
+		return &LeftOutError{next.Name, kept.Version}
 	}
 	return nil
 }
 
-// foreseeRival is refuseRival for the version after one that has just been read, so that nobody edits or confirms in vain.
-func (t *Turn) foreseeRival(ctx context.Context, from *record.Record) error {
-	if from == nil || !t.w.knowsOfRescue() {
+// CheckNoneLeftOut returns the error with which any change after a record that has just been read would be refused, so that nobody edits
+// or confirms in vain. It is also for a request that needs no record, since that would be undone when the left-out write came back.
+// The record is nil if the name has never been claimed.
+func (w *Writer) CheckNoneLeftOut(ctx context.Context, name string, newest *record.Record) error {
+	if !w.knowsOfRescue() {
 		return nil
 	}
-	return t.refuseRival(ctx, new(from.Next()), record.Digest{})
+	next := record.Content{Name: name, Version: 1}
+	if newest != nil {
+		next = newest.Next()
+	}
+	return w.refuseRival(ctx, &next, record.Digest{})
 }
 
 func (w *Writer) knowsOfRescue() bool { return w.Registry.Verifier().LastRescue() != 0 }

@@ -59,6 +59,7 @@ func TestNoCommandTakesTheVersionOfALeftOutWrite(t *testing.T) {
 		{"add", "shop", "b A 192.0.2.2", "--from", "1"},
 		{"add", "shop", "b A 192.0.2.2", "--propose", u.File("another.json")},
 		{"set", "shop", "b A 192.0.2.2", "--force"},
+		{"remove", "shop", "a"}, // This needs no record, but would be undone.
 		{"release", "shop", "--yes"},
 		{"entrust", "shop", u.File("registrar.pub")},
 		{"bulk", "set", u.File("rows.csv")},

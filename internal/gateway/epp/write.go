@@ -155,12 +155,23 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 	if earlier, err := consult(c.store, func(t *tx) *reply { return c.repeatedOn(t, to) }); err != nil || earlier != nil {
 		return &write{Reply: earlier}, err
 	}
+	if err := c.checkNoneLeftOut(c.ctx, v); err != nil {
+		return nil, err
+	}
 	w, err := decide(v)
 	if err != nil {
 		return nil, err
 	}
 	w.subject, w.ID, w.Fingerprint = to, c.id, c.fingerprint
 	return w, c.enter(w, v)
+}
+
+// checkNoneLeftOut refuses even a command that would change only the store, since "ark renew" would undo it with an older write.
+func (s *Server) checkNoneLeftOut(ctx context.Context, v *view) error {
+	if err := s.writer.CheckNoneLeftOut(ctx, v.name, v.record()); err != nil || v.plan == nil {
+		return err
+	}
+	return s.writer.CheckNoneLeftOut(ctx, v.plan.Name, v.plan.Record)
 }
 
 // enter stores a write and adds it to the backlog, or applies it at once if it has no Change.
