@@ -2,6 +2,7 @@ package own
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -89,6 +90,8 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 			return err
 		} else if result.Status == owner.Lost {
 			return stale(current.Version, result.Certified.Record)
+		} else if _, err := w.keep(result); err != nil {
+			return fmt.Errorf("%s includes its plan, but the certificate cannot be stored: %w\nMend that, and run the same command again", w.target, err)
 		}
 		current = result.Certified.Record
 	default: // The registrar has chosen any manager, and could otherwise go on deciding what the name resolves to.
@@ -172,7 +175,8 @@ func (w *writer) heldRecord(name string) (*record.Record, error) {
 }
 
 // planFor gives a registrar a plan with a name's records, unless it has one, and returns the data with which the name includes the plan.
-// A plan does nothing until it is included, so one that a failure leaves behind is not kept track of.
+// A plan does nothing until it is included, so one that a failure leaves behind is not kept track of. Its certificates are kept,
+// or after a rescue the line would come back without the plan, whose name anybody could then claim.
 func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]byte, error) {
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
@@ -186,12 +190,16 @@ func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]
 	}
 	name, key := handover.NewPlan(current.Name), record.GenerateKey()
 	writes, keys := &owner.Writer{Registry: w.client, Limit: w.limit}, []record.Signer{key}
-	_, err := writes.Do(w.ctx, owner.Change{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data, Keys: keys})
-	if err == nil {
-		_, err = writes.Do(w.ctx, owner.Change{Verb: transfer, Name: name, Owner: record.Sole(registrar), From: 1, Keys: keys})
-	}
-	if err != nil {
-		return nil, exit.Errorf(exit.Unavailable, "%s is unchanged, since its plan could not be made: %v", current.Name, err)
+	for _, step := range []owner.Change{
+		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data, Keys: keys},
+		{Verb: transfer, Name: name, Owner: record.Sole(registrar), From: 1, Keys: keys},
+	} {
+		result, err := writes.Do(w.ctx, step)
+		if err != nil {
+			return nil, exit.Errorf(exit.Unavailable, "%s is unchanged, since its plan could not be made: %v", current.Name, err)
+		} else if _, err := w.KeepCertificate(w.client.Verifier(), result.Certified); err != nil {
+			return nil, fmt.Errorf("%s is unchanged, since the certificate of its plan cannot be stored: %w", current.Name, err)
+		}
 	}
 	return zone.WithInclude(nil, zone.Include{Name: name, Since: 2}), nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -111,41 +113,56 @@ type renewal struct {
 	client   *client.Client
 	inHome   string          // the name whose files these are, unless the user has named them
 	failures []error         // one bad file does not keep the others from being renewed
+	waits    bool            // a write can be put back only after the name that it includes
 	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
 }
 
 // renewalsAtOnce is how many names are renewed side by side.
 const renewalsAtOnce = 512
 
-// home renews the certificates of every name in the home. It stops after a whole window of names has had no answer, so that an outage is
-// reported in seconds however many names there are.
+// home renews the certificates of every name in the home. A name that has had to wait for another gets a second turn.
 func (r *renewal) home(ctx context.Context) {
-	store := r.app.Files(r.client.Verifier())
-	found, err := store.Scan("*.cert")
+	found, err := r.app.Files(r.client.Verifier()).Scan("*.cert")
 	r.failures = append(r.failures, err)
 	names := slices.Sorted(maps.Keys(found))
-	parts := make([]renewal, len(names))
+	parts := make([]*renewal, len(names))
+	for i, name := range names {
+		parts[i] = &renewal{app: r.app, client: r.client, inHome: name}
+	}
+	r.names(ctx, parts, found)
+	r.names(ctx, slices.DeleteFunc(slices.Clone(parts), func(part *renewal) bool { return !part.waits }), found)
+	for _, part := range parts {
+		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
+		r.Left, r.failures = append(r.Left, part.Left...), append(r.failures, part.failures...)
+	}
+}
+
+// names renews some of the home's names side by side, each in its own part. It stops after a whole window of them has had no answer, so
+// that an outage is reported in seconds however many names there are.
+func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string][]string) {
+	store := r.app.Files(r.client.Verifier())
 	var all errgroup.Group
 	var unanswered atomic.Int64
 	all.SetLimit(renewalsAtOnce)
-	for i, name := range names {
+	for i, part := range parts {
 		if unanswered.Load() >= renewalsAtOnce || ctx.Err() != nil {
-			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(names)-i))
+			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(parts)-i))
 			break
 		}
 		all.Go(func() error {
-			part := &parts[i]
-			part.app, part.client, part.inHome = r.app, r.client, name
 			var paths []string
-			for _, file := range found[name] {
-				paths = append(paths, store.Path(name, file))
+			for _, file := range files[part.inHome] {
+				if path := store.Path(part.inHome, file); !slices.Contains(part.Renewed, path) {
+					paths = append(paths, path)
+				}
 			}
-			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable {
+			part.Current, part.Left, part.failures, part.waits = nil, nil, nil, false
+			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable && !part.waits {
 				unanswered.Add(1)
 			} else if len(part.Renewed) > 0 {
 				unanswered.Store(0)
 			}
-			if err := store.Commit(name); err != nil {
+			if err := store.Commit(part.inHome); err != nil {
 				part.Renewed, part.failures = nil, append(part.failures, err)
 			}
 			part.chain = nil
@@ -153,10 +170,6 @@ func (r *renewal) home(ctx context.Context) {
 		})
 	}
 	_ = all.Wait() // The failures are in the parts.
-	for _, part := range parts {
-		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
-		r.Left, r.failures = append(r.Left, part.Left...), append(r.failures, part.failures...)
-	}
 }
 
 func (r *renewal) read(path string) (cert.File, error) {
@@ -240,6 +253,9 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
 		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue has frozen it, or left it out.
+			if err := r.checkIncluded(ctx, old.Record); err != nil {
+				return nil, err
+			}
 			file.Certificates[i], err = r.client.Restore(ctx, old)
 		}
 		switch gone := exit.IsAny(err, client.ErrLost, client.ErrNotCertified); {
@@ -263,6 +279,39 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		return &r.Current, nil
 	}
 	return &r.Renewed, r.write(path, file)
+}
+
+// checkIncluded fails if a write would bring in an $INCLUDE line whose manager the rescue has left out too. Whoever claimed that name
+// would decide what this one resolves to.
+func (r *renewal) checkIncluded(ctx context.Context, old *record.Record) error {
+	include, found := zone.IncludeOf(old.Name, old.Data)
+	if !found {
+		return nil
+	}
+	newest, errs := r.client.LookupAll(ctx, []string{old.Name, include.Name}, r.app.Timeout)
+	err := cmp.Or(errs...)
+	if err == nil && newest[0] != nil {
+		if present, _ := zone.IncludeOf(old.Name, newest[0].Data); present == include {
+			return nil
+		}
+	}
+	if err == nil && (newest[1] == nil || newest[1].Version < include.Since) {
+		r.waits = true
+		return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back until version %d of %s is, which it includes. Renew it again once\n"+
+			"the home that wrote that name has. If that is lost, use --give-up %[1]s.", old.Name, old.Version, include.Since, include.Name)
+	}
+	if kept, unread := r.app.KeptRecord(r.client.Verifier(), include.Name, include.Since); err == nil && kept != nil {
+		_, err = r.client.Renew(ctx, kept)
+	} else if err == nil && !errors.Is(unread, fs.ErrNotExist) {
+		return unread
+	}
+	if errors.Is(err, client.ErrLost) {
+		return exit.Errorf(exit.Lost, "%s version %d is not put back, since it includes %s, which somebody else has written since the rescue.\n"+
+			"Give it up with --give-up %[1]s, and make the change again.", old.Name, old.Version, include.Name)
+	} else if err != nil {
+		return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back now, since %s cannot be read: %w\nSee \"ark status\".", old.Name, old.Version, include.Name, err)
+	}
+	return nil
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.

@@ -1,0 +1,56 @@
+package own
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+func TestRenewPutsBackARedeemedNameWithItsPlan(t *testing.T) {
+	const code = "Vq7!mZ2@xK9#pL4$wR8^"
+	u, registrar := clitest.NewUser(t), record.GenerateKey()
+	holders := record.Sole(registrar.Public())
+	holders.Keys = append(holders.Keys, clitest.Must(handover.CodeKey(u.Cluster.Genesis.ID(), "cafe.ark", code)).Public())
+	clitest.Must(u.Cluster.Client().Claim(t.Context(), "cafe", holders, []byte("@ A 192.0.2.1\n"), registrar))
+	clitest.Must(0, os.WriteFile(u.File("code"), []byte(code), 0o600))
+	awaitCheckpoint(u)
+	giveUp(u, func() { u.Want(exit.OK, "redeem", "cafe", u.File("code"), "--keep-registrar") })
+	u.Want(exit.OK, "renew")
+	if shown := u.Want(exit.OK, "lookup", "cafe"); !strings.Contains(shown, "192.0.2.1") || !strings.Contains(shown, "$INCLUDE") {
+		t.Error(shown)
+	}
+	u.Want(exit.OK, "dismiss", "cafe") // The name is the customer's.
+}
+
+func TestRenewPutsBackNoLineThatIncludesAStrangersPlan(t *testing.T) {
+	var plan zone.Include
+	u := leavingOut(t, func(u *clitest.User) {
+		u.Want(exit.OK, "entrust", "shop", record.GenerateKey().Public().Checksummed())
+		plan, _ = zone.IncludeOf("shop.ark", []byte(dataOf(u, "shop.ark")))
+	})
+	c, stranger := u.Cluster.Client(), record.GenerateKey()
+	claim := clitest.Must(c.Claim(t.Context(), plan.Name, record.Sole(stranger.Public()), nil, stranger))
+	clitest.Must(c.Set(t.Context(), claim.Certified.Record, []byte("@ A 192.0.2.66\n"), stranger))
+	u.Want(exit.Lost, "renew")
+	u.WantVersion(c, 1)
+}
+
+func TestRenewPutsBackAnAppointmentOnlyAfterItsManager(t *testing.T) {
+	var manager *clitest.User
+	u := leavingOut(t, func(u *clitest.User) {
+		manager = u.Elsewhere()
+		manager.Want(exit.OK, "claim", "shop-dns")
+		u.Want(exit.OK, "appoint", "shop", "shop-dns")
+	})
+	u.Want(exit.Unavailable, "renew")
+	u.WantVersion(u.Cluster.Client(), 1)
+	manager.Want(exit.OK, "renew")
+	u.Want(exit.OK, "renew")
+	u.WantVersion(u.Cluster.Client(), 2)
+}
