@@ -104,16 +104,37 @@ func TestALogOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestALogOfVersion3IsReadWhole(t *testing.T) {
-	fs, line := filled(t, 10), string(disk.Format{Kind: "wal", Version: 3}.Line())
-	_, want, _ := Open(fs.Clone())
+func asVersion3(fs *faultfs.Memory) *faultfs.Memory {
+	line := string(disk.Format{Kind: "wal", Version: 3}.Line())
 	for name, contents := range fs.Contents() {
 		if _, isSegment := Segment(name); isSegment {
 			fs.Put(name, line+contents[len(line):])
 		}
 	}
-	if _, frames, err := Open(fs); err != nil || len(frames) != len(want) || len(want) == 0 {
+	return fs
+}
+
+func TestALogOfVersion3IsReadWhole(t *testing.T) {
+	fs := filled(t, 10)
+	_, want, _ := Open(fs.Clone())
+	if _, frames, err := Open(asVersion3(fs)); err != nil || len(frames) != len(want) || len(want) == 0 {
 		t.Errorf("%d of %d frames were read: %v", len(frames), len(want), err)
+	}
+}
+
+// A program that knows only version 3 would take a newer frame under that version's line for damage.
+func TestALogOfVersion3GoesOnInASegmentOfTodaysVersion(t *testing.T) {
+	fs := asVersion3(holding(t, payload(0)))
+	before := fs.Contents()[SegmentName(0)]
+	l, _, _ := open(t, fs)
+	if err := errors.Join(l.Append(payload(1), 1), l.Append(payload(2), 2)); err != nil {
+		t.Fatal(err)
+	}
+	if after := fs.Contents(); len(after) != 2 || after[SegmentName(0)] != before || !strings.HasPrefix(after[SegmentName(1)], string(format.Line())) {
+		t.Errorf("the old segment has grown by %d bytes, among %d files", len(after[SegmentName(0)])-len(before), len(after))
+	}
+	if _, first, end := open(t, fs); first != 0 || end != 3 {
+		t.Errorf("holds frames %d to %d", first, end)
 	}
 }
 
