@@ -71,6 +71,7 @@ These are in the order of their names.
 | [edit-loses-a-ttl](edit-loses-a-ttl.md) | Removing a set's first line in an editor changed the TTL of the others |
 | [edited-name-refused-on-a-slow-link](edited-name-refused-on-a-slow-link.md) | Over 256 kbit/s, `ark lookup` and `ark available` were refused for a name that had been edited |
 | [elements-exhaust-the-epp-gateway](elements-exhaust-the-epp-gateway.md) | Frames full of empty elements took gigabytes of the EPP gateway |
+| [entrust-rivals-a-left-out-write](entrust-rivals-a-left-out-write.md) | After a rescue, `ark entrust` took the version of its own home's saved write |
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
@@ -185,6 +186,7 @@ These are in the order of their names.
 | [move-lets-init-run-again](move-lets-init-run-again.md) | After `move in` on a restored disk, `init` accepted a key that had run |
 | [mute-operator-turns-ready-again](mute-operator-turns-ready-again.md) | A mute operator passed /readyz again for 5 s when its connections timed out |
 | [mute-operators-count-as-live](mute-operators-count-as-live.md) | Operators that could reach no peer counted as live and ready |
+| [newer-frames-under-an-older-line](newer-frames-under-an-older-line.md) | Just after an upgrade, the older program took the log for damaged |
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars could make a name's next update wait for the log |
 | [no-alert-for-a-dns-gateway](no-alert-for-a-dns-gateway.md) | No alert fired for a DNS gateway that was down, or failed every query |
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
@@ -238,6 +240,8 @@ These are in the order of their names.
 | [remove-skips-two-patterns](remove-skips-two-patterns.md) | `ark remove` of a host and a record removed neither, and exited with 0 |
 | [renew-calls-a-restorable-write-lost](renew-calls-a-restorable-write-lost.md) | `ark renew` said to remove a certificate when only the version before it was missing |
 | [renew-cannot-restore-a-sponsors-claim](renew-cannot-restore-a-sponsors-claim.md) | `ark renew` could not put back a sponsor's claim if the public had no quota |
+| [renew-includes-a-lost-plan](renew-includes-a-lost-plan.md) | After a rescue, `ark renew` left an entrusted name with no records, for any stranger to manage |
+| [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
@@ -292,12 +296,16 @@ These are in the order of their names.
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars could keep a name from being read for some seconds |
+| [unread-certificate-loses-its-write](unread-certificate-loses-its-write.md) | After a rescue, a command that could not read a left-out write's certificate took its version |
 | [unread-request-told-saved](unread-request-told-saved.md) | After a failed read of the home, two requests were told that they had saved one record |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
 | [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
 | [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key has been replaced stays ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
+| [updates-and-claims-rival-left-out-writes](updates-and-claims-rival-left-out-writes.md) | After a rescue, a repeated claim took the version of its own home's saved write |
+| [updates-buries-a-write-behind-a-gap](updates-buries-a-write-behind-a-gap.md) | After a rescue, `ark updates` lost its own saved update if the version before it came from another home |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
+| [upgrade-drops-a-managed-hold](upgrade-drops-a-managed-hold.md) | The upgrade of an EPP store dropped the hold of a domain that has a plan |
 | [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upstream-denies-the-alias](upstream-denies-the-alias.md) | An answer through an alias into .ark came with the root's proof that there is no .ark |
