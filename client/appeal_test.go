@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,34 +60,50 @@ func TestDecoysCannotKeepALateLookupFromTheHonestOperators(t *testing.T) {
 // When the operators are as slow as the mirrors, late lookups gain nothing by going to them.
 func TestASlowRegistryIsSparedTheLateLookups(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var slow atomic.Bool
-		var asked atomic.Int64
-		ctx, _, c := start(t, inproc.Options{Mirrors: 2, Wrap: tapped(func(inproc.Server) tap {
-			return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
-				answer, ok := m.(*wire.Answer)
-				if !ok || !slow.Load() {
-					return m
-				}
-				asked.Add(int64(len(answer.Items)))
-				time.AfterFunc(3*time.Second, func() { conn.Send(m) })
-				return nil
-			}}
-		})})
-		must(c.Lookup(ctx, "a.ark"))
-		slow.Store(true)
-		const rounds, each = 100, 20
-		var lookups sync.WaitGroup
-		for round := range rounds {
-			for i := range each {
-				lookups.Add(1)
-				c.LookupAsync(fmt.Sprintf("n%d-%d", round, i), time.Time{}, func(*client.Result, error) { lookups.Done() })
-			}
-			time.Sleep(100 * ms)
-		}
-		if lookups.Wait(); asked.Load() > rounds*each*3/2 {
-			t.Errorf("%d names were answered for %d lookups", asked.Load(), rounds*each)
+		if each := answersForEachLookup(t, 4, 3*time.Second, 0); each > 1.5 {
+			t.Errorf("%.2f names were answered for each lookup", each)
 		}
 	})
+}
+
+// Servers that answer out of order are not censoring the names that they answer last. Each lookup that goes to the panel costs five answers.
+func TestAnUnevenlySlowRegistryIsSparedTheLateLookups(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		if each := answersForEachLookup(t, 13, 1500*ms, 2000*ms); each > 3 {
+			t.Errorf("%.2f names were answered for each lookup", each)
+		}
+	})
+}
+
+// answersForEachLookup makes 200 lookups a second for ten seconds. Every server delays each answer by least, and a random part of spread.
+func answersForEachLookup(t *testing.T, operators int, least, spread time.Duration) float64 {
+	var slow atomic.Bool
+	var asked atomic.Int64
+	ctx, _, c := start(t, inproc.Options{Operators: operators, Mirrors: 2, Wrap: tapped(func(inproc.Server) tap {
+		return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+			answer, ok := m.(*wire.Answer)
+			if !ok || !slow.Load() {
+				return m
+			}
+			asked.Add(int64(len(answer.Items)))
+			time.AfterFunc(least+rand.N(spread+1), func() { conn.Send(m) })
+			return nil
+		}}
+	})})
+	must(c.Lookup(ctx, "a.ark"))
+	slow.Store(true)
+	const rounds, each = 100, 20
+	var lookups sync.WaitGroup
+	for round := range rounds {
+		for i := range each {
+			lookups.Add(1)
+			c.LookupAsync(fmt.Sprintf("n%d-%d", round, i), time.Time{}, func(*client.Result, error) { lookups.Done() })
+		}
+		time.Sleep(100 * ms)
+	}
+	lookups.Wait()
+	t.Log(asked.Load(), "names were answered")
+	return float64(asked.Load()) / (rounds * each)
 }
 
 // The mirrors that withhold the history are relays, one for every seat, so no way that the reader has leads to an operator.

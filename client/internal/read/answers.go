@@ -190,7 +190,8 @@ func (r *reads) deliver(a *ask, m *cert.Answer, forks []packed.Fork, vouchers []
 		r.mu.Unlock()
 		return false
 	}
-	if arrived.Sub(a.sent) < a.trialLimit {
+	r.lastAnswer = arrived
+	if r.trial != nil && arrived.Sub(a.sent) < r.trial.limit {
 		r.upheldUntil = arrived.Add(2 * raceEvery)
 		r.loop.Wake()
 	}

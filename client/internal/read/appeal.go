@@ -21,14 +21,13 @@ import (
 // lateAt returns when a read has used half of its time.
 func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }
 
-// passedOverAt returns when a lookup is late if a server has passed it over, or a trial has just succeeded. The registry is not slow then,
-// so there is less reason to spare it. The name may be censored, and liars who stand between the reader and the honest
-// can hold up the panel's answers too.
-func passedOverAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
+// overdueAt returns when a lookup is late if it is overdue. The name may be censored, and liars who stand between the reader and the honest
+// can hold up the panel's answers too, so half of the time might not be enough for those.
+func overdueAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
 
-// passedOver reports whether a server that was asked for q has answered most of that ask, or of a later one.
-func (q *query) passedOver() bool {
-	return slices.ContainsFunc(q.asked, func(a *ask) bool { return !a.sent.After(a.to.standing.heard) })
+// isOverdue reports whether a server has had q for much longer than it usually takes, while other lookups have been answered.
+func (r *reads) isOverdue(q *query, now time.Time) bool {
+	return slices.ContainsFunc(q.asked, func(a *ask) bool { return now.Sub(a.sent) > a.to.patience() && r.lastAnswer.After(a.sent) })
 }
 
 // panel returns the ways to so many seats that one is honest, given some that are known to lie. It leads to each seat's operator, since a
@@ -64,10 +63,11 @@ func (r *reads) panel(liars roster.Set, now time.Time) (ways []*conn.Server) {
 	return ways
 }
 
-// A trial finds out whether the panel would do better than the servers that have let a lookup become late. When the whole registry is slow
-// it would not, and a crowd that put every late lookup to five operators would make matters worse.
+// A trial finds out whether a lookup is late because the whole registry is slow. A crowd that then put every late lookup to five operators
+// would make matters worse.
 //
-// A trial asks for nobody's name, so neither a write nor a server outside the panel can change how it ends.
+// It succeeds if any server answers any ask within its limit, since every answer takes a quorum of operators. It also asks the panel for
+// nobody's name, so neither a write nor a server outside the panel can make it fail.
 type trial struct {
 	query
 	// limit is a quarter of the late lookup's time, so that the trial and the lookup both fit into the half that is left.
@@ -77,7 +77,7 @@ type trial struct {
 }
 
 // bypass puts late lookups to the panel. It holds a trial once a second while there are any, and while trials succeed it puts them all.
-// Otherwise it puts one a second, and those that were passed over with no word of overload, since liars can make the trials slow.
+// Otherwise it puts one a second.
 func (r *reads) bypass(now time.Time) {
 	if now.Sub(r.bypassed) >= raceEvery {
 		r.beginTrial(now)
@@ -86,17 +86,16 @@ func (r *reads) bypass(now time.Time) {
 		return
 	}
 	var late []*query
-	for q := range r.late(now) {
-		if now.Before(r.upheldUntil) || q.refusers == 0 && q.passedOver() {
+	if now.Before(r.upheldUntil) {
+		for q := range r.late(now) {
 			late = append(late, q)
 		}
-	}
-	if q := r.trial.sample; q != nil && q.waiting() && !slices.Contains(late, q) {
+	} else if q := r.trial.sample; q != nil && q.waiting() {
 		late = append(late, q)
 	}
 	for _, c := range r.candidates(r.panel(0, now), now) {
 		if !r.trial.wentTo(c.Server) {
-			r.send(c, []*query{&r.trial.query}, now, true).trialLimit = r.trial.limit
+			r.send(c, []*query{&r.trial.query}, now, true).isTrial = true
 		}
 		r.appeal(c, late, now)
 	}
@@ -131,13 +130,13 @@ func (r *reads) beginTrial(now time.Time) {
 func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
 	return func(yield func(*query, time.Duration) bool) {
 		for _, c := range r.cohorts {
-			if now.Before(passedOverAt(c.began, c.deadline)) {
+			if now.Before(overdueAt(c.began, c.deadline)) {
 				continue
 			}
 			for _, q := range c.queries {
 				l, isLateAt := q.first, lateAt
-				if now.Before(r.upheldUntil) || q.passedOver() {
-					isLateAt = passedOverAt
+				if r.isOverdue(q, now) {
+					isLateAt = overdueAt
 				}
 				for l != nil && (l.ended || now.Before(isLateAt(c.began, l.deadline))) {
 					l = l.next
@@ -155,7 +154,7 @@ func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
 func (r *reads) neglected(now time.Time) bool {
 	givenUp := func(q *query) bool { return q != nil && q.answeredBy == nil && !q.waiting() }
 	for _, a := range r.asks {
-		if a.trialLimit == 0 && now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
+		if !a.isTrial && now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
 			return true
 		}
 	}

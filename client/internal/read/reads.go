@@ -104,8 +104,7 @@ type ask struct {
 	beaten   bool // its server has been banned for it
 	appealed bool // the panel has been asked for one of its names
 	ownNonce bool // this Client drew it, just before the ask was sent
-	// trialLimit is how soon it must be answered for its trial to succeed, or 0 if it is no trial.
-	trialLimit time.Duration
+	isTrial  bool
 }
 
 // reads carries the lookups of one shard.
@@ -130,6 +129,7 @@ type reads struct {
 	usual           time.Duration // of the favourite server
 	lastRace        time.Time
 	lastProbe       time.Time
+	lastAnswer      time.Time // from any server
 	lastResort      time.Time // when an ask was last hedged with no credit
 
 	asked        int // counts the asks sent
