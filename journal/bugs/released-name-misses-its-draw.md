@@ -1,15 +1,13 @@
-# A plain claim of a released name always lost its draw to one with `--from`
+# A plain claim of a released name missed its draw if one lookup was refused
 
-**It is fixed.**
+**It is fixed.** A model found it by reading.
 
-**Found by** a tester, a model.
+**How it showed.** With real servers in one process, private lookups were refused for the first six seconds of a window. `Claim` of a released name then lost to a rival without having been in its draw.
 
-**How it showed.** Two people claimed a released name in one window. The one who gave no `--from` won 0 of 25 races, and got no `.lost` file.
+**The cause.** `Claim` sends version 1, and during draws reads the name meanwhile, to learn whether it has been released. It made that read only once. After a refusal, version 1 waited out the window in vain.
 
-**The cause.** Every claim begins as version 1. That envelope waited out the window, and only then did the client claim the right version.
+**The fix.** The read is made again after each passing failure, with the usual back-off, until the claim ends. A repeated claim already did that, and the two share the loop.
 
-**The fix.** During draws the client looks the name up privately while version 1 is being sent. If the name is released, it claims the next version at once. Reading first would delay every claim of a landrush.
+**The cost.** While lookups are refused in a draw, a client with waiting claims goes on trying one list at a time.
 
-**The cost.** During draws each claim has a private lookup, which the claims of one client share. The envelope of version 1 is still paid for. A claim in the last moment of a window may enter the next.
-
-**The test.** `TestAPlainClaimOfAReleasedNameEntersTheSameDrawAsOneThatNamesTheRelease` in client.
+**The test.** `TestAPlainClaimOfAReleasedNameEntersThatDrawThoughItsFirstLookupIsRefused`, in client.

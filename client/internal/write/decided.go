@@ -24,11 +24,7 @@ func Repeated(ctx context.Context) context.Context {
 // deliverClaim is deliver for a patient caller's claim.
 func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Certified, error) {
 	if ctx.Value(repeatedKey{}) != nil && r.Version == 1 {
-		shown, err := wr.readOutcome(ctx, r)
-		for attempt := 0; fault.RetryAfter(err) > 0 && wr.PauseAfter(ctx, attempt, err); attempt++ {
-			shown, err = wr.readOutcome(ctx, r)
-		}
-		if err != nil {
+		if shown, err := wr.readOutcomePatiently(ctx, r); err != nil {
 			return nil, fault.Undetermined("whether the name has been claimed could not be read", err)
 		} else if shown != nil {
 			return shown, nil
@@ -58,6 +54,15 @@ func (wr *Writer) readOutcome(ctx context.Context, r *record.Record) (*cert.Cert
 	return now.Certified(), nil
 }
 
+// readOutcomePatiently is readOutcome, tried again after each passing failure until ctx ends.
+func (wr *Writer) readOutcomePatiently(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	shown, err := wr.readOutcome(ctx, r)
+	for attempt := 0; fault.RetryAfter(err) > 0 && wr.PauseAfter(ctx, attempt, err); attempt++ {
+		shown, err = wr.readOutcome(ctx, r)
+	}
+	return shown, err
+}
+
 // isDrawing reports whether a claim may have to wait for a draw.
 func (wr *Writer) isDrawing(claim *record.Record) bool {
 	return wr.Verifier.Roster().Rules.DrawUntil != 0 && wr.Verifier.Roster().Rules.DrawWait(wr.ShardOf(claim.Slot().Name).AgreedTime()) > 0
@@ -76,7 +81,7 @@ func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.
 				return
 			}
 		}
-		if now, _ := wr.readOutcome(ctx, first); now != nil && now.Record.Released() {
+		if now, _ := wr.readOutcomePatiently(ctx, first); now != nil && now.Record.Released() {
 			released <- now
 			stop()
 		}
