@@ -45,11 +45,13 @@ type Status struct {
 	Links []time.Duration
 	// Lanes holds, for each seat, the cost in bytes of that seat's bundles that wait for this operator's receipt.
 	Lanes []int
-	// Unproven is set while the operator waits for an epoch to grant its request to rejoin. It may be live and vote meanwhile, but it
-	// answers for no lookup.
+	// Unproven is set while the operator has not fully rejoined, and so still counts as a fault, though it may be live and vote. It answers for
+	// no lookup until an epoch has granted its request. If it lost its disk in a draw's window, this stays set until that is drawn.
 	Unproven bool
 	// Awaits is what the operator needs from a person before it can take part: "vouch", "true-end", or "" for nothing.
 	Awaits string
+	// Outgoing is set, even beside Err, while the shard has yet to take up a change of this seat's key, if the old key's operator answers.
+	Outgoing *Outgoing
 }
 
 // Status asks every operator of every shard, and returns their accounts by shard, then seat.
@@ -66,6 +68,7 @@ func (sv *Surveyor) Status(ctx context.Context) []Status {
 	for shard := range slices.Chunk(accounts, int(sv.Verifier.Size())) {
 		markCutOff(shard, sv.Verifier.Size())
 	}
+	sv.addOutgoing(ctx, accounts)
 	return accounts
 }
 

@@ -118,8 +118,7 @@ func hasTakenUpRoster(ctx context.Context, sh *conn.Shard) bool {
 		return true
 	}
 	shown, _ := conn.Poll(ctx, sh.Operators, 1, 0, func(ctx context.Context, s *conn.Server) (*conn.Server, error) {
-		k := survey.StatusOf(ctx, s.Itself()).Checkpoint
-		if k == nil || k.Certificate == nil || k.Certificate.Members[0].Header.Roster < version {
+		if !survey.ShowsRoster(survey.StatusOf(ctx, s.Itself()), version) {
 			return nil, fault.ErrUnavailable
 		}
 		return s, nil

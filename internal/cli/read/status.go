@@ -29,8 +29,9 @@ type operatorView struct {
 	Name        string        `json:"name"`
 	Country     string        `json:"country"`
 	State       string        `json:"state"`
-	Unproven    bool          `json:"unproven"`         // no epoch has granted its request to rejoin yet
+	Unproven    bool          `json:"unproven"`         // it has not fully rejoined, and counts as a fault
 	Awaits      string        `json:"awaits,omitempty"` // what it needs from a person
+	Outgoing    *outgoingView `json:"outgoing,omitempty"`
 	Error       string        `json:"error,omitempty"`
 	RoundTripMS float64       `json:"round_trip_ms"`
 	Roster      uint64        `json:"roster"`
@@ -50,6 +51,13 @@ type operatorView struct {
 	Version     string        `json:"version,omitempty"`
 	LinksMS     []float64     `json:"links_ms,omitempty"` // by seat; 0 for itself, and for those in CannotReach
 	CannotReach []string      `json:"cannot_reach,omitempty"`
+}
+
+// An outgoingView is the operator that is handing a seat over, while its shard may still need it.
+type outgoingView struct {
+	Name   string `json:"name"`
+	State  string `json:"state"`
+	Awaits string `json:"awaits,omitempty"`
 }
 
 type shardView struct {
@@ -91,6 +99,9 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	}
 	if s.Awaits != "" { // A newcomer is live as soon as it has its epoch, though it may not speak in it yet.
 		view.State = wire.Starting.String()
+	}
+	if o := s.Outgoing; o != nil {
+		view.Outgoing = &outgoingView{o.Operator.Name, o.State, o.Awaits}
 	}
 	if s.Err != nil {
 		view.State, view.Error = "unreachable", s.Err.Error()
@@ -149,8 +160,9 @@ An operator that is "cut off" runs, but hears from too few of the others, and do
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
 whenever the roster changes or an operator rejoins, as it does after its machine has booted. Until
-that is granted it may vote, but answers for no lookup. If an operator awaits a person, the last
-lines say what to type. Checkpoints are verified; the rest is each operator's own word.
+that is granted it may vote, but still counts as a fault. After a disk is lost in a draw's window,
+that lasts until the draw. If an operator awaits a person, the last lines say what to type.
+Checkpoints are verified; the rest is each operator's own word.
 
 It exits with 6 if a shard has fewer than 9 operators live, and with 8 if two certified
 checkpoints conflict, which takes more than 4 liars.`,
@@ -217,6 +229,11 @@ func (a *App) printShard(s shardView) {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\n", o.Seat, shell.OneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, o.Waiting, shell.OneLine(cmp.Or(o.Version, "-")), shell.OneLine(o.notes(s.Log)))
 	}
 	table.Flush()
+	for _, o := range s.Operators {
+		if o.Outgoing != nil {
+			a.Printf("Seat %d is changing hands, and its outgoing operator %s is %s.", o.Seat, shell.OneLine(o.Outgoing.Name), o.Outgoing.State)
+		}
+	}
 	verdict := "roots agree"
 	if !s.RootsAgree {
 		verdict = "ROOTS CONFLICT"
@@ -231,7 +248,7 @@ func (a *App) printShard(s shardView) {
 		a.Printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	}
 	if s.Unproven > 0 {
-		a.Printf("%d of the live have yet to be granted, and answer for no lookup. Restart no other operator until then.", s.Unproven)
+		a.Printf("%d of the live have yet to be granted, and still count as faults. Restart no other operator until then.", s.Unproven)
 	}
 	if s.Log == nil {
 		a.Printf("Too few operators agree on a leader.")
@@ -255,6 +272,9 @@ func (a *App) printAwaited(s shardView) {
 		for _, o := range s.Operators {
 			if o.Awaits == need.awaited.String() {
 				names = append(names, shell.OneLine(o.Name))
+			}
+			if o.Outgoing != nil && o.Outgoing.Awaits == need.awaited.String() {
+				names = append(names, shell.OneLine(o.Outgoing.Name)+" (outgoing)")
 			}
 		}
 		if len(names) > 0 {
@@ -311,7 +331,7 @@ func (o operatorView) notes(log *logView) string {
 		notes = append(notes, "leads")
 	}
 	if o.State == "live" && o.Unproven {
-		notes = append(notes, "votes from its disk, not yet granted")
+		notes = append(notes, "votes, but is not yet granted")
 	}
 	if o.Awaits != "" {
 		notes = append(notes, "awaits "+o.Awaits)

@@ -61,3 +61,13 @@ func TestStatusShowsAnOperatorThatVotesAndHasYetToBeGranted(t *testing.T) {
 		}
 	})
 }
+
+// A holder that has lost its disk in a draw's window reports itself as unproven although it has been granted, and answers for lookups.
+func TestStatusSaysOfAnUnprovenOperatorOnlyWhatHoldsForAWipedHolderToo(t *testing.T) {
+	var shown strings.Builder
+	holder := operatorView{State: "live", Unproven: true, Checkpoint: new(uint64(7))}
+	New(&home.Home{Shell: &shell.Shell{Stdout: &shown}}).printShard(shardView{Live: 1, Unproven: 1, Operators: []operatorView{holder}})
+	if text := shown.String(); strings.Contains(text, "lookup") || strings.Contains(text, "from its disk") || !strings.Contains(text, "count as faults") {
+		t.Errorf("the status is:\n%s", text)
+	}
+}
