@@ -3,11 +3,11 @@ package conn
 import (
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace/pacetest"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -44,24 +44,14 @@ func TestNoRequestOvertakesTheOneForChangesOfRoster(t *testing.T) {
 	}
 }
 
-// stepped returns what time.Now would have, had the machine's clock been set by some seconds. No call of package time moves the wall
-// clock's reading and leaves the monotonic one.
-func stepped(t time.Time, seconds int64) time.Time {
-	*(*int64)(unsafe.Pointer(&t)) += seconds << 30
-	return t
-}
-
 func TestASilentServerIsNoticedAfterTheClockIsSetBack(t *testing.T) {
 	s, spoke := new(Server), time.Now()
 	s.Hear(spoke)
-	later := stepped(spoke.Add(time.Minute), -3600)
-	if later.Unix()-spoke.Unix() != 60-3600 {
-		t.Fatal("package time has another layout")
-	}
+	later := pacetest.Stepped(spoke.Add(time.Minute), -3600)
 	if quiet := s.QuietFor(later); quiet != time.Minute {
 		t.Errorf("after a minute, it has been quiet for %v", quiet)
 	}
-	if quiet := s.QuietFor(stepped(spoke, 3600)); quiet != time.Hour {
+	if quiet := s.QuietFor(pacetest.Stepped(spoke, 3600)); quiet != time.Hour {
 		t.Errorf("after an hour's suspension, it has been quiet for %v", quiet)
 	}
 }

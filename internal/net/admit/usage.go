@@ -14,6 +14,10 @@ import (
 // usageHalfLife is about how long a Gate remembers a source that has left, so that leaving gains little.
 const usageHalfLife = 2 * time.Second
 
+// Usage counts time by the monotonic clock from started. If the wall clock were set back, the sources that had come before the step would
+// seem to have had more than any mob since, and would never get another turn.
+var started = time.Now()
+
 // A Usage is how much of the budgets that all share a source has lately had, counted as the time that they took to earn it. If sources
 // took turns by requests, a few dozen with costly ones would keep everybody else waiting. So whoever has had least goes first.
 type Usage struct {
@@ -23,11 +27,13 @@ type Usage struct {
 }
 
 // Add notes that the source has had some more.
-func (u *Usage) Add(cost time.Duration) {
-	now := float64(time.Now().UnixNano()) / float64(usageHalfLife)
+func (u *Usage) Add(cost time.Duration) { u.addAt(time.Now(), cost) }
+
+func (u *Usage) addAt(t time.Time, cost time.Duration) {
+	now := float64(started.Add(t.Sub(started)).UnixNano()) / float64(usageHalfLife)
 	for {
 		old := u.level.Load()
-		left := min(math.Exp2(math.Float64frombits(old)-now), float64(time.Hour)) // The clock may have been set back.
+		left := math.Exp2(math.Float64frombits(old) - now)
 		if u.level.CompareAndSwap(old, math.Float64bits(now+math.Log2(left+float64(max(cost, time.Microsecond))))) {
 			return
 		}

@@ -24,19 +24,24 @@ const (
 // A double is the second connection to an operator. It is made when it is first wanted, and carries only questions.
 type double struct {
 	conn    atomic.Pointer[transport.Conn]
-	until   atomic.Int64 // when it is no longer wanted, in Unix nanoseconds
+	until   atomic.Pointer[time.Time] // when it is no longer wanted; nil if it never was
 	wanted  chan struct{}
 	wanting sync.Once
 }
 
 func (d *double) want(now time.Time) {
-	d.until.Store(now.Add(twiceFor).UnixNano())
+	d.until.Store(new(now.Add(twiceFor)))
 	d.wanting.Do(func() { close(d.wanted) })
+}
+
+func (d *double) isWanted(now time.Time) bool {
+	until := d.until.Load()
+	return until != nil && now.Before(*until)
 }
 
 // ask repeats a question, if that is wanted.
 func (d *double) ask(m *wire.Question) {
-	if conn := d.conn.Load(); conn != nil && time.Now().UnixNano() < d.until.Load() {
+	if conn := d.conn.Load(); conn != nil && d.isWanted(time.Now()) {
 		(*conn).Send(m)
 	}
 }
@@ -49,7 +54,7 @@ func (l *link) runDouble(ctx context.Context) {
 	case <-l.double.wanted:
 	}
 	dial := func(ctx context.Context) (transport.Conn, error) {
-		if time.Now().UnixNano() > l.double.until.Load() {
+		if !l.double.isWanted(time.Now()) {
 			return nil, context.DeadlineExceeded
 		}
 		return l.service.Dial(ctx, l.seat)
