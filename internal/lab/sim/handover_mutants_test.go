@@ -22,4 +22,6 @@ var handovers = []mutation{
 		"return m.Header.Seat == w.Self", "return true"}},
 	{"taking no end that is given by hand", handoverGo, "^TestANewcomerIsTheNinthOnlyOnTheOutgoingPartysWord$", []string{
 		"n.cfg.IsTrueEnd(k.Digest())", "false"}},
+	{"believing a quorum of a roster that has lost a key", "../../cert/quorum.go", theAttack("ByCompletingAnEarlyCertificateWithLaggards"), []string{
+		"verdict == nil && v.hasLostAKey(headers[0].Roster)", "false"}},
 }

@@ -9,11 +9,6 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// OpenSmall is OpenToServe for a ledger that has images, and takes a catch-up for a long one, at a few hundred names.
-func OpenSmall(fs disk.FS, v *cert.Verifier, unsaved uint64) (*Ledger, error) {
-	return open(fs, v, 0, options{tended: true, images: tree.Config{Unsaved: unsaved, Quick: true}, maxStep: 4096})
-}
-
 // NewSmallImport is NewImport for such a ledger.
 func NewSmallImport(fs disk.FS, unsaved uint64) *Import {
 	return newImport(tree.Config{FS: fs, Unsaved: unsaved}, 0)
