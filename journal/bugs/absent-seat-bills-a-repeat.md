@@ -10,7 +10,7 @@
 
 **The cost.** `Payments` and `quotas` gain a list. If no five agree, the bill waits until the tab would lapse, and is then for the whole bundle.
 
-**What is left.** By reading, a repeat is still billed if the seat learns of its payment before the draw, has not seen the other's entry, and misses the verdict too. So is a claim that lost while its seat was away, and is brought again after a rescue.
+**What is left.** [Two rarer ways](absent-seat-bills-again.md) to bill a repeat.
 
 **The tests.** `TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered` and `TestASeatThatLeavesBeforeTheVerdictRemembersWhoWasFirst`, in internal/core/desk.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 )
@@ -94,6 +95,26 @@ func TestANoticeHaltsNoDirectoryThatIsBegunAfterIt(t *testing.T) {
 	m.Data, m.key = t.TempDir(), record.GenerateKey().Public()
 	if withOneFrameOn(m, (*Dir).Prepare, (*Dir).Declare).isHalted() {
 		t.Error("a new key's directory is halted")
+	}
+}
+
+// A party halts on a machine whose disk is lost, and takes part in the rescue on another. Long afterwards it moves back.
+func TestAnOldHaltDoesNotStopADirectoryThatMovesIn(t *testing.T) {
+	knownbug.Expect(t, "old-halt-stops-a-moved-directory", "the directory that has moved in is halted")
+	first := newMachine(t)
+	first.Notice = filepath.Join(t.TempDir(), "0.toml.halted")
+	first.check(first.do((*Dir).NoteHalt))
+	first.check(first.do((*Dir).PostNotice))
+
+	second := newMachine(t)
+	second.run(3)
+	second.check(second.do((*Dir).MoveOut))
+	first.rewind(first.Data, second.backUp(second.Data))
+	first.check(first.do((*Dir).MoveIn))
+	halted := first.isHalted()
+	first.check(os.RemoveAll(filepath.Join(first.Data, "halted")))
+	if first.wantFrames(3); halted && !t.Failed() {
+		t.Error("the directory that has moved in is halted")
 	}
 }
 
