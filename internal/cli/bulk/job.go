@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -16,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/own"
@@ -172,20 +175,60 @@ func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	if stored == nil || stored.Open || stored.Fingerprint != r.change.Fingerprint() {
 		return false
 	}
-	r.result, r.version, r.err = stored.Result, stored.Version, nil
-	switch {
-	case stored.Rescue != v.LastRescue() && !a.isRenewed(v, stored, r.name):
-		r.result, r.err = "", exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have given the write up. \"ark renew\" finds out.")
-	case stored.Exit != exit.OK:
-		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
+	if stored.give(r); stored.Rescue != v.LastRescue() && !a.isRenewed(v, r.name, stored.Version, stored.Digest) {
+		r.result, r.err = "", errRescued
 	}
 	return true
 }
 
-// isRenewed reports whether the home has a certificate of an entry's very record that is valid today.
-func (a *App) isRenewed(v *cert.Verifier, stored *storedRow, name string) bool {
-	file, _ := a.ReadCertificate(v, name, home.CertificateFile(stored.Version))
-	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return c.Record.Digest() == stored.Digest && v.Certified(c) == nil })
+var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have given the write up. \"ark renew\" finds out.")
+
+func (stored *storedRow) give(r *row) {
+	if r.result, r.version, r.err = stored.Result, stored.Version, nil; stored.Exit != exit.OK {
+		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
+	}
+}
+
+// isRenewed reports whether the home has a certificate of a very record that is valid today.
+func (a *App) isRenewed(v *cert.Verifier, name string, version uint64, digest record.Digest) bool {
+	file, _ := a.ReadCertificate(v, name, home.CertificateFile(version))
+	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return c.Record.Digest() == digest && v.Certified(c) == nil })
+}
+
+// confirmOld asks the registry about the rows that were done before a rescue, and whose names have been renewed at a later version.
+// "ark renew" leaves the certificate of an old version as it is.
+func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
+	v := c.Verifier()
+	old := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool {
+		if r.err != errRescued || r.version == 0 {
+			return true
+		}
+		versions, _ := a.KeptVersions(v, r.name)
+		if len(versions) == 0 {
+			return true
+		}
+		last, _ := a.KeptRecord(v, r.name, slices.Max(versions))
+		return last == nil || last.Version <= r.version || !a.isRenewed(v, r.name, last.Version, last.Digest())
+	})
+	a.each(ctx, v, "Confirmed", old, func(r *row) error {
+		stored, err := a.readEntry(v, r)
+		if err != nil || stored == nil || stored.Fingerprint != r.change.Fingerprint() || stored.Open {
+			return cmp.Or(err, errRescued)
+		}
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		certified, err := c.Certificate(ctx, r.name, stored.Version)
+		if err != nil {
+			return exit.Errorf(exit.Unknown, "whether a rescue has kept this row's write cannot be read: %v", err)
+		} else if certified.Record.Digest() != stored.Digest {
+			return errRescued
+		}
+		stored.give(r)
+		return r.err
+	})
+	for _, r := range old {
+		r.inDoubt = isUnanswered(r.err)
+	}
 }
 
 // withoutResult gives rows the results that other runs of the job have stored, and returns the rest.

@@ -8,7 +8,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 )
 
@@ -57,7 +56,6 @@ func TestARowThatMayBeSavedIsNotCalledFailedWhenTheHomeFails(t *testing.T) {
 }
 
 func TestAJobSucceedsAgainAfterARescueThoughItsNameHasManyLaterVersions(t *testing.T) {
-	knownbug.Expect(t, "job-stays-retired-on-a-busy-name", "shop.ark,retired")
 	u := clitest.NewUser(t)
 	run(u, exit.OK, "claim", "shop\n", "--job", "j")
 	for i := range 17 {
@@ -66,4 +64,14 @@ func TestAJobSucceedsAgainAfterARescueThoughItsNameHasManyLaterVersions(t *testi
 	u.Cluster.Rescue(0, 1, 2, 3)
 	dnstest.Eventually(t, "the certificates are renewed", func() bool { code, _ := u.Ark("renew"); return code == exit.OK })
 	run(u, exit.OK, "claim", "shop\n", "--job", "j")
+}
+
+func TestAJobDoesNotTakeARivalForItsRowThoughALaterVersionIsRenewed(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Cluster.Stop(0)
+	run(u, exit.OK, "claim", "shop\n", "--job", "j")
+	u.Rescued("other")
+	u.Elsewhere().Want(exit.OK, "claim", "shop", "; another version 1")
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	run(u, exit.Retired, "claim", "shop\n", "--job", "j")
 }

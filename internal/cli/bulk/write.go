@@ -74,15 +74,16 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 	if resumed, err := a.chooseJob(c.Verifier(), cmd); err != nil || !resumed {
 		return rows, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	brief, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	if _, err := home.NewestRoster(ctx, c); err != nil { // It shows whether a rescue may have given up what is stored as saved.
+	if _, err := home.NewestRoster(brief, c); err != nil { // It shows whether a rescue may have given up what is stored as saved.
 		return nil, exit.Errorf(exit.Unknown, "the job cannot be resumed now: %v", err)
 	}
 	open, err := a.withoutResult(c.Verifier(), rows)
 	if err != nil {
 		return nil, err
 	}
+	a.confirmOld(ctx, c, rows)
 	a.say("Resuming job %s: %d of %s are done.", a.job, len(rows)-len(open), shell.Counted(len(rows), "name"))
 	return open, nil
 }
