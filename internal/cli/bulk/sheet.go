@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -24,6 +25,9 @@ const (
 	maxTitles   = 20 // rows above the header
 	separators  = ",;\t|"
 )
+
+// joinedMarks matches the byte order marks that are left where files have been joined, and that would hide a header or an artefact.
+var joinedMarks = regexp.MustCompile(`(?m)^\x{FEFF}+`)
 
 // A column is named by the word that the manual has for it.
 type column string
@@ -95,6 +99,7 @@ func parseSheet(text string, l layout) (*sheet, error) {
 		return nil, errors.New(`is not text, or is UTF-16 with no byte order mark. Save it as "CSV UTF-8"`)
 	}
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	text = joinedMarks.ReplaceAllString(text, "")
 	s := &sheet{separator: separatorOf(text), columns: []column{nameColumn}}
 	var comments []*row
 	if s.rows, comments = splitRows(text, s.separator, maxTitles+maxRows+2); len(s.rows) == 0 {
