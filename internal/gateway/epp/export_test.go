@@ -32,6 +32,16 @@ func (s *Server) HoldAsFirstFormat(r *record.Record) error {
 	})
 }
 
+// DamageReceipt makes the receipt of a domain's last command unreadable.
+func (s *Server) DamageReceipt(name string) error {
+	return s.store.db.Set([]byte(receipts+domains.of(name)), []byte("damaged"), nil)
+}
+
+// FailTransaction has one transaction meet an error of the disk.
+func (s *Server) FailTransaction(err error) error {
+	return s.store.do(func(t *tx) error { t.note(err); return nil })
+}
+
 // SetRoom lowers the number of writes of one class that may wait, so that a test need not make ten thousand.
 func (s *Server) SetRoom(room int) {
 	s.backlog.mu.Lock()

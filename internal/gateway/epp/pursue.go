@@ -120,6 +120,9 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 
 // stopIfDiskFails keeps a gateway that can save nothing from seeming healthy.
 func (s *Server) stopIfDiskFails(err error) {
+	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok { // The signed record may be what cannot be read.
+		err = unknown.Cause
+	}
 	if errno, _ := errors.AsType[syscall.Errno](err); errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EIO || errno == syscall.EROFS {
 		s.stop(err)
 	}

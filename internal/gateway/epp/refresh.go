@@ -16,16 +16,6 @@ import (
 
 // This file makes the store agree with the ledger. Only the ledger says who has a name, and only a change there removes a stored domain.
 
-// look is refresh for a caller that will not write.
-func (s *Server) look(ctx context.Context, name string) (*view, error) {
-	turn, err := s.take(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	defer turn.Close()
-	return s.refresh(ctx, name)
-}
-
 // lookAtUsers refreshes the domains besides name that have a use under a prefix, until one keeps it. Otherwise a store that is behind would
 // refuse a delete for a use that has ended. The caller must have no name's turn.
 func (s *Server) lookAtUsers(ctx context.Context, prefix key, name string) error {

@@ -101,6 +101,7 @@ func (s *session) answer(frame []byte, refused error) (body *node, isLast bool) 
 	if err == errHello {
 		return greeting(), false
 	} else if errors.Is(err, errNoReply) {
+		s.cfg.Log.Warn("a command gets no reply", "err", err)
 		return nil, true
 	}
 	if err != nil {

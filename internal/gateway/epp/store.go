@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"strings"
@@ -54,6 +55,7 @@ type store struct {
 	db                *pebble.DB
 	mu                sync.Mutex
 	committed, synced atomic.Uint64 // counts of transactions
+	onFailure         func(error)   // may be nil
 }
 
 // quietLogger drops Pebble's notes. It keeps the Fatalf that ends the process, since a gateway whose log has failed must not answer.
@@ -82,14 +84,20 @@ func openStore(disk vfs.FS, dir string) (*store, error) {
 	return &store{db: db}, nil
 }
 
-// do runs a transaction. It takes effect unless work returns an error, or the store has failed during it.
+// do runs a transaction. It takes effect unless work returns an error, or the store has failed during it. Such a failure matches
+// errNoReply, since it may hide the receipt of a command that is being repeated.
 func (s *store) do(work func(*tx) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &tx{batch: s.db.NewIndexedBatch()}
 	defer t.batch.Close()
-	if err := work(t); t.err != nil || err != nil || t.batch.Empty() {
-		return cmp.Or(t.err, err)
+	if err := work(t); t.err != nil {
+		if s.onFailure != nil {
+			s.onFailure(t.err)
+		}
+		return fmt.Errorf("%w: the store has failed: %w", errNoReply, t.err)
+	} else if err != nil || t.batch.Empty() {
+		return err
 	}
 	defer s.committed.Add(1)
 	return t.batch.Commit(pebble.NoSync)

@@ -85,11 +85,15 @@ func changeAfter(current *client.Result, verb owner.Verb, newOwner record.Owner,
 func (s *Server) take(ctx context.Context, name string) (*owner.Turn, error) {
 	turn, err := s.writer.Take(ctx, name)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, refuse(statusProhibits, "an earlier write to %s still waits for the registry, and <poll> will bring its outcome", name)
+		return nil, errEarlierWrite(name)
 	} else if err == nil && s.life.Err() != nil { // A stopping server gives up the turns of its unfinished writes.
 		return nil, errors.Join(errors.New("the gateway is stopping"), turn.Close())
 	}
 	return turn, err
+}
+
+func errEarlierWrite(name string) error {
+	return refuse(statusProhibits, "an earlier write to %s still waits for the registry, and <poll> will bring its outcome", name)
 }
 
 // write carries out a command that changes a domain. decide is shown the name as it is, and returns what is to become of it.

@@ -244,17 +244,41 @@ func TestARestartSweepsTheRecordsOfFinishedWrites(t *testing.T) {
 
 func TestAGatewayStopsWhenItsHomeIsFull(t *testing.T) {
 	r := newRegistrar(t)
-	r.stop()
 	r.cfg.Keep = func(*cert.Certified) error { return syscall.ENOSPC }
+	r.wantStop(syscall.ENOSPC, func(*epp.Server) { must(0, epp.WriteFrame(must(r.LogIn()), []byte(domain("create", "shop.ark", "")))) })
+}
+
+func TestAGatewayStopsWhenItsStoreCannotBeRead(t *testing.T) {
+	r := newRegistrar(t)
+	r.wantStop(syscall.EIO, func(server *epp.Server) {
+		must(r.LogIn())
+		server.FailTransaction(syscall.EIO)
+	})
+}
+
+// wantStop starts the gateway afresh, and expects a fault to end it.
+func (r *registrar) wantStop(cause error, fault func(*epp.Server)) {
+	r.stop()
 	server, listener := must(epp.Open(r.cfg)), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
 	defer cancel()
 	ended := make(chan error)
 	go func() { ended <- server.Serve(ctx, listener) }()
 	r.Addr = listener.Addr().String()
-	must(0, epp.WriteFrame(must(r.LogIn()), []byte(domain("create", "shop.ark", ""))))
-	if err := <-ended; !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("the gateway ends with %v", err)
+	fault(server)
+	if err := <-ended; !errors.Is(err, cause) {
+		r.Errorf("the gateway ends with %v", err)
+	}
+}
+
+func TestARepeatedCommandWhoseReceiptCannotBeReadIsNotRefused(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	update := domain("update", "shop.ark", add(servers("a.example.net")))
+	r.want(1000, update)
+	must(0, r.server.DamageReceipt("shop.ark"))
+	if reply, err := r.session.Send(update); err == nil {
+		t.Errorf("the saved command is told: %s", reply.XML)
 	}
 }
