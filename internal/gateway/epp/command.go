@@ -19,8 +19,8 @@ type command struct {
 	cancel context.CancelFunc
 	now    time.Time
 	id     transaction
-	// feedsFrom is when the command first waited for the feeds. One pass from then on serves all its hosts.
-	feedsFrom time.Time
+	// hasAwaitedFeeds is set once the feeds have shown what came before the command, which serves all its hosts.
+	hasAwaitedFeeds bool
 	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.
 	fingerprint record.Digest
 

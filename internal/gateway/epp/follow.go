@@ -1,11 +1,13 @@
 package epp
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/pace"
@@ -14,22 +16,37 @@ import (
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
-// feedLag is how long a saved update may take to reach the feed, which has it only with the next checkpoint.
-const feedLag = 3 * time.Second
+// An update is saved ahead of the log, and reaches the feed only with a checkpoint. So a reading of the feed has what was saved before some
+// moment only if it began feedLag later, and if the log has ended feedCheckpoints more since then. The first of those may have been under
+// way already, or be the first after a standstill, and lack the update. The log ends checkpoints even when nothing is written.
+const (
+	feedLag         = 3 * time.Second
+	feedCheckpoints = 2
+	// feedPatience is how long those take at most in a shard that is at rest, where they are five seconds apart. It adds to the timeout.
+	feedPatience = 12 * time.Second
+)
 
 // follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and sightings.go, so no name can
 // hold it up.
 func (s *Server) follow(sh *shard) {
+	var checkpoint uint64
 	for started, failing, hasCaughtUp := time.Now(), false, false; s.life.Err() == nil; {
-		began := time.Now()
-		more, err := s.followOnce(sh)
+		began, more := time.Now(), false
+		// A lookup is answered even while the log stands still, and so tells such a shard, which takes updates, from one that is down.
+		probed, err := s.cfg.Client.Lookup(s.life, sh.probe)
+		isDown := err != nil
+		if !isDown {
+			_, answer := probed.Proof()
+			checkpoint = max(checkpoint, answer.Checkpoint.Number)
+			more, err = s.followOnce(sh)
+		}
 		if err == nil {
 			hasCaughtUp = !more && began.Sub(started) >= feedLag // The disk may lack what the last run has just confirmed.
 		} else if !failing && s.life.Err() == nil {
 			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
 		if failing = err != nil; hasCaughtUp {
-			sh.lastPass.Store(&pass{began, failing})
+			sh.lastPass.Store(&pass{began, checkpoint, isDown, failing})
 		}
 		if failing || !more {
 			s.rest()
@@ -41,21 +58,37 @@ func (s *Server) follow(sh *shard) {
 // is enough to have read its feed until then. The caller has just read a name in the shard live, which shows that neither that shard nor
 // the gateway's network is down.
 func (c *command) awaitFeeds(live *shard) error {
-	if wait := feedLag - time.Since(c.now); wait > 0 && pace.Sleep(c.life, wait) {
-		c.cancel()
-		c.ctx, c.cancel = c.limit(c.life) // That wait was none of the registry's doing.
+	if c.hasAwaitedFeeds {
+		return nil
 	}
-	c.feedsFrom = cmp.Or(c.feedsFrom, time.Now())
+	ctx, cancel := context.WithTimeout(c.life, feedPatience+c.cfg.Timeout)
+	defer cancel()
+	var waits errgroup.Group
 	for _, sh := range c.shards {
+		waits.Go(func() error { return sh.awaitFeed(ctx, c.now, sh == live) })
+	}
+	err := waits.Wait()
+	c.cancel()
+	c.ctx, c.cancel = c.limit(c.life) // The write itself still has the whole timeout.
+	c.hasAwaitedFeeds = err == nil
+	return err
+}
+
+// awaitFeed is awaitFeeds for one shard.
+func (sh *shard) awaitFeed(ctx context.Context, since time.Time, isLive bool) error {
+	var first *pass // since that time, of those that the shard has answered
+	for {
 		last := sh.lastPass.Load()
-		for last.began.Before(c.feedsFrom) && pace.Sleep(c.ctx, 50*time.Millisecond) {
-			last = sh.lastPass.Load()
+		if first == nil && last.began.After(since) && !last.isDown {
+			first = last
 		}
-		if last.began.Before(c.feedsFrom) || last.failed && sh == live {
+		isLate := last.began.Sub(since) >= feedLag
+		if isLate && (last.isDown && !isLive || !last.failed && last.checkpoint >= first.checkpoint+feedCheckpoints) {
+			return nil
+		} else if isLate && last.failed && isLive || !pace.Sleep(ctx, 50*time.Millisecond) {
 			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", sh.number)
 		}
 	}
-	return nil
 }
 
 // followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change.

@@ -11,22 +11,34 @@ import (
 // A shard is the gateway's work for one shard of the registry. Each has its own, so that one which is down delays no name in another.
 type shard struct {
 	number   int
+	probe    string // a name in the shard
 	private  chan *privateLookup
 	lastPass atomic.Pointer[pass]
 }
 
 // A pass is a try to read a shard's feed to its end. One that has failed counts only if this run of the gateway had read all of the feed before.
 type pass struct {
-	began  time.Time
-	failed bool
+	began      time.Time
+	checkpoint uint64 // the newest that the shard had shown by then
+	isDown     bool   // the shard has answered no lookup
+	failed     bool
 }
 
 func newShards(count int) (shards []*shard) {
 	for number := range count {
-		shards = append(shards, &shard{number: number, private: make(chan *privateLookup)})
+		shards = append(shards, &shard{number: number, probe: nameIn(number, count), private: make(chan *privateLookup)})
 		shards[number].lastPass.Store(new(pass))
 	}
 	return shards
+}
+
+// nameIn returns some name that lies in a shard.
+func nameIn(number, count int) string {
+	for i := 0; ; i++ {
+		if name := "probe" + strconv.Itoa(i) + record.Suffix; record.HashName(name).Shard(count) == number {
+			return name
+		}
+	}
 }
 
 func (s *Server) shardOf(name string) *shard {

@@ -12,7 +12,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -186,7 +185,6 @@ func (c proposalDropper) Recv() (wire.Message, error) {
 
 func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "epp-delete-in-a-standstill", "the delete is taken")
 	var drops atomic.Bool
 	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
 		return func(conn transport.Conn) transport.Conn { return proposalDropper{conn, &drops} }
@@ -201,6 +199,14 @@ func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
 	if reply := must(r.session.Send(domain("delete", "shop.ark", ""))); reply.Code < 2000 {
 		t.Errorf("the delete is taken, with %d", reply.Code)
 	}
+	drops.Store(false)
+	dnstest.Eventually(t, "the delete is judged", func() bool {
+		code := must(r.session.Send(domain("delete", "shop.ark", ""))).Code
+		if code < 2000 {
+			t.Fatalf("the delete is taken as the log goes on, with %d", code)
+		}
+		return code == 2305
+	})
 }
 
 func TestAnUpdateWaitsForTheFeedOnceHoweverManyServersItRemoves(t *testing.T) {
