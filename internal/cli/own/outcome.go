@@ -112,7 +112,7 @@ func (w *writer) finish(result *owner.Result) error {
 	}
 	draw, drawErr := w.keepDraw(result)
 	if err := cmp.Or(err, drawErr); err != nil {
-		return fmt.Errorf("the write was %s, but the certificate cannot be stored: %w\n%s", result.Status, err, w.afterMending(result))
+		return exit.Errorf(exit.Error, "the write was %s, but the certificate cannot be stored: %w\n%s", result.Status, err, w.afterMending(result))
 	}
 	view := shell.ViewCertificate(v, result.Certified, path)
 	w.Report(struct {
@@ -130,7 +130,7 @@ func (w *writer) finish(result *owner.Result) error {
 		return fmt.Errorf("the write was %s, but %w\n%s", result.Status, w.Unprinted, w.afterMending(result))
 	}
 	if err := w.turn.Reported(); err != nil {
-		return err
+		return exit.Errorf(exit.Error, "the write was %s, but its signed record cannot be removed: %w\nMend that before the next write to %s", result.Status, err, w.target)
 	}
 	return failureOf(change{Name: w.target}, result)
 }

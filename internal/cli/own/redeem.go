@@ -2,7 +2,6 @@ package own
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -91,7 +90,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 		} else if result.Status == owner.Lost {
 			return stale(current.Version, result.Certified.Record)
 		} else if _, err := w.keep(result); err != nil {
-			return fmt.Errorf("%s includes its plan, but the certificate cannot be stored: %w\nMend that, and run the same command again", w.target, err)
+			return exit.Errorf(exit.Error, "%s includes its plan, but the certificate cannot be stored: %w\nMend that, and run the same command again", w.target, err)
 		}
 		current = result.Certified.Record
 	default: // The registrar has chosen any manager, and could otherwise go on deciding what the name resolves to.
@@ -198,7 +197,7 @@ func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]
 		if err != nil {
 			return nil, exit.Errorf(exit.Unavailable, "%s is unchanged, since its plan could not be made: %v", current.Name, err)
 		} else if _, err := w.KeepCertificate(w.client.Verifier(), result.Certified); err != nil {
-			return nil, fmt.Errorf("%s is unchanged, since the certificate of its plan cannot be stored: %w", current.Name, err)
+			return nil, exit.Errorf(exit.Error, "%s is unchanged, since the certificate of its plan cannot be stored: %w", current.Name, err)
 		}
 	}
 	return zone.WithInclude(nil, zone.Include{Name: name, Since: 2}), nil

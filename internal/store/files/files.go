@@ -69,6 +69,8 @@ func Update(path string, data []byte, perm os.FileMode, recognise func(old []byt
 func CheckUpdate(path string, recognise func(old []byte) bool) error {
 	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	// A device such as /dev/null reads as empty, but must not be replaced by a file.
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() <= MaxCertificates {
