@@ -6,6 +6,6 @@
 
 **The cause.** A bundle left even if [its tab](restart-spends-anothers-quota.md) could not be stored.
 
-**The fix.** It is not sent then, and its clients go on to other seats. The operator still votes. A peer that reconnects before the bundle has lapsed is sent it with all else that it has missed, so that bundle is still lost to the bill if the operator then exits.
+**The fix.** It is not sent then, and its clients go on to other seats. The operator still votes. [A recap or a new epoch](full-keep-lets-claims-out-unbilled.md) still sent it, until a later fix.
 
 **The test.** `TestAClaimWhoseTabCannotBeStoredDoesNotLeave`, in internal/core/desk.

@@ -82,7 +82,7 @@ func (d *Desk) dispatch(b *lanes.Bundle) {
 		return
 	}
 	d.clerk.waiting = append(d.clerk.waiting, func() {
-		if d.parts == parts { // A later term sends what it has inherited, and bundles the rest again.
+		if d.parts == parts { // A later term bundles the claims again.
 			parts.Lanes.Send(b)
 		}
 	})

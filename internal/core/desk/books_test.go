@@ -94,6 +94,41 @@ func TestAClaimWhoseTabCannotBeStoredDoesNotLeave(t *testing.T) {
 	}
 }
 
+// A peer reconnects, or the epoch ends, while the disk is full. Only in the second case does the seat try again, once there is room.
+func TestNoRecapAndNoNewEpochSendsAClaimWhoseTabIsNotStored(t *testing.T) {
+	r, full := newRationedRig(t, 100, Quota{acme, 10}), errors.New("the disk is full")
+	var stored Books
+	r.desk.StoreBooksWith(func(b Books) error {
+		if full == nil {
+			stored = b
+		}
+		return full
+	})
+	left := func() (keys []wire.BundleKey) {
+		r.bundled()
+		r.lanes.Recap(5)
+		for _, sent := range r.Sent {
+			if b, ok := sent.Message.(*wire.Bundle); ok {
+				keys = append(keys, b.Key())
+			}
+		}
+		return keys
+	}
+	r.submit(&sponsorClient{key: acme}, r.envelope())
+	if len(left()) > 0 {
+		t.Error("a recap has sent the claim")
+	}
+	r.Sent = nil
+	if r.nextEpoch(); len(left()) > 0 {
+		t.Fatal("the next epoch has sent the claim")
+	}
+	full = nil
+	r.nextEpoch()
+	if keys := left(); len(keys) == 0 || len(stored.Tabs) != 1 || keys[0] != stored.Tabs[0].Bundle || r.account(acme).Held != 1 {
+		t.Errorf("with room on the disk, %d bundles have left, and the books are %+v", len(keys), stored)
+	}
+}
+
 func TestASpellOfDrawsLeavesEachQuotaAsItWas(t *testing.T) {
 	q, open := newQuotas(), bucket{perDay: 1000, burst: 1000, level: 950, filled: 1}
 	q.list([]Quota{{acme, 50}, {zenith, 950}})
