@@ -39,6 +39,7 @@ These are in the order of their names.
 | [clock-jump-stops-all-claims](clock-jump-stops-all-claims.md) | After seven clocks had been a day ahead, allowances did not grow for a day |
 | [clock-step-hides-a-silent-server](clock-step-hides-a-silent-server.md) | After its clock was set back, a client took a silent server for one that had just spoken |
 | [clock-step-makes-a-mirror-current](clock-step-makes-a-mirror-current.md) | After its clock had been set back, a mirror that was cut off called itself up to date |
+| [clock-step-starves-a-source](clock-step-starves-a-source.md) | After a server's clock was set back, earlier sources waited behind any mob |
 | [cold-key-name-is-never-watched](cold-key-name-is-never-watched.md) | `ark list` and `ark watch` left out a name whose key is kept on another machine |
 | [container-has-no-time-zones](container-has-no-time-zones.md) | A time in `Europe/Zurich` was refused in the container |
 | [contested-claim-stays-frozen](contested-claim-stays-frozen.md) | A free name whose claim a liar contests in a rescue can stay frozen for good |
@@ -76,6 +77,7 @@ These are in the order of their names.
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
 | [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
+| [epp-delete-in-a-standstill](epp-delete-in-a-standstill.md) | While the log stood still, an EPP delete missed a name server that another program had set |
 | [epp-delete-just-after-a-restore](epp-delete-just-after-a-restore.md) | Just after a restore, an EPP delete was judged by outdated name servers |
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
 | [epp-delete-misses-a-new-update](epp-delete-misses-a-new-update.md) | An EPP delete released a name in which another had just got its server |
@@ -90,6 +92,7 @@ These are in the order of their names.
 | [epp-host-resend-refused](epp-host-resend-refused.md) | A saved EPP command on a host was refused when it was sent again |
 | [epp-host-statuses-suspected](epp-host-statuses-suspected.md) | An EPP host lost its statuses when its domain came to the gateway, and showed the wrong one while it was being deleted |
 | [epp-info-shows-a-strangers-name-as-ours](epp-info-shows-a-strangers-name-as-ours.md) | While an EPP create waited, `info` showed a stranger's name as the registrar's |
+| [epp-infos-wait-for-each-other](epp-infos-wait-for-each-other.md) | Many simultaneous EPP queries of one name got 2304, though no write was waiting |
 | [epp-keeps-no-certificate](epp-keeps-no-certificate.md) | An EPP write that a rescue froze could never be put back |
 | [epp-leaving-a-plan-forgets-its-locks](epp-leaving-a-plan-forgets-its-locks.md) | When `ark set` took a domain off its plan, a lost EPP store dropped its lock |
 | [epp-locks-vanish](epp-locks-vanish.md) | An EPP gateway with an old or empty disk deleted locked domains |
@@ -113,6 +116,7 @@ These are in the order of their names.
 | [epp-released-name-billed-twice](epp-released-name-billed-twice.md) | An EPP create of a name that somebody else had released was billed twice |
 | [epp-renewed-name-stays-released](epp-renewed-name-stays-released.md) | After a rescue, `poll` said that a name had been released, and never that it was back |
 | [epp-resend-told-nothing-changed](epp-resend-told-nothing-changed.md) | A saved EPP command that was sent again in an outage was told that nothing had changed |
+| [epp-resend-under-read-errors](epp-resend-under-read-errors.md) | An EPP gateway that could not read its store told a resent, saved command "nothing was changed" |
 | [epp-restart-in-a-draw-bills-again](epp-restart-in-a-draw-bills-again.md) | A restart of the EPP gateway during a draw billed its creates again |
 | [epp-restore-revives-a-deleted-domains-hold](epp-restore-revives-a-deleted-domains-hold.md) | A restored EPP gateway gave a new domain the hold, locks and name servers of a deleted one |
 | [epp-returned-name-regains-its-hold](epp-returned-name-regains-its-hold.md) | A name that left a registrar and returned without a code regained its old hold |
@@ -136,6 +140,7 @@ These are in the order of their names.
 | [full-disk-keeps-dns-down](full-disk-keeps-dns-down.md) | A DNS gateway that restarted on a full disk exited with 2, so its unit never started it again |
 | [full-disk-spends-anothers-quota](full-disk-spends-anothers-quota.md) | When a disk filled, one sponsor's claims went unbilled and came out of another's quota |
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
+| [full-keep-lets-claims-out-unbilled](full-keep-lets-claims-out-unbilled.md) | While a seat's keep was full, a new epoch sent out its sponsors' claims, and a restart lost their bill |
 | [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
 | [halt-costs-a-second-key-its-log](halt-costs-a-second-key-its-log.md) | Halting two keys that share a keep set the log of the newer aside |
 | [halt-misses-an-absent-keep](halt-misses-an-absent-keep.md) | An operator that halts while its data and keep are unmounted can vote again after a reboot |
@@ -151,6 +156,8 @@ These are in the order of their names.
 | [index-takes-the-ledgers-room](index-takes-the-ledgers-room.md) | A mirror's index of keys could take the room that its next checkpoint needed |
 | [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
 | [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
+| [job-stays-retired-on-a-busy-name](job-stays-retired-on-a-busy-name.md) | After a rescue, a repeated job still exited with 9 if a row's name had over 16 later versions |
+| [joined-files-claim-a-header](joined-files-claim-a-header.md) | A bulk job of two joined Excel files claimed the second file's header as a name |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
 | [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
 | [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
@@ -270,6 +277,7 @@ These are in the order of their names.
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
 | [rot-unseen](rot-unseen.md) | Nothing checked unread pages between starts |
 | [rotten-page-hash-convicts](rotten-page-hash-convicts.md) | A blank sector in a temporary file could get an honest operator convicted |
+| [saved-write-exits-as-usage](saved-write-exits-as-usage.md) | A saved write exited with 2, or with a bare error, if the home failed afterwards |
 | [second-move-in-loses-the-log](second-move-in-loses-the-log.md) | After an interrupted copy was moved in on a new machine, the whole copy lost its log |
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
@@ -286,6 +294,8 @@ These are in the order of their names.
 | [stakeless-slot-stays-frozen](stakeless-slot-stays-frozen.md) | A version that a rescue by 691265f4 froze stays frozen if it has no certificate |
 | [stalled-transfers-never-end](stalled-transfers-never-end.md) | Transfers that nobody read shut a secondary out |
 | [statement-needs-the-keys-variable](statement-needs-the-keys-variable.md) | `ark operator statement` failed unless `$CREDENTIALS_DIRECTORY` was set |
+| [status-calls-a-holder-mute](status-calls-a-holder-mute.md) | `ark status` and an alert said that a wiped operator in a draw answers no lookups, though it does |
+| [status-misses-an-outgoing-operator](status-misses-an-outgoing-operator.md) | `ark status` did not say that an outgoing operator awaited a vouch, while its shard stood still |
 | [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
 | [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read seemed not to end on SIGTERM |
 | [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
@@ -295,6 +305,7 @@ These are in the order of their names.
 | [transfers-exhaust-a-primary](transfers-exhaust-a-primary.md) | Transfers that nobody read took gigabytes of the zone's primary, and kept it from stopping |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
+| [uneven-slowness-floods-the-panel](uneven-slowness-floods-the-panel.md) | Honest servers that were slow, and answered out of order, got two to three times the lookups |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars could keep a name from being read for some seconds |
 | [unread-certificate-loses-its-write](unread-certificate-loses-its-write.md) | After a rescue, a command that could not read a left-out write's certificate took its version |
 | [unread-request-told-saved](unread-request-told-saved.md) | After a failed read of the home, two requests were told that they had saved one record |
