@@ -80,8 +80,10 @@ func (d *domain) learnDelegation(records zone.Records) {
 		d.Servers, d.DS = nil, nil
 	}
 	for name, h := range d.Hosts {
-		if d.publishes(name) {
-			h.Addresses = each(records.Addresses(name+"."), addressOf)
+		// The records have IPv4 first. Another order is no change, and must not void the receipt of the host's last command.
+		published := each(records.Addresses(name+"."), addressOf)
+		if d.publishes(name) && len(without(published, h.Addresses))+len(without(h.Addresses, published)) > 0 {
+			h.Addresses = published
 			d.Hosts[name] = h
 		}
 	}

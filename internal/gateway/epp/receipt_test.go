@@ -36,6 +36,16 @@ func TestEachHostRemembersItsOwnLastCommand(t *testing.T) {
 	r.want(1000, host("info", "dns.shop.ark", ""))
 }
 
+func TestAHostWithBothKindsOfAddressRemembersItsLastCommand(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", ""))
+	create := host("create", "ns.shop.ark", `<addr ip="v6">2001:db8::1</addr><addr>192.0.2.1</addr>`)
+	for range 2 {
+		r.want(1000, create)
+		r.want(1000, domain("info", "shop.ark", ""))
+	}
+}
+
 func TestAHostsOldDeleteIsNoRepeatOnceItsDomainHasComeAndGone(t *testing.T) {
 	other := newRegistrar(t)
 	r, deletion := join(t, other.cluster, "zenith"), host("delete", "ns.shop.ark", "")
