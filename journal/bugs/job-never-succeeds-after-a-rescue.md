@@ -10,6 +10,6 @@
 
 **The fix.** The entry has its record's digest, and counts again once the home has a valid certificate of that record.
 
-**The cost.** A row that 691265f4 finished has no digest, and stays `retired` after a rescue.
+**The cost.** None. A row that 691265f4 finished has no digest, and [its own page](old-job-stays-retired.md).
 
 **The test.** `TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue` in internal/cli/bulk.

@@ -28,6 +28,11 @@ func (a *App) olderEntry(v *cert.Verifier, r *row) (*storedRow, error) {
 	if err != nil || stored == nil && !(&owner.Writer{Store: a.Files(v)}).HasSigned(r.name, request) {
 		return nil, err
 	}
+	if stored != nil && stored.Rescue != v.LastRescue() { // It has no digest, and the certificate of its version may be a rival's by now.
+		if kept, _ := a.KeptRecord(v, r.name, stored.Version); kept != nil && r.change.IsHeldBy(kept) {
+			stored.Digest = kept.Digest()
+		}
+	}
 	rows, err := a.olderRows(v, r.name)
 	at := slices.IndexFunc(rows, func(o olderRow) bool { return o.isOf(request) })
 	if err != nil || at < 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -89,4 +90,20 @@ func TestARowThatIsCorrectedBackInAnOlderHomesJobIsNotCalledSaved(t *testing.T) 
 			wantText(t, run(u, test.code, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), test.want)
 		}
 	}
+}
+
+func TestAnOlderHomesJobSucceedsAgainOnceItsRowsAreRenewed(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "set", "shop", "; a")
+	h, v := &home.Home{Dir: u.Dir}, u.Cluster.Client().Verifier()
+	for job, cell := range map[string]string{"kept": "; a", "rivalled": "; b"} {
+		hash := sha256.Sum256(fmt.Appendf(nil, "%s %x", job, sha256.Sum256(fmt.Appendf(nil, "set shop.ark 0 0 [] %s\n", cell))))
+		clitest.Must(0, h.Files(v).Write("shop.ark", fmt.Sprintf("%.12x.row", hash), []byte(`{"format":"ark/row/1","result":"saved","version":2}`)))
+		clitest.Must(0, home.WriteNote(h.RegistryPath(v, "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(job)))), "ark/job/1", []byte(job+"\n")))
+	}
+	u.Cluster.Rescue(0, 1, 2, 3)
+	dnstest.Eventually(t, "the certificates are renewed", func() bool { code, _ := u.Ark("renew"); return code == exit.OK })
+	wantText(t, run(u, exit.OK, "set", "name,data\nshop,; a\n", "--job", "kept"), "shop.ark,saved,2")
+	run(u, exit.Retired, "set", "name,data\nshop,; b\n", "--job", "rivalled")
 }

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -161,6 +162,12 @@ func (r *Row) Name() string { return r.change.Name }
 
 // Fingerprint is the same for two rows just if they ask the same of one name.
 func (r *Row) Fingerprint() string { return r.fingerprint }
+
+// IsHeldBy reports whether a version of the row's name is as the row asks.
+func (r *Row) IsHeldBy(version *record.Record) bool {
+	hasOwner, hasData := version.Owner.Equal(r.change.Owner), bytes.Equal(owner.Unmarked(version.Data), owner.Unmarked(r.change.Data))
+	return version.Held() && (hasOwner || r.change.Verb == set) && (hasData || r.change.Verb == transfer)
+}
 
 // Connect gives the rows their registry.
 func (b *Batch) Connect(c *client.Client) {
