@@ -102,6 +102,21 @@ func TestAGatewayTakesNoCommandThatRenewWouldUndo(t *testing.T) {
 	clitest.Must(session.Want(1000, unsign))
 }
 
+func TestAGatewayDeletesNoDomainThatALeftOutWriteHasItsServerIn(t *testing.T) {
+	cluster, p, session := startLeavingOut(t)
+	clitest.Must(session.Want(1000, epptest.Domain("create", "cafe.ark", epptest.Servers("ns.shop.ark"))))
+	rescueFromFirst(cluster)
+	dnstest.Eventually(t, "the gateway finds the name gone", func() bool { return clitest.Must(session.Send(epptest.Domain("info", "cafe.ark", ""))).Code == 2303 })
+	dnstest.Eventually(t, "the delete is judged", func() bool {
+		reply := clitest.Must(session.Send(epptest.Domain("delete", "shop.ark", "")))
+		if reply.Code < 2000 {
+			t.Fatalf("the delete is taken, with %d", reply.Code)
+		}
+		return strings.Contains(reply.Get("msg"), "left out version 1 of cafe.ark")
+	})
+	p.ark(exit.OK, "renew")
+}
+
 func TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome(t *testing.T) {
 	cluster, p, session := startLeavingOut(t)
 	other, info := newParty(t, cluster.Genesis), epptest.Domain("info", "shop.ark", "")

@@ -129,14 +129,13 @@ func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (ma
 	case !ch.isFrom(from):
 		err = &StaleError{ch.From, from}
 	}
-	canSign := from != nil && ch.canSignFor(from.Owner)
-	if err == nil && canSign {
+	if err == nil && from != nil {
 		err = t.w.CheckNoneLeftOut(ctx, t.name, from)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return nil, ch.prepare(from, canSign)
+	return nil, ch.prepare(from, from != nil && ch.canSignFor(from.Owner))
 }
 
 // newest looks up the version that a change is made from. The result has no record for a name that was never claimed.
@@ -205,7 +204,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
+		if err := t.w.refuseRival(ctx, &signed.Content, record.Digest{}); err != nil {
 			return err
 		}
 		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }

@@ -37,8 +37,8 @@ func (e *UnreadKeptError) Error() string {
 
 func (e *UnreadKeptError) Unwrap() error { return e.Cause }
 
-// refuseRival returns an error unless a record can be sent without harm to a left-out write. The digest is zero if the record has yet to
-// be signed.
+// refuseRival returns an error unless a record can be sent without harm to a left-out write. The digest is that of a record which may have
+// been sent before, and whose outcome is wanted. It is zero for a new request.
 func (w *Writer) refuseRival(ctx context.Context, next *record.Content, digest record.Digest) error {
 	if w.KeptAfter == nil || next.Name == record.RosterName { // A change of roster is never put back.
 		return nil
@@ -56,7 +56,12 @@ func (w *Writer) refuseRival(ctx context.Context, next *record.Content, digest r
 	switch {
 	case err != nil:
 		return &ReadError{Name: next.Name, Cause: err}
-	case !w.knowsOfRescue() || kept != nil && now.Record != nil && now.Record.Version >= next.Version: // The version is decided.
+	case !w.knowsOfRescue():
+		return nil
+	case kept == nil || now.Record == nil || now.Record.Version < next.Version:
+	case digest.IsZero(): // The version is decided. But a claim is judged by the newest one, which a left-out write may follow.
+		return w.refuseRival(ctx, new(now.Record.Next()), digest)
+	default:
 		return nil
 	}
 	// A write that follows another record than the registry's has been ended already, and so have those that follow it.

@@ -8,7 +8,7 @@
 
 **The cause.** Both commands make several writes, and kept only the last one's certificate. `ark renew` did not look at what a write includes.
 
-**The fix.** Every step's certificate is kept. `ark renew` puts back a new `$INCLUDE` line only once the included name has the version that the line names, and gives a name that had to wait a second turn. It refuses if the home's certificate shows that version to be a stranger's now.
+**The fix.** Every step's certificate is kept. `ark renew` puts back a new `$INCLUDE` line only once the included name has the version that the line names, and gives a name that had to wait another turn. It refuses if the home's certificate shows that version to be a stranger's now.
 
 **The cost.** An appointment waits for its manager's `ark renew`, and so do the name's later versions. A home that has no certificate of the manager's name cannot tell if a stranger has claimed that and reached the version meanwhile.
 

@@ -46,6 +46,7 @@ func TestRenewPutsBackAnAppointmentOnlyAfterItsManager(t *testing.T) {
 	u := leavingOut(t, func(u *clitest.User) {
 		manager = u.Elsewhere()
 		manager.Want(exit.OK, "claim", "shop-dns")
+		manager.Want(exit.OK, "add", "shop-dns", "www A 192.0.2.1")
 		u.Want(exit.OK, "appoint", "shop", "shop-dns")
 	})
 	u.Want(exit.Unavailable, "renew")
@@ -53,4 +54,33 @@ func TestRenewPutsBackAnAppointmentOnlyAfterItsManager(t *testing.T) {
 	manager.Want(exit.OK, "renew")
 	u.Want(exit.OK, "renew")
 	u.WantVersion(u.Cluster.Client(), 2)
+}
+
+func TestRenewAppointsNoStrangerWhoHasClaimedTheManagersName(t *testing.T) {
+	u := leavingOut(t, func(u *clitest.User) {
+		u.Elsewhere().Want(exit.OK, "claim", "shop-dns")
+		u.Want(exit.OK, "appoint", "shop", "shop-dns")
+	})
+	c, stranger := u.Cluster.Client(), record.GenerateKey()
+	clitest.Must(c.Claim(t.Context(), "shop-dns", record.Sole(stranger.Public()), nil, stranger))
+	u.Want(exit.Lost, "renew")
+	u.WantVersion(c, 1)
+}
+
+func TestRenewPutsBackADelegationOnlyAfterItsServersName(t *testing.T) {
+	var host *clitest.User
+	u := leavingOut(t, func(u *clitest.User) {
+		host = u.Elsewhere()
+		host.Want(exit.OK, "claim", "former", "ns A 192.0.2.1")
+		u.Want(exit.OK, "set", "shop", "@ NS ns.former.ark.")
+		u.Want(exit.OK, "set", "shop", "@ NS ns.example.net.")
+		host = u.Elsewhere() // The former server's name never comes back, which must not hold up the later versions.
+		host.Want(exit.OK, "claim", "servers", "ns A 192.0.2.2")
+		u.Want(exit.OK, "set", "shop", "@ NS ns.servers.ark.")
+	})
+	u.Want(exit.Unavailable, "renew")
+	u.WantVersion(u.Cluster.Client(), 3)
+	host.Want(exit.OK, "renew")
+	u.Want(exit.OK, "renew")
+	u.WantVersion(u.Cluster.Client(), 4)
 }

@@ -54,15 +54,20 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 // appoint returns a version's data with a line that includes another name from its newest version on.
 func (a *App) appoint(ctx context.Context, from *record.Record, other string) (data []byte, _ error) {
 	err := a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
-		included, err := a.lookUpQuietly(ctx, c, other)
+		found, err := a.findQuietly(ctx, c, other)
 		if err != nil {
 			return exit.Errorf(exit.Unavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", other, err)
-		} else if included.Free() {
+		} else if found.Record.Free() {
 			return exit.Errorf(exit.NoOwner, "nothing was written, since %s has no owner. The manager claims it first.", other)
 		}
+		included := found.Record
 		data = zone.WithInclude(from.Data, zone.Include{Name: other, Since: included.Version})
 		if err := a.checkData(from.Name, from.Data, data); err != nil {
 			return err
+		}
+		// A rescue may leave this version out, and only its certificate then tells the manager from whoever takes its number.
+		if _, err := a.KeepCertificate(c.Verifier(), found.Certified()); err != nil {
+			return exit.Errorf(exit.Error, "nothing was written, since the certificate of %s cannot be stored: %w", other, err)
 		}
 		shell.PrintField(a.Stderr, "manager", shell.DescribeOwner(&included.Owner))
 		a.warnOfLeftOut(from.Name, nil, data, included.Data)
@@ -71,9 +76,14 @@ func (a *App) appoint(ctx context.Context, from *record.Record, other string) (d
 	return data, err
 }
 
-// lookUpQuietly does not give away a name that is free.
+// findQuietly does not give away a name that is free.
+func (a *App) findQuietly(ctx context.Context, c *client.Client, name string) (*client.Result, error) {
+	return (&owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}).Lookup(ctx, name)
+}
+
+// lookUpQuietly is findQuietly for a caller that needs only the record.
 func (a *App) lookUpQuietly(ctx context.Context, c *client.Client, name string) (*record.Record, error) {
-	found, err := (&owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}).Lookup(ctx, name)
+	found, err := a.findQuietly(ctx, c, name)
 	if err != nil {
 		return nil, err
 	}

@@ -122,3 +122,43 @@ func TestAnUnreadableCertificateIsNotTakenForNone(t *testing.T) {
 	}
 	u.WantVersion(u.Cluster.Client(), 1)
 }
+
+func TestNoClaimOrReleaseIsCalledNeedlessThatRenewWouldUndo(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "gone")
+	u.Want(exit.OK, "release", "gone", "--yes")
+	u.Want(exit.OK, "claim", "shop")
+	c := u.Cluster.Client()
+	dnstest.Eventually(t, "the first ledger has both", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Names > 1 })
+	giveUp(u, func() {
+		u.Want(exit.OK, "release", "shop", "--yes")
+		u.Want(exit.OK, "claim", "gone", "--from", "2")
+	})
+	for _, args := range [][]string{{"claim", "shop"}, {"release", "gone", "--yes"}} {
+		if output := u.Want(exit.Lost, args...); !strings.Contains(output, "a rescue has left out") {
+			t.Errorf("%s does not say why it is refused:\n%s", args, output)
+		}
+	}
+}
+
+func TestASecondRescueDoesNotBringBackAWriteThatTheFirstHasEnded(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	awaitCheckpoint(u)
+	u.Cluster.Stop(0)
+	u.Want(exit.OK, "add", "shop", "older A 192.0.2.1")
+	for seat := 1; seat < 4; seat++ {
+		u.Cluster.Wipe(seat)
+	}
+	u.Cluster.Rescue(0, 1, 2, 3) // All four go on, so that one can be stopped again.
+	c := u.Cluster.Client()
+	dnstest.Eventually(t, "the registry answers", func() bool { _, err := c.Lookup(t.Context(), "shop"); return err == nil })
+	clitest.Must(0, u.Cluster.AwaitLive(t.Context()))
+	giveUp(u, func() { takeVersion(u) })
+	setAside := clitest.Must(filepath.Glob(u.File("*/shop.ark/2.*.cert")))[0]
+	clitest.Must(0, os.Rename(setAside, filepath.Join(filepath.Dir(setAside), "2.0000000000000000.cert"))) // as for a digest that sorts first
+	u.Want(exit.Lost, "renew")
+	if data := dataOf(u, "shop.ark"); !strings.Contains(data, "mail") {
+		t.Errorf("the name has %q", data)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
-	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -113,14 +111,14 @@ type renewal struct {
 	client   *client.Client
 	inHome   string          // the name whose files these are, unless the user has named them
 	failures []error         // one bad file does not keep the others from being renewed
-	waits    bool            // a write can be put back only after the name that it includes
+	waits    bool            // a write can be put back only after a name that it depends on
 	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
 }
 
 // renewalsAtOnce is how many names are renewed side by side.
 const renewalsAtOnce = 512
 
-// home renews the certificates of every name in the home. A name that has had to wait for another gets a second turn.
+// home renews the certificates of every name in the home. A name that has had to wait for another gets more turns, while any of them helps.
 func (r *renewal) home(ctx context.Context) {
 	found, err := r.app.Files(r.client.Verifier()).Scan("*.cert")
 	r.failures = append(r.failures, err)
@@ -129,8 +127,9 @@ func (r *renewal) home(ctx context.Context) {
 	for i, name := range names {
 		parts[i] = &renewal{app: r.app, client: r.client, inHome: name}
 	}
-	r.names(ctx, parts, found)
-	r.names(ctx, slices.DeleteFunc(slices.Clone(parts), func(part *renewal) bool { return !part.waits }), found)
+	for waiting := slices.Clone(parts); r.names(ctx, waiting, found); {
+		waiting = slices.DeleteFunc(waiting, func(part *renewal) bool { return !part.waits })
+	}
 	for _, part := range parts {
 		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
 		r.Left, r.failures = append(r.Left, part.Left...), append(r.failures, part.failures...)
@@ -138,16 +137,18 @@ func (r *renewal) home(ctx context.Context) {
 }
 
 // names renews some of the home's names side by side, each in its own part. It stops after a whole window of them has had no answer, so
-// that an outage is reported in seconds however many names there are.
-func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string][]string) {
+// that an outage is reported in seconds however many names there are. It reports whether it has tried all, and has got further with any.
+func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string][]string) bool {
 	store := r.app.Files(r.client.Verifier())
 	var all errgroup.Group
 	var unanswered atomic.Int64
+	var gotFurther atomic.Bool
 	all.SetLimit(renewalsAtOnce)
 	for i, part := range parts {
 		if unanswered.Load() >= renewalsAtOnce || ctx.Err() != nil {
 			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(parts)-i))
-			break
+			_ = all.Wait() // The failures are in the parts.
+			return false
 		}
 		all.Go(func() error {
 			var paths []string
@@ -156,6 +157,7 @@ func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string]
 					paths = append(paths, path)
 				}
 			}
+			had := len(part.Renewed) + len(part.Current) + len(part.Left)
 			part.Current, part.Left, part.failures, part.waits = nil, nil, nil, false
 			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable && !part.waits {
 				unanswered.Add(1)
@@ -165,11 +167,14 @@ func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string]
 			if err := store.Commit(part.inHome); err != nil {
 				part.Renewed, part.failures = nil, append(part.failures, err)
 			}
-			part.chain = nil
+			if part.chain = nil; len(part.Renewed)+len(part.Current)+len(part.Left) > had {
+				gotFurther.Store(true)
+			}
 			return nil
 		})
 	}
-	_ = all.Wait() // The failures are in the parts.
+	_ = all.Wait()
+	return gotFurther.Load()
 }
 
 func (r *renewal) read(path string) (cert.File, error) {
@@ -193,10 +198,12 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 		_, _ = fmt.Sscanf(filepath.Base(path), "%d", &number) // A file that the user has put there counts as the oldest.
 		return number
 	}
-	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(version(a), version(b)) })
-	newest := paths[len(paths)-1]
-	if len(paths) > 1 && !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
-		paths = append([]string{newest}, paths[:len(paths)-1]...)
+	// A certificate that was set aside for a later one of its version has the longer name. It must not take that version back.
+	slices.SortFunc(paths, func(a, b string) int { return cmp.Or(cmp.Compare(version(a), version(b)), cmp.Compare(len(a), len(b))) })
+	at := slices.IndexFunc(paths, func(path string) bool { return version(path) == version(paths[len(paths)-1]) })
+	newest := paths[at]
+	if at > 0 && !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
+		paths = slices.Concat([]string{newest}, paths[:at], paths[at+1:])
 	}
 	for _, path := range paths {
 		if r.file(ctx, path, path == newest) == exit.Unavailable {
@@ -253,7 +260,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
 		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue has frozen it, or left it out.
-			if err := r.checkIncluded(ctx, old.Record); err != nil {
+			if err := r.checkOtherNames(ctx, old.Record); err != nil {
 				return nil, err
 			}
 			file.Certificates[i], err = r.client.Restore(ctx, old)
@@ -279,39 +286,6 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		return &r.Current, nil
 	}
 	return &r.Renewed, r.write(path, file)
-}
-
-// checkIncluded fails if a write would bring in an $INCLUDE line whose manager the rescue has left out too. Whoever claimed that name
-// would decide what this one resolves to.
-func (r *renewal) checkIncluded(ctx context.Context, old *record.Record) error {
-	include, found := zone.IncludeOf(old.Name, old.Data)
-	if !found {
-		return nil
-	}
-	newest, errs := r.client.LookupAll(ctx, []string{old.Name, include.Name}, r.app.Timeout)
-	err := cmp.Or(errs...)
-	if err == nil && newest[0] != nil {
-		if present, _ := zone.IncludeOf(old.Name, newest[0].Data); present == include {
-			return nil
-		}
-	}
-	if err == nil && (newest[1] == nil || newest[1].Version < include.Since) {
-		r.waits = true
-		return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back until version %d of %s is, which it includes. Renew it again once\n"+
-			"the home that wrote that name has. If that is lost, use --give-up %[1]s.", old.Name, old.Version, include.Since, include.Name)
-	}
-	if kept, unread := r.app.KeptRecord(r.client.Verifier(), include.Name, include.Since); err == nil && kept != nil {
-		_, err = r.client.Renew(ctx, kept)
-	} else if err == nil && !errors.Is(unread, fs.ErrNotExist) {
-		return unread
-	}
-	if errors.Is(err, client.ErrLost) {
-		return exit.Errorf(exit.Lost, "%s version %d is not put back, since it includes %s, which somebody else has written since the rescue.\n"+
-			"Give it up with --give-up %[1]s, and make the change again.", old.Name, old.Version, include.Name)
-	} else if err != nil {
-		return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back now, since %s cannot be read: %w\nSee \"ark status\".", old.Name, old.Version, include.Name, err)
-	}
-	return nil
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.

@@ -40,6 +40,7 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		if v.stored == nil && t.renewed(v.record()) != nil {
 			t.post(name+" is this registrar's again.", nil)
 		}
+		s.keepSightings(t, v.stored)
 		t.setDomain(name, v.domain)
 		if v.domain == nil {
 			t.put(departures.of(name), v.departure())

@@ -1,0 +1,87 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// A left-out write may name a manager or a name server in another name, which the rescue has left out too. Whoever claimed that name
+// would then decide what this one resolves to. So such a write is put back only after the other name.
+
+// checkOtherNames fails if a write would bring in such a name.
+func (r *renewal) checkOtherNames(ctx context.Context, old *record.Record) error {
+	include, includes := zone.IncludeOf(old.Name, old.Data)
+	if !includes && len(zone.ServersInOtherNames(old.Name, old.Data)) == 0 {
+		return nil
+	}
+	now, err := r.client.Lookup(ctx, old.Name)
+	if err != nil {
+		return errUnread(old, err)
+	}
+	present := cmp.Or(now.Record, new(record.Record)).Data
+	if had, _ := zone.IncludeOf(old.Name, present); includes && had != include {
+		if err := r.checkManager(ctx, old, include); err != nil {
+			return err
+		}
+	}
+	return r.checkServers(ctx, old, zone.NewServers(old.Name, present, old.Data))
+}
+
+func errUnread(old *record.Record, cause error) error {
+	return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back now: %w\nSee \"ark status\".", old.Name, old.Version, cause)
+}
+
+func (r *renewal) checkManager(ctx context.Context, old *record.Record, include zone.Include) error {
+	manager, err := r.client.Lookup(ctx, include.Name)
+	if err != nil {
+		return errUnread(old, err)
+	} else if manager.Record == nil || manager.Record.Version < include.Since {
+		r.waits = true
+		return exit.Errorf(exit.Unavailable, "%s version %d cannot be put back until version %d of %s is, which it includes. Renew it again once\n"+
+			"the home that wrote that name has. If that is lost, use --give-up %[1]s.", old.Name, old.Version, include.Since, include.Name)
+	}
+	kept, err := r.app.KeptRecord(r.client.Verifier(), include.Name, include.Since)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err = r.client.Renew(ctx, kept); errors.Is(err, client.ErrLost) {
+		return exit.Errorf(exit.Lost, "%s version %d is not put back, since it includes %s, which somebody else has written since the rescue.\n"+
+			"Give it up with --give-up %[1]s, and make the change again.", old.Name, old.Version, include.Name)
+	} else if err != nil {
+		return errUnread(old, err)
+	}
+	return nil
+}
+
+// checkServers passes over a server that the home's last version of the name no longer has. Its name may have been released since, and
+// the later versions could then never come back.
+func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers []string) error {
+	v := r.client.Verifier()
+	if versions, _ := r.app.KeptVersions(v, old.Name); len(versions) > 0 && slices.Max(versions) > old.Version {
+		if last, _ := r.app.KeptRecord(v, old.Name, slices.Max(versions)); last != nil {
+			lasting := zone.ServersInOtherNames(old.Name, last.Data)
+			servers = slices.DeleteFunc(servers, func(server string) bool { return !slices.Contains(lasting, server) })
+		}
+	}
+	// Nobody can claim a name that is misspelt.
+	servers = slices.DeleteFunc(servers, func(server string) bool { return !record.WellSpelt(zone.Registered(server)) })
+	_, err := zone.CheckServerOwners(ctx, r.client, servers)
+	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
+		r.waits = true
+		return exit.Errorf(exit.Unavailable, "%s version %d is not put back yet: %v.\n"+
+			"Renew it again once that name has its owner. If it never will, use --give-up %[1]s.", old.Name, old.Version, unowned)
+	} else if err != nil {
+		return errUnread(old, err)
+	}
+	return nil
+}

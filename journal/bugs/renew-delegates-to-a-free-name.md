@@ -1,0 +1,15 @@
+# After a rescue, `ark renew` delegated a name to a server in a free name
+
+**It is fixed.**
+
+**Found by** a tester, a model.
+
+**How it showed.** The claim of the server's name had been left out too, or an EPP delete had released that name while only a left-out write used it. A stranger then claimed it.
+
+**The cause.** `ark renew` did not make the check that every new delegation passes. The gateway forgot a domain's servers when it found the write gone.
+
+**The fix.** Such a write waits until its server's name has an owner, unless the home's last version has dropped that server. The gateway keeps those servers among its sightings, and refuses the delete while the name that had them has a left-out write.
+
+**The cost.** The name's later versions wait too. If a stranger has claimed the server's name before `ark renew` runs, the delegation comes back all the same: a record does not say whose that name was. That is part of [a known issue](rescue-loses-unlisted.md).
+
+**The tests.** `TestRenewPutsBackADelegationOnlyAfterItsServersName` in internal/cli/own, and `TestAGatewayDeletesNoDomainThatALeftOutWriteHasItsServerIn` in cmd/ark.
