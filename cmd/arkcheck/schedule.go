@@ -72,8 +72,8 @@ func (s *schedule) play(episodes []func(), rounds int) {
 	}
 }
 
-// upgrade moves every operator to the newer program in turn, and then two honest ones back. Writes must go on while each is down,
-// if the liars leave room for that, and once it has returned. It stops at a stall.
+// upgrade moves every operator to the newer program in turn, and then two honest ones back, unless the older refuses their files.
+// Writes must go on while each is down, if the liars leave room for that, and once it has returned. It stops at a stall.
 func (s *schedule) upgrade(older, newer string) {
 	install := func(seat int, program string) bool {
 		s.cluster.Install(seat, program)
@@ -87,7 +87,12 @@ func (s *schedule) upgrade(older, newer string) {
 		}
 	}
 	for _, seat := range s.honest(2) {
-		if !install(seat, older) {
+		program := older
+		if s.cluster.Refuses(s.ctx, seat, older) {
+			s.note("%d cannot go back, since the older program refuses its files", seat)
+			program = newer
+		}
+		if !install(seat, program) {
 			return
 		}
 	}

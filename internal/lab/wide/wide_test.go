@@ -60,7 +60,7 @@ func TestEveryPlanParsesAndNoOtherIsRun(t *testing.T) {
 
 func TestEveryEpisodeIsInAPlan(t *testing.T) {
 	left := maps.Clone(episodes)
-	delete(left, "upgrade-in-turn") // No older release can take turns with this one.
+	delete(left, "upgrade-in-turn") // It needs an older program.
 	for _, p := range suite {
 		o, _, _ := parse(strings.Fields(p.flags))
 		for _, name := range o.episodes {

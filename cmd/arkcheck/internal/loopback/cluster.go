@@ -4,6 +4,7 @@ package loopback
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -11,10 +12,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/rig"
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -127,20 +130,21 @@ func (c *Cluster) Start(seats ...int) {
 	rig.Resume(c.of(seats...)...)
 	for _, seat := range seats {
 		if o := &c.operators[seat]; o.Process() == nil {
-			c.try(c.spawn(seat, o))
+			_, err := c.spawn(seat, o, c.OnCrash)
+			c.try(err)
 		}
 	}
 }
 
-func (c *Cluster) spawn(seat int, o *operator) error {
+func (c *Cluster) spawn(seat int, o *operator, onCrash func(seat int, err error)) (log string, _ error) {
 	cmd := c.command(cmp.Or(o.program, c.arklab), "node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", c.backDoor(seat),
 		"--trusted", "127.0.0.0/8", // because everyone calls from the relay's address
 		fmt.Sprintf("--init=%t", o.starts == 0), "--key="+o.key)
-	log := c.path("operator-%d.%d.log", seat, o.starts)
+	log = c.path("operator-%d.%d.log", seat, o.starts)
 	o.starts++
-	return o.Start(cmd, log, func(p *child.Process) {
+	return log, o.Start(cmd, log, func(p *child.Process) {
 		if err := p.Crash(); err != nil {
-			c.OnCrash(seat, err)
+			onCrash(seat, err)
 		}
 	})
 }
@@ -152,6 +156,25 @@ func (c *Cluster) Kill(seats ...int) { rig.Kill(c.of(seats...)...) }
 func (c *Cluster) Install(seat int, arklab string) {
 	rig.Stop(c.of(seat)...)
 	c.operators[seat].program = arklab
+}
+
+// Refuses stops a seat, and reports whether another program exits on its directory because a file is in a newer format.
+func (c *Cluster) Refuses(ctx context.Context, seat int, arklab string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	o := &c.operators[seat]
+	defer c.Install(seat, o.program)
+	c.Install(seat, arklab)
+	log, err := c.spawn(seat, o, func(int, error) {}) // Any other failure shows when the program is installed.
+	for c.try(err) && ctx.Err() == nil {
+		dead := o.Process() == nil
+		text, _ := os.ReadFile(log)
+		if dead || bytes.Contains(text, []byte(`"state":"live"`)) {
+			return dead && bytes.Contains(text, []byte(disk.ErrUnknownFormat.Error()))
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return false
 }
 
 // DraftNewKey makes a key for a seat, and returns its file and a change of roster that all the offline keys needed have signed.
