@@ -84,6 +84,7 @@ These are in the order of their names.
 | [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
 | [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
+| [epp-dual-stack-host-loses-its-receipt](epp-dual-stack-host-loses-its-receipt.md) | A resent EPP command on a host with IPv4 and IPv6 addresses was refused, or applied twice |
 | [epp-failed-delete-is-sent-later](epp-failed-delete-is-sent-later.md) | An EPP `delete` that was told "nothing was changed" was sent by the next update |
 | [epp-full-disk-stays-ready](epp-full-disk-stays-ready.md) | An EPP gateway with a full disk stayed ready, and saved nothing |
 | [epp-hold-cannot-end](epp-hold-cannot-end.md) | EPP put a domain with an unusual DS record on hold, and refused to end the hold |
@@ -200,6 +201,7 @@ These are in the order of their names.
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
+| [old-job-stays-retired](old-job-stays-retired.md) | After a rescue, a job that 691265f4 had finished exited with 9 for good |
 | [old-release-in-a-rescue-is-convicted](old-release-in-a-rescue-is-convicted.md) | An operator that applied a rescue with the last release was convicted of lying when it upgraded |
 | [oldest-write-starves](oldest-write-starves.md) | Under load, a client's oldest claims could wait for over 20 s while its newer ones were served |
 | [one-callers-limit-binds-the-gateway](one-callers-limit-binds-the-gateway.md) | A mirror whose `claims_per_source` is under 157 holds all its HTTP callers together to that limit |
@@ -245,9 +247,12 @@ These are in the order of their names.
 | [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
 | [remove-skips-two-patterns](remove-skips-two-patterns.md) | `ark remove` of a host and a record removed neither, and exited with 0 |
+| [renew-appoints-a-stranger](renew-appoints-a-stranger.md) | After a rescue, `ark renew` put back an appointment whose manager's name a stranger had claimed |
 | [renew-calls-a-restorable-write-lost](renew-calls-a-restorable-write-lost.md) | `ark renew` said to remove a certificate when only the version before it was missing |
 | [renew-cannot-restore-a-sponsors-claim](renew-cannot-restore-a-sponsors-claim.md) | `ark renew` could not put back a sponsor's claim if the public had no quota |
+| [renew-delegates-to-a-free-name](renew-delegates-to-a-free-name.md) | After a rescue, `ark renew` delegated a name to a server in a free name |
 | [renew-includes-a-lost-plan](renew-includes-a-lost-plan.md) | After a rescue, `ark renew` left an entrusted name with no records, for any stranger to manage |
+| [renew-releases-a-claimed-name](renew-releases-a-claimed-name.md) | After a rescue that left out a release, `ark claim` exited with 0, and `ark renew` then freed the name |
 | [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
@@ -281,6 +286,7 @@ These are in the order of their names.
 | [second-move-in-loses-the-log](second-move-in-loses-the-log.md) | After an interrupted copy was moved in on a new machine, the whole copy lost its log |
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
+| [second-rescue-restores-the-older-write](second-rescue-restores-the-older-write.md) | After a second rescue, `ark renew` put back a write that it had called given up |
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
 | [short-history-refused-for-good](short-history-refused-for-good.md) | A short history was refused for good while a client read others' long ones |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
@@ -319,6 +325,7 @@ These are in the order of their names.
 | [upgrade-drops-a-managed-hold](upgrade-drops-a-managed-hold.md) | The upgrade of an EPP store dropped the hold of a domain that has a plan |
 | [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
+| [upgrade-rehearsal-always-fails](upgrade-rehearsal-always-fails.md) | The manual's rehearsal of the upgrade from 691265f4 said that three promises were broken |
 | [upstream-denies-the-alias](upstream-denies-the-alias.md) | An answer through an alias into .ark came with the root's proof that there is no .ark |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
 | [urge-stops-a-half-upgraded-log](urge-stops-a-half-upgraded-log.md) | A rejoin could stop all writes while just nine operators had upgraded |
