@@ -117,6 +117,24 @@ func TestAGatewayDeletesNoDomainThatALeftOutWriteHasItsServerIn(t *testing.T) {
 	p.ark(exit.OK, "renew")
 }
 
+func TestAGatewayWaitsForALeftOutPlanThatHasItsOwnWrite(t *testing.T) {
+	cluster, p, session := startLeavingOut(t)
+	other := newParty(t, cluster.Genesis)
+	other.ark(exit.OK, "entrust", "shop", p.home+"/owner.pub", "--key", p.home+"/owner.key")
+	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", `<add><status s="clientHold"/></add>`)))
+	rescueFromFirst(cluster)
+	info := epptest.Domain("info", "shop.ark", "")
+	dnstest.Eventually(t, "the gateway reads the name", func() bool { return clitest.Must(session.Send(info)).Code == 1000 })
+	update := epptest.Domain("update", "shop.ark", "<add>"+epptest.Servers("a.example.net")+"</add>")
+	clitest.Must(session.Want(2400, update))
+	other.ark(exit.OK, "renew")
+	p.ark(exit.OK, "renew")
+	clitest.Must(session.Want(1000, update))
+	if reply := clitest.Must(session.Send(info)); !strings.Contains(reply.Get("status@s"), "clientHold") {
+		t.Errorf("the hold has not come back: %s", reply.XML)
+	}
+}
+
 func TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome(t *testing.T) {
 	cluster, p, session := startLeavingOut(t)
 	other, info := newParty(t, cluster.Genesis), epptest.Domain("info", "shop.ark", "")

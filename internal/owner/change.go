@@ -62,6 +62,8 @@ type Change struct {
 	// ReplacesData is handed back in the Result, even after a crash. It says that the caller has seen or given all of the new data.
 	ReplacesData bool
 
+	// OnRead is shown each lookup of a claimed name that the change is about to be judged by. An error stops it.
+	OnRead func(*client.Result) error
 	// Approve is shown a change to a name that has an owner, unless it changes nothing or the keys cannot sign it. An error stops it.
 	Approve func(from *record.Record, next *record.Content) error
 	// Hold delays a signed record. It calls store, at the moment from which a crash should leave the record pending, and returns when

@@ -97,6 +97,11 @@ func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, e
 		return nil, err
 	}
 	from := current.Record
+	if ch.OnRead != nil && from != nil {
+		if err := ch.OnRead(current); err != nil {
+			return nil, err
+		}
+	}
 	if !ch.checked {
 		if made, err := t.examine(reading, &ch, from); made != nil || err != nil {
 			return made, err
@@ -204,8 +209,11 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		if err := t.w.refuseRival(ctx, &signed.Content, record.Digest{}); err != nil {
-			return err
+		// A change that can be redone is signed just after examine has checked it. Any other may have waited for a person.
+		if !ch.Redo || ch.Verb == Claim || ch.Current != nil {
+			if err := t.w.refuseRival(ctx, &signed.Content, record.Digest{}); err != nil {
+				return err
+			}
 		}
 		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }
 		if ch.Hold != nil {

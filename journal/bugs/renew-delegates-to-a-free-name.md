@@ -10,6 +10,6 @@
 
 **The fix.** Such a write waits until its server's name has an owner, unless the home's last version has dropped that server. The gateway keeps those servers among its sightings, and refuses the delete while the name that had them has a left-out write.
 
-**The cost.** The name's later versions wait too. If a stranger has claimed the server's name before `ark renew` runs, the delegation comes back all the same: a record does not say whose that name was. That is part of [a known issue](rescue-loses-unlisted.md).
+**The cost.** The name's later versions wait too. If a stranger has claimed the server's name before `ark renew` runs, [the delegation comes back all the same](renew-trusts-a-name-that-a-stranger-took.md).
 
 **The tests.** `TestRenewPutsBackADelegationOnlyAfterItsServersName` in internal/cli/own, and `TestAGatewayDeletesNoDomainThatALeftOutWriteHasItsServerIn` in cmd/ark.

@@ -59,6 +59,9 @@ func (h *Home) KeptVersions(v *cert.Verifier, name string) (versions []uint64, _
 // KeptAfter returns an owner.KeptAfter for the home's certificates.
 func (h *Home) KeptAfter(v *cert.Verifier) func(name string, version uint64) (*record.Record, error) {
 	return func(name string, version uint64) (*record.Record, error) {
+		if next, err := h.KeptRecord(v, name, version+1); !errors.Is(err, fs.ErrNotExist) { // That spares a list, which may be long.
+			return next, err
+		}
 		versions, err := h.KeptVersions(v, name)
 		if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
 			return h.KeptRecord(v, name, versions[i])

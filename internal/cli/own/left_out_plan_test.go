@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -83,4 +84,17 @@ func TestRenewPutsBackADelegationOnlyAfterItsServersName(t *testing.T) {
 	host.Want(exit.OK, "renew")
 	u.Want(exit.OK, "renew")
 	u.WantVersion(u.Cluster.Client(), 4)
+}
+
+func TestRenewDelegatesToNoStrangerWhoHasClaimedTheServersName(t *testing.T) {
+	knownbug.Expect(t, "renew-trusts-a-name-that-a-stranger-took", "is delegated to the stranger")
+	u := leavingOut(t, func(u *clitest.User) {
+		u.Elsewhere().Want(exit.OK, "claim", "servers", "ns A 192.0.2.1")
+		u.Want(exit.OK, "set", "shop", "@ NS ns.servers.ark.")
+	})
+	stranger := record.GenerateKey()
+	clitest.Must(u.Cluster.Client().Claim(t.Context(), "servers", record.Sole(stranger.Public()), nil, stranger))
+	if u.Ark("renew"); strings.Contains(dataOf(u, "shop.ark"), "servers.ark") {
+		t.Error("the name is delegated to the stranger")
+	}
 }

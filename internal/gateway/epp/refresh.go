@@ -41,6 +41,9 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 			t.post(name+" is this registrar's again.", nil)
 		}
 		s.keepSightings(t, v.stored)
+		if v.stored != nil && v.stored.Plan != "" && v.stored.Plan != v.target().Name && s.cfg.Client.Verifier().LastRescue() != 0 {
+			t.put(formerPlans.of(name), v.stored.Plan)
+		}
 		t.setDomain(name, v.domain)
 		if v.domain == nil {
 			t.put(departures.of(name), v.departure())

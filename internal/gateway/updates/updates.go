@@ -282,7 +282,7 @@ func (s *Server) save(ctx context.Context, u *update) error {
 		}
 		return data, s.checkServers(ctx, zone.NewServers(u.name, from.Data, data))
 	}
-	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true}); {
+	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true, OnRead: s.keepIfMissing}); {
 	case errors.Is(err, errNoChange):
 	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
 		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", edited, err)
@@ -301,6 +301,20 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	for _, rr := range clashing {
 		s.clashes.Inc()
 		s.cfg.Log.Warn("a record is left out, since a CNAME cannot stand beside another record", "record", rr.String(), "secret", u.signer.Name)
+	}
+	return nil
+}
+
+// keepIfMissing keeps the certificate of the version that an update is judged by. That may be an earlier update which was saved after its
+// timeout. Versions can be put back only in order, so without it a rescue would also lose all the later ones.
+func (s *Server) keepIfMissing(read *client.Result) error {
+	if s.cfg.Keep == nil || s.cfg.KeptAfter == nil {
+		return nil
+	}
+	if kept, _ := s.cfg.KeptAfter(read.Name, read.Record.Version-1); kept != nil && kept.Digest() == read.Record.Digest() {
+		return nil
+	} else if err := s.cfg.Keep(read.Certified()); err != nil {
+		return fmt.Errorf("the certificate of the version before cannot be kept: %w", err)
 	}
 	return nil
 }
