@@ -19,6 +19,7 @@ type command struct {
 	cancel context.CancelFunc
 	now    time.Time
 	id     transaction
+	passes []*pass // by shard, the last when the command came
 	// hasAwaitedFeeds is set once the feeds have shown what came before the command, which serves all its hosts.
 	hasAwaitedFeeds bool
 	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.

@@ -46,7 +46,7 @@ func (s *Server) follow(sh *shard) {
 			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
 		if failing = err != nil; hasCaughtUp {
-			sh.lastPass.Store(&pass{began, checkpoint, isDown, failing})
+			sh.addPass(&pass{began: began, checkpoint: checkpoint, isDown: isDown, failed: failing})
 		}
 		if failing || !more {
 			s.rest()
@@ -65,7 +65,7 @@ func (c *command) awaitFeeds(live *shard) error {
 	defer cancel()
 	var waits errgroup.Group
 	for _, sh := range c.shards {
-		waits.Go(func() error { return sh.awaitFeed(ctx, c.now, sh == live) })
+		waits.Go(func() error { return sh.awaitFeed(ctx, c.passes[sh.number], c.now, sh == live) })
 	}
 	err := waits.Wait()
 	c.cancel()
@@ -74,13 +74,15 @@ func (c *command) awaitFeeds(live *shard) error {
 	return err
 }
 
-// awaitFeed is awaitFeeds for one shard.
-func (sh *shard) awaitFeed(ctx context.Context, since time.Time, isLive bool) error {
+// awaitFeed is awaitFeeds for one shard, given its last pass when the command came. What has passed while the command waited for its
+// name's turn counts too, or each of several deletes in one domain would wait in full after the one before.
+func (sh *shard) awaitFeed(ctx context.Context, last *pass, since time.Time, isLive bool) error {
 	var first *pass // since that time, of those that the shard has answered
 	for {
-		last := sh.lastPass.Load()
-		if first == nil && last.began.After(since) && !last.isDown {
-			first = last
+		for p := last; p != nil; p = p.next.Load() {
+			if last = p; first == nil && p.began.After(since) && !p.isDown {
+				first = p
+			}
 		}
 		isLate := last.began.Sub(since) >= feedLag
 		if isLate && (last.isDown && !isLive || !last.failed && last.checkpoint >= first.checkpoint+feedCheckpoints) {

@@ -22,6 +22,18 @@ type pass struct {
 	checkpoint uint64 // the newest that the shard had shown by then
 	isDown     bool   // the shard has answered no lookup
 	failed     bool
+	next       atomic.Pointer[pass]
+}
+
+// addPass is for the shard's follower alone.
+func (sh *shard) addPass(p *pass) {
+	sh.lastPass.Load().next.Store(p)
+	sh.lastPass.Store(p)
+}
+
+// lastPasses returns each shard's, from which all the later ones can be reached.
+func (s *Server) lastPasses() []*pass {
+	return each(s.shards, func(sh *shard) *pass { return sh.lastPass.Load() })
 }
 
 func newShards(count int) (shards []*shard) {
