@@ -8,7 +8,7 @@
 
 **The cause.** `ark renew` did not make the check that every new delegation passes. The gateway forgot a domain's servers when it found the write gone.
 
-**The fix.** Such a write waits until its server's name has an owner, unless the home's last version has dropped that server. The gateway keeps those servers among its sightings, and refuses the delete while the name that had them has a left-out write.
+**The fix.** Such a write waits until its server's name [has been claimed](renew-waits-for-a-released-server.md), unless the home's last version has dropped that server. The gateway keeps those servers among its sightings, and refuses the delete while the name that had them has a left-out write.
 
 **The cost.** The name's later versions wait too. If a stranger has claimed the server's name before `ark renew` runs, [the delegation comes back all the same](renew-trusts-a-name-that-a-stranger-took.md).
 

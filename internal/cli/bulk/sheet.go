@@ -271,6 +271,8 @@ func (s *sheet) faultOf(r *row, headings []string, l layout) error {
 			return exit.Errorf(exit.Usage, "column %d has %.40q, and no heading. Give the file a header, and put a cell that has a %q in quotes.", i+1, cell, s.separator)
 		case cell != "" && s.columns[i] != "" && !utf8.ValidString(cell):
 			return exit.Errorf(exit.Usage, `column %d is not UTF-8. Save the file as "CSV UTF-8".`, i+1)
+		case strings.Contains(cell, "\ufeff") && (s.columns[i] == nameColumn || i == len(headings)-1):
+			return exit.Errorf(exit.Usage, "column %d has a byte order mark, as if two files had been joined without a line break between them.", i+1)
 		}
 	}
 	switch name := s.cell(r, nameColumn); {

@@ -84,6 +84,7 @@ func TestASheetThatCouldBeMisreadNamesTheCause(t *testing.T) {
 		"name,data\na,\"open\nb,x\n":               "2: a quotation mark",
 		"name,data\na,@ TXT \"x\"\nb,kept\n":       "3: b=kept",
 		"Domain\r\na\r\n\ufeffDomain\r\nb\r\n":     "2: a=|3: it looks like a header",
+		"Domain\r\na\ufeffDomain\r\nb\r\n":         "2: column 1 has a byte order mark",
 		"apple\ndomain\nzebra\n":                   "1: apple=|2: it looks like a header",
 		"name;customer\na;Ann\nTotal;1\n":          "2: a=|3: it looks like a row of totals",
 		"name;customer\na;Ann\nSumme;1.230,49 €\n": "3: it looks like a row of totals",

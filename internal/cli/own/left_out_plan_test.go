@@ -86,6 +86,23 @@ func TestRenewPutsBackADelegationOnlyAfterItsServersName(t *testing.T) {
 	u.WantVersion(u.Cluster.Client(), 4)
 }
 
+func TestRenewPutsBackADelegationWhoseServersNameHasBeenReleased(t *testing.T) {
+	var host, next *clitest.User
+	u := leavingOut(t, func(u *clitest.User) {
+		host, next = u.Elsewhere(), u.Elsewhere()
+		host.Want(exit.OK, "claim", "former", "ns A 192.0.2.1")
+		u.Want(exit.OK, "set", "shop", "@ NS ns.former.ark.")
+		next.Want(exit.OK, "set", "shop", "@ NS ns.example.net.", "--from", "2")
+		host.Want(exit.OK, "release", "former", "--yes")
+	})
+	host.Want(exit.OK, "renew")
+	if output := u.Want(exit.OK, "renew"); !strings.Contains(output, "former.ark, which has no owner") {
+		t.Errorf("it does not warn of the server:\n%s", output)
+	}
+	next.Want(exit.OK, "renew")
+	u.WantVersion(u.Cluster.Client(), 3)
+}
+
 func TestRenewDelegatesToNoStrangerWhoHasClaimedTheServersName(t *testing.T) {
 	knownbug.Expect(t, "renew-trusts-a-name-that-a-stranger-took", "is delegated to the stranger")
 	u := leavingOut(t, func(u *clitest.User) {

@@ -63,8 +63,8 @@ func (r *renewal) checkManager(ctx context.Context, old *record.Record, include 
 	return nil
 }
 
-// checkServers passes over a server that the home's last version of the name no longer has. Its name may have been released since, and
-// the later versions could then never come back.
+// checkServers waits only for a name that has never been claimed, whose claim must have been left out. A released one may never have an
+// owner again, and the write and all after it would be lost. It also passes over a server that the home's last version no longer has.
 func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers []string) error {
 	v := r.client.Verifier()
 	if versions, _ := r.app.KeptVersions(v, old.Name); len(versions) > 0 && slices.Max(versions) > old.Version {
@@ -73,15 +73,21 @@ func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers 
 			servers = slices.DeleteFunc(servers, func(server string) bool { return !slices.Contains(lasting, server) })
 		}
 	}
-	// Nobody can claim a name that is misspelt.
-	servers = slices.DeleteFunc(servers, func(server string) bool { return !record.WellSpelt(zone.Registered(server)) })
-	_, err := zone.CheckServerOwners(ctx, r.client, servers)
-	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
-		r.waits = true
-		return exit.Errorf(exit.Unavailable, "%s version %d is not put back yet: %v.\n"+
-			"Renew it again once that name has its owner. If it never will, use --give-up %[1]s.", old.Name, old.Version, unowned)
-	} else if err != nil {
-		return errUnread(old, err)
+	for _, server := range servers {
+		other := zone.Registered(server)
+		if !record.WellSpelt(other) { // Nobody can claim it.
+			continue
+		}
+		found, err := r.client.Lookup(ctx, other)
+		if err != nil {
+			return errUnread(old, err)
+		} else if unowned := (&zone.UnownedError{Host: server}); found.Record == nil {
+			r.waits = true
+			return exit.Errorf(exit.Unavailable, "%s version %d is not put back yet: %v.\n"+
+				"Renew it again once the owner of %s has. If that will not happen, claim that name yourself.", old.Name, old.Version, unowned, other)
+		} else if found.Record.Released() {
+			r.app.Notef("warning: in version %d of %s, %v. Replace that server, unless a later version has", old.Version, old.Name, unowned)
+		}
 	}
 	return nil
 }
