@@ -77,3 +77,35 @@ func TestAClaimThatLostWhileItsSeatWasAwayIsNotBilledAgainInANewEnvelope(t *test
 		t.Errorf("the claim is billed %d times", billed)
 	}
 }
+
+// The seat pays for a claim, and catches up past its verdict. Before that tab is billed, the client hands the envelope in again.
+func TestARepeatDoesNotKeepItsFirstEntryFromTheBill(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := newRationedRig(t, 100, Quota{acme, 10})
+		claim, billed := r.Claim("example"), uint64(0)
+		e := r.sealer.Seal(claim)
+		enter := func() {
+			r.submit(&sponsorClient{key: acme}, e)
+			r.bundled()
+			r.decide(r.lastBundle(), wire.All(1))
+		}
+		enter()
+		r.due = nil
+		r.bundled()
+		r.restart(r.desk.Books(), Quota{acme, 10})
+		enter()
+		due := world.Take(&r.due)
+		r.bundled()
+		if r.desk.noteVerdict(fold.Verdict{Via: due[0], Claim: claim, HadWon: true}); len(r.desk.unbilled) != 1 || len(r.desk.paidTabs) != 1 {
+			t.Fatalf("only the first tab should be waiting: %+v", r.desk.Books())
+		}
+		if restarts {
+			billed = r.account(acme).Claims
+			r.restart(r.desk.Books(), Quota{acme, 10})
+		}
+		clear(r.desk.undrawn) // The ledger has passed its verdict.
+		if r.desk.reviewTabs(); billed+r.account(acme).Claims != 1 {
+			t.Errorf("the claim is billed %d times, with restarts %v", billed+r.account(acme).Claims, restarts)
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (d *Desk) bill(t tab) {
 		t.Charges[i].Record = stub
 	}
 	for i, c := range t.Charges {
-		if a := d.quotas.open(c.Payer); a == d.quotas.public() || d.billed.addCharge(c) && !t.Repeats.Has(i) {
+		if a := d.quotas.open(c.Payer); a == d.quotas.public() || d.billed.addCharge(c, t.Repeats.Has(i)) {
 			a.Claims++
 			a.Units += uint64(c.Price)
 		}
@@ -111,8 +111,15 @@ func (b *billed) add(identity Stub) bool {
 	return true
 }
 
-// addCharge reports whether both the envelope and its record are new.
-func (b *billed) addCharge(c Charge) bool {
+// addCharge reports whether a charge is to be billed: it is no repeat, and both the envelope and its record are new.
+//
+// The first entry of a repeat may be on an earlier tab of this seat's, which is billed later because the seat has missed its verdict. That tab
+// knows only the envelope, and must still find it new. So a repeat is remembered by its record alone, if it has one.
+func (b *billed) addCharge(c Charge, repeat bool) bool {
+	if repeat && c.Record != (Stub{}) {
+		b.add(c.Record)
+		return false
+	}
 	newEnvelope, newRecord := b.add(c.Envelope), c.Record == Stub{} || b.add(c.Record)
-	return newEnvelope && newRecord
+	return newEnvelope && newRecord && !repeat
 }

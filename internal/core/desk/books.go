@@ -49,8 +49,8 @@ func (d *Desk) RestoreBooks(b Books) {
 			d.unbilled = append(d.unbilled, tab{Tab: t})
 		default:
 			d.paidTabs = append(d.paidTabs, tab{Tab: t})
-			for _, c := range t.Charges {
-				d.billed.addCharge(c)
+			for i, c := range t.Charges {
+				d.billed.addCharge(c, t.Repeats.Has(i))
 			}
 		}
 	}

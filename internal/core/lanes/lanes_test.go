@@ -104,6 +104,21 @@ func TestABundleIsKeptThroughARestartWhileTheLogCountsItsReceipt(t *testing.T) {
 	}
 }
 
+// The seat stores its bundle while its desk is still storing the sponsors, and is killed before it has reported a receipt.
+func TestARestartedSeatSendsNoPricedBundleFromItsLog(t *testing.T) {
+	for _, rationed := range []bool{false, true} {
+		r := newRig(t)
+		if rationed {
+			r.Roster.Rules.ClaimsPerDay, r.Roster.Rules.ClaimsBurst = 100, 100
+		}
+		r.restart(&signer.Frame{Bundles: []*wire.Bundle{{Seat: r.Self, Priced: rationed, Envelopes: []seal.Envelope{r.envelope}}}})
+		r.report(0)
+		if r.Recap(5); len(r.Sent) > 0 == rationed {
+			t.Errorf("%d messages are sent for a bundle whose Priced is %v", len(r.Sent), rationed)
+		}
+	}
+}
+
 func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
 	r, holders := newRig(t), roster.Set(0b11_1111_1110)
 	asked := func() (count int) {
