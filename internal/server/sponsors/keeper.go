@@ -143,19 +143,12 @@ func Load(dir disk.FS) (*Saved, error) {
 
 // complete brings a day's file up to some of its lines, unless a person has deleted it.
 func (l *latest) complete(dir disk.FS) error {
-	stored, behind := &day{date: l.date}, false
+	stored := &day{date: l.date}
 	found, err := stored.format().Read(dir, stored)
 	if errors.Is(err, disk.ErrDamaged) || err == nil && !found && !l.first {
 		return nil
 	}
-	for hour, lines := range l.hours {
-		for _, total := range lines {
-			if line := stored.line(hour, total); line.Claims < total.Claims {
-				*line, behind = total, true
-			}
-		}
-	}
-	if err != nil || !behind {
+	if err != nil || !stored.raiseTo(&l.day) {
 		return err
 	}
 	return stored.format().Write(dir, stored)
@@ -186,13 +179,14 @@ func (k *Keeper) Record(now time.Time, state Saved, nameOf func(desk.Sponsor) st
 	}
 	k.books = state.Books
 	state.Books.Names = map[desk.Sponsor]string{}
+	turn := sync.OnceValue(func() error { return k.turnTo(now) })
 	for _, a := range state.Books.Accounts {
 		state.Books.Names[a.Sponsor] = nameOf(a.Sponsor)
 		before := k.recorded[a.Sponsor]
 		if a.Use == before {
 			continue
 		}
-		if err := k.turnTo(now); err != nil {
+		if err := turn(); err != nil {
 			return err
 		}
 		k.add(now.UTC().Hour(), Line{nameOf(a.Sponsor), record.PublicKey(a.Sponsor), a.Claims - before.Claims, a.Units - before.Units})
@@ -223,9 +217,13 @@ func differs(was, now Saved) bool {
 	return was.Books.Serial != now.Books.Serial || !was.List.Equal(now.List) || !slices.EqualFunc(was.Books.Accounts, now.Books.Accounts, onlyFilled)
 }
 
+// turnTo makes k.day the present one, with all that its file has. A person may have put a backup there since the file was last read.
 func (k *Keeper) turnTo(now time.Time) error {
 	d := &day{date: now.UTC().Truncate(24 * time.Hour)}
 	if k.day != nil && k.day.date.Equal(d.date) {
+		if _, err := d.format().Read(k.dir, d); err == nil { // A file that cannot be read is mended by the next write.
+			k.day.raiseTo(d)
+		}
 		return nil
 	}
 	if err := k.storeDay(); err != nil {

@@ -100,3 +100,19 @@ func TestAStatementNamesTheDaysThatAreDamaged(t *testing.T) {
 	}
 	expect(t, dir, -time.Hour, time.Hour, 5, "damaged-1-use-2030-02-01")
 }
+
+// The backup is of a keep that has been lost, or is an older copy of the file that it replaces.
+func TestADayThatIsPutBackUnderARunningOperatorIsNotWrittenOver(t *testing.T) {
+	for _, c := range []struct{ backedUp, since, want uint64 }{{100, 1, 101}, {2, 5, 6}} {
+		lost, lostPath := newDir(t)
+		dir, path := newDir(t)
+		k := NewKeeper(dir)
+		const file = "use-2030-02-01"
+		err := errors.Join(use(NewKeeper(lost), 0, c.backedUp), use(k, 0, c.since),
+			os.Rename(filepath.Join(lostPath, file), filepath.Join(path, file)), use(k, 0, c.since+1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expect(t, dir, 0, time.Hour, c.want)
+	}
+}

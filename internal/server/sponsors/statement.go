@@ -60,6 +60,19 @@ func (d *day) line(hour int, of Line) *Line {
 	return &d.hours[hour][at]
 }
 
+// raiseTo takes each line of another copy of the day that has more claims, and reports whether any has. The two may count the same claims, so
+// they are never added up.
+func (d *day) raiseTo(other *day) (raised bool) {
+	for hour, lines := range other.hours {
+		for _, total := range lines {
+			if line := d.line(hour, total); line.Claims < total.Claims {
+				*line, raised = total, true
+			}
+		}
+	}
+	return raised
+}
+
 // A Statement is the use in a period.
 type Statement struct {
 	Lines   []Line   // by name, for those who have used anything
