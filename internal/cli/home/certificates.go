@@ -59,9 +59,6 @@ func (h *Home) KeptVersions(v *cert.Verifier, name string) (versions []uint64, _
 // KeptAfter returns an owner.KeptAfter for the home's certificates.
 func (h *Home) KeptAfter(v *cert.Verifier) func(name string, version uint64) (*record.Record, error) {
 	return func(name string, version uint64) (*record.Record, error) {
-		if next, err := h.KeptRecord(v, name, version+1); !errors.Is(err, fs.ErrNotExist) { // That spares a list, which may be long.
-			return next, err
-		}
 		versions, err := h.KeptVersions(v, name)
 		if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
 			return h.KeptRecord(v, name, versions[i])
@@ -130,4 +127,26 @@ func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (pat
 		return "", err // For a loose file, WriteCertificate has the better words.
 	}
 	return h.NamePath(v, r.Name, file), h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
+}
+
+// KeepRead durably stores the certificate of a version that has only been read here, unless the home has it. Its file has a name of its
+// own, which "ark renew" finds and LastKept does not, so that "ark watch" still reports the version.
+func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error) {
+	r := certified.Record
+	has := func(file string) (isKept, isSame bool) {
+		kept, _ := h.ReadCertificate(v, r.Name, file)
+		return len(kept.Certificates) > 0, len(kept.Certificates) > 0 && kept.Certificates[0].Record.Digest() == r.Digest()
+	}
+	file := fmt.Sprintf("%d.read.cert", r.Version)
+	if isKept, isSame := has(CertificateFile(r.Version)); isSame {
+		return nil
+	} else if isKept { // A rescue has given that one up, and it has to be set aside.
+		_, err = h.KeepCertificate(v, certified)
+	} else if _, isSame := has(file); !isSame {
+		err = h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
+	}
+	if err != nil {
+		return err
+	}
+	return h.Files(v).Commit(r.Name)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -91,21 +92,44 @@ func TestARestoredGatewayJudgesADeleteByTheNewestServers(t *testing.T) {
 	r.want(1000, domain("delete", "old.ark", ""))
 }
 
-func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
-	t.Parallel()
-	const healthy, cutOff = "example.ark", "example-dns.ark" // in shards 0 and 1
-	var deaf atomic.Bool
-	defer deaf.Store(false)
+const healthy, cutOff = "example.ark", "example-dns.ark" // in shards 0 and 1
+
+// besideASecondShard returns a gateway that hears nothing from shard 1 while deaf is set.
+func besideASecondShard(t *testing.T, deaf *atomic.Bool) *registrar {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2})
-	r := join(t, cluster, "acme", func(r *registrar) {
+	return join(t, cluster, "acme", func(r *registrar) {
 		r.cfg.Client = cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := cluster.Dial(ctx, addr)
 			if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[1] == addr }) {
-				return deafConn{conn, &deaf}, err
+				return deafConn{conn, deaf}, err
 			}
 			return conn, err
 		}})
 	})
+}
+
+func TestADeleteSeesAnUpdateInAShardThatNoLongerAnswers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "epp-delete-beside-a-paused-shard", "the delete is taken")
+	var deaf atomic.Bool
+	defer deaf.Store(false)
+	r := besideASecondShard(t, &deaf)
+	r.want(1000, domain("create", healthy, ""))
+	r.want(1000, domain("create", cutOff, ""))
+	r.want(1000, domain("create", "blog.ark", ""))
+	r.want(1000, domain("delete", "blog.ark", "")) // The gateway has now read both feeds.
+	deaf.Store(true)
+	must(r.reader.Set(t.Context(), r.record(cutOff), []byte("@ NS ns."+healthy+".\n"), r.cfg.Key))
+	if reply := must(r.session.Send(domain("delete", healthy, ""))); reply.Code < 2000 {
+		t.Errorf("the delete is taken, with %d", reply.Code)
+	}
+}
+
+func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
+	t.Parallel()
+	var deaf atomic.Bool
+	defer deaf.Store(false)
+	r := besideASecondShard(t, &deaf)
 	r.want(1000, domain("create", healthy, ""))
 	r.want(1000, domain("create", cutOff, ""))
 	r.want(1000, domain("delete", cutOff, ""))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/record"
 )
@@ -28,8 +29,8 @@ func TestAnUpdateKeepsTheCertificateOfTheVersionThatItFollows(t *testing.T) {
 	w.set("; saved late\n")
 	var kept sync.Map
 	addr, _ := w.serve(Config{
-		Keep:      func(c *cert.Certified) error { kept.Store(c.Record.Version, c); return nil },
-		KeptAfter: func(string, uint64) (*record.Record, error) { return nil, nil },
+		Keep:     func(c *cert.Certified) error { kept.Store(c.Record.Version, c); return nil },
+		KeepRead: func(read *client.Result) error { kept.Store(read.Record.Version, read.Certified()); return nil },
 	})
 	w.expect(dial(t, "tcp", addr), signed(adding("x.a.ark. 5 TXT a"), "all"), "NOERROR")
 	for _, version := range []uint64{2, 3} {

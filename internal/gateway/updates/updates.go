@@ -59,6 +59,9 @@ type Config struct {
 	AsOwner bool
 	// Keep may be nil. It durably stores a write's certificate before the client is answered. Only that can put the write back after a rescue.
 	Keep func(*cert.Certified) error
+	// KeepRead may be nil too. It is Keep for the version that an update is judged by, which may be an earlier update that was saved after
+	// its timeout. Versions can be put back only in order, so without that one a rescue would also lose all the later ones.
+	KeepRead func(*client.Result) error
 	// KeptAfter may be nil too. It reads those certificates.
 	KeptAfter owner.KeptAfter
 	Secrets   Secrets
@@ -282,7 +285,7 @@ func (s *Server) save(ctx context.Context, u *update) error {
 		}
 		return data, s.checkServers(ctx, zone.NewServers(u.name, from.Data, data))
 	}
-	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true, OnRead: s.keepIfMissing}); {
+	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true, OnRead: s.cfg.KeepRead}); {
 	case errors.Is(err, errNoChange):
 	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
 		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", edited, err)
@@ -301,20 +304,6 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	for _, rr := range clashing {
 		s.clashes.Inc()
 		s.cfg.Log.Warn("a record is left out, since a CNAME cannot stand beside another record", "record", rr.String(), "secret", u.signer.Name)
-	}
-	return nil
-}
-
-// keepIfMissing keeps the certificate of the version that an update is judged by. That may be an earlier update which was saved after its
-// timeout. Versions can be put back only in order, so without it a rescue would also lose all the later ones.
-func (s *Server) keepIfMissing(read *client.Result) error {
-	if s.cfg.Keep == nil || s.cfg.KeptAfter == nil {
-		return nil
-	}
-	if kept, _ := s.cfg.KeptAfter(read.Name, read.Record.Version-1); kept != nil && kept.Digest() == read.Record.Digest() {
-		return nil
-	} else if err := s.cfg.Keep(read.Certified()); err != nil {
-		return fmt.Errorf("the certificate of the version before cannot be kept: %w", err)
 	}
 	return nil
 }
