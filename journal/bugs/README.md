@@ -45,6 +45,7 @@ These are in the order of their names.
 | [contested-claim-stays-frozen](contested-claim-stays-frozen.md) | A free name whose claim a liar contests in a rescue can stay frozen for good |
 | [corrected-back-row-called-saved](corrected-back-row-called-saved.md) | A bulk row that was corrected and then put back was called saved, and not written |
 | [crash-bills-the-wrong-sponsor](crash-bills-the-wrong-sponsor.md) | After a catch-up, one sponsor could be billed for another's claim |
+| [crash-leaves-claims-unbilled](crash-leaves-claims-unbilled.md) | A seat that was killed again and again never billed some claims that it had entered |
 | [crossed-secondaries-never-resolve](crossed-secondaries-never-resolve.md) | Two names with a name server in each other got SERVFAIL |
 | [cut-off-mirror-lists-as-whole](cut-off-mirror-lists-as-whole.md) | A mirror that was cut off gave an old list of a key's names as whole |
 | [cut-off-operators-count-as-live](cut-off-operators-count-as-live.md) | Operators that could reach no quorum counted as live and ready |
@@ -75,6 +76,7 @@ These are in the order of their names.
 | [entrust-rivals-a-left-out-write](entrust-rivals-a-left-out-write.md) | After a rescue, `ark entrust` took the version of its own home's saved write |
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
+| [epp-buries-its-write-to-a-plan](epp-buries-its-write-to-a-plan.md) | After a rescue, an EPP update ended the gateway's own write to a left-out plan |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
 | [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
 | [epp-delete-in-a-standstill](epp-delete-in-a-standstill.md) | While the log stood still, an EPP delete missed a name server that another program had set |
@@ -82,6 +84,7 @@ These are in the order of their names.
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
 | [epp-delete-misses-a-new-update](epp-delete-misses-a-new-update.md) | An EPP delete released a name in which another had just got its server |
 | [epp-delete-races-a-new-server](epp-delete-races-a-new-server.md) | A domain could get a name server in another that was being deleted over EPP |
+| [epp-deletes-queue-their-waits](epp-deletes-queue-their-waits.md) | In an idle registry, several EPP deletes of one domain's hosts timed out behind each other |
 | [epp-departs-from-its-rfcs](epp-departs-from-its-rfcs.md) | A domain that was deleted and created anew over EPP got its old `roid` |
 | [epp-ds-change-ignored](epp-ds-change-ignored.md) | An EPP update with a DS record in `<secDNS:chg>` got 1000 and changed nothing |
 | [epp-dual-stack-host-loses-its-receipt](epp-dual-stack-host-loses-its-receipt.md) | A resent EPP command on a host with IPv4 and IPv6 addresses was refused, or applied twice |
@@ -143,6 +146,7 @@ These are in the order of their names.
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
 | [full-keep-lets-claims-out-unbilled](full-keep-lets-claims-out-unbilled.md) | While a seat's keep was full, a new epoch sent out its sponsors' claims, and a restart lost their bill |
 | [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
+| [guard-lists-every-certificate](guard-lists-every-certificate.md) | Each write took time in proportion to its name's certificates in the home |
 | [halt-costs-a-second-key-its-log](halt-costs-a-second-key-its-log.md) | Halting two keys that share a keep set the log of the newer aside |
 | [halt-misses-an-absent-keep](halt-misses-an-absent-keep.md) | An operator that halts while its data and keep are unmounted can vote again after a reboot |
 | [halt-misses-an-absent-volume](halt-misses-an-absent-volume.md) | An operator that had halted on an empty directory voted again once its volume was back |
@@ -159,6 +163,7 @@ These are in the order of their names.
 | [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
 | [job-stays-retired-on-a-busy-name](job-stays-retired-on-a-busy-name.md) | After a rescue, a repeated job still exited with 9 if a row's name had over 16 later versions |
 | [joined-files-claim-a-header](joined-files-claim-a-header.md) | A bulk job of two joined Excel files claimed the second file's header as a name |
+| [joined-files-glue-a-header](joined-files-glue-a-header.md) | A bulk job of two joined files claimed the first one's last name with the second one's header attached |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |
 | [js-forgets-a-roster-from-a-file](js-forgets-a-roster-from-a-file.md) | A JavaScript program forgot a change of roster that it had learnt from a file |
 | [js-mirror-list-freezes-the-client](js-mirror-list-freezes-the-client.md) | One lying mirror could freeze a JavaScript program for minutes |
@@ -203,6 +208,7 @@ These are in the order of their names.
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
 | [old-job-stays-retired](old-job-stays-retired.md) | After a rescue, a job that 691265f4 had finished exited with 9 for good |
 | [old-release-in-a-rescue-is-convicted](old-release-in-a-rescue-is-convicted.md) | An operator that applied a rescue with the last release was convicted of lying when it upgraded |
+| [old-signer-refuses-revision-2](old-signer-refuses-revision-2.md) | The manual did not say that offline machines need this release to sign revision 2 |
 | [oldest-write-starves](oldest-write-starves.md) | Under load, a client's oldest claims could wait for over 20 s while its newer ones were served |
 | [one-callers-limit-binds-the-gateway](one-callers-limit-binds-the-gateway.md) | A mirror whose `claims_per_source` is under 157 holds all its HTTP callers together to that limit |
 | [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) | One liar could make every honest operator wait to rejoin |
@@ -254,6 +260,7 @@ These are in the order of their names.
 | [renew-includes-a-lost-plan](renew-includes-a-lost-plan.md) | After a rescue, `ark renew` left an entrusted name with no records, for any stranger to manage |
 | [renew-releases-a-claimed-name](renew-releases-a-claimed-name.md) | After a rescue that left out a release, `ark claim` exited with 0, and `ark renew` then freed the name |
 | [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
+| [renew-waits-for-a-released-server](renew-waits-for-a-released-server.md) | After a rescue, `ark renew` refused a saved sale, since an earlier delegation's server was in a released name |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
@@ -268,6 +275,7 @@ These are in the order of their names.
 | [rescue-sign-warns-too-late](rescue-sign-warns-too-late.md) | `ark rescue sign` told of a change of roster only once other keys were bound to the plan |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
 | [restarted-claim-billed-twice](restarted-claim-billed-twice.md) | A sponsor's claim that was run again during a draw could be billed twice |
+| [restored-use-is-overwritten](restored-use-is-overwritten.md) | A backup of today's `use-*` file, put back under a running operator, was written over at the next claim |
 | [resumed-job-calls-saved-rows-errors](resumed-job-calls-saved-rows-errors.md) | A job that was resumed on a full disk reported saved transfers as errors |
 | [resumed-job-says-nothing-changed](resumed-job-says-nothing-changed.md) | A resumed bulk job exited with 6, though an earlier run had saved rows |
 | [retry-with-a-server-says-nothing-written](retry-with-a-server-says-nothing-written.md) | A retry said "nothing was written" of its own saved change, if its name server's name had been released |
@@ -321,6 +329,7 @@ These are in the order of their names.
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-and-claims-rival-left-out-writes](updates-and-claims-rival-left-out-writes.md) | After a rescue, a repeated claim took the version of its own home's saved write |
 | [updates-buries-a-write-behind-a-gap](updates-buries-a-write-behind-a-gap.md) | After a rescue, `ark updates` lost its own saved update if the version before it came from another home |
+| [updates-leaves-a-gap-in-its-own-home](updates-leaves-a-gap-in-its-own-home.md) | One dynamic update that was saved after its timeout kept `ark renew` from putting back all the later ones |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-drops-a-managed-hold](upgrade-drops-a-managed-hold.md) | The upgrade of an EPP store dropped the hold of a domain that has a plan |
 | [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
