@@ -8,8 +8,8 @@
 
 **The cause.** The watch begins at the first gap in the home's certificates. [The fix that keeps what an update has read](updates-leaves-a-gap-in-its-own-home.md) filled that gap.
 
-**The fix.** Such a certificate is kept as `N.read.cert`, which `ark renew` reads and the watch does not.
+**The fix.** Such a certificate is kept as `N.read.cert`, which only the watch passes over.
 
-**The cost.** The guard against taking a left-out version does not see that file either, until the server has written the version after it.
+**The cost.** None. At first [the guard missed that file too](give-up-misses-a-read-version.md).
 
 **The test.** `TestAVersionThatWasOnlyReadIsWatchedAndPutBack` in internal/cli/read.

@@ -203,7 +203,7 @@ func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
 		if r.err != errRescued || r.version == 0 {
 			return true
 		}
-		versions, _ := a.KeptVersions(v, r.name)
+		versions, _ := a.WrittenVersions(v, r.name)
 		if len(versions) == 0 {
 			return true
 		}

@@ -20,6 +20,11 @@ import (
 // CertificateFile returns the name of the file that has the certificate of a version.
 func CertificateFile(version uint64) string { return fmt.Sprintf("%d.cert", version) }
 
+// readSuffix ends the name of a certificate that KeepRead has stored.
+const readSuffix = ".read.cert"
+
+func readFile(version uint64) string { return fmt.Sprint(version, readSuffix) }
+
 // ReadCertificate reads one of a name's files of certificates, and verifies nothing in it.
 func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, error) {
 	path := h.NamePath(v, name, file)
@@ -36,6 +41,9 @@ func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, 
 // KeptRecord returns a version from the home's certificates, unverified.
 func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
 	file, err := h.ReadCertificate(v, name, CertificateFile(version))
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = h.ReadCertificate(v, name, readFile(version))
+	}
 	if err != nil {
 		return nil, err
 	} else if len(file.Certificates) == 0 {
@@ -45,15 +53,25 @@ func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*recor
 }
 
 // KeptVersions returns, in order, the versions of a name that have certificates.
-func (h *Home) KeptVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
+func (h *Home) KeptVersions(v *cert.Verifier, name string) ([]uint64, error) {
+	return h.versionsIn(v, name, ".cert", readSuffix)
+}
+
+// WrittenVersions is KeptVersions without those that only KeepRead has stored.
+func (h *Home) WrittenVersions(v *cert.Verifier, name string) ([]uint64, error) {
+	return h.versionsIn(v, name, ".cert")
+}
+
+func (h *Home) versionsIn(v *cert.Verifier, name string, suffixes ...string) (versions []uint64, _ error) {
 	found, err := h.Files(v).Files(name, "*.cert")
 	for _, file := range found {
-		if version, err := strconv.ParseUint(strings.TrimSuffix(file, ".cert"), 10, 64); err == nil {
+		number, _, _ := strings.Cut(file, ".")
+		if version, err := strconv.ParseUint(number, 10, 64); err == nil && slices.Contains(suffixes, file[len(number):]) {
 			versions = append(versions, version)
 		}
 	}
 	slices.Sort(versions)
-	return versions, err
+	return slices.Compact(versions), err
 }
 
 // KeptAfter returns an owner.KeptAfter for the home's certificates.
@@ -67,23 +85,32 @@ func (h *Home) KeptAfter(v *cert.Verifier) func(name string, version uint64) (*r
 	}
 }
 
-// GiveUpCertificate moves the certificate of a version to a loose file that nothing reads, and returns that file's path.
-func (h *Home) GiveUpCertificate(v *cert.Verifier, name string, version uint64) (path string, err error) {
-	text, err := h.Files(v).Read(name, CertificateFile(version))
-	if err != nil {
-		return "", err
+// GiveUpCertificates moves the certificates of a version to loose files that nothing reads, and returns those files' paths.
+func (h *Home) GiveUpCertificates(v *cert.Verifier, name string, version uint64) (paths []string, _ error) {
+	for _, file := range []string{CertificateFile(version), readFile(version)} {
+		text, err := h.Files(v).Read(name, file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		path := h.NamePath(v, name, fmt.Sprintf("%d.%.8x.given-up", version, sha256.Sum256(text)))
+		if err == nil {
+			err = files.Replace(path, text, 0o644)
+		}
+		if err == nil {
+			err = h.Files(v).Remove(name, file)
+		}
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
 	}
-	path = h.NamePath(v, name, fmt.Sprintf("%d.%.8x.given-up", version, sha256.Sum256(text)))
-	if err := files.Replace(path, text, 0o644); err != nil {
-		return "", err
-	}
-	return path, h.Files(v).Remove(name, CertificateFile(version))
+	return paths, nil
 }
 
 // LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
 // the version after it.
 func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
-	versions, err := h.KeptVersions(v, name)
+	versions, err := h.WrittenVersions(v, name)
 	if err != nil || len(versions) == 0 {
 		return nil, err
 	}
@@ -130,14 +157,14 @@ func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (pat
 }
 
 // KeepRead durably stores the certificate of a version that has only been read here, unless the home has it. Its file has a name of its
-// own, which "ark renew" finds and LastKept does not, so that "ark watch" still reports the version.
+// own, which only LastKept passes over, so that "ark watch" still reports the version.
 func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error) {
 	r := certified.Record
 	has := func(file string) (isKept, isSame bool) {
 		kept, _ := h.ReadCertificate(v, r.Name, file)
 		return len(kept.Certificates) > 0, len(kept.Certificates) > 0 && kept.Certificates[0].Record.Digest() == r.Digest()
 	}
-	file := fmt.Sprintf("%d.read.cert", r.Version)
+	file := readFile(r.Version)
 	if isKept, isSame := has(CertificateFile(r.Version)); isSame {
 		return nil
 	} else if isKept { // A rescue has given that one up, and it has to be set aside.

@@ -33,11 +33,11 @@ func (a *App) giveUp(ctx context.Context, typed string, paths []string) error {
 			if now.Record != nil && version <= now.Record.Version {
 				continue
 			}
-			path, err := a.GiveUpCertificate(c.Verifier(), name, version)
+			paths, err := a.GiveUpCertificates(c.Verifier(), name, version)
 			if err != nil {
 				return err
 			}
-			moved = append(moved, path)
+			moved = append(moved, paths...)
 		}
 		a.Report(map[string]any{"given_up": moved}, func() {
 			for _, path := range moved {

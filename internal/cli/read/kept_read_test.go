@@ -30,3 +30,16 @@ func TestAVersionThatWasOnlyReadIsWatchedAndPutBack(t *testing.T) {
 	server.Want(exit.OK, "renew")
 	u.WantVersion(u.Cluster.Client(), 3)
 }
+
+func TestALeftOutVersionThatWasOnlyReadStopsWritesUntilItIsGivenUp(t *testing.T) {
+	u := clitest.NewUser(t)
+	server, c := u.Elsewhere(), u.Cluster.Client()
+	u.Cluster.Stop(0)
+	u.Want(exit.OK, "claim", "shop")
+	clitest.Must(0, (&home.Home{Dir: server.Dir}).KeepRead(c.Verifier(), clitest.Must(c.Lookup(t.Context(), "shop")).Certified()))
+	u.Rescued("other")
+	server.Want(exit.Lost, "claim", "shop")
+	server.Want(exit.OK, "renew", "--give-up", "shop")
+	server.Want(exit.OK, "renew")
+	server.Want(exit.NoOwner, "lookup", "shop")
+}
