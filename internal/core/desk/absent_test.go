@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/fold"
@@ -107,5 +108,28 @@ func TestARepeatDoesNotKeepItsFirstEntryFromTheBill(t *testing.T) {
 		if r.desk.reviewTabs(); billed+r.account(acme).Claims != 1 {
 			t.Errorf("the claim is billed %d times, with restarts %v", billed+r.account(acme).Claims, restarts)
 		}
+	}
+}
+
+// The seat is killed with a tab stored and its bundle unsent, so the claim wins at the sponsor's other seat. It is then handed in here again.
+func TestATabThatWasNeverPaidDoesNotMakeARepeatCount(t *testing.T) {
+	r := newRationedRig(t, 100, Quota{acme, 10})
+	claim := r.Claim("example")
+	e := r.sealer.Seal(claim)
+	var stored Books
+	r.desk.StoreBooksWith(func(b Books) error { stored = b; return errors.New("killed before it has heard so") })
+	r.submit(&sponsorClient{key: acme}, e)
+	r.bundled()
+	r.restart(stored, Quota{acme, 10})
+	r.submit(&sponsorClient{key: acme}, e)
+	r.bundled()
+	r.decide(r.lastBundle(), wire.All(1))
+	due := world.Take(&r.due)
+	r.bundled()
+	if r.desk.noteVerdict(fold.Verdict{Via: due[0], Claim: claim, HadWon: true}); len(r.desk.tabs) != 1 || len(r.desk.paidTabs) != 1 {
+		t.Fatalf("only the first tab should be unpaid: %+v", r.desk.Books())
+	}
+	if billed := r.account(acme).Claims; billed != 0 {
+		t.Errorf("the repeat is billed %d times", billed)
 	}
 }

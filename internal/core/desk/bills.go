@@ -48,11 +48,7 @@ func (d *Desk) noteOnTab(v fold.Verdict) {
 		digest := v.Claim.Digest()
 		t.records[v.Via.Index] = Stub(digest[:])
 	}
-	// If it has won by this seat's own tab that is adrift, whichever of the two is billed first counts.
-	hasIt := func(other tab) bool {
-		return other.isAdrift() && slices.Contains(other.Charges, t.Charges[v.Via.Index])
-	}
-	if d.enteredEarlier(v.Via) || v.HadWon && !slices.ContainsFunc(d.tabs, hasIt) {
+	if v.HadWon || d.enteredEarlier(v.Via) {
 		t.Repeats.Add(v.Via.Index)
 	}
 }
