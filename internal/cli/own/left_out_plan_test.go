@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/knownbug"
@@ -114,4 +115,20 @@ func TestRenewDelegatesToNoStrangerWhoHasClaimedTheServersName(t *testing.T) {
 	if u.Ark("renew"); strings.Contains(dataOf(u, "shop.ark"), "servers.ark") {
 		t.Error("the name is delegated to the stranger")
 	}
+}
+
+// A program can claim names that have their servers in each other.
+func TestRenewPutsBackClaimsThatDelegateToEachOther(t *testing.T) {
+	u := leavingOut(t, func(u *clitest.User) {
+		c, key := u.Cluster.Client(), record.GenerateKey()
+		for name, data := range map[string]string{"east": "@ NS ns.west.ark.\n", "west": "@ NS ns.east.ark.\n"} {
+			saved := clitest.Must(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte(data), key))
+			clitest.Must((&home.Home{Dir: u.Dir}).KeepCertificate(c.Verifier(), saved.Certified))
+		}
+	})
+	if output := u.Want(exit.OK, "renew"); !strings.Contains(output, "which has no owner") {
+		t.Errorf("it does not warn of the server:\n%s", output)
+	}
+	u.Want(exit.OK, "lookup", "east")
+	u.Want(exit.OK, "lookup", "west")
 }

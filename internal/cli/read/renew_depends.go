@@ -65,6 +65,7 @@ func (r *renewal) checkManager(ctx context.Context, old *record.Record, include 
 
 // checkServers waits only for a name that has never been claimed, whose claim must have been left out. A released one may never have an
 // owner again, and the write and all after it would be lost. It also passes over a server that the home's last version no longer has.
+// A claim never waits, since anybody could take its whole name meanwhile.
 func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers []string) error {
 	v := r.client.Verifier()
 	if versions, _ := r.app.KeptVersions(v, old.Name); len(versions) > 0 && slices.Max(versions) > old.Version {
@@ -81,11 +82,11 @@ func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers 
 		found, err := r.client.Lookup(ctx, other)
 		if err != nil {
 			return errUnread(old, err)
-		} else if unowned := (&zone.UnownedError{Host: server}); found.Record == nil {
+		} else if unowned := (&zone.UnownedError{Host: server}); found.Record == nil && old.Version > 1 {
 			r.waits = true
 			return exit.Errorf(exit.Unavailable, "%s version %d is not put back yet: %v.\n"+
 				"Renew it again once the owner of %s has. If that will not happen, claim that name yourself.", old.Name, old.Version, unowned, other)
-		} else if found.Record.Released() {
+		} else if found.Record == nil || found.Record.Released() {
 			r.app.Notef("warning: in version %d of %s, %v. Replace that server, unless a later version has", old.Version, old.Name, unowned)
 		}
 	}
