@@ -30,3 +30,17 @@ The same method, again with no refusal or violation:
 | 4 | 958, 946, 983 | **1,155, 1,147, 1,171** |
 
 The later fixes add nothing that these runs show. One run's first phase was slow, as one of 691265f4's was above, and its cause was not traced. The workload has no sponsors, so the added writes of their books were not timed.
+
+## Up to 1117886a
+
+The same method. No run had a refusal or a violation. The later commits change only the owners' commands, the gateways and the sponsors' bills, which the workload does not use.
+
+| Phase | 691265f4 | 1117886a |
+|---|---|---|
+| 1 | 1,004, 930, 958 | 913, 950, 926 |
+| 2 | 1,020, 999, 983 | **1,196, 1,188, 1,196** |
+| 3 | 938, 950, 942 | 938, 934, 958 |
+| 4 | 942, 954, 950 | **1,155, 1,147, 1,155** |
+
+So all the fixes together add about 0.2 s to the p99 of claims in races, and nothing that these runs show without races.
+Operators exchange 3% more bytes: 25,988 to 26,057 for each write, against 25,134 to 25,260. An honest operator spends 1,000 to 1,025 µs on each write, against 946 to 998.

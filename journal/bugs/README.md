@@ -145,6 +145,7 @@ These are in the order of their names.
 | [full-disk-spends-anothers-quota](full-disk-spends-anothers-quota.md) | When a disk filled, one sponsor's claims went unbilled and came out of another's quota |
 | [full-disk-wedges-a-mirror](full-disk-wedges-a-mirror.md) | A mirror that was restarted on a full disk neither exited nor followed again |
 | [full-keep-lets-claims-out-unbilled](full-keep-lets-claims-out-unbilled.md) | While a seat's keep was full, a new epoch sent out its sponsors' claims, and a restart lost their bill |
+| [give-up-misses-a-read-version](give-up-misses-a-read-version.md) | After a rescue, `ark renew` put back a version that the guard and `--give-up` had not seen |
 | [going-back-fails-on-the-keep](going-back-fails-on-the-keep.md) | The manual's way back to the last release gave up the data, and still did not start |
 | [guard-lists-every-certificate](guard-lists-every-certificate.md) | Each write took time in proportion to its name's certificates in the home |
 | [halt-costs-a-second-key-its-log](halt-costs-a-second-key-its-log.md) | Halting two keys that share a keep set the log of the newer aside |
@@ -261,6 +262,7 @@ These are in the order of their names.
 | [renew-releases-a-claimed-name](renew-releases-a-claimed-name.md) | After a rescue that left out a release, `ark claim` exited with 0, and `ark renew` then freed the name |
 | [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
 | [renew-waits-for-a-released-server](renew-waits-for-a-released-server.md) | After a rescue, `ark renew` refused a saved sale, since an earlier delegation's server was in a released name |
+| [renew-waits-in-a-ring](renew-waits-in-a-ring.md) | After a rescue, `ark renew` never put back two claims that had their name servers in each other |
 | [repeat-says-nothing-changed](repeat-says-nothing-changed.md) | A repeated command with `--from` exited with 6 although an earlier run had saved its change |
 | [repeated-claim-billed-again](repeated-claim-billed-again.md) | A list of claims that was run again was billed again |
 | [request-overtakes-the-news](request-overtakes-the-news.md) | A new connection's first answer could come ahead of the server's changes of roster |
@@ -273,6 +275,7 @@ These are in the order of their names.
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [rescue-reopens-the-draws](rescue-reopens-the-draws.md) | After a rescue, a registry whose draws were over held another window |
 | [rescue-sign-warns-too-late](rescue-sign-warns-too-late.md) | `ark rescue sign` told of a change of roster only once other keys were bound to the plan |
+| [restart-sends-a-held-bundle](restart-sends-a-held-bundle.md) | A seat that was killed while it held a sponsor's claims back sent them after its restart, and never billed them |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |
 | [restarted-claim-billed-twice](restarted-claim-billed-twice.md) | A sponsor's claim that was run again during a draw could be billed twice |
 | [restored-use-is-overwritten](restored-use-is-overwritten.md) | A backup of today's `use-*` file, put back under a running operator, was written over at the next claim |
@@ -324,11 +327,13 @@ These are in the order of their names.
 | [unread-certificate-loses-its-write](unread-certificate-loses-its-write.md) | After a rescue, a command that could not read a left-out write's certificate took its version |
 | [unread-request-told-saved](unread-request-told-saved.md) | After a failed read of the home, two requests were told that they had saved one record |
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
+| [unsent-tab-bills-a-repeat](unsent-tab-bills-a-repeat.md) | A seat that was killed with a bundle stored but unsent billed claims that another seat had billed |
 | [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
 | [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key has been replaced stays ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [updates-and-claims-rival-left-out-writes](updates-and-claims-rival-left-out-writes.md) | After a rescue, a repeated claim took the version of its own home's saved write |
 | [updates-buries-a-write-behind-a-gap](updates-buries-a-write-behind-a-gap.md) | After a rescue, `ark updates` lost its own saved update if the version before it came from another home |
+| [updates-hide-a-change-from-watch](updates-hide-a-change-from-watch.md) | In the home of `ark updates`, `ark watch` was silent about a change made elsewhere |
 | [updates-leaves-a-gap-in-its-own-home](updates-leaves-a-gap-in-its-own-home.md) | One dynamic update that was saved after its timeout kept `ark renew` from putting back all the later ones |
 | [updates-refused-in-a-stall](updates-refused-in-a-stall.md) | Updates were refused long after a needed operator had been slow for a moment |
 | [upgrade-drops-a-managed-hold](upgrade-drops-a-managed-hold.md) | The upgrade of an EPP store dropped the hold of a domain that has a plan |
