@@ -335,6 +335,19 @@ In six of them the load was short of processors, and sent 1 to 10% of its reques
 
 The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
+## Runs near the end of the fixes since 691265f4
+
+Each had five to nine cores of a busy machine. Every plan ran at least once, and none failed.
+
+| Commit | Seed | Plans |
+|---|--:|---|
+| eb70f66b | 270109 | `absence`, `backups`, `disks`, `draws`, `mishaps`, `opening`, `registrars`, `relays`, `rescues`, `returns`, `rosters`, and `upgrade` from 691265f4 |
+| d228447b | 270110 | `followers`, `handovers`, `keys`, `leaks`, `machines`, `primary`, `readers`, `restarts`, `silences`, `years` |
+| 1d96c607 | 270111 | `absence`, `draws`, `keys`, `lateness`, `leaders`, `liars`, `opening`, `readers`, `restarts`, `short`, `starved` |
+
+A tester, a model, also checked a record of its own at eb70f66b: 794,647 calls in 23 runs, with up to about 350 writes a second and 418 steps of faults. It found no bug.
+Three reports were faults of its checker, whose corrections two other models read. It did not judge bounds near a second, clocks, the fairness of draws, four liars, sponsors, EPP or the libraries.
+
 ## Two stalls, explained
 
 The logs of both runs were gone, so another reader made new ones with the same seeds, on two cores of an AMD EPYC machine. Both stalls came back, and neither showed a rule that was stuck.
