@@ -159,20 +159,27 @@ func (c *Cluster) Install(seat int, arklab string) {
 }
 
 // Refuses stops a seat, and reports whether another program exits on its directory because a file is in a newer format.
+// Any other exit is a crash.
 func (c *Cluster) Refuses(ctx context.Context, seat int, arklab string) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	o := &c.operators[seat]
 	defer c.Install(seat, o.program)
 	c.Install(seat, arklab)
-	log, err := c.spawn(seat, o, func(int, error) {}) // Any other failure shows when the program is installed.
+	var crash error // It is set before the operator counts as dead.
+	log, err := c.spawn(seat, o, func(_ int, err error) { crash = err })
 	for c.try(err) && ctx.Err() == nil {
 		dead := o.Process() == nil
 		text, _ := os.ReadFile(log)
-		if dead || bytes.Contains(text, []byte(`"state":"live"`)) {
-			return dead && bytes.Contains(text, []byte(disk.ErrUnknownFormat.Error()))
+		if dead && bytes.Contains(text, []byte("arklab: "+disk.ErrUnknownFormat.Error())) {
+			return true
+		} else if dead || bytes.Contains(text, []byte(`"state":"live"`)) {
+			break
 		}
 		time.Sleep(10 * time.Millisecond)
+	}
+	if rig.Stop(o); crash != nil {
+		c.OnCrash(seat, crash)
 	}
 	return false
 }
