@@ -250,6 +250,7 @@ These are in the order of their names.
 | [quota-raised-at-a-restart-takes-anothers](quota-raised-at-a-restart-takes-anothers.md) | A quota that was raised while the operator was stopped was filled from another sponsor's |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
+| [rehearsal-hides-a-crash](rehearsal-hides-a-crash.md) | The rehearsal of an upgrade passed though the older program crashed once on the way back |
 | [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
 | [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
