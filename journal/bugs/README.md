@@ -259,6 +259,7 @@ These are in the order of their names.
 | [renew-calls-a-restorable-write-lost](renew-calls-a-restorable-write-lost.md) | `ark renew` said to remove a certificate when only the version before it was missing |
 | [renew-cannot-restore-a-sponsors-claim](renew-cannot-restore-a-sponsors-claim.md) | `ark renew` could not put back a sponsor's claim if the public had no quota |
 | [renew-delegates-to-a-free-name](renew-delegates-to-a-free-name.md) | After a rescue, `ark renew` delegated a name to a server in a free name |
+| [renew-holds-back-a-second-claim](renew-holds-back-a-second-claim.md) | After a rescue, `ark renew` held back the claim of a released name for its server's name, and a stranger took it |
 | [renew-includes-a-lost-plan](renew-includes-a-lost-plan.md) | After a rescue, `ark renew` left an entrusted name with no records, for any stranger to manage |
 | [renew-releases-a-claimed-name](renew-releases-a-claimed-name.md) | After a rescue that left out a release, `ark claim` exited with 0, and `ark renew` then freed the name |
 | [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
@@ -299,6 +300,7 @@ These are in the order of their names.
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |
 | [second-rescue-needed](second-rescue-needed.md) | A plan was refused for a false certificate without naming the survey that had it |
 | [second-rescue-restores-the-older-write](second-rescue-restores-the-older-write.md) | After a second rescue, `ark renew` put back a write that it had called given up |
+| [second-rescue-revives-an-ended-write](second-rescue-revives-an-ended-write.md) | After a second rescue, `ark renew` put back a write that the first had ended, and so ended later ones |
 | [second-rescue-revives-old-debts](second-rescue-revives-old-debts.md) | A second rescue emptied allowances that had filled again |
 | [short-history-refused-for-good](short-history-refused-for-good.md) | A short history was refused for good while a client read others' long ones |
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |

@@ -11,3 +11,5 @@
 **What would cure it** is that every command, job and gateway notes the version of each name that it has checked for a write, and that `ark renew` compares those. That was not tried.
 
 **The test.** `TestRenewDelegatesToNoStrangerWhoHasClaimedTheServersName` in internal/cli/own, which is expected to fail.
+
+A stranger can also claim the server's name after `ark renew`, if the write was a claim, which [does not wait](renew-waits-in-a-ring.md), or if that name had been released. Both get a warning.

@@ -25,6 +25,10 @@ const readSuffix = ".read.cert"
 
 func readFile(version uint64) string { return fmt.Sprint(version, readSuffix) }
 
+func setAsideFile(version uint64, digest record.Digest) string {
+	return fmt.Sprintf("%d.%.16s.cert", version, digest)
+}
+
 // ReadCertificate reads one of a name's files of certificates, and verifies nothing in it.
 func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, error) {
 	path := h.NamePath(v, name, file)
@@ -40,6 +44,37 @@ func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, 
 
 // KeptRecord returns a version from the home's certificates, unverified.
 func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
+	c, err := h.kept(v, name, version)
+	if err != nil {
+		return nil, err
+	}
+	return c.Record, nil
+}
+
+// IsEnded reports whether the certificate in one of a name's files has been set aside for another record's, or the home has a later
+// roster's certificate of the next version, which follows another record.
+func (h *Home) IsEnded(v *cert.Verifier, file string, old *cert.Certified) bool {
+	r := old.Record
+	if file == setAsideFile(r.Version, r.Digest()) {
+		return true
+	}
+	next, err := h.kept(v, r.Name, r.Version+1)
+	return err == nil && next.Record.Prev != r.Digest() && rosterOf(next) > rosterOf(old)
+}
+
+// rosterOf returns the roster whose operators have signed for a record, or 0 if none have.
+func rosterOf(c *cert.Certified) uint64 {
+	q := c.Certificate
+	if q == nil && c.Checkpoint != nil {
+		q = c.Checkpoint.Certificate
+	}
+	if q == nil || len(q.Members) == 0 {
+		return 0
+	}
+	return q.Members[0].Header.Roster
+}
+
+func (h *Home) kept(v *cert.Verifier, name string, version uint64) (*cert.Certified, error) {
 	file, err := h.ReadCertificate(v, name, CertificateFile(version))
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = h.ReadCertificate(v, name, readFile(version))
@@ -49,7 +84,7 @@ func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*recor
 	} else if len(file.Certificates) == 0 {
 		return nil, fmt.Errorf("%s has no certificate", h.NamePath(v, name, CertificateFile(version)))
 	}
-	return file.Certificates[0].Record, nil
+	return file.Certificates[0], nil
 }
 
 // KeptVersions returns, in order, the versions of a name that have certificates.
@@ -144,7 +179,7 @@ func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (pat
 		if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
 			text, err := h.Files(v).Read(r.Name, file)
 			if err == nil {
-				err = h.Files(v).Stage(r.Name, fmt.Sprintf("%d.%.16s.cert", r.Version, rival), text)
+				err = h.Files(v).Stage(r.Name, setAsideFile(r.Version, rival), text)
 			}
 			if err != nil {
 				return "", err

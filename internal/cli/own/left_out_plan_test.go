@@ -132,3 +132,13 @@ func TestRenewPutsBackClaimsThatDelegateToEachOther(t *testing.T) {
 	u.Want(exit.OK, "lookup", "east")
 	u.Want(exit.OK, "lookup", "west")
 }
+
+func TestRenewPutsBackTheClaimOfAReleasedNameThoughItsServersNameIsLeftOut(t *testing.T) {
+	u := leavingOut(t, func(u *clitest.User) {
+		u.Elsewhere().Want(exit.OK, "claim", "servers", "ns A 192.0.2.1")
+		u.Want(exit.OK, "release", "shop", "--yes")
+		u.Want(exit.OK, "claim", "shop", "@ NS ns.servers.ark.")
+	})
+	u.Want(exit.OK, "renew")
+	u.WantVersion(u.Cluster.Client(), 3)
+}

@@ -142,18 +142,7 @@ func TestNoClaimOrReleaseIsCalledNeedlessThatRenewWouldUndo(t *testing.T) {
 }
 
 func TestASecondRescueDoesNotBringBackAWriteThatTheFirstHasEnded(t *testing.T) {
-	u := clitest.NewUser(t)
-	u.Want(exit.OK, "claim", "shop")
-	awaitCheckpoint(u)
-	u.Cluster.Stop(0)
-	u.Want(exit.OK, "add", "shop", "older A 192.0.2.1")
-	for seat := 1; seat < 4; seat++ {
-		u.Cluster.Wipe(seat)
-	}
-	u.Cluster.Rescue(0, 1, 2, 3) // All four go on, so that one can be stopped again.
-	c := u.Cluster.Client()
-	dnstest.Eventually(t, "the registry answers", func() bool { _, err := c.Lookup(t.Context(), "shop"); return err == nil })
-	clitest.Must(0, u.Cluster.AwaitLive(t.Context()))
+	u := rescuedOnce(t, func(u *clitest.User) { u.Want(exit.OK, "add", "shop", "older A 192.0.2.1") })
 	giveUp(u, func() { takeVersion(u) })
 	setAside := clitest.Must(filepath.Glob(u.File("*/shop.ark/2.*.cert")))[0]
 	clitest.Must(0, os.Rename(setAside, filepath.Join(filepath.Dir(setAside), "2.0000000000000000.cert"))) // as for a digest that sorts first

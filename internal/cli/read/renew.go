@@ -259,7 +259,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 			return &r.Left, nil
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
-		if rescued && errors.Is(err, client.ErrNotCertified) { // The rescue has frozen it, or left it out.
+		if rescued && errors.Is(err, client.ErrNotCertified) && !r.isEnded(path, old) { // The rescue has frozen it, or left it out.
 			if err := r.checkOtherNames(ctx, old.Record); err != nil {
 				return nil, err
 			}
@@ -286,6 +286,12 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		return &r.Current, nil
 	}
 	return &r.Renewed, r.write(path, file)
+}
+
+// isEnded reports whether the home shows that another record has had a write's version, which a later rescue has freed again. Putting
+// the write back would end that record, and all that follow it.
+func (r *renewal) isEnded(path string, old *cert.Certified) bool {
+	return r.inHome != "" && r.app.IsEnded(r.client.Verifier(), filepath.Base(path), old)
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.

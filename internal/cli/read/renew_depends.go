@@ -32,7 +32,7 @@ func (r *renewal) checkOtherNames(ctx context.Context, old *record.Record) error
 			return err
 		}
 	}
-	return r.checkServers(ctx, old, zone.NewServers(old.Name, present, old.Data))
+	return r.checkServers(ctx, old, zone.NewServers(old.Name, present, old.Data), now.Record.Free())
 }
 
 func errUnread(old *record.Record, cause error) error {
@@ -66,7 +66,7 @@ func (r *renewal) checkManager(ctx context.Context, old *record.Record, include 
 // checkServers waits only for a name that has never been claimed, whose claim must have been left out. A released one may never have an
 // owner again, and the write and all after it would be lost. It also passes over a server that the home's last version no longer has.
 // A claim never waits, since anybody could take its whole name meanwhile.
-func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers []string) error {
+func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers []string, isClaim bool) error {
 	v := r.client.Verifier()
 	if versions, _ := r.app.KeptVersions(v, old.Name); len(versions) > 0 && slices.Max(versions) > old.Version {
 		if last, _ := r.app.KeptRecord(v, old.Name, slices.Max(versions)); last != nil {
@@ -82,7 +82,7 @@ func (r *renewal) checkServers(ctx context.Context, old *record.Record, servers 
 		found, err := r.client.Lookup(ctx, other)
 		if err != nil {
 			return errUnread(old, err)
-		} else if unowned := (&zone.UnownedError{Host: server}); found.Record == nil && old.Version > 1 {
+		} else if unowned := (&zone.UnownedError{Host: server}); found.Record == nil && !isClaim {
 			r.waits = true
 			return exit.Errorf(exit.Unavailable, "%s version %d is not put back yet: %v.\n"+
 				"Renew it again once the owner of %s has. If that will not happen, claim that name yourself.", old.Name, old.Version, unowned, other)
