@@ -598,9 +598,10 @@ func (w *world) answerVectors() (vectors []vector) {
 
 // A draftRoster is a roster that need not be lawful.
 type draftRoster struct {
-	label     string
-	rules     roster.Rules
-	operators []roster.Operator
+	label      string
+	rules      roster.Rules
+	operators  []roster.Operator
+	extensions record.Extensions
 }
 
 func (d *draftRoster) content() record.Content {
@@ -615,7 +616,8 @@ func (d *draftRoster) content() record.Content {
 		}
 		c.String(&d.rules.Unicode, 255)
 		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
-		hasOpening := d.rules.Opening != roster.Opening{}
+		hasRevision := d.rules.Revision != 0 || d.extensions != nil
+		hasOpening := d.rules.Opening != roster.Opening{} || hasRevision
 		if hasOpening || slices.ContainsFunc(d.operators, func(o roster.Operator) bool { return o.Relays != nil }) {
 			for _, o := range d.operators {
 				codec.List(c, &o.Relays, 255, func(addr *string, c *codec.Codec) { c.String(addr, 1000) })
@@ -626,6 +628,10 @@ func (d *draftRoster) content() record.Content {
 				c.Constant(uint64(n))
 			}
 		}
+		if hasRevision {
+			c.Constant(uint64(d.rules.Revision))
+			codeAnyExtensions(c, d.extensions)
+		}
 	}))
 	return content
 }
@@ -633,7 +639,7 @@ func (d *draftRoster) content() record.Content {
 // secondRoster is fully signed and certified, whatever the edits make of it.
 func (w *world) secondRoster(edit func(*draftRoster), after ...func(*record.Content)) *Certified {
 	first := w.genesis.Roster
-	draft := draftRoster{first.Label, first.Rules, slices.Clone(first.Operators)}
+	draft := draftRoster{label: first.Label, rules: vectorRules, operators: slices.Clone(first.Operators)}
 	edit(&draft)
 	next := draft.content()
 	next.Version, next.Prev = 2, first.Record.Digest()
@@ -677,11 +683,22 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	for _, c := range openingCases() {
 		add(c.name, c.verdict, edited(func(d *draftRoster) { d.rules.Opening = c.rules }))
 	}
+	for _, c := range extensionCases(invalid) {
+		add(c.name, c.verdict, edited(func(d *draftRoster) { d.rules.Revision, d.extensions = 3, c.list }))
+	}
+	add("revision 2", ok, ruled(10_000, 10_000, 1, "15.0.0+2"))
+	add("only +2 for a version of Unicode", ok, ruled(10_000, 10_000, 1, "+2"))
+	add("revision 2 as a field", invalid, edited(func(d *draftRoster) { d.rules.Revision = 2 }))
+	add("revision 3", ok, edited(func(d *draftRoster) { d.rules.Revision = 3 }))
+	add("a revision that is yet to come", ok, edited(func(d *draftRoster) { d.rules.Revision = 99 }))
+	add("revision 3, and half an opening", invalid, edited(func(d *draftRoster) { d.rules.Revision, d.rules.ClaimsBurst = 3, 1 }))
 	ending := func(tail ...byte) *Certified {
 		return relayed(0, func(c *record.Content) { c.Data = append(c.Data, tail...) })
 	}
 	add("an opening that is all zeros", invalid, ending(0, 0, 0, 0, 0))
 	add("an opening that is cut short", invalid, ending(0, 0, 0, 1))
+	add("a revision with no list of extensions", invalid, ending(0, 0, 0, 0, 0, 3))
+	add("a byte after the extensions", invalid, ending(0, 0, 0, 0, 0, 3, 0, 0))
 	add("a byte after the opening", invalid, ending(0, 0, 0, 1, 1, 0))
 
 	sealing := func(k roster.SealingKey) *Certified {

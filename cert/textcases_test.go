@@ -30,9 +30,13 @@ func (d *draftGenesis) text() string {
 		codec.List(c, &d.imported, 255, (*record.Digest).Code)
 		codec.List(c, &d.mirrors, 255, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
 	}))))
-	const layout = `{"format":"ark/genesis/2","id":"%v","label":%s,"rules":%s,"operators":%s,"imported":%s,"mirrors":%s}`
+	const layout = `{"format":"ark/genesis/2","id":"%v","label":%s,"rules":%s,"operators":%s,%s"imported":%s,"mirrors":%s}`
 	quote := func(v any) []byte { return must(json.Marshal(v)) }
-	return fmt.Sprintf(layout, id, quote(d.label), quote(d.rules), quote(d.operators), quote(d.imported), quote(d.mirrors))
+	extensions := ""
+	if d.extensions != nil {
+		extensions = fmt.Sprintf(`"extensions":%s,`, quote(d.extensions))
+	}
+	return fmt.Sprintf(layout, id, quote(d.label), quote(d.rules), quote(d.operators), extensions, quote(d.imported), quote(d.mirrors))
 }
 
 // The X25519 points of small order: 0, 1, the two of order 8, p-1, and then 0 and 1 again in other spellings.
@@ -151,6 +155,18 @@ func genesisVectors() (vectors []vector) {
 	for _, c := range openingCases() {
 		add(c.name, c.verdict, draft(4, func(d *draftGenesis) { d.rules.Opening = c.rules }))
 	}
+	for _, c := range extensionCases(invalid) {
+		add(c.name, c.verdict, draft(4, func(d *draftGenesis) { d.rules.Revision, d.extensions = 3, c.list }))
+	}
+	add("revision 2", ok, draft(4, func(d *draftGenesis) { d.rules.Unicode += "+2" }))
+	add("revision 3", ok, draft(4, func(d *draftGenesis) { d.rules.Revision = 3 }))
+	add("revision 3, with an allowance", ok, draft(4, func(d *draftGenesis) {
+		d.rules.Revision, d.rules.ClaimsPerDay, d.rules.ClaimsBurst = 3, 1, 1
+	}))
+	add("revision 1 as a member", invalid, edited(rejoin, `"revision":1,`+rejoin))
+	add("revision 0 as a member", invalid, edited(rejoin, `"revision":0,`+rejoin))
+	add("an extension with no revision", invalid, draft(4, func(d *draftGenesis) { d.extensions = extensionCases("")[0].list }))
+	add("an empty list of extensions", invalid, draft(4, func(d *draftGenesis) { d.rules.Revision, d.extensions = 3, record.Extensions{} }))
 	add("an allowance and relays", ok, draft(4, func(d *draftGenesis) {
 		d.rules.ClaimsPerDay, d.rules.ClaimsBurst, d.operators[1].Relays = 1, 1, []string{"r:1"}
 	}))

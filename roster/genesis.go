@@ -55,14 +55,15 @@ func (g *Genesis) EnrolmentID() record.Digest {
 }
 
 type genesisFile struct {
-	Format    string          `json:"format"`
-	ID        record.Digest   `json:"id"`
-	Label     string          `json:"label"`
-	Rules     Rules           `json:"rules"`
-	Operators []Operator      `json:"operators"`
-	Imported  []record.Digest `json:"imported"`
-	Mirrors   []string        `json:"mirrors"`
-	Changes   [][]byte        `json:"changes,omitempty"`
+	Format     string            `json:"format"`
+	ID         record.Digest     `json:"id"`
+	Label      string            `json:"label"`
+	Rules      Rules             `json:"rules"`
+	Operators  []Operator        `json:"operators"`
+	Extensions record.Extensions `json:"extensions,omitempty"`
+	Imported   []record.Digest   `json:"imported"`
+	Mirrors    []string          `json:"mirrors"`
+	Changes    [][]byte          `json:"changes,omitempty"`
 }
 
 // MarshalJSON writes the genesis file.
@@ -70,7 +71,10 @@ func (g *Genesis) MarshalJSON() ([]byte, error) {
 	if g.Roster == nil {
 		return nil, fmt.Errorf("%w: it has no roster", ErrBadGenesis)
 	}
-	return json.Marshal(genesisFile{genesisFormat, g.ID(), g.Roster.Label, g.Roster.Rules, g.Roster.Operators, g.Imported, g.Mirrors, g.Changes})
+	r := g.Roster
+	return json.Marshal(genesisFile{
+		genesisFormat, g.ID(), r.Label, r.Rules.spelt(), r.Operators, r.Extensions, g.Imported, g.Mirrors, g.Changes,
+	})
 }
 
 // UnmarshalJSON reads the genesis file, as ParseGenesis does.
@@ -96,6 +100,9 @@ func ParseGenesis(text []byte) (*Genesis, error) {
 		return nil, fmt.Errorf("the genesis file's format, %q, is %w", *head.Format, record.ErrUnsupported)
 	}
 	g, err := parseGenesis(text)
+	if errors.Is(err, record.ErrUnsupported) {
+		return nil, fmt.Errorf("the genesis file: %w", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadGenesis, err)
 	}
@@ -107,7 +114,8 @@ func parseGenesis(text []byte) (*Genesis, error) {
 	if err := json.Unmarshal(text, &file); err != nil {
 		return nil, err
 	}
-	first, err := NewWithRules(file.Label, file.Rules, file.Operators)
+	draft := Roster{Label: file.Label, Rules: file.Rules.meant(), Operators: file.Operators, Extensions: file.Extensions}
+	first, err := draft.first()
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -63,9 +62,7 @@ func (o *Opening) layout(c *codec.Codec) {
 	}
 	c.Int(&o.DrawCheckpoints)
 	c.Int(&o.ClaimsPerDay)
-	if c.Int(&o.ClaimsBurst); *o == (Opening{}) {
-		c.Fail(errors.New("rules of an opening that are all absent must be left out"))
-	}
+	c.Int(&o.ClaimsBurst)
 }
 
 func (o Opening) check() error {

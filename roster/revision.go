@@ -6,25 +6,50 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Operators that judged claims by different rules would sign different checkpoints, so new rules must begin for all of them at one
-// point in the log. A change of roster is such a point. The revision is written after the version of Unicode, as in "15.0.0+2",
-// because every release already stays out of claims under a version that it lacks, and no reader of names looks into that text.
-const revision = "+2"
+// The revisions of the rules, which docs/protocol.md describes. Operators that judged writes by different rules would sign
+// different checkpoints, so a new rule must begin for all of them at one point in the log. A change of roster is such a point.
+const (
+	// Revision1 is that of the first registries.
+	Revision1 = 1 + iota
+	// Revision2 has draws that wait for an operator which must rejoin, and allowances that outlast a jump of the clocks.
+	Revision2
+	// Revision3 has records of format 2.
+	Revision3
 
-// Tables returns the version of Unicode, without any revision.
-func (r Rules) Tables() string {
-	version, _, _ := strings.Cut(r.Unicode, "+")
-	return version
+	// NewestRevision is the highest that this release knows. New registries are founded with it.
+	NewestRevision = Revision3
+)
+
+// Revised reports whether draws and allowances follow the rules that came with Revision2.
+func (r Rules) Revised() bool { return r.Revision >= Revision2 }
+
+// Known reports whether this release can judge claims by these rules.
+func (r Rules) Known() bool {
+	return r.Unicode == record.UnicodeVersion && r.Revision <= NewestRevision
 }
 
-// Revised reports whether draws and allowances follow revision 2 of their rules, which docs/protocol.md describes.
-func (r Rules) Revised() bool { return strings.HasSuffix(r.Unicode, revision) }
+// Rosters had no field for the revision before Revision3. They stated Revision2 by this suffix on the version of Unicode.
+const revision2Suffix = "+2"
 
-// Revise returns the same rules in revision 2.
-func (r Rules) Revise() Rules {
-	r.Unicode = r.Tables() + revision
+// spelt returns the rules as a roster and a genesis file have them, with a Revision of 0 where they have no such field.
+func (r Rules) spelt() Rules {
+	if r.Revision == Revision2 {
+		r.Unicode += revision2Suffix
+	}
+	if r.Revision < Revision3 {
+		r.Revision = 0
+	}
 	return r
 }
 
-// Known reports whether this release can judge claims by these rules.
-func (r Rules) Known() bool { return strings.TrimSuffix(r.Unicode, revision) == record.UnicodeVersion }
+// meant is the inverse of spelt.
+func (r Rules) meant() Rules {
+	if r.Revision != 0 {
+		return r
+	}
+	r.Revision = Revision1
+	if version, found := strings.CutSuffix(r.Unicode, revision2Suffix); found && version != "" {
+		r.Unicode, r.Revision = version, Revision2
+	}
+	return r
+}

@@ -55,26 +55,42 @@ type Roster struct {
 	Label     string // tells registries with the same operators apart
 	Rules     Rules
 	Operators []Operator // by seat
-	Record    *record.Record
+	// Extensions has no tag with a meaning yet. A change of roster keeps those that it finds.
+	Extensions record.Extensions
+	Record     *record.Record
 	// Terms is the digest of the record's content and the number of its signatures. So it is the same whichever offline keys have
 	// signed, and a rescue's, which has none, is never an ordinary change's.
 	Terms record.Digest
 }
 
+// layout ends before the relays, the rules of an opening or the revision, if the roster has nothing more to say.
 func (r *Roster) layout(c *codec.Codec) {
+	rules := r.Rules.spelt()
 	c.String(&r.Label, 255)
-	r.Rules.layout(c)
+	rules.layout(c)
 	codec.List(c, &r.Operators, MaxSeats, (*Operator).Code)
-	// A roster ends before the relays or the rules of an opening, if it has nothing more to say.
-	hasOpening := r.Rules.Opening != Opening{}
-	hasRelays := func(o Operator) bool { return len(o.Relays) > 0 }
-	if c.Reading() && c.More() || slices.ContainsFunc(r.Operators, hasRelays) || hasOpening {
+	goesOn := func(hasMore bool) bool { return hasMore || c.Reading() && c.More() }
+	hasRevision := rules.Revision != 0 || len(r.Extensions) > 0
+	hasOpening := rules.Opening != Opening{}
+	hasRelays := slices.ContainsFunc(r.Operators, func(o Operator) bool { return len(o.Relays) > 0 })
+	if goesOn(hasRelays || hasOpening || hasRevision) {
 		for seat := range r.Operators {
 			codec.List(c, &r.Operators[seat].Relays, MaxRelays, codeAddr)
 		}
 	}
-	if c.Reading() && c.More() || hasOpening {
-		r.Rules.Opening.layout(c)
+	if goesOn(hasOpening || hasRevision) {
+		if rules.Opening.layout(c); rules.Opening == (Opening{}) && !goesOn(hasRevision) {
+			c.Fail(errors.New("rules of an opening that are all absent must be left out"))
+		}
+	}
+	if goesOn(hasRevision) {
+		if c.Int(&rules.Revision); rules.Revision < Revision3 {
+			c.Fail(errors.New("a revision before the third has no field, and no extensions"))
+		}
+		r.Extensions.Code(c)
+	}
+	if c.Reading() {
+		r.Rules = rules.meant()
 	}
 }
 
@@ -108,10 +124,14 @@ func New(label string, operators []Operator) (*Roster, error) {
 
 // NewWithRules returns the first roster of a registry.
 func NewWithRules(label string, rules Rules, operators []Operator) (*Roster, error) {
-	if err := rules.Opening.check(); err != nil {
+	return (&Roster{Label: label, Rules: rules, Operators: operators}).first()
+}
+
+func (r *Roster) first() (*Roster, error) {
+	if err := r.Rules.Opening.check(); err != nil {
 		return nil, err
 	}
-	rec, err := (&Roster{Label: label, Rules: rules, Operators: operators}).content().With(nil)
+	rec, err := r.content().With(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +195,7 @@ func (r *Roster) Rescue(operators []Operator) (*Roster, error) {
 }
 
 func (r *Roster) next(next *Roster) record.Content {
+	next.Extensions = r.Extensions
 	content := next.content()
 	content.Version, content.Prev = r.Version()+1, r.Record.Digest()
 	return content

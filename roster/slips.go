@@ -57,8 +57,8 @@ func (r Rules) checkAfter(before Rules) error {
 		return fmt.Errorf("%w: the wait before a seat rejoins may not be raised above %d checkpoints", ErrBadRoster, mostRejoinCheckpoints)
 	case r.Unicode != before.Unicode && !unicodeVersion.MatchString(r.Unicode):
 		return fmt.Errorf("%w: %q is not a version of Unicode, such as %s", ErrBadRoster, r.Unicode, record.UnicodeVersion)
-	case before.Revised() && r.Unicode == r.Tables():
-		return fmt.Errorf("%w: %q would undo the revision of draws and allowances; write %s", ErrBadRoster, r.Unicode, r.Revise().Unicode)
+	case r.Revision < before.Revision:
+		return fmt.Errorf("%w: revision %d of the rules cannot be undone", ErrBadRoster, before.Revision)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 // the protocol, all its messages have a new field, and it sends its peers a new type of message.
 var nextRelease = map[string][]string{
 	"internal/buildinfo/buildinfo.go":   {"var version string", `var version = "next"`},
-	"internal/net/transport/version.go": {"[]int{wire.Version}", "[]int{wire.Version + 1, wire.Version}"},
+	"internal/net/transport/version.go": {"[]int{wire.PeerVersion}", "[]int{wire.PeerVersion + 1, wire.PeerVersion}"},
 	"internal/net/wire/wire.go": {
 		"return longer, nil", "return append(longer, 7), nil",
 		"1: &Submit{},", "1: &Submit{}, 200: &News{},",

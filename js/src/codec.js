@@ -125,6 +125,18 @@ class Reader {
     return items;
   }
 
+  /** Reads a list of tagged extensions. An odd tag may be skipped, and no even one has a meaning yet. */
+  extensions() {
+    let last = -1;
+    return this.list(16, () => {
+      const [tag, value] = [this.int(2 ** 31 - 1), this.bytes(65536)];
+      wellFormed(tag > last, 'extensions are out of order');
+      need(tag % 2 === 1, `extension ${tag} is not known to this version of the software`, 'unsupported');
+      last = tag;
+      return { tag, value };
+    });
+  }
+
   option(layout) {
     return this.int(1) ? layout(this) : null;
   }

@@ -23,7 +23,10 @@ const isOperator = (value) => isObjectOf(SEAT)(value) || isObjectOf({ ...SEAT, r
 
 const RULES = { claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText };
 const statedOpening = (rules) => OPENING_MEMBERS.filter((name) => rules?.[name]); // a rule that is 0 must be left out
-const isRules = (value) => isObjectOf({ ...RULES, ...Object.fromEntries(statedOpening(value).map((name) => [name, isCount])) })(value);
+const statedNumbers = (rules) => [...statedOpening(rules), ...(rules?.revision ? ['revision'] : [])];
+const isRules = (value) => isObjectOf({ ...RULES, ...Object.fromEntries(statedNumbers(value).map((name) => [name, isCount])) })(value);
+
+const isExtensions = (value) => isListOf(isObjectOf({ tag: isCount, value: isText }))(value) && value.length > 0;
 
 const FILE = {
   format: isText,
@@ -34,7 +37,8 @@ const FILE = {
   imported: isListOf(isHex),
   mirrors: isListOf(isText),
 };
-const isGenesis = (value) => isObjectOf(FILE)(value) || isObjectOf({ ...FILE, changes: isTexts })(value);
+const isGenesis = (value) =>
+  isObjectOf({ ...FILE, ...(value?.changes && { changes: isTexts }), ...(value?.extensions && { extensions: isExtensions }) })(value);
 
 const withoutStrings = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '');
 
@@ -53,21 +57,23 @@ const encodeText = (text) => encodeBytes(utf8(text));
 
 const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
 
-function firstRecord({ label, rules, operators }) {
+function firstRecord({ label, rules, operators, extensions }) {
   const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), unhex(o.sealing_key), encodeList(o.addrs, encodeText));
   const numbers = [rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.rejoin_checkpoints];
-  const opening = statedOpening(rules).length > 0 ? OPENING_MEMBERS.map((name) => encodeInt(rules[name] ?? 0)) : [];
+  const extension = ({ tag, value }) => concat(encodeInt(tag), encodeBytes(decodeBase64(value)));
+  const revision = rules.revision || extensions ? [encodeInt(rules.revision ?? 0), encodeList(extensions ?? [], extension)] : [];
+  const opening = statedOpening(rules).length + revision.length > 0 ? OPENING_MEMBERS.map((name) => encodeInt(rules[name] ?? 0)) : [];
   const relays = opening.length > 0 || operators.some((o) => o.relays) ? operators.map((o) => encodeList(o.relays ?? [], encodeText)) : [];
-  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator), ...relays, ...opening);
+  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator), ...relays, ...opening, ...revision);
   const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }
 
-function decodeChange(text) {
+function decodeBase64(text) {
   try {
     return base64.decode(text);
   } catch {
-    throw new ProofError('invalid', 'a change of roster in the genesis file is not base64');
+    throw new ProofError('invalid', 'a change of roster or an extension in the genesis file is not base64');
   }
 }
 
@@ -86,5 +92,5 @@ export function parseGenesis(text) {
   const { id, imported } = file;
   need(imported.length === 0 || imported.length === roster.shards, 'the genesis file must list one imported checkpoint for each shard, or none');
   need(id === idWith(imported), 'the genesis file does not match its id; it has been edited');
-  return { id, enrolmentID: idWith([]), roster, imported, changes: (file.changes ?? []).map(decodeChange) };
+  return { id, enrolmentID: idWith([]), roster, imported, changes: (file.changes ?? []).map(decodeBase64) };
 }

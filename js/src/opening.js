@@ -11,15 +11,17 @@ const LAST_TIME = 253_402_300_799;
 const LIMITS = [LAST_TIME, LAST_TIME, 60, 2 ** 31 - 1, 2 ** 31 - 1];
 
 /**
- * Reads the end of a roster. A rule that is absent is 0, and times are in seconds since 1970.
+ * Reads the rules of an opening, if a roster goes on to them. A rule that is absent is 0, and times are in seconds since 1970.
  *
  * @param {{at: number, input: Uint8Array, int: (limit: number) => number}} r
  * @returns {Opening}
  */
 export function opening(r) {
   const stated = r.at < r.input.length;
-  const [opensAt, drawUntil, drawCheckpoints, claimsPerDay, claimsBurst] = LIMITS.map((limit) => (stated ? r.int(limit) : 0));
-  need(!stated || (claimsPerDay > 0 && claimsBurst > 0), 'the rules of an opening need an allowance');
+  const numbers = LIMITS.map((limit) => (stated ? r.int(limit) : 0));
+  const [opensAt, drawUntil, drawCheckpoints, claimsPerDay, claimsBurst] = numbers;
+  const onlyFillsItsPlace = r.at < r.input.length && numbers.every((n) => n === 0);
+  need(!stated || onlyFillsItsPlace || (claimsPerDay > 0 && claimsBurst > 0), 'the rules of an opening need an allowance');
   need(opensAt <= drawUntil && drawUntil > 0 === drawCheckpoints > 0, 'an opening needs draws, and draws need both an end and a window');
   return { opensAt, drawUntil, drawCheckpoints, claimsPerDay, claimsBurst };
 }

@@ -18,7 +18,16 @@ function data(r) {
   const roster = { label: r.text(255), rules: rules(r), operators: r.list(16, operator) };
   const listsRelays = r.at < r.input.length;
   for (const o of roster.operators) o.relays = listsRelays ? r.list(8, () => r.text(255)) : [];
-  return { ...roster, rules: { ...roster.rules, ...opening(r) } };
+  return { ...roster, rules: { ...roster.rules, ...opening(r), ...revision(r, roster.rules.unicode) } };
+}
+
+/** Reads the end of a roster. Before revision 3 there was no such field, and "+2" after the version of Unicode stood for 2. */
+function revision(r, unicode) {
+  if (r.at === r.input.length) return /.\+2$/s.test(unicode) ? { revision: 2, unicode: unicode.slice(0, -2) } : { revision: 1 };
+  const stated = r.int(2 ** 31 - 1);
+  need(stated >= 3, 'a revision before the third has no field');
+  r.extensions();
+  return { revision: stated };
 }
 
 /** A sealing key has several spellings, so keys are compared by what each shares with one fixed secret. */

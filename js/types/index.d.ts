@@ -37,7 +37,7 @@ export interface Roster {
   shards: number;
   operators: Operator[];
   /** A rule of an opening is 0 if it is absent. Times are in seconds since 1970. */
-  rules: Record<'claimBytes' | 'updateBytes' | 'rejoinCheckpoints' | 'opensAt' | 'drawUntil' | 'drawCheckpoints' | 'claimsPerDay' | 'claimsBurst', number> & { unicode: string };
+  rules: Record<'claimBytes' | 'updateBytes' | 'rejoinCheckpoints' | 'revision' | 'opensAt' | 'drawUntil' | 'drawCheckpoints' | 'claimsPerDay' | 'claimsBurst', number> & { unicode: string };
   record: NameRecord;
 }
 

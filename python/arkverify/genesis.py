@@ -12,9 +12,10 @@ from .wire import ROSTER, Reader, decode, put_bytes, put_int, put_list
 FORMAT = "ark/genesis/2"
 NUMBERS = ("claim_bytes_per_s", "update_bytes_per_s", "rejoin_checkpoints")
 OPENING = ("opens_at", "draw_until", "draw_checkpoints", "claims_per_day", "claims_burst")
-SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(NUMBERS + OPENING, int) | {"unicode": str},
+OPTIONAL = ("relays", "changes", "revision", "extensions", *OPENING)
+SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(NUMBERS + OPENING, int) | {"unicode": str, "revision": int},
          "operators": [{"name": str, "country": str, "key": str, "sealing_key": str, "offline_key": str, "addrs": [str], "relays": [str]}],
-         "imported": [str], "mirrors": [str], "changes": [str]}
+         "extensions": [{"tag": int, "value": str}], "imported": [str], "mirrors": [str], "changes": [str]}
 
 
 def read_genesis(data):
@@ -33,7 +34,7 @@ def shaped(value, shape):
     """Holds a value to its shape. An object comes as a tuple of pairs, so that a repeated member shows."""
     if isinstance(shape, dict):
         if isinstance(value, tuple):  # These members must be left out if they are empty or 0.
-            shape = {name: part for name, part in shape.items() if name not in ("relays", "changes", *OPENING) or dict(value).get(name)}
+            shape = {name: part for name, part in shape.items() if name not in OPTIONAL or dict(value).get(name)}
         require(isinstance(value, tuple) and sorted(name for name, _ in value) == sorted(shape), f"expected the members {list(shape)}")
         return {name: shaped(member, shape[name]) for name, member in value}
     if isinstance(shape, list):
@@ -50,10 +51,12 @@ def found(file):
         text(each["name"]) + text(each["country"]) + b"\1" + unhex(each["key"]) + unhex(each["sealing_key"]) + texts(each["addrs"])
         for each in operators])
     opening = [file["rules"].get(rule, 0) for rule in OPENING]
-    if any(opening) or any("relays" in each for each in operators):
+    extensions = [put_int(each["tag"]) + put_bytes(unbase64(each["value"])) for each in file.get("extensions", [])]
+    ending = put_int(file["rules"].get("revision", 0)) + put_list(extensions) if extensions or "revision" in file["rules"] else b""
+    if ending or any(opening) or any("relays" in each for each in operators):
         data += b"".join(texts(each.get("relays", [])) for each in operators)
-    if any(opening):
-        data += b"".join(map(put_int, opening))
+    if ending or any(opening):
+        data += b"".join(map(put_int, opening)) + ending
     threshold = len(operators) - (len(operators) - 1) // 3
     owner = put_int(threshold) + put_list([b"\1" + unhex(operator["offline_key"]) for operator in operators])
     record = decode(b"\1" + put_bytes(ROSTER) + put_int(1) + owner + put_bytes(data) + put_list([]), Reader.bare_record)

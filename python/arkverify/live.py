@@ -14,7 +14,7 @@ from .registry import Registry
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, decode, expect, put_int, put_list
 
-VERSION = 4
+VERSION = 5
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 MAX_CHANGES = 4096  # In one message.
 READ_CHANGE = 0.01  # Seconds, which is far more than reading a true change takes.

@@ -1,5 +1,6 @@
 """The encoding of every structure that a reader meets. Each method of Reader is one line of the document's grammar."""
 
+import builtins
 import re
 from collections import namedtuple
 from types import SimpleNamespace as Struct
@@ -97,6 +98,16 @@ class Reader:
         self.one()
         return self.take(32)
 
+    def extensions(self) -> dict[builtins.int, builtins.bytes]:
+        """Returns the values by tag. An odd tag may be skipped, and no even one has a meaning yet."""
+        values: dict[builtins.int, builtins.bytes] = {}
+        for _ in range(self.int(16)):
+            tag, value = self.int(INT31), self.bytes(65536)
+            expect(tag > max(values, default=-1), "extensions are out of order")
+            require(tag % 2 == 1, f"extension {tag} needs an upgrade", "unsupported")
+            values[tag] = value
+        return values
+
     def keeping_bytes(self, read):
         """Reads a Struct, and keeps its encoding with it for whatever hashes or signs it."""
         start = self.at
@@ -154,7 +165,16 @@ class Reader:
         for operator in roster.operators:
             operator.relays = self.list(8, lambda: self.bytes(255)) if lists_relays else []
         roster.opening = self.opening() if self.at < len(self.data) else None
+        roster.revision = self.revision() if self.at < len(self.data) else None
+        if roster.revision and not any(vars(roster.opening).values()):  # It only fills its place.
+            roster.opening = None
         return roster
+
+    def revision(self) -> builtins.int:
+        revision = self.int(INT31)
+        expect(revision >= 3, "a revision before the third has no field")
+        self.extensions()
+        return revision
 
     def opening(self):
         return Struct(opens_at=self.int(), draw_until=self.int(253_402_300_799), draw_checkpoints=self.int(60),

@@ -95,7 +95,7 @@ func (c *Cluster) open() error {
 	if have := len(c.Genesis.Mirrors); c.Mirrors != 0 && c.Mirrors != have {
 		return fmt.Errorf("the registry in %s was made with --mirrors %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
 	}
-	if c.Rules != nil && *c.Rules != c.Genesis.Roster.Rules {
+	if c.Rules != nil && c.Rules.Opening != c.Genesis.Roster.Rules.Opening {
 		return fmt.Errorf("the registry in %s was made with other rules for its opening; run it without those flags and use \"ark roster amend\", remove it to start over, or use another --home", c.Dir)
 	}
 	c.Shards, c.Mirrors = c.Genesis.Roster.Shards(), len(c.Genesis.Mirrors)

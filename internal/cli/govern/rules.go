@@ -28,7 +28,8 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
 	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints between rejoins in a busy shard, after the first two of a day; a seat's fourth waits twice as long")
-	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged, and +2 for revision 2 of draws and allowances; an operator whose release has another takes no claims")
+	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
+	f.flags.IntVar(&f.given.Revision, "revision", defaults.Revision, "the `number` of the rules by which operators judge writes; upgrade every operator first, since it cannot be undone")
 }
 
 // apply returns the rules with the changes that were asked for. See shell.OpeningFlags.Apply for now.
@@ -41,12 +42,15 @@ func (f *ruleFlags) apply(rules roster.Rules, now time.Time) (roster.Rules, erro
 	set("claim-bytes", &rules.ClaimBytes, f.given.ClaimBytes)
 	set("update-bytes", &rules.UpdateBytes, f.given.UpdateBytes)
 	set("rejoin-checkpoints", &rules.RejoinCheckpoints, f.given.RejoinCheckpoints)
-	rules, err := f.opening.Apply(rules, now)
-	if err != nil || !f.flags.Changed("unicode") {
+	changed, err := f.opening.Apply(rules, now)
+	if err != nil {
 		return rules, err
 	}
-	rules.Unicode = f.given.Unicode
-	return rules, shell.CheckUnicode(rules.Unicode)
+	set("revision", &changed.Revision, f.given.Revision)
+	if f.flags.Changed("unicode") {
+		changed.Unicode = f.given.Unicode
+	}
+	return changed, shell.CheckKnown(rules, changed)
 }
 
 func (a *App) rosterAmendCommand() *cobra.Command {
@@ -59,7 +63,7 @@ func (a *App) rosterAmendCommand() *cobra.Command {
 it is: see "ark roster show". The draft is signed and submitted as one from "propose" is.
 
 The value none removes a rule of the opening. A burst of a day's claims follows --claims-per-day.`,
-		Example: "  ark roster amend --claim-bytes 100000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
+		Example: "  ark roster amend --revision 3 --out change.json\n  ark roster amend --claim-bytes 100000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })

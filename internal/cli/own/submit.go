@@ -40,8 +40,8 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	if err != nil {
 		return err
 	}
-	if before, after, err := d.rosters(); err == nil && before.Rules.Unicode != after.Rules.Unicode {
-		if err := shell.CheckUnicode(after.Rules.Unicode); err != nil {
+	if before, after, err := d.rosters(); err == nil {
+		if err := shell.CheckKnown(before.Rules, after.Rules); err != nil {
 			return err
 		}
 	}

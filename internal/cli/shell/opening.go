@@ -43,7 +43,7 @@ func (f *OpeningFlags) Given() bool {
 }
 
 // Apply returns the rules with the changes that were asked for. If several parties must get the same rules from the same flags, now is
-// zero, and no time may then be counted from it. New draws and allowances follow the newest revision of their rules.
+// zero, and no time may then be counted from it. New draws and allowances follow revision 2 at least.
 func (f *OpeningFlags) Apply(rules roster.Rules, now time.Time) (_ roster.Rules, err error) {
 	o, before := &rules.Opening, rules.Opening
 	if err := f.setMoment("opens-at", f.opensAt, &o.OpensAt, now); err != nil {
@@ -74,7 +74,7 @@ func (f *OpeningFlags) Apply(rules roster.Rules, now time.Time) (_ roster.Rules,
 		return rules, exit.Errorf(exit.Usage, "%w%s", err, advice)
 	}
 	if *o != before && o.Rationed() {
-		rules = rules.Revise()
+		rules.Revision = max(rules.Revision, roster.Revision2)
 	}
 	return rules, nil
 }

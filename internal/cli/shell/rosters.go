@@ -83,18 +83,22 @@ func (sh *Shell) PrintRosterChange(before, after *roster.Roster) {
 	}
 }
 
-// CheckUnicode refuses to put a version of Unicode in the roster unless this release has it. If no release had it, every operator
-// would refuse claims until another change had put the rule back.
-func CheckUnicode(version string) error {
-	if (roster.Rules{Unicode: version}).Known() {
-		return nil
+// CheckKnown refuses to put a version of Unicode or a revision in the roster unless this release has it. If no release had it, every
+// operator would refuse claims, and a revision cannot be put back.
+func CheckKnown(before, after roster.Rules) error {
+	if after.Revision != before.Revision && (after.Revision < roster.Revision1 || after.Revision > roster.NewestRevision) {
+		return exit.Errorf(exit.Usage, "this release knows revisions 1 to %d of the rules, and not %d.", roster.NewestRevision, after.Revision)
 	}
-	return exit.Errorf(exit.Usage, "this release has Unicode %s, and every operator that runs it would refuse all claims under a roster that demands %q.\n"+
-		"Use the release that the operators will run, and write its version exactly.", record.UnicodeVersion, version)
+	if after.Unicode != before.Unicode && after.Unicode != record.UnicodeVersion {
+		return exit.Errorf(exit.Usage, "this release has Unicode %s, and every operator that runs it would refuse all claims under a roster that demands %q.\n"+
+			"Use the release that the operators will run, and write its version exactly. A revision of the rules is set with --revision.",
+			record.UnicodeVersion, after.Unicode)
+	}
+	return nil
 }
 
 // DescribeRules puts a roster's rules into words.
 func DescribeRules(r roster.Rules) string {
-	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nin a busy registry a shard's third rejoin in a day waits for %s; names are judged by Unicode %s",
-		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode)) + describeOpening(r.Opening)
+	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nin a busy registry a shard's third rejoin in a day waits for %s; names are judged by Unicode %s, and writes by revision %d",
+		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode), r.Revision) + describeOpening(r.Opening)
 }

@@ -131,7 +131,7 @@ func TestAWindowIsAdjournedOnlyAsItBeginsAgainForASeatThatIsRejoining(t *testing
 		"it has nearly used up its wait": {1 << 8, true, roster.MostExtension - 1, false},
 	} {
 		l := newDraws(t)
-		l.Roster.Rules, l.Gate.awaited[8] = l.Roster.Rules.Revise(), c.awaited
+		l.Gate.awaited[8] = c.awaited
 		for range stuckAfter - 1 {
 			l.live(t, stuck)
 		}

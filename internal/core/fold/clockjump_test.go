@@ -9,7 +9,6 @@ import (
 
 func earnAClaimASecond(t *testing.T, burst int) log {
 	l := newLog(t)
-	l.Roster.Rules = l.Roster.Rules.Revise()
 	l.Roster.Rules.Opening = roster.Opening{ClaimsPerDay: secondsInADay, ClaimsBurst: burst}
 	l.setClocks(13, day)
 	return l
@@ -62,6 +61,7 @@ func TestLiarsEarnNothingBySwingingTheMedian(t *testing.T) {
 // Release 691265f4 could not read the count.
 func TestNoStandstillIsCountedUnderTheFirstRules(t *testing.T) {
 	l := newLog(t)
+	l.Roster.Rules.Revision = roster.Revision1
 	for _, clock := range []uint64{2 * day, day, day + 1000} {
 		l.setClocks(13, clock)
 	}

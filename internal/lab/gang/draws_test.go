@@ -30,7 +30,6 @@ func TestLiarsCannotCornerADrawWhileAnOperatorRejoins(t *testing.T) {
 func corner(t *testing.T, bringBack func(*stage)) {
 	simulate(t, func(t *testing.T) {
 		s := newStage(t, play{liars: []int{3}, behaviours: []string{"corner", "rig:befriend"}, amend: func(o *inproc.Options) {
-			*o.Rules = o.Rules.Revise()
 			o.Rules.Opening = endlessDraws
 		}})
 		s.attack()

@@ -40,15 +40,20 @@ type genesisFile struct {
 	Imported      []hex32
 	Mirrors       []string
 	Rules         struct {
-		Claims  int `json:"claim_bytes_per_s"`
-		Updates int `json:"update_bytes_per_s"`
-		Rejoin  int `json:"rejoin_checkpoints"`
-		Unicode string
-		Opens   int `json:"opens_at"`
-		Until   int `json:"draw_until"`
-		Window  int `json:"draw_checkpoints"`
-		PerDay  int `json:"claims_per_day"`
-		Burst   int `json:"claims_burst"`
+		Claims   int `json:"claim_bytes_per_s"`
+		Updates  int `json:"update_bytes_per_s"`
+		Rejoin   int `json:"rejoin_checkpoints"`
+		Unicode  string
+		Revision int
+		Opens    int `json:"opens_at"`
+		Until    int `json:"draw_until"`
+		Window   int `json:"draw_checkpoints"`
+		PerDay   int `json:"claims_per_day"`
+		Burst    int `json:"claims_burst"`
+	}
+	Extensions []struct {
+		Tag   int
+		Value []byte
 	}
 	Operators []struct {
 		Name, Country string
@@ -89,10 +94,16 @@ func (f *genesisFile) firstRoster() []byte {
 		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, o.SealingKey, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)
 	}
-	if r := f.Rules; r.Opens|r.Until|r.Window|r.PerDay|r.Burst != 0 {
+	if r := f.Rules; r.Opens|r.Until|r.Window|r.PerDay|r.Burst|r.Revision != 0 {
 		data = slices.Concat(data, relays, integer(r.Opens), integer(r.Until), integer(r.Window), integer(r.PerDay), integer(r.Burst))
 	} else if anySeatHasOne := len(relays) > seats; anySeatHasOne { // an empty list is one byte
 		data = append(data, relays...)
+	}
+	if f.Rules.Revision != 0 {
+		data = slices.Concat(data, integer(f.Rules.Revision), integer(len(f.Extensions)))
+		for _, e := range f.Extensions {
+			data = slices.Concat(data, integer(e.Tag), text(string(e.Value)))
+		}
 	}
 	return slices.Concat(one, text("@roster"), one, owner, text(string(data)), integer(0))
 }

@@ -61,6 +61,17 @@ func (r *reader) one() {
 	}
 }
 
+// extensions skips a list of them. Their tags must ascend, and be odd, since no even one has a meaning.
+func (r *reader) extensions() {
+	least := uint64(0)
+	for range r.int(16) {
+		tag := r.int(1<<31 - 1)
+		r.bytes(65536)
+		r.bad = r.bad || tag < least || tag%2 == 0
+		least = tag + 1
+	}
+}
+
 // since returns what has been read since rest was mark.
 func (r *reader) since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
 

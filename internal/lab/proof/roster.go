@@ -48,9 +48,17 @@ func parseRoster(rec *Record) (*roster, error) {
 	}
 	if hasOpening := len(r.rest) > 0; hasOpening {
 		opens, until, window, perDay, burst := r.number(), r.number(), r.int(60), r.int(math.MaxInt32), r.int(math.MaxInt32)
-		if opens > until || until > 253_402_300_799 || (until == 0) != (window == 0) || perDay == 0 || burst == 0 {
+		onlyFillsItsPlace := opens|until|window|perDay|burst == 0 && len(r.rest) > 0
+		lawful := opens <= until && until <= 253_402_300_799 && (until == 0) == (window == 0) && perDay > 0 && burst > 0
+		if !lawful && !onlyFillsItsPlace {
 			return nil, errors.New("the rules of its opening are out of bounds")
 		}
+	}
+	if hasRevision := len(r.rest) > 0; hasRevision {
+		if r.int(math.MaxInt32) < 3 {
+			return nil, errors.New("a revision before the third has no field")
+		}
+		r.extensions()
 	}
 	if !r.done() || rec.Name != "@roster" || list.shards == 0 || len(rec.keys) != seats || rec.threshold != seats-(seats-1)/3 {
 		return nil, errors.New("it is not a roster")

@@ -27,7 +27,7 @@ var adjourning = []mutation{
 
 // playFeint has a claim entered, and two silent liars beside it. The script's feint has one of them be missed, and ask to rejoin.
 func playFeint(t *testing.T, checkpoints int, script func(w *world, e *entrant, feint func())) {
-	s := usual(10, setOf(3, 6)).revised()
+	s := usual(10, setOf(3, 6))
 	s.rules.Opening = draws
 	s.rules.DrawCheckpoints = checkpoints
 	play(t, s, func(w *world) {
@@ -44,19 +44,19 @@ func playFeint(t *testing.T, checkpoints int, script func(w *world, e *entrant, 
 }
 
 func TestAnAdjournedWindowWaitsForAnOperatorThatIsVouchedFor(t *testing.T) {
-	raceAtTheBell(t, usual(4, setOf(0)).revised(), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
+	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
 }
 
 func TestAWindowWaitsForAnOperatorThatHasLostItsDisk(t *testing.T) {
 	s := usual(4, setOf(0))
-	s.rules = roster.DefaultRules().Revise()
+	s.rules = roster.DefaultRules()
 	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).replaceDisk(faultfs.NewMemory()) })
 }
 
 // The liar votes, but none of its reports gets out once its friend has entered, so the epoch lacks a done. The operator is vouched for only
 // when a window that was merely extended would long have stopped waiting for it.
 func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
-	s := usual(4, setOf(3)).revised()
+	s := usual(4, setOf(3))
 	s.rules.Opening = draws
 	play(t, s, func(w *world) {
 		w.await(w.absent)

@@ -16,7 +16,7 @@ func TestClaimsGoOnAfterAllClocksWereADayAhead(t *testing.T) {
 	const seconds = 40
 	for name, liars := range map[string]roster.Set{"with no liar": 0, "beside silent liars": followers} {
 		t.Run(name, func(t *testing.T) {
-			s := usual(13, liars).revised()
+			s := usual(13, liars)
 			s.rules.Opening = roster.Opening{ClaimsPerDay: 86_400, ClaimsBurst: 5}
 			play(t, s, func(w *world) {
 				w.adversary.silence()

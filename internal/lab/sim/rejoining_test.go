@@ -29,7 +29,7 @@ func (m *machine) bootUnvouched(downtime time.Duration) {
 }
 
 func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
-	s := usual(4, setOf(0)).revised()
+	s := usual(4, setOf(0))
 	s.limits.TickAfter = 330 * ms // so that a window which waits in vain ends within the script's minute
 	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).bootUnvouched(5 * time.Second) })
 }

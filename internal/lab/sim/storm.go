@@ -25,12 +25,6 @@ func usual(size roster.Size, liars roster.Set) setting {
 	return s
 }
 
-// revised is the same setting under revision 2 of the rules for draws and allowances.
-func (s setting) revised() setting {
-	s.rules = s.rules.Revise()
-	return s
-}
-
 // drawSetting makes most registries small, since those are cheap and every quorum in them is tight. In some it lowers limits so
 // far that a few writes meet them.
 func (w *world) drawSetting(seed uint64) setting {
@@ -70,8 +64,8 @@ func (w *world) drawSetting(seed uint64) setting {
 	if seed%7 == 3 {
 		s.rules.Opening = w.drawOpening()
 	}
-	if s.rules.Rationed() && seed%3 != 0 {
-		return s.revised()
+	if seed%3 == 0 { // as in a registry that has been upgraded, but not amended
+		s.rules.Revision = roster.Revision1
 	}
 	return s
 }

@@ -30,7 +30,7 @@ const (
 func (s *script) adopt(opening roster.Opening, what string) bool {
 	s.note("%s", what)
 	return s.changeRoster(func(r *roster.Roster) (record.Content, error) {
-		rules := r.Rules.Revise()
+		rules := r.Rules
 		rules.Opening = opening
 		return r.Amend(rules)
 	}, func() {}) && s.demandLive(changesComplete, "after: "+what, s.allOperators()...)

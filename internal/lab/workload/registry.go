@@ -29,9 +29,7 @@ func (w *Workload) MirrorKey(mirror int) record.PrivateKey { return w.Key("@mirr
 // Rules returns the default rules with the workload's opening, and with the rates multiplied by lanes unless that is 0.
 func (w *Workload) Rules(lanes float64) roster.Rules {
 	rules, lanes := roster.DefaultRules(), cmp.Or(lanes, 1)
-	if rules.Opening = w.Opening; rules.Rationed() {
-		rules = rules.Revise()
-	}
+	rules.Opening = w.Opening
 	rules.ClaimBytes = int(lanes * float64(rules.ClaimBytes))
 	rules.UpdateBytes = int(lanes * float64(rules.UpdateBytes))
 	return rules

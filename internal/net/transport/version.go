@@ -13,9 +13,24 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// spoken lists the versions of the protocol that this release speaks, the preferred first. A release that brings a new
+// These list the versions of the protocol that this release speaks, the preferred first. A release that brings a new
 // version lists the one before it too, so that operators can upgrade in turn. Remote.Version says which a connection got.
-var spoken = []int{wire.Version}
+var (
+	spokenByClients = []int{wire.Version}
+	spokenByPeers   = []int{wire.PeerVersion}
+	spoken          = slices.Concat(spokenByPeers, spokenByClients) // by servers
+)
+
+// offered returns the versions that d offers.
+func (d Dialer) offered() []int {
+	switch {
+	case d.versions != nil:
+		return d.versions
+	case d.Key != nil:
+		return spokenByPeers
+	}
+	return spokenByClients
+}
 
 // noVersion is offered last by both ends, in every release. TLS alone cannot say why it found no protocol in common, so this
 // one is what remains when the registry and the shard are right and the versions are not. The server then lists its

@@ -8,7 +8,6 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // The roster has moved to other Unicode tables than this program's, and a name has been claimed that only those allow. That is no
@@ -24,7 +23,7 @@ func TestANameOfNewerTablesPassesIfItIsSigned(t *testing.T) {
 
 func TestARevisionOfTheRulesExcusesNoName(t *testing.T) {
 	owner := record.GenerateKey()
-	if err := auditBadName(t, roster.DefaultRules().Revise().Unicode, owner, owner); !errors.Is(err, record.ErrBadName) {
+	if err := auditBadName(t, record.UnicodeVersion, owner, owner); !errors.Is(err, record.ErrBadName) {
 		t.Errorf("got %v, want %v", err, record.ErrBadName)
 	}
 }
