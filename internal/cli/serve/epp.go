@@ -118,7 +118,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
-				Keep: keep, KeptAfter: a.KeptAfter(c.Verifier()),
+				Keep: keep,
 			})
 			if err != nil {
 				return explain(err)
@@ -138,7 +138,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 	})
 }
 
-// certificateKeeper returns a function that stores a write's certificate in the home, where "ark renew" finds it. It first tries the home
+// certificateKeeper returns a function that stores a write's certificate in the home, from where a rescue can get it. It first tries the home
 // out, since every write would stay pending if that could not be written.
 func (a *App) certificateKeeper(v *cert.Verifier) (func(*cert.Certified) error, error) {
 	if unlock, err := a.Files(v).TryLock(record.RosterName); err != nil {

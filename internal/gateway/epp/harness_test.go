@@ -84,7 +84,6 @@ func join(t testing.TB, cluster *inproc.Cluster, id string, amend ...func(*regis
 	r.cfg = epp.Config{
 		Client: cluster.Client(), Key: record.GenerateKey(), Dir: r.Dir, Certificate: certificate.Current,
 		Timeout: time.Minute, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Keep: func(*cert.Certified) error { return nil },
-		KeptAfter: func(string, uint64) (*record.Record, error) { return nil, nil },
 	}
 	for _, amend := range amend {
 		amend(r)

@@ -91,9 +91,6 @@ func (s *Server) beginMending(ctx context.Context, name string) (*write, error) 
 	if err != nil || v.domain == nil || s.isNoted(v.domain, v.target().Record.Data) {
 		return nil, err
 	}
-	if err := s.checkNoneLeftOut(ctx, v); err != nil {
-		return nil, err
-	}
 	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
 	data, err := s.withNote(v.domain, w.After, v.target().Record, v.target().Record.Data)
 	if err != nil || !s.isNoted(w.After, data) {

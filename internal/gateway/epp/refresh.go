@@ -40,10 +40,6 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		if v.stored == nil && t.renewed(v.record()) != nil {
 			t.post(name+" is this registrar's again.", nil)
 		}
-		s.keepSightings(t, v.stored)
-		if v.stored != nil && v.stored.Plan != "" && v.stored.Plan != v.target().Name && s.cfg.Client.Verifier().LastRescue() != 0 {
-			t.put(formerPlans.of(name), v.stored.Plan)
-		}
 		t.setDomain(name, v.domain)
 		if v.domain == nil {
 			t.put(departures.of(name), v.departure())
@@ -145,7 +141,7 @@ func (s *Server) announce(t *tx, v *view) {
 	switch r := v.record(); {
 	case v.stored == nil:
 	case r == nil || r.Version < v.stored.Version:
-		t.post(fmt.Sprintf(`A rescue has left out version %d of %s. Run "ark renew" in the gateway's home.`, v.stored.Version, v.name), nil)
+		t.post(fmt.Sprintf("A rescue has left out version %d of %s: send its last commands again.", v.stored.Version, v.name), nil)
 	case r.Free():
 		t.post(v.name+" has been released, and has no owner.", nil)
 	case v.domain == nil:

@@ -31,19 +31,6 @@ func (s *Server) addSightings(t *tx, r *record.Record) {
 	}
 }
 
-// keepSightings is for a stored domain, or nil, that is about to be replaced by what the ledger says. If a rescue has left out the write
-// that gave it a server, "ark renew" will bring that back, and the feed may never have shown it.
-func (s *Server) keepSightings(t *tx, d *domain) {
-	if d == nil || s.cfg.Client.Verifier().LastRescue() == 0 {
-		return
-	}
-	for _, server := range d.Servers {
-		if isInArk(server) && parentOf(server) != d.Name {
-			t.put(sightings.of(parentOf(server), server, cmp.Or(d.Plan, d.Name)), d.Version)
-		}
-	}
-}
-
 func publishedServers(r *record.Record) []string {
 	return each(zone.ServersInOtherNames(r.Name, r.Data), func(host string) string { return strings.TrimSuffix(host, ".") })
 }
@@ -83,11 +70,7 @@ func (c *command) sightedUser(words ...string) (user string, _ error) {
 		var walks sync.WaitGroup
 		for i, k := range seen {
 			if errs[i] == nil {
-				walks.Go(func() {
-					if uses[i], errs[i] = c.hasServer(c.ctx, records[i], k.words()[1]); !uses[i] && errs[i] == nil {
-						errs[i] = c.writer.CheckNoneLeftOut(c.ctx, k.lastWord(), records[i])
-					}
-				})
+				walks.Go(func() { uses[i], errs[i] = c.hasServer(c.ctx, records[i], k.words()[1]) })
 			}
 		}
 		walks.Wait()

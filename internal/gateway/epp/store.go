@@ -33,7 +33,6 @@ const (
 	hostUses    key = "host-use\x00"    // the host's domain, the host, a domain that it serves: since when
 	contactUses key = "contact-use\x00" // id, a domain that names it: since when
 	planUses    key = "plan-use\x00"    // a plan, the domain that includes it: since when
-	formerPlans key = "former-plan\x00" // a domain: the plan that it was found to have left after a rescue, which may have left that out
 	sightings   key = "sighting\x00"    // the host's domain, the host, a name of the registrar's that the feed has shown it to serve: in which version
 	transfers   key = "transfer\x00"    // name: its last transfer
 	departures  key = "departure\x00"   // name: departure

@@ -3,7 +3,6 @@ package epp
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/ark-registry/ark/client"
@@ -160,38 +159,12 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 	if earlier, err := consult(c.store, func(t *tx) *reply { return c.repeatedOn(t, to) }); err != nil || earlier != nil {
 		return &write{Reply: earlier}, err
 	}
-	if err := c.checkNoneLeftOut(c.ctx, v); err != nil {
-		return nil, err
-	}
 	w, err := decide(v)
 	if err != nil {
 		return nil, err
 	}
 	w.subject, w.ID, w.Fingerprint = to, c.id, c.fingerprint
 	return w, c.enter(w, v)
-}
-
-// checkNoneLeftOut refuses even a command that would change only the store, since "ark renew" would undo it with an older write.
-func (s *Server) checkNoneLeftOut(ctx context.Context, v *view) error {
-	err := s.writer.CheckNoneLeftOut(ctx, v.name, v.record())
-	if err == nil && v.plan != nil {
-		err = s.writer.CheckNoneLeftOut(ctx, v.plan.Name, v.plan.Record)
-	}
-	if err != nil || s.cfg.Client.Verifier().LastRescue() == 0 {
-		return err
-	}
-	// The line that includes a plan is in the customer's home. If that is left out, only the store still ties the plan's writes to the domain.
-	plan, err := fetch[string](s.store, formerPlans.of(v.name))
-	if plan == nil || err != nil {
-		return err
-	}
-	found, err := s.cfg.Client.Lookup(ctx, *plan)
-	if err != nil {
-		return fmt.Errorf("the former plan of %s cannot be read: %w", v.name, err)
-	} else if err := s.writer.CheckNoneLeftOut(ctx, *plan, found.Record); err != nil {
-		return err
-	}
-	return s.store.do(func(t *tx) error { t.remove(formerPlans.of(v.name)); return nil })
 }
 
 // enter stores a write and adds it to the backlog, or applies it at once if it has no Change.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/gateway/dnstest"
-	"github.com/ark-registry/ark/record"
 )
 
 func TestAnUpdateIsConfirmedOnlyOnceItsCertificateIsKept(t *testing.T) {
@@ -37,26 +35,5 @@ func TestAnUpdateKeepsTheCertificateOfTheVersionThatItFollows(t *testing.T) {
 		if c, isKept := kept.Load(version); !isKept || w.client.Verifier().Certified(c.(*cert.Certified)) != nil {
 			t.Errorf("version %d has no valid certificate", version)
 		}
-	}
-}
-
-func TestNoUpdateTakesTheVersionOfALeftOutWrite(t *testing.T) { wantNoRival(t, 1) }
-
-func TestNoUpdateTakesTheVersionBeforeALeftOutWrite(t *testing.T) { wantNoRival(t, 2) }
-
-// wantNoRival has the server's home keep a write that is some versions ahead of the rescued registry.
-func wantNoRival(t *testing.T, ahead int) {
-	w := newWorld(t)
-	w.cluster.Rescue(0, 1, 2, 3)
-	dnstest.Eventually(t, "the registry answers", func() bool { _, err := w.client.Lookup(t.Context(), "a"); return err == nil })
-	before := w.newest().Digest()
-	kept := w.newest()
-	for range ahead {
-		kept = must(kept.Next().Sign(w.cluster.Genesis.ID(), kept, w.owner))
-	}
-	addr, stop := w.serve(Config{KeptAfter: func(string, uint64) (*record.Record, error) { return kept, nil }})
-	w.expect(dial(t, "tcp", addr), signed(adding("x.a.ark. 5 TXT a"), "all"), "SERVFAIL")
-	if stop(); w.newest().Digest() != before {
-		t.Error("the version has been taken")
 	}
 }

@@ -57,18 +57,16 @@ type Config struct {
 	// AsOwner lets Keys be the names' own, which spares each a second name. It is off because whoever breaks into the server can then take
 	// the names. Turn it on for a name whose loss would not matter. See journal/managers.md.
 	AsOwner bool
-	// Keep may be nil. It durably stores a write's certificate before the client is answered. Only that can put the write back after a rescue.
+	// Keep may be nil. It durably stores a write's certificate before the client is answered. A rescue may need it.
 	Keep func(*cert.Certified) error
 	// KeepRead may be nil too. It is Keep for the version that an update is judged by, which may be an earlier update that was saved after
-	// its timeout. Versions can be put back only in order, so without that one a rescue would also lose all the later ones.
+	// its timeout. A rescue takes a name's versions in order.
 	KeepRead func(*client.Result) error
-	// KeptAfter may be nil too. It reads those certificates.
-	KeptAfter owner.KeptAfter
-	Secrets   Secrets
-	Dir       disk.FS       // for what keeps an update from being replayed after a restart
-	Timeout   time.Duration // how long a request may wait for the registry
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	Secrets  Secrets
+	Dir      disk.FS       // for what keeps an update from being replayed after a restart
+	Timeout  time.Duration // how long a request may wait for the registry
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // A Server is safe for concurrent use.
@@ -99,7 +97,7 @@ func New(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		writer: owner.Writer{Registry: cfg.Registry, KeptAfter: cfg.KeptAfter},
+		writer: owner.Writer{Registry: cfg.Registry},
 		reader: zone.NewReader(cfg.Registry),
 		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
