@@ -131,6 +131,9 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	// measured.
 	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
+	// --pin shows what an operator does when its own cores are short, and not the machine's. It is off because thirteen operators would need
+	// over a hundred cores. Give it for the workloads of four seats, as journal/votes-under-load.md does. It gains the registry nothing.
+	flags.IntVar(&cfg.Pin, "pin", 0, "give each honest operator so many `CORES` to itself, and all else the rest")
 }
 
 func relaysFlag(cmd *cobra.Command, relays *bool, mirrors func() int) {

@@ -87,20 +87,22 @@ func runIsolated(cmd *cobra.Command, cfg cluster.Config) (done bool, err error) 
 // forwardCommand is the process that a cluster starts to carry its packets.
 func forwardCommand() *cobra.Command {
 	var path string
+	var cities int
 	var loss, link float64
 	cmd := &cobra.Command{
 		Use:    "forward",
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			matrix, err := wan.Read(path, int(workload.Operators))
+			matrix, err := wan.Read(path, cities)
 			if err != nil {
 				return err
 			}
-			return cluster.Forward(packets.Config{Matrix: matrix, Cities: int(workload.Operators), Loss: loss, Link: link}, cmd.InOrStdin(), cmd.OutOrStdout())
+			return cluster.Forward(packets.Config{Matrix: matrix, Cities: cities, Loss: loss, Link: link}, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&path, "wan", "", "the round trips")
+	cmd.Flags().IntVar(&cities, "cities", int(workload.Operators), "how many there are")
 	cmd.Flags().Float64Var(&loss, "loss", 0, "the percentage of the packets between cities to lose")
 	cmd.Flags().Float64Var(&link, "link", 0, "the megabytes a second of a server's link")
 	return cmd

@@ -207,7 +207,7 @@ func (f *serverFlags) complete(args []string) (err error) {
 	if f.Start.IsZero() {
 		f.Start = time.Now()
 	}
-	f.Links.Matrix, err = wan.Read(f.wan, int(workload.Operators))
+	f.Links.Matrix, err = wan.Read(f.wan, int(f.Genesis.Roster.Size()))
 	return err
 }
 

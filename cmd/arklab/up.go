@@ -11,7 +11,6 @@ import (
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
-	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
 func upCommand() *cobra.Command {
@@ -28,7 +27,7 @@ func upCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := wan.Read(cfg.WANPath, int(workload.Operators)); err != nil {
+			if _, err := wan.Read(cfg.WANPath, int(cfg.Workload.Size())); err != nil {
 				return err
 			}
 			done, err := runIsolated(cmd, cfg)
@@ -55,7 +54,7 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 		return err
 	}
 	defer c.Stop()
-	fmt.Fprintf(out, "%d operators are ready, with logs in %s/logs.\n", workload.Operators, c.Dir)
+	fmt.Fprintf(out, "%d operators are ready, with logs in %s/logs.\n", cfg.Workload.Size(), c.Dir)
 	for _, l := range cfg.Workload.Liars {
 		fmt.Fprintf(out, "Operator %d will %v.\n", l.Operator, l.Behaviours)
 	}

@@ -50,6 +50,8 @@ type World struct {
 	// Now is when the current turn began.
 	Now      time.Duration
 	Counters Counters
+	// Cause is when the oldest of the votes and blocks that have been received since the last Tick was read from its socket, or 0.
+	Cause time.Duration
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
 	// Accusations gathers the evidence that the parts have come across.
@@ -81,6 +83,7 @@ type Counters struct {
 	// These count the envelopes that the fold has opened, of every seat. A copy of a winner counts as lost.
 	ClaimsWon, ClaimsLost, ClaimsInvalid uint64
 
+	Stages  [Stages]Timing
 	Storing time.Duration // for which a frame was being written, so that nothing else could be said
 
 	Bundled  uint64 // items that this seat sent in bundles
@@ -133,9 +136,9 @@ func (w *World) Reached(at time.Duration) bool {
 	return w.Now >= at
 }
 
-// Wake returns the earliest time for which Reached has said no, since Wake was last called.
+// Wake returns the earliest time for which Reached has said no, since Wake was last called. It ends a Tick.
 func (w *World) Wake() (at time.Duration) {
-	at, w.wake = w.wake, Never
+	at, w.wake, w.Cause = w.wake, Never, 0
 	return at
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/history"
-	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -23,7 +22,7 @@ func (r *run) askRoots(ctx context.Context) (seats [][]*cluster.Stats) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		statuses := r.load.Client().Status(asking)
 		cancel()
-		seats = make([][]*cluster.Stats, workload.Operators)
+		seats = make([][]*cluster.Stats, r.Genesis.Roster.Size())
 		for _, s := range statuses {
 			stats := &cluster.Stats{State: s.State, Convicted: s.Convicted}
 			if s.Checkpoint != nil {
@@ -86,7 +85,7 @@ func (r *run) compareRoots(seats [][]*cluster.Stats) {
 		forked := l.Checkpoint == l.newest.Checkpoint && l.Digest != l.newest.Digest && !l.Digest.IsZero()
 		switch {
 		case l.State == "" && r.cluster == nil: // askRoots has made a note of it
-		case !forked && l.State == wire.Recovering.String() && len(r.workload.Liars) >= workload.Operators.Liars():
+		case !forked && l.State == wire.Recovering.String() && len(r.workload.Liars) >= r.workload.Size().Liars():
 			r.report.Notes = append(r.report.Notes, what+": with the liars it is one fault too many, so it may have to wait")
 		default:
 			r.checker.Violate(check.RootsDiffer, "%s", what)

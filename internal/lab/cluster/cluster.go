@@ -37,6 +37,7 @@ type Config struct {
 	Dir             string   // must be empty
 	PreloadCache    string   // where imports are kept; if "", they are built afresh
 	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine
+	Pin             int      // the cores that each honest operator has to itself, or 0
 	Trusted         []string // networks with no limits for each source
 	// OnClaim hears of each record that a liar submits, and when.
 	OnClaim func(Claim, time.Time)
@@ -51,6 +52,7 @@ type Cluster struct {
 	forwarder *forwarder // nil on loopback
 	processes []*process // operators by seat and shard, then mirrors
 	clerk     *clerk
+	cores     [workload.Operators][]int // that each has to itself, if any
 
 	// harming keeps a fault and the hand-over of a seat from killing and starting processes at the same time.
 	harming sync.Mutex
@@ -75,10 +77,13 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	}
 	// Each process gets its share of the cores, and at least two or three threads for a burst. More would only spin, and wake
 	// each other.
-	processes := int(workload.Operators) * cfg.Shards
+	processes := int(cfg.Workload.Size()) * cfg.Shards
 	cfg.Procs = cmp.Or(cfg.Procs, max((runtime.NumCPU()+processes-1)/processes, min(3, max(2, runtime.NumCPU()/4))))
 	c := &Cluster{Config: cfg}
 	err := c.create(ctx)
+	if err == nil {
+		err = c.shareCores()
+	}
 	if err == nil && c.Packets {
 		err = c.startForwarder()
 	}
@@ -101,7 +106,7 @@ func (c *Cluster) create(ctx context.Context) error {
 	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: remove it, or choose another directory", c.Dir)
 	}
-	operators := int(workload.Operators) * c.Shards
+	operators := int(c.Workload.Size()) * c.Shards
 	addrs, err := c.addresses()
 	if err != nil {
 		return err
@@ -247,7 +252,7 @@ func (c *Cluster) Report(r *report.Report) {
 // operator process, by seat and shard, with nil for a liar's.
 func (c *Cluster) Converge(ctx context.Context) (seats [][]*Stats) {
 	c.await(ctx, func() bool {
-		seats = make([][]*Stats, workload.Operators)
+		seats = make([][]*Stats, c.Workload.Size())
 		same, first := true, map[int]*Stats{}
 		for _, p := range c.processes {
 			if p.isOperator() && c.honest(p) {

@@ -56,7 +56,8 @@ type forwarder struct {
 // startForwarder returns once the network carries packets.
 func (c *Cluster) startForwarder() error {
 	log := c.logPath("forwarder")
-	cmd := child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss), "--link", fmt.Sprint(c.Link))
+	cmd := child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss), "--link", fmt.Sprint(c.Link),
+		"--cities", fmt.Sprint(c.Workload.Size()))
 	err := converse(cmd, func(orders io.Writer, answers io.ReadCloser) error {
 		p, err := child.Start(cmd, log)
 		if err == nil {

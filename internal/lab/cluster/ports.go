@@ -7,7 +7,6 @@ import (
 	"net"
 
 	"github.com/ark-registry/ark/internal/lab/wan"
-	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
 // Ports come from below the range that the system hands to outgoing connections, so one is still free when its process starts,
@@ -19,7 +18,7 @@ func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 // addresses returns where the servers listen: operators by seat and shard, then mirrors.
 func (c *Cluster) addresses() (addrs []string, err error) {
-	seats := int(workload.Operators)
+	seats := int(c.Workload.Size())
 	if !c.Packets {
 		addrs, c.locks, err = reserve(seats*c.Shards + c.Mirrors)
 		return addrs, err

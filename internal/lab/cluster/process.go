@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -38,6 +39,7 @@ func (p *process) live() bool { return p.input != nil && p.stats.State == wire.L
 // total adds up all the process's lives.
 func (p *process) total() Stats {
 	t := Stats{Wire: p.past.Wire + p.stats.Wire, CPU: p.past.CPU + p.stats.CPU, PeakRSS: max(p.past.PeakRSS, p.stats.PeakRSS), Lies: report.Counts{}}
+	t.Started, t.Core, t.Strain = p.stats.Started, p.stats.Core, p.stats.Strain // of this life alone
 	t.Work = p.past.Work.plus(p.stats.Work)
 	t.Lies.Add(p.past.Lies)
 	t.Lies.Add(p.stats.Lies)
@@ -64,7 +66,7 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 		args = append(args, "--network", "packets")
 	}
 	cmd := child.Self(args...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.Procs))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(len(c.coresOf(p)), c.Procs)))
 	return cmd
 }
 
@@ -95,6 +97,8 @@ func (c *Cluster) start(p *process) error {
 		err := p.Start(cmd, c.logPath(p.name), func(life *child.Process) { c.watch(p, life, events) })
 		if err != nil {
 			c.order(p, func(*Orders) { p.input = nil })
+		} else if cores := c.coresOf(p); cores != nil {
+			err = confine(cmd.Process.Pid, cores)
 		}
 		return err
 	})

@@ -79,7 +79,7 @@ func (c *Cluster) replaceKey(seat int) {
 
 // changeRoster makes a key, and has the registry certify that it holds a seat.
 func (c *Cluster) changeRoster(ctx context.Context, seat int) (keyPath string, err error) {
-	keyPath, change, err := rig.NewKey(c.Dir, c.Genesis.ID(), c.clerk.roster, seat, c.Workload.OfflineKeys(workload.Operators.Quorum()))
+	keyPath, change, err := rig.NewKey(c.Dir, c.Genesis.ID(), c.clerk.roster, seat, c.Workload.OfflineKeys(c.Workload.Size().Quorum()))
 	if err != nil {
 		return "", err
 	}

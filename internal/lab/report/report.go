@@ -142,6 +142,7 @@ type Report struct {
 	Causes        Counts         `json:"causes,omitempty"` // of views that ended, of complaints and of refusals
 	WonByLiars    uint64         `json:"won_by_liars"`
 	Stolen        uint64         `json:"stolen"`
+	Stages        []Stages       `json:"stages,omitempty"` // by phase
 	PerWrite      PerWrite       `json:"per_write"`
 	Counts        Counts         `json:"counts"`
 	Convicted     []int          `json:"convicted"`
@@ -180,6 +181,7 @@ func (r *Report) Merge(part *Report) error {
 	r.Views, r.Epochs = r.Views+part.Views, r.Epochs+part.Epochs
 	r.Counts.Add(part.Counts)
 	r.Causes.Add(part.Causes)
+	r.Stages = append(r.Stages, part.Stages...) // Only the first part has any.
 	r.WonByLiars += part.WonByLiars
 	r.Convicted = append(r.Convicted, part.Convicted...)
 	slices.Sort(r.Convicted)

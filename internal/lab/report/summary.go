@@ -31,6 +31,9 @@ func (r *Report) Summary(w io.Writer) {
 	for i := range r.Phases {
 		r.Phases[i].summary(i+1, line)
 	}
+	for i, stages := range r.Stages {
+		line("%5d worst honest operator: %v", i+1, stages)
+	}
 	all := r.total()
 	line("\nlies            %v", r.Lies)
 	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[Early], r.DecidingRound[Folded], r.Views, r.Epochs)

@@ -21,6 +21,7 @@ func (claimsCollector) Describe(chan<- *prometheus.Desc) {}
 func (c claimsCollector) Collect(out chan<- prometheus.Metric) {
 	stats := c.o.Stats()
 	sink(out).writes(&stats)
+	sink(out).stages(&stats)
 	sink(out).clocks(stats.Clocks, c.o.snapshot.Load().taken.UnixMilli())
 	for seat, cost := range stats.LaneBytes[:c.o.verifier.Size()] {
 		sink(out).counter("lane_bytes_total", "The cost of a seat's bundles that this operator has given receipts for.", cost, prometheus.Labels{"seat": strconv.Itoa(seat)})
