@@ -172,6 +172,7 @@ These are in the order of their names.
 | [js-reader-never-leaves-its-gateway](js-reader-never-leaves-its-gateway.md) | A JavaScript program that only read had no other mirror when its gateway died |
 | [js-refuses-a-name-once-warm](js-refuses-a-name-once-warm.md) | After a long list, JavaScript refused names such as é.ark |
 | [js-repeat-of-a-saved-claim-refused](js-repeat-of-a-saved-claim-refused.md) | In a closed registry, the repeat of a saved JavaScript claim was refused |
+| [key-returns-within-a-minute](key-returns-within-a-minute.md) | A key that returned from a spare machine within a minute answered readers in its old epoch |
 | [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
 | [killed-move-in-loses-the-log](killed-move-in-loses-the-log.md) | A `move in` that was killed and run again cost the operator its log |
 | [killed-turn-loses-the-other-log](killed-turn-loses-the-other-log.md) | When two keys took turns on one keep, a kill in the start of one cost the other its log |

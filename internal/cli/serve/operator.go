@@ -295,7 +295,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			},
 			Vouched:   data.Vouched,
 			Boot:      custody.Boot(),
-			Grant:     (*node.Grant)(data.Grant(node.GrantLife)),
+			Grant:     (*node.Grant)(data.Grant()),
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },
 		})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/ark-registry/ark/internal/core/node"
 )
@@ -15,11 +14,6 @@ import (
 // for both the machine's memory and an administrator who vouches at once. The disk is intact while that file exists, and whoever
 // wipes the disk or rolls it back must remove it. The file holds the operator's last grant, or is empty as after a power cut.
 type intactFile string
-
-type datedGrant struct {
-	node.Grant
-	At time.Time
-}
 
 func (f intactFile) exists() bool {
 	_, err := os.Stat(string(f))
@@ -30,11 +24,11 @@ func (f intactFile) exists() bool {
 func (f intactFile) vouch() error { return os.WriteFile(string(f), nil, 0o644) }
 
 func (f intactFile) grant() *node.Grant {
-	var last datedGrant
-	if text, err := os.ReadFile(string(f)); err != nil || json.Unmarshal(text, &last) != nil || time.Since(last.At) >= node.GrantLife {
+	var last node.Grant
+	if text, err := os.ReadFile(string(f)); err != nil || json.Unmarshal(text, &last) != nil {
 		return nil
 	}
-	return &last.Grant
+	return &last
 }
 
 // noteProven returns an operator's Config.Proven. It overwrites the file in place, which does not wait for a busy disk as a rename may.
@@ -43,7 +37,7 @@ func (f intactFile) noteProven(log *slog.Logger) func(*node.Grant) {
 	return func(grant *node.Grant) {
 		var text []byte
 		if grant != nil {
-			text, _ = json.Marshal(datedGrant{*grant, time.Now()})
+			text, _ = json.Marshal(grant)
 		} else if !f.exists() {
 			return
 		}

@@ -3,7 +3,6 @@ package inproc
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
@@ -12,10 +11,7 @@ import (
 // A note is what a machine's memory knows of one disk, as package custody keeps it on a tmpfs.
 type note struct {
 	intact atomic.Bool
-
-	mu        sync.Mutex
-	last      *node.Grant
-	grantedAt time.Time
+	last   atomic.Pointer[node.Grant]
 }
 
 func (c *Cluster) noteOf(fs *faultfs.Memory) *note {
@@ -24,21 +20,12 @@ func (c *Cluster) noteOf(fs *faultfs.Memory) *note {
 }
 
 func (n *note) keep(g *node.Grant) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.last, n.grantedAt = g, time.Now(); g != nil {
+	if n.last.Store(g); g != nil {
 		n.intact.Store(true)
 	}
 }
 
-func (n *note) grant() *node.Grant {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if time.Since(n.grantedAt) >= node.GrantLife {
-		return nil
-	}
-	return n.last
-}
+func (n *note) grant() *node.Grant { return n.last.Load() }
 
 // Unplug stops the machines of some operators, which then no longer know that their disks are intact.
 func (c *Cluster) Unplug(seats ...int) {

@@ -213,6 +213,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 		if a.has(posing) {
 			posed := *m
 			posed.Checkpoint, posed.Decided, posed.Settled, posed.Missed, posed.Headers = m.Checkpoint+5, m.Decided+100, 0, m.Serial, nil
+			posed.Ending = a.chance(0.5) // Either keeps a restarted operator fenced, or tempts it to answer too soon.
 			return &posed, 0
 		}
 	}

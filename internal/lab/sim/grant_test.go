@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
@@ -27,9 +26,22 @@ func TestATenthRestartIsAsQuickAsTheFirst(t *testing.T) {
 	})
 }
 
+func TestAProcessThatWasDownForLongEndsNoEpoch(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.claimed("a.ark")
+		m := w.at(1)
+		m.kill(3 * time.Minute)
+		w.submit(w.sign("b.ark", nil), setOf(0))
+		w.pass(3 * time.Minute)
+		if w.until(m.answers); w.present().Epoch != 0 {
+			w.violate("the restart has ended an epoch")
+		}
+		w.settle()
+	})
+}
+
 func TestAGrantLapses(t *testing.T) {
 	for name, stop := range map[string]func(*machine){
-		"with time":          func(m *machine) { m.kill(node.GrantLife + time.Second); m.pass(node.GrantLife) },
 		"with the machine":   func(m *machine) { m.crash(0) },
 		"with the roster":    func(m *machine) { m.amendRoster(m); m.kill(0) },
 		"with another nonce": func(m *machine) { m.rejoinElsewhere() },
@@ -46,7 +58,7 @@ func TestAGrantLapses(t *testing.T) {
 					}
 					return ""
 				})
-				if m.grant != nil && m.now < m.grantedAt+node.GrantLife && name == "with another nonce" {
+				if m.grant != nil && name == "with another nonce" {
 					w.violate("%v keeps its grant while it is unproven", m)
 				}
 				w.settle()
@@ -68,12 +80,12 @@ func (w *world) amendRoster(absent *machine) {
 
 // rejoinElsewhere has a machine's key run on an empty disk for a while, and then brings back the machine with its disk and its grant.
 func (m *machine) rejoinElsewhere() {
-	disk, grant, grantedAt := m.disk, m.grant, m.grantedAt
+	disk, grant := m.disk, m.grant
 	m.replaceDisk(faultfs.NewMemory())
 	m.await(m.absent)
 	m.disk, m.lost = disk, true
 	m.kill(ms)
-	m.grant, m.grantedAt = grant, grantedAt
+	m.grant = grant
 	m.referee.forgive(m) // A key that runs twice is a faulty one, until it finds that out.
 }
 

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -64,7 +63,7 @@ type memo struct {
 	earlierRun uint64
 	trust      Trust
 	grant      Grant
-	grantedAt  uint64 // by sinceBoot, or 0 if there is no grant
+	granted    uint64 // 0 if there is no grant
 	hasRun     bool   // some log of the key's has been Intact in this boot
 	halted     bool   // the key has halted on a directory that may only have stood in for its own
 }
@@ -72,7 +71,7 @@ type memo struct {
 func (m *memo) Code(c *codec.Codec) {
 	m.boot.Code(c)
 	m.progress.Code(c)
-	codeFixed(c, &m.earlierRun, (*uint64)(&m.trust), &m.grantedAt)
+	codeFixed(c, &m.earlierRun, (*uint64)(&m.trust), &m.granted)
 	m.grant.Roster.Code(c)
 	c.Fixed(m.grant.Nonce[:])
 	if c.Reading() && !c.More() { // An earlier release's note ends here.
@@ -279,7 +278,7 @@ func (d *Dir) changeMemo(change func(*memo)) error {
 	return d.writeMemo(d.memoFile)
 }
 
-func (m *memo) doubt() { m.trust, m.grantedAt = Doubted, 0 }
+func (m *memo) doubt() { m.trust, m.granted = Doubted, 0 }
 
 // Trust returns what speaks for the log at present. Any goroutine may call it.
 func (d *Dir) Trust() Trust {
@@ -288,12 +287,11 @@ func (d *Dir) Trust() Trust {
 	return d.memo.trust
 }
 
-// Grant returns the grant by which a run on this very log was last proven, unless that is too long ago. The clock is one that
-// nobody can set, and that goes on while the machine sleeps.
-func (d *Dir) Grant(life time.Duration) *Grant {
+// Grant returns the grant by which a run on this very log was last proven, or nil.
+func (d *Dir) Grant() *Grant {
 	d.memoLock.Lock()
 	defer d.memoLock.Unlock()
-	if age := sinceBoot() - time.Duration(d.memo.grantedAt); d.memo.grantedAt == 0 || age < 0 || age >= life {
+	if d.memo.granted == 0 {
 		return nil
 	}
 	return new(d.memo.grant)
@@ -302,8 +300,8 @@ func (d *Dir) Grant(life time.Duration) *Grant {
 // NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log stays the last that it wrote.
 func (d *Dir) NoteProven(grant *Grant) error {
 	return d.changeMemo(func(m *memo) {
-		if m.grantedAt = 0; grant != nil {
-			m.trust, m.grant, m.grantedAt = Intact, *grant, uint64(sinceBoot())
+		if m.granted = 0; grant != nil {
+			m.trust, m.grant, m.granted = Intact, *grant, 1
 		}
 	})
 }

@@ -49,7 +49,7 @@ func (m *machine) want(trust Trust, granted bool) {
 	m.t.Helper()
 	for range 2 {
 		m.start()
-		if grant := m.dir.Grant(time.Hour); m.dir.Trust() != trust || (grant != nil) != granted || granted && *grant != aGrant {
+		if grant := m.dir.Grant(); m.dir.Trust() != trust || (grant != nil) != granted || granted && *grant != aGrant {
 			m.t.Errorf("the trust is %d and the grant %v, want %d and %t; restored: %q", m.dir.Trust(), grant, trust, granted, m.dir.Restored)
 		}
 		m.write(1)
@@ -197,16 +197,6 @@ func TestAGrantEndsAndTheLogStaysIntact(t *testing.T) {
 	m.check(m.dir.NoteProven(nil))
 	m.stop()
 	m.want(Intact, false)
-
-	m = provenMachine(t)
-	m.check(m.dir.changeMemo(func(note *memo) { note.grantedAt -= uint64(time.Second) }))
-	m.stop()
-	for range 2 { // A start does not make it younger.
-		if m.start(); m.dir.Grant(time.Second) != nil || m.dir.Grant(time.Hour) == nil {
-			t.Error("a grant's age is not that of the last time at which it was noted")
-		}
-		m.stop()
-	}
 }
 
 func TestWhoBeginsALogDeclaresIt(t *testing.T) {
