@@ -57,9 +57,6 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	if ch.From != 0 && from != nil && !ch.isFrom(from) {
 		return next, nil, &StaleError{ch.From, from}
 	}
-	if err := t.w.CheckNoneLeftOut(reading, t.name, from); err != nil {
-		return next, nil, err
-	}
 	if err := ch.prepare(from, true); err != nil {
 		return next, nil, err
 	}
@@ -134,9 +131,6 @@ func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (ma
 	case !ch.isFrom(from):
 		err = &StaleError{ch.From, from}
 	}
-	if err == nil && from != nil {
-		err = t.w.CheckNoneLeftOut(ctx, t.name, from)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -209,12 +203,6 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
 		sent, version = append(sent, signed.Digest()), signed.Version
-		// A change that can be redone is signed just after examine has checked it. Any other may have waited for a person.
-		if !ch.Redo || ch.Verb == Claim || ch.Current != nil {
-			if err := t.w.refuseRival(ctx, &signed.Content, record.Digest{}); err != nil {
-				return err
-			}
-		}
 		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }
 		if ch.Hold != nil {
 			return ch.Hold(ctx, store)

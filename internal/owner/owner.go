@@ -1,13 +1,12 @@
 // Package owner carries out an owner's writes so that a crash or a retry loses none and applies none behind the owner's back. The
 // command line and the gateways translate their requests into a Change, and its Result or error into their own terms.
 //
-// Four rules hold for every write.
+// Three rules hold for every write.
 //
 //   - A signed record is stored before it is sent, and stays stored until its outcome has been reported. The next write to the name
 //     settles that record first, so that it cannot take effect later.
 //   - Every Change is a new request, and is judged by the name as it then is. Only Change.From and Change.Request tie two together.
 //   - A change that would do harm if it were made twice needs Change.From, unless the name's history shows that it has not been made.
-//   - No record is sent that would keep a saved write, which a rescue has left out, from being put back.
 package owner
 
 import (
@@ -50,8 +49,6 @@ type Writer struct {
 	// Claimed reports whether a name has ever been claimed, without telling any server the name. If it is nil, a change to a free name
 	// begins with a lookup, from which a server can guess the name and claim it first.
 	Claimed func(ctx context.Context, name string) (bool, error)
-	// KeptAfter reads the certificates of earlier writes. If it is nil, a write may take the version of one that a rescue has left out.
-	KeptAfter KeptAfter
 	// Limit bounds each wait for the registry. It is applied afresh after Change.Revise and Change.Approve, which may wait for a person.
 	// A claim that waits for a draw has the length of its window on top.
 	Limit func(context.Context) (context.Context, context.CancelFunc)
@@ -220,9 +217,6 @@ func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, e
 			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
 		}
 	}
-	if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
-		return nil, errors.New(err.Error()) // A refusal of its lookup must not pass for one of the record, which would then be dropped.
-	}
 	return resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
 }
 
@@ -244,9 +238,6 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	}
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
-	if err := t.w.refuseRival(ctx, &signed.Content, signed.Digest()); err != nil {
-		return nil, err
-	}
 	if err := t.remember(&entry{signed: signed}, ""); err != nil {
 		return nil, t.failed(signed.Version, "", &client.RefusedError{Reason: err})
 	}

@@ -54,7 +54,7 @@ func resultOf(outcome *client.Outcome, err error) (*Result, error) {
 	return result, nil
 }
 
-// Besides the errors below and in rival.go, a write can end with a *client.RefusedError, with ErrClaimedBefore, or with an error of the caller's
+// Besides the errors below, a write can end with a *client.RefusedError, with ErrClaimedBefore, or with an error of the caller's
 // own Revise or Approve. After any error but an *UnknownError or ErrClaimedBefore, the request has changed nothing and never will.
 
 // ErrClaimedBefore means that the very record of a claim is saved and that the name has moved on, and that its keys cannot tell

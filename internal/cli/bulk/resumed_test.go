@@ -32,7 +32,7 @@ func TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue(t *testing.T) {
 	run(u, exit.Retired, "claim", "blog\n", "--job", "j")
 	u.Elsewhere().Want(exit.OK, "claim", "mail", "; another version 1", "--key", u.File("owner.key"))
 	u.Want(exit.OK, "claim", "mail", "; another version 1") // The home now has a valid certificate of that number.
-	u.Want(exit.Lost, "renew")
+	u.SubmitLost()
 	wantText(t, run(u, exit.OK, "claim", "blog\n", "--job", "j"), "blog.ark,saved,1")
 	run(u, exit.Retired, "claim", "shop\n", "--job", "j")
 	run(u, exit.Retired, "claim", "mail\n", "--job", "j")

@@ -3,6 +3,7 @@ package certfile
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -70,6 +71,15 @@ func Parse(path string) (file cert.File, err error) {
 		return file, err
 	}
 	return ParseText(path, text)
+}
+
+// Is reports whether a file looks like one of this package's, and not like a draft. It leaves a pipe unread.
+func Is(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	text, _ := files.ReadText(path, files.MaxCertificates)
+	return !json.Valid(text) && bytes.Contains(text, []byte("-----BEGIN "))
 }
 
 // ParseText is Parse for a file that has been read. The path is for its errors.

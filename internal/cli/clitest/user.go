@@ -233,3 +233,13 @@ func (u *User) Rescued(name string) *record.Record {
 		}
 	}
 }
+
+// SubmitLost runs the commands that "ark renew" prints for the writes that a rescue has lost.
+func (u *User) SubmitLost() {
+	u.Helper()
+	for line := range strings.Lines(u.Want(exit.Lost, "renew")) {
+		if _, path, isCommand := strings.Cut(line, ": ark submit "); isCommand {
+			u.Want(exit.OK, "submit", strings.Trim(path, "'\n"))
+		}
+	}
+}

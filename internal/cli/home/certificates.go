@@ -1,7 +1,6 @@
 package home
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/certfile"
-	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -44,37 +42,6 @@ func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, 
 
 // KeptRecord returns a version from the home's certificates, unverified.
 func (h *Home) KeptRecord(v *cert.Verifier, name string, version uint64) (*record.Record, error) {
-	c, err := h.kept(v, name, version)
-	if err != nil {
-		return nil, err
-	}
-	return c.Record, nil
-}
-
-// IsEnded reports whether the certificate in one of a name's files has been set aside for another record's, or the home has a later
-// roster's certificate of the next version, which follows another record.
-func (h *Home) IsEnded(v *cert.Verifier, file string, old *cert.Certified) bool {
-	r := old.Record
-	if file == setAsideFile(r.Version, r.Digest()) {
-		return true
-	}
-	next, err := h.kept(v, r.Name, r.Version+1)
-	return err == nil && next.Record.Prev != r.Digest() && rosterOf(next) > rosterOf(old)
-}
-
-// rosterOf returns the roster whose operators have signed for a record, or 0 if none have.
-func rosterOf(c *cert.Certified) uint64 {
-	q := c.Certificate
-	if q == nil && c.Checkpoint != nil {
-		q = c.Checkpoint.Certificate
-	}
-	if q == nil || len(q.Members) == 0 {
-		return 0
-	}
-	return q.Members[0].Header.Roster
-}
-
-func (h *Home) kept(v *cert.Verifier, name string, version uint64) (*cert.Certified, error) {
 	file, err := h.ReadCertificate(v, name, CertificateFile(version))
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = h.ReadCertificate(v, name, readFile(version))
@@ -84,62 +51,20 @@ func (h *Home) kept(v *cert.Verifier, name string, version uint64) (*cert.Certif
 	} else if len(file.Certificates) == 0 {
 		return nil, fmt.Errorf("%s has no certificate", h.NamePath(v, name, CertificateFile(version)))
 	}
-	return file.Certificates[0], nil
+	return file.Certificates[0].Record, nil
 }
 
-// KeptVersions returns, in order, the versions of a name that have certificates.
-func (h *Home) KeptVersions(v *cert.Verifier, name string) ([]uint64, error) {
-	return h.versionsIn(v, name, ".cert", readSuffix)
-}
-
-// WrittenVersions is KeptVersions without those that only KeepRead has stored.
-func (h *Home) WrittenVersions(v *cert.Verifier, name string) ([]uint64, error) {
-	return h.versionsIn(v, name, ".cert")
-}
-
-func (h *Home) versionsIn(v *cert.Verifier, name string, suffixes ...string) (versions []uint64, _ error) {
+// WrittenVersions returns, in order, the versions of a name that have certificates, but for those of KeepRead.
+func (h *Home) WrittenVersions(v *cert.Verifier, name string) (versions []uint64, _ error) {
 	found, err := h.Files(v).Files(name, "*.cert")
 	for _, file := range found {
 		number, _, _ := strings.Cut(file, ".")
-		if version, err := strconv.ParseUint(number, 10, 64); err == nil && slices.Contains(suffixes, file[len(number):]) {
+		if version, err := strconv.ParseUint(number, 10, 64); err == nil && file == CertificateFile(version) {
 			versions = append(versions, version)
 		}
 	}
 	slices.Sort(versions)
-	return slices.Compact(versions), err
-}
-
-// KeptAfter returns an owner.KeptAfter for the home's certificates.
-func (h *Home) KeptAfter(v *cert.Verifier) func(name string, version uint64) (*record.Record, error) {
-	return func(name string, version uint64) (*record.Record, error) {
-		versions, err := h.KeptVersions(v, name)
-		if i, _ := slices.BinarySearch(versions, version+1); err == nil && i < len(versions) {
-			return h.KeptRecord(v, name, versions[i])
-		}
-		return nil, err
-	}
-}
-
-// GiveUpCertificates moves the certificates of a version to loose files that nothing reads, and returns those files' paths.
-func (h *Home) GiveUpCertificates(v *cert.Verifier, name string, version uint64) (paths []string, _ error) {
-	for _, file := range []string{CertificateFile(version), readFile(version)} {
-		text, err := h.Files(v).Read(name, file)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		path := h.NamePath(v, name, fmt.Sprintf("%d.%.8x.given-up", version, sha256.Sum256(text)))
-		if err == nil {
-			err = files.Replace(path, text, 0o644)
-		}
-		if err == nil {
-			err = h.Files(v).Remove(name, file)
-		}
-		if err != nil {
-			return nil, err
-		}
-		paths = append(paths, path)
-	}
-	return paths, nil
+	return versions, err
 }
 
 // LastKept returns the last version of the first unbroken run of a name's certificates, or nil if there is none. The home knows nothing of
@@ -173,7 +98,7 @@ func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents ce
 func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (path string, err error) {
 	r := certified.Record
 	file := CertificateFile(r.Version)
-	// If the home has a certificate of another record for that version, a rescue has given the other up. Its certificate may be the
+	// If the home has a certificate of another record for that version, a rescue has lost the other. Its certificate may be the
 	// only copy of that write, and "ark renew" needs it to tell the owner.
 	if kept, err := h.ReadCertificate(v, r.Name, file); err == nil && len(kept.Certificates) > 0 {
 		if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
@@ -202,7 +127,7 @@ func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error)
 	file := readFile(r.Version)
 	if isKept, isSame := has(CertificateFile(r.Version)); isSame {
 		return nil
-	} else if isKept { // A rescue has given that one up, and it has to be set aside.
+	} else if isKept { // A rescue has lost that one, and it has to be set aside.
 		_, err = h.KeepCertificate(v, certified)
 	} else if _, isSame := has(file); !isSame {
 		err = h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})

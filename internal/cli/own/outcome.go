@@ -15,9 +15,6 @@ import (
 
 // explain gives an error of package owner its words and its exit code.
 func (w *writer) explain(err error) error {
-	if e, ok := errors.AsType[*owner.UnreadKeptError](err); ok { // Its cause may have a code, which is about a proof.
-		return exit.Errorf(exit.Error, "nothing was written, since %w", e)
-	}
 	if err == nil || exit.IsExplicit(err) {
 		return err
 	}
@@ -37,9 +34,6 @@ func (w *writer) explain(err error) error {
 	if e, ok := errors.AsType[*owner.RepeatError](err); ok {
 		return exit.Errorf(exit.Lost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
 			"See \"ark history %s\". To make it to the name as it is now, add --from %d.", e.Made, e.Name, e.Current)
-	}
-	if e, ok := errors.AsType[*owner.LeftOutError](err); ok {
-		return exit.Errorf(exit.Lost, "nothing was written, since %w.", e)
 	}
 	if e, ok := errors.AsType[*owner.NotOwnerError](err); ok {
 		return notOwner(e.Name, e.Signer)

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
@@ -16,11 +17,19 @@ import (
 func (a *App) SubmitCommand() *cobra.Command {
 	var f writeFlags
 	cmd := &cobra.Command{
-		Use:   "submit DRAFT...",
+		Use:   "submit FILE...",
 		Short: "Send a draft that has enough signatures",
-		Long:  "Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.\nA claim is sealed now, as it is sent. The draft itself shows the name to whoever reads it.",
-		Args:  cobra.MinimumNArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return a.submitDrafts(cmd.Context(), args, &f) },
+		Long: `Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.
+A claim is sealed now, as it is sent. The draft itself shows the name to whoever reads it.
+
+FILE may also be the certificate of a write that a rescue has lost: see "ark renew".`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if certfile.Is(paths[0]) {
+				return a.submitAgain(cmd.Context(), paths, &f)
+			}
+			return a.submitDrafts(cmd.Context(), paths, &f)
+		},
 	}
 	f.registerWait(cmd)
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "also write the certificate to this `file`")

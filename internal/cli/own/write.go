@@ -97,7 +97,7 @@ func (a *App) newWriter(c *client.Client) *owner.Writer {
 		a.Notef("warning: a claim that has to be sent again will be billed again: %v", err)
 	}
 	v := c.Verifier()
-	return &owner.Writer{Registry: c, Store: a.Files(v), Claimed: a.unlessKnown(c, c.WasClaimed), KeptAfter: a.KeptAfter(v), Limit: a.limit, Notify: a.showEvent}
+	return &owner.Writer{Registry: c, Store: a.Files(v), Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
 }
 
 // writing waits for a name's turn, settles whatever is pending for it, and then runs write.

@@ -11,7 +11,7 @@ import (
 )
 
 // The home is that of "ark updates", which has written versions 1 and 3, and has only read version 2.
-func TestAVersionThatWasOnlyReadIsWatchedAndPutBack(t *testing.T) {
+func TestAVersionThatWasOnlyReadIsWatchedAndCanBeSubmittedAgain(t *testing.T) {
 	u := clitest.NewUser(t)
 	server, c := u.Elsewhere(), u.Cluster.Client()
 	h := &home.Home{Dir: server.Dir}
@@ -27,19 +27,6 @@ func TestAVersionThatWasOnlyReadIsWatchedAndPutBack(t *testing.T) {
 		t.Errorf("the watch says:\n%s", said)
 	}
 	u.Rescued("other")
-	server.Want(exit.OK, "renew")
+	server.SubmitLost()
 	u.WantVersion(u.Cluster.Client(), 3)
-}
-
-func TestALeftOutVersionThatWasOnlyReadStopsWritesUntilItIsGivenUp(t *testing.T) {
-	u := clitest.NewUser(t)
-	server, c := u.Elsewhere(), u.Cluster.Client()
-	u.Cluster.Stop(0)
-	u.Want(exit.OK, "claim", "shop")
-	clitest.Must(0, (&home.Home{Dir: server.Dir}).KeepRead(c.Verifier(), clitest.Must(c.Lookup(t.Context(), "shop")).Certified()))
-	u.Rescued("other")
-	server.Want(exit.Lost, "claim", "shop")
-	server.Want(exit.OK, "renew", "--give-up", "shop")
-	server.Want(exit.OK, "renew")
-	server.Want(exit.NoOwner, "lookup", "shop")
 }

@@ -24,37 +24,27 @@ import (
 )
 
 func (a *App) RenewCommand() *cobra.Command {
-	var givenUp string
-	cmd := a.RegisterSponsor(&cobra.Command{
+	return &cobra.Command{
 		Use:   "renew [FILE...]",
 		Short: "Renew certificates from before an operator was replaced",
 		Long: `When an operator's key leaves the roster, all earlier certificates stop verifying. This replaces
-each with one from today's operators, for the same version of the same name. It needs no key.
+each with one from today's operators, for the same version of the same name. It needs no key, and
+writes nothing to the registry. The name itself is never affected: names do not expire.
 
 The renewed certificate of an old version holds all the later versions. So without FILE this renews, of
 each name in --home, the newest certificate and those that are at most 16 versions old. To renew an
 older one, name its file.
 
-The name itself is never affected: names do not expire. A rescue of the registry also ends every
-certificate, and may have left out the last writes before it. This puts back each whose version is still
-free or frozen, and otherwise writes nothing. It names any others, and exits with 3.
-A saved lookup from before the rescue puts its write back too, and stays as it is.
-
-Until a left-out write is back, no other write from this home may take its place. If the versions
-before it are in a home that is lost, it can never come back: then use --give-up.`,
+A rescue of the registry also ends every certificate, and may have lost the last writes before it. This
+names each such write, with the command that submits it again, and exits with 3.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if cmd.Flags().Changed("give-up") {
-				return a.giveUp(cmd.Context(), givenUp, paths)
-			}
 			a.Form = namefiles.Packed
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				return a.renew(ctx, c, paths)
+			})
 		},
-	})
-	// --give-up lets a name be written again although a saved write of it is not back. It is off because that write is then lost. Give it
-	// when the write cannot be put back, or is not wanted. See journal/bugs/updates-buries-a-write-behind-a-gap.md.
-	cmd.Flags().StringVar(&givenUp, "give-up", "", "renew nothing, and give up this `name`'s writes that a rescue has left out")
-	return cmd
+	}
 }
 
 func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error {
@@ -83,7 +73,7 @@ func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error
 	return errors.Join(r.failures...)
 }
 
-// oldestFirst orders some files by the version in each, since a name's writes can only be put back in order.
+// oldestFirst orders some files by the version in each, since a name's lost writes are submitted in order.
 func oldestFirst(paths []string) []string {
 	versions := map[string]uint64{}
 	for _, path := range paths {
@@ -103,78 +93,61 @@ const maxLater = 16
 
 // A renewal is one run of "ark renew". Its exported fields are the result.
 type renewal struct {
-	Renewed []string `json:"renewed"`
-	Current []string `json:"current"`
-	Left    []string `json:"left,omitempty"` // in the home, and more than maxLater versions old
+	Renewed []string    `json:"renewed"`
+	Current []string    `json:"current"`
+	Left    []string    `json:"left,omitempty"` // in the home, and more than maxLater versions old
+	Lost    []lostWrite `json:"lost,omitempty"`
 
 	app      *App
 	client   *client.Client
 	inHome   string          // the name whose files these are, unless the user has named them
 	failures []error         // one bad file does not keep the others from being renewed
-	waits    bool            // a write can be put back only after a name that it depends on
 	chain    *cert.Certified // the last that was fetched, from which those of its name's later versions are cut
 }
 
 // renewalsAtOnce is how many names are renewed side by side.
 const renewalsAtOnce = 512
 
-// home renews the certificates of every name in the home. A name that has had to wait for another gets more turns, while any of them helps.
+// home renews the certificates of every name in the home, side by side. It stops after a whole window of names has had
+// no answer, so that an outage is reported in seconds however many there are.
 func (r *renewal) home(ctx context.Context) {
-	found, err := r.app.Files(r.client.Verifier()).Scan("*.cert")
-	r.failures = append(r.failures, err)
-	names := slices.Sorted(maps.Keys(found))
-	parts := make([]*renewal, len(names))
-	for i, name := range names {
-		parts[i] = &renewal{app: r.app, client: r.client, inHome: name}
-	}
-	for waiting := slices.Clone(parts); r.names(ctx, waiting, found); {
-		waiting = slices.DeleteFunc(waiting, func(part *renewal) bool { return !part.waits })
-	}
-	for _, part := range parts {
-		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
-		r.Left, r.failures = append(r.Left, part.Left...), append(r.failures, part.failures...)
-	}
-}
-
-// names renews some of the home's names side by side, each in its own part. It stops after a whole window of them has had no answer, so
-// that an outage is reported in seconds however many names there are. It reports whether it has tried all, and has got further with any.
-func (r *renewal) names(ctx context.Context, parts []*renewal, files map[string][]string) bool {
 	store := r.app.Files(r.client.Verifier())
+	found, err := store.Scan("*.cert")
+	r.failures = append(r.failures, err)
+	var parts []*renewal
 	var all errgroup.Group
 	var unanswered atomic.Int64
-	var gotFurther atomic.Bool
 	all.SetLimit(renewalsAtOnce)
-	for i, part := range parts {
+	for i, name := range slices.Sorted(maps.Keys(found)) {
 		if unanswered.Load() >= renewalsAtOnce || ctx.Err() != nil {
-			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(parts)-i))
-			_ = all.Wait() // The failures are in the parts.
-			return false
+			r.failures = append(r.failures, exit.Errorf(exit.Unavailable, "%d more names have not been tried", len(found)-i))
+			break
 		}
+		part := &renewal{app: r.app, client: r.client, inHome: name}
+		parts = append(parts, part)
 		all.Go(func() error {
 			var paths []string
-			for _, file := range files[part.inHome] {
-				if path := store.Path(part.inHome, file); !slices.Contains(part.Renewed, path) {
-					paths = append(paths, path)
-				}
+			for _, file := range found[name] {
+				paths = append(paths, store.Path(name, file))
 			}
-			had := len(part.Renewed) + len(part.Current) + len(part.Left)
-			part.Current, part.Left, part.failures, part.waits = nil, nil, nil, false
-			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable && !part.waits {
+			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable {
 				unanswered.Add(1)
 			} else if len(part.Renewed) > 0 {
 				unanswered.Store(0)
 			}
-			if err := store.Commit(part.inHome); err != nil {
+			if err := store.Commit(name); err != nil {
 				part.Renewed, part.failures = nil, append(part.failures, err)
 			}
-			if part.chain = nil; len(part.Renewed)+len(part.Current)+len(part.Left) > had {
-				gotFurther.Store(true)
-			}
+			part.chain = nil
 			return nil
 		})
 	}
-	_ = all.Wait()
-	return gotFurther.Load()
+	_ = all.Wait() // The failures are in the parts.
+	for _, part := range parts {
+		r.Renewed, r.Current = append(r.Renewed, part.Renewed...), append(r.Current, part.Current...)
+		r.Left, r.Lost = append(r.Left, part.Left...), append(r.Lost, part.Lost...)
+		r.failures = append(r.failures, part.failures...)
+	}
 }
 
 func (r *renewal) read(path string) (cert.File, error) {
@@ -198,11 +171,11 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 		_, _ = fmt.Sscanf(filepath.Base(path), "%d", &number) // A file that the user has put there counts as the oldest.
 		return number
 	}
-	// A certificate that was set aside for a later one of its version has the longer name. It must not take that version back.
+	// A certificate that was set aside for a later one of its version has the longer name.
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Or(cmp.Compare(version(a), version(b)), cmp.Compare(len(a), len(b))) })
 	at := slices.IndexFunc(paths, func(path string) bool { return version(path) == version(paths[len(paths)-1]) })
 	newest := paths[at]
-	if at > 0 && !r.isFromBeforeARescue(newest) { // Frozen versions can only be put back in order.
+	if at > 0 && !r.isFromBeforeARescue(newest) { // Lost writes are named in the order in which to submit them.
 		paths = slices.Concat([]string{newest}, paths[:at], paths[at+1:])
 	}
 	for _, path := range paths {
@@ -238,13 +211,14 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		return nil, err
 	}
 	isLookup := len(file.Certificates) == 0
-	if isLookup { // It may be its owner's only proof of a frozen write.
+	if isLookup { // It may be its owner's only copy of a write that a rescue has lost.
 		file.Certificates = slices.DeleteFunc(certfile.CertificatesIn(file.Lookups), func(c *cert.Certified) bool { return !errors.Is(v.Certified(c), cert.ErrRescued) })
 	}
 	if len(file.Certificates) == 0 {
 		return nil, exit.Errorf(exit.Usage, "%s holds no certificate. A saved lookup speaks of a moment that is past, and cannot be renewed.", path)
 	}
 	changed := false
+	var lost []error
 	for i, old := range file.Certificates {
 		err := v.Certified(old)
 		if err == nil {
@@ -253,26 +227,17 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		if !errors.Is(err, cert.ErrRetired) {
 			return nil, exit.Errorf(exit.Invalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
 		}
-		// One from before a rescue is fetched however old it is, since its owner must be told if the write was given up.
+		// One from before a rescue is fetched however old it is, since its owner must be told if the write is lost.
 		rescued := errors.Is(err, cert.ErrRescued)
 		if !wanted && !rescued && r.isOld(old.Record) {
 			return &r.Left, nil
 		}
 		file.Certificates[i], err = r.certify(ctx, old.Record)
-		if rescued && errors.Is(err, client.ErrNotCertified) && !r.isEnded(path, old) { // The rescue has frozen it, or left it out.
-			if err := r.checkOtherNames(ctx, old.Record); err != nil {
-				return nil, err
-			}
-			file.Certificates[i], err = r.client.Restore(ctx, old)
-		}
 		switch gone := exit.IsAny(err, client.ErrLost, client.ErrNotCertified); {
-		case rescued && errors.Is(err, client.ErrFutureVersion):
-			return nil, exit.Errorf(exit.Unavailable, "%s version %d cannot be put back until the version before it is. Keep %s, and renew it again once\n"+
-				"the owner of that version has. If that one was given up, so is this.", old.Record.Name, old.Record.Version, path)
 		case gone && rescued:
-			return nil, exit.Errorf(exit.Lost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
-				"See \"ark lookup %[1]s\", and make the change again if it is missing and you still want it. Then remove that file.",
-				old.Record.Name, old.Record.Version, path)
+			lost = append(lost, r.noteLost(ctx, path, old.Record))
+			file.Certificates[i] = old
+			continue
 		case gone:
 			return nil, exit.Errorf(exit.Invalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, certfile.BrokenRegistry(v))
 		case err != nil:
@@ -282,16 +247,13 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		}
 		changed = true
 	}
+	if len(lost) > 0 {
+		return nil, errors.Join(lost...)
+	}
 	if !changed || isLookup {
 		return &r.Current, nil
 	}
 	return &r.Renewed, r.write(path, file)
-}
-
-// isEnded reports whether the home shows that another record has had a write's version, which a later rescue has freed again. Putting
-// the write back would end that record, and all that follow it.
-func (r *renewal) isEnded(path string, old *cert.Certified) bool {
-	return r.inHome != "" && r.app.IsEnded(r.client.Verifier(), filepath.Base(path), old)
 }
 
 // isOld reports whether a record is known to be more than maxLater versions behind its name.

@@ -2,6 +2,8 @@ package shell
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
@@ -20,7 +22,7 @@ func (sh *Shell) OwnedName(typed string) (string, error) {
 // Name makes what was typed canonical, and warns if it could be taken for another name.
 func (sh *Shell) Name(typed string) (string, error) {
 	if name, isMarker := markerName(typed); isMarker { // A change to all of a key's names must not give up a frozen write.
-		return "", fmt.Errorf(`%w %q: it is a rescue's. If it is your stake in a frozen version, run "ark renew" first; only "ark release" gives it up`, record.ErrBadName, name)
+		return "", fmt.Errorf(`%w %q: it is a rescue's. If it is your stake in a frozen version, see "ark renew" first; only "ark release" gives it up`, record.ErrBadName, name)
 	}
 	return sh.nameBy(record.Canonical, typed)
 }
@@ -28,7 +30,7 @@ func (sh *Shell) Name(typed string) (string, error) {
 // NameToRelease is OwnedName, but also takes a stake that a rescue has given.
 func (sh *Shell) NameToRelease(typed string) (string, error) {
 	if name, isMarker := markerName(typed); isMarker {
-		sh.Notef(`warning: this gives up any write that was saved in a frozen version. Run "ark renew" first, in every home.`)
+		sh.Notef(`warning: this gives up any write that was saved in a frozen version. First see what "ark renew" says, in every home.`)
 		return name, nil
 	}
 	return sh.OwnedName(typed)
@@ -51,4 +53,14 @@ func (sh *Shell) nameBy(canonical func(string) (string, error), typed string) (s
 		sh.Notef("warning: look-alike name: %s is written %s. %s", name, lookalike.Unicode(name), warning)
 	}
 	return name, nil
+}
+
+var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// Quoted returns a word as it has to be typed into a shell.
+func Quoted(word string) string {
+	if plainWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

@@ -132,6 +132,18 @@ func (s *Store) Stage(name, file string, data []byte) error {
 	return files.Remove(s.Path(name, file))
 }
 
+// Loosen makes a file loose, so that a person can be told its path, and can remove it.
+func (s *Store) Loosen(name, file string) error {
+	data, err := s.pack.read(name, file)
+	if data == nil {
+		return err
+	}
+	if err := files.Create(s.Path(name, file), data, 0o644); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return s.pack.commit(packedFile{key: name + "/" + file})
+}
+
 // removing bounds the threads that wait for the disk to remove loose files.
 var removing = make(chan struct{}, 64)
 

@@ -57,7 +57,7 @@ func TestRenewNamesAWriteThatWasGivenUpThoughAnotherHasTakenItsVersion(t *testin
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
 	takeVersion(u)
-	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, "shop.ark version 2 was given up") {
+	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, "shop.ark version 2 was lost") {
 		t.Errorf("it does not name the write:\n%s", output)
 	}
 	u.Want(exit.OK, "verify", clitest.Must(filepath.Glob(u.File("*/shop.ark/2.cert")))[0])
@@ -80,8 +80,6 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1", "--from", "1")
 				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 			} else {
-				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1")
-				u.Want(exit.OK, "renew", "--give-up", "shop")
 				u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--from", "1")
 			}
 			if now := clitest.Must(u.Cluster.Client().Lookup(t.Context(), "shop")).Record; !strings.Contains(string(now.Data), "www") {
@@ -138,7 +136,6 @@ func TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
-	u.Want(exit.OK, "renew", "--give-up", "shop")
 	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
 	u.Want(exit.OK, "add", "shop", "ftp A 192.0.2.3", "--from", "2")
 }
@@ -150,7 +147,7 @@ func TestRenewSaysHowToStopItNamingAWriteThatWasGivenUp(t *testing.T) {
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
 	takeVersion(u)
 	setAside := clitest.Must(filepath.Glob(u.File("*/shop.ark/2.*.cert")))[0]
-	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, filepath.Base(setAside)) || !strings.Contains(output, "remove that file") {
+	if output := u.Want(exit.Lost, "renew"); !strings.Contains(output, "remove "+setAside) || strings.Contains(output, "ark submit") {
 		t.Errorf("it does not say which file to remove:\n%s", output)
 	}
 	clitest.Must(0, os.Remove(setAside))
@@ -183,8 +180,6 @@ func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}
 			u.WantVersion(u.Cluster.Client(), 1)
-			u.Want(exit.Lost, args...)
-			u.Want(exit.OK, "renew", "--give-up", "shop") // The owner has been told, and means it.
 			u.Want(exit.OK, append(args, "--from", "1")...)
 		})
 	}
