@@ -2,7 +2,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,12 +12,8 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
-	"unicode/utf8"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ark-registry/ark/internal/net/admit"
-	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // Operator configures one shard of one operator.
@@ -101,43 +96,6 @@ func ReadLimits(path string) (admit.Limits, error) {
 	p := problems{path: path}
 	p.limits(file.Limits)
 	return file.Limits, errors.Join(p.found...)
-}
-
-func decode(path string, into any) error {
-	text, err := files.ReadText(path, files.MaxSmall)
-	if err != nil {
-		return err
-	}
-	return decodeText(path, text, into)
-}
-
-func decodeText(path string, text []byte, into any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return fmt.Errorf("%s: unknown setting\n%s", path, unknown.String())
-	}
-	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := wrong.Position()
-		return fmt.Errorf("%s:%d: cannot read this%s\n%s", path, line, likelyCause(text, line), wrong.String())
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// likelyCause names what an editor may have done to a line that TOML does not allow, or returns "".
-func likelyCause(text []byte, line int) string {
-	lines := strings.Split(string(text), "\n")
-	switch wrong := strings.TrimSuffix(lines[min(max(line, 1), len(lines))-1], "\r"); {
-	case strings.Contains(wrong, "\x00"), !utf8.ValidString(wrong):
-		return ", since it is not UTF-8: save the file as UTF-8"
-	case strings.Contains(wrong, "\r"):
-		return ", since its lines end in a lone CR: save the file with LF or CRLF"
-	case strings.ContainsAny(wrong, "“”„‘’\u00a0\u200b"):
-		return ", which has curly quotes or an unusual space: type those again as plain ones"
-	}
-	return ""
 }
 
 // resolve expands the path that a setting names. A variable that is not set would leave another path, such as /0 for $ARK_DATA/0, and an

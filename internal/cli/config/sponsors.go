@@ -33,9 +33,7 @@ func (f *SponsorsFile) Read() (sponsors.List, error) {
 	switch {
 	case err != nil:
 		return sponsors.List{}, err
-	case len(bytes.TrimSpace(text)) == 0: // A script that fails leaves such a file, and that must not hand every quota to the public.
-		return sponsors.List{}, fmt.Errorf("%s is empty: to have no sponsors, write the line [public] in it", f.Path)
-	case !bytes.Equal(text, f.text):
+	case len(text) == 0 || !bytes.Equal(text, f.text):
 		f.text = text
 		f.list, f.err = parseSponsors(f.Path, text)
 	}
@@ -53,8 +51,10 @@ func parseSponsors(path string, text []byte) (list sponsors.List, _ error) {
 			ClaimsPerDay *int   `toml:"claims_per_day"`
 		} `toml:"sponsor"`
 	}
-	if err := decodeText(path, text, &file); err != nil {
+	if saysAnything, err := decodeText(path, text, &file); err != nil {
 		return list, err
+	} else if !saysAnything { // A script that fails leaves such a file, and that must not hand every quota to the public.
+		return list, fmt.Errorf("%s is empty, or has only comments: to have no sponsors, write the line [public] in it", path)
 	}
 	if len(file.Sponsors) > sponsors.Most {
 		return list, fmt.Errorf("%s has %d sponsors, and may have %d", path, len(file.Sponsors), sponsors.Most)

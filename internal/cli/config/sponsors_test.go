@@ -24,6 +24,7 @@ func TestReadSponsors(t *testing.T) {
 	one := []sponsors.Sponsor{{Name: "Ærø, Inc.", Key: key, ClaimsPerDay: 5000}}
 	for text, want := range map[string]sponsors.List{
 		with("ark1", "ark/key/1 ed25519 ark1"): {Sponsors: one},
+		with("[[sponsor]]", "[[Sponsor]]"):     {Sponsors: one},
 		"[public]":                             {},
 		entry:                                  {Sponsors: one},
 		"\ufeff" + strings.ReplaceAll(entry, "\n", "\r\n"): {Sponsors: one},
@@ -34,18 +35,22 @@ func TestReadSponsors(t *testing.T) {
 		}
 	}
 	for text, want := range map[string]string{
-		"":                                     "is empty",
-		entry + entry:                          "has the name of an earlier one",
-		entry + with("Ærø", "Other"):           "has the key of sponsor 1",
-		with("Ærø, Inc.", "Public"):            "goes under [public]",
-		with("Ærø, Inc.", "=1+1"):              "begins with a letter or a digit",
-		with("ark1", "ark1x"):                  "checksum fails",
-		with("5_000", "-1"):                    "needs a claims_per_day",
-		with("5_000", "5,000"):                 ":4: cannot read this",
-		with("claims_per_day = 5_000", ""):     "needs a claims_per_day",
-		with("claims_per_day", "quota"):        "unknown setting",
-		with("'Ærø, Inc.'", "“Acme”"):          "curly quotes",
-		strings.Repeat(entry, sponsors.Most+1): "may have 1000",
+		"":                       "is empty",
+		"# made by a template\n": "is empty",
+		entry + with("[[sponsor]]", "[[Sponsor]]"): `spell it "sponsor" everywhere`,
+		entry + "Claims_per_day = 1":               `spell it "claims_per_day" everywhere`,
+		with("5_000", `"1000"`):                    "needs a whole number, with no quotes",
+		entry + entry:                              "has the name of an earlier one",
+		entry + with("Ærø", "Other"):               "has the key of sponsor 1",
+		with("Ærø, Inc.", "Public"):                "goes under [public]",
+		with("Ærø, Inc.", "=1+1"):                  "begins with a letter or a digit",
+		with("ark1", "ark1x"):                      "checksum fails",
+		with("5_000", "-1"):                        "needs a claims_per_day",
+		with("5_000", "5,000"):                     ":4: cannot read this",
+		with("claims_per_day = 5_000", ""):         "needs a claims_per_day",
+		with("claims_per_day", "quota"):            "unknown setting",
+		with("'Ærø, Inc.'", "“Acme”"):              "curly quotes",
+		strings.Repeat(entry, sponsors.Most+1):     "may have 1000",
 	} {
 		if _, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.200q gave %v, which should say %q", text, err, want)
