@@ -86,7 +86,7 @@ func TestKilledGatewayLosesAndRepeatsNothing(t *testing.T) {
 	var gateway atomic.Pointer[epptest.Gateway]
 	start := func() (kill func()) {
 		g := account
-		g.Addr, kill = p.startGateway()
+		g.Addr, kill = p.startGateway("--random-codes")
 		gateway.Store(&g)
 		return kill
 	}

@@ -78,7 +78,7 @@ func TestNetEPP(t *testing.T) {
 	for _, id := range []string{"acme", "zenith"} {
 		p := newParty(t, cluster.Genesis)
 		g := p.initGateway(id)
-		addr, _ := p.startGateway()
+		addr, _ := p.startGateway("--random-codes")
 		_, port, _ := net.SplitHostPort(addr)
 		args = append(args, port, g.Dir, g.ID, g.Password)
 	}
@@ -105,7 +105,7 @@ func TestCustomerTakesANameWithItsCode(t *testing.T) {
 		}
 		return reply
 	}
-	const code = "Vq7!mZ2@xK9#pL4$wR8^"
+	code := strings.TrimSpace(string(registrar.ark(exit.OK, "epp", "code")))
 	send(1000, epptest.NewContact("ada"))
 	for _, name := range []string{"shop.ark", "blog.ark"} {
 		send(1000, epptest.Domain("create", name, epptest.Servers("a.example.net")+"<registrant>ada</registrant><authInfo><pw>"+code+"</pw></authInfo>"))

@@ -6,6 +6,6 @@
 
 **The cause.** Only the gateway's store had them.
 
-**The fix.** They are kept in a [note in the ledger](../epp.md#locks-in-the-ledger). What must not be public is [still on one disk](epp-contacts-only-on-one-disk.md).
+**The fix.** They are kept in a [note in the ledger](../epp.md#locks-in-the-ledger). What must not be public is [on two disks](epp-contacts-only-on-one-disk.md).
 
 **The test.** `TestLocksAndHoldsOutliveTheGatewaysDisk` and `TestABackupBringsBackNoOldLocksOrHeldServers`.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"net/netip"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,13 +19,16 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/epp"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 type eppFlags struct {
-	dir, keyFile, listen, admin string
-	sessions                    int
+	dir, copy, keyFile, listen, admin string
+	randomCodes                       bool
+	sessions                          int
 }
 
 func (a *App) EPPCommand() *cobra.Command {
@@ -32,7 +37,8 @@ func (a *App) EPPCommand() *cobra.Command {
 		Use:   "epp",
 		Short: "Let a registrar's software manage its names over EPP",
 		Long: `Take EPP commands (RFC 5730) from a registrar's own software, sign them with the registrar's key,
-and answer once they are saved. Contacts stay in the gateway's directory, and never reach the ledger.
+and answer once they are saved. Contacts never reach the ledger. They stay in the gateway's directory,
+and in its --copy on another disk.
 
 Run "ark epp init" first. A client needs the certificate and the password that it makes.
 docs/registrars.md says what each command does here, and what to back up.`,
@@ -45,9 +51,12 @@ docs/registrars.md says what each command does here, and what to back up.`,
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7000", "`address` for EPP over TLS; its standard port is 700")
 	flags.StringVarP(&f.keyFile, "key", "k", "", "the key `file` that owns the registrar's names (default: owner.key in --home)")
 	flags.IntVar(&f.sessions, "sessions", epp.DefaultSessions, "the most sessions that may be logged in at once")
+	flags.StringVar(&f.copy, "copy", "", "a `directory` on another disk than --dir, for a second copy of contacts and messages")
+	flags.BoolVar(&f.randomCodes, "random-codes", false,
+		`declare that your software draws every transfer code at random, so that codes need not come from "ark epp code"`)
 	registerAdmin(cmd, &f.admin)
 	a.RegisterSponsor(cmd)
-	cmd.AddCommand(a.eppInitCommand(&f))
+	cmd.AddCommand(a.eppInitCommand(&f), a.eppCodeCommand())
 	return cmd
 }
 
@@ -90,6 +99,39 @@ password, remove account.json, run this again, and restart the gateway.`,
 	return cmd
 }
 
+func (a *App) eppCodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "code",
+		Short: "Draw a transfer code",
+		Long: `Print a new transfer code, for a domain's authInfo. It does nothing until it is set over EPP.
+Whoever has it can then take the domain.`,
+		Example: "  ark epp code",
+		Args:    cobra.NoArgs,
+		Run: func(*cobra.Command, []string) {
+			code := handover.NewCode()
+			a.Report(map[string]string{"code": code}, func() { a.Printf("%s", code) })
+		},
+	}
+}
+
+// eppCopyDir returns where the store's copy goes. Only the registrar knows where a second disk is. A registry that is all on
+// this machine is for trials, and would not outlive the disk either.
+func eppCopyDir(given, dir string, operators []roster.Operator) (string, error) {
+	isElsewhere := func(addr string) bool {
+		literal, err := netip.ParseAddrPort(addr)
+		return err != nil || !literal.Addr().IsLoopback()
+	}
+	if given != "" {
+		return given, nil
+	}
+	if slices.ContainsFunc(operators, func(o roster.Operator) bool { return slices.ContainsFunc(o.Addrs, isElsewhere) }) {
+		return "", exit.Errorf(exit.Usage, "give --copy a directory on another disk than %s, "+
+			"since contacts and messages are not in the ledger, and would be lost with that disk", dir)
+	}
+	whole, err := filepath.Abs(dir)
+	return whole + ".copy", err
+}
+
 func (a *App) epp(ctx context.Context, f eppFlags) error {
 	if f.sessions < 1 {
 		return exit.Errorf(exit.Usage, "--sessions must be at least 1")
@@ -111,6 +153,10 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 	}
 	a.Form = namefiles.Packed
 	return a.Serving(ctx, func(ctx context.Context, c *client.Client) error {
+		second, err := eppCopyDir(f.copy, dir, c.Verifier().Roster().Operators)
+		if err != nil {
+			return err
+		}
 		keep, err := a.certificateKeeper(c.Verifier())
 		if err != nil {
 			return err
@@ -118,7 +164,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
-				Keep: keep,
+				Copy: second, RandomCodes: f.randomCodes, Keep: keep,
 			})
 			if err != nil {
 				return explain(err)

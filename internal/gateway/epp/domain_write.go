@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -141,7 +140,7 @@ func (c *command) createDomain() (*reply, error) {
 	}
 	r := &reply{Code: completed, Detail: ".ark names do not expire", Data: element("domain:creData", leaf("name", name), date("crDate", c.now))}
 	// Software from before RFC 9154 must send some password with every create. As a transfer code, a weak one would give the name away.
-	if err := handover.CheckCode(code); code != "" && err != nil {
+	if err := c.checkCode(code); code != "" && err != nil {
 		code, r.Detail = "", r.Detail+". The domain has no transfer code, since "+err.Error()
 	}
 	return c.write(subject{Name: name}, func(v *view) (*write, error) {

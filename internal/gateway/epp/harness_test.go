@@ -82,8 +82,9 @@ func join(t testing.TB, cluster *inproc.Cluster, id string, amend ...func(*regis
 	r.Password = must(epp.Init(r.Dir, id, []string{"127.0.0.1"}))
 	certificate := must(dns.LoadCertificate(filepath.Join(r.Dir, epp.ServerCertificateFile), filepath.Join(r.Dir, epp.ServerKeyFile)))
 	r.cfg = epp.Config{
-		Client: cluster.Client(), Key: record.GenerateKey(), Dir: r.Dir, Certificate: certificate.Current,
-		Timeout: time.Minute, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Keep: func(*cert.Certified) error { return nil },
+		Client: cluster.Client(), Key: record.GenerateKey(), Dir: r.Dir, Copy: t.TempDir(), Certificate: certificate.Current,
+		RandomCodes: true,
+		Timeout:     time.Minute, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Keep: func(*cert.Certified) error { return nil },
 	}
 	for _, amend := range amend {
 		amend(r)
@@ -115,10 +116,10 @@ func (r *registrar) restart(amend func()) {
 	r.start()
 }
 
-// loseDisk leaves a stopped gateway only its account and its certificates.
+// loseDisk leaves a stopped gateway only its account and its certificates. Its copy is lost too.
 func (r *registrar) loseDisk() {
-	for _, store := range []string{"objects", "records"} {
-		if err := os.RemoveAll(filepath.Join(r.Dir, store)); err != nil {
+	for _, store := range []string{filepath.Join(r.Dir, "objects"), filepath.Join(r.Dir, "records"), r.cfg.Copy} {
+		if err := os.RemoveAll(store); err != nil {
 			r.Fatal(err)
 		}
 	}

@@ -3,11 +3,13 @@ package epp
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/ark-registry/ark/record"
 )
 
-const firstFormat, storeFormat = "ark/epp-objects/1", "ark/epp-objects/2"
+// The third format is the first that has a copy, which a program that knows only the second would leave behind.
+const firstFormat, secondFormat, storeFormat = "ark/epp-objects/1", "ark/epp-objects/2", "ark/epp-objects/3"
 
 // A label says what a store is for.
 type label struct {
@@ -22,7 +24,7 @@ type label struct {
 func (s *Server) relabel(t *tx) error {
 	switch found := get[label](t, labelKey); {
 	case found == nil:
-	case found.Registry != s.label.Registry || found.Format != storeFormat && found.Format != firstFormat:
+	case found.Registry != s.label.Registry || !slices.Contains([]string{firstFormat, secondFormat, storeFormat}, found.Format):
 		return fmt.Errorf("%s is in the format %q for registry %v, and not in %q for %v", s.cfg.Dir, found.Format, found.Registry, storeFormat, s.label.Registry)
 	case found.Format == firstFormat:
 		t.migrate()

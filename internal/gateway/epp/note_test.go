@@ -8,9 +8,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
-	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -107,18 +105,6 @@ func TestALockThatTheLedgerHasNoRoomForIsRefused(t *testing.T) {
 	r := newRegistrar(t)
 	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(r.cfg.Key.Public()), []byte(strings.Repeat(";", record.MaxData)), r.cfg.Key))
 	r.want(2306, domain("update", "shop.ark", add(status("clientDeleteProhibited"))))
-}
-
-func TestAContactOutlivesTheGatewaysDisk(t *testing.T) {
-	knownbug.Expect(t, "epp-contacts-only-on-one-disk", `email is "ada@example.org"`)
-	r := newRegistrar(t)
-	r.want(1000, epptest.NewContact("ada"))
-	restore := r.backUp()
-	r.want(1000, contact("update", "ada", chg("<email>new@example.org</email>")))
-	restore()
-	if reply := must(r.session.Send(contact("info", "ada", ""))); reply.Code == 1000 {
-		r.wantIn(reply, "email=new@example.org")
-	}
 }
 
 func TestABackupLearnsTheLocksOfADomainThatWasCreatedAnew(t *testing.T) {

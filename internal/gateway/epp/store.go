@@ -6,18 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ark-registry/ark/internal/store/files"
 )
 
 // A key is the name of a table and some words, each of which ends in a zero byte, which XML cannot carry. Values are JSON.
@@ -43,45 +37,22 @@ const (
 	messages    key = "message\x00"     // number: message
 	cursors     key = "cursor\x00"      // shard: how far its feed of changes has been read
 	unread      key = "unread\x00"      // shard, a domain that has to be read again: a random word, which differs each time it is marked
+	runs        key = "run\x00"         // a run of the gateway: how many transactions it has committed
 
-	labelKey  key = "label"
-	queueKey  key = "queue"
-	secretKey key = "sealing-secret"
+	lastRunKey key = "last-run"
+	labelKey   key = "label"
+	queueKey   key = "queue"
+	secretKey  key = "sealing-secret"
 )
 
 // A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with
 // one flush. A crash loses only the last transactions, and nothing leaves the process before those that it rests on have been synced.
 type store struct {
-	db                *pebble.DB
+	db, copy          *pebble.DB // see copy.go
+	run               run
 	mu                sync.Mutex
 	committed, synced atomic.Uint64 // counts of transactions
 	onFailure         func(error)   // may be nil
-}
-
-// quietLogger drops Pebble's notes. It keeps the Fatalf that ends the process, since a gateway whose log has failed must not answer.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-func openStore(disk vfs.FS, dir string) (*store, error) {
-	if err := files.MakeDir(dir); err != nil { // Pebble would let other users read the contacts.
-		return nil, err
-	}
-	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20, CacheSize: 128 << 20, Logger: quietLogger{pebble.DefaultLogger}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most reads are of keys that are not there.
-	options.FS = disk
-	// Pebble repeats a failed flush for ever and with no pause, even within Open.
-	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
-		if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
-			options.Logger.Fatalf("%s cannot be written: %v", dir, err)
-		}
-		options.Logger.Errorf("%s: %v", dir, err)
-	}}
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, err
-	}
-	return &store{db: db}, nil
 }
 
 // do runs a transaction. It takes effect unless work returns an error, or the store has failed during it. Such a failure matches
@@ -100,7 +71,7 @@ func (s *store) do(work func(*tx) error) error {
 		return err
 	}
 	defer s.committed.Add(1)
-	return t.batch.Commit(pebble.NoSync)
+	return s.commit(t)
 }
 
 // sync makes every transaction that has ended outlast a power cut.
@@ -109,7 +80,7 @@ func (s *store) sync() error {
 	if s.synced.Load() >= committed {
 		return nil
 	}
-	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+	if err := s.syncBoth(); err != nil {
 		return err
 	}
 	s.synced.Store(committed) // A race may store a count that is too low, which costs only one more flush.

@@ -25,12 +25,12 @@ func (d fullDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 func TestAStartOnAFullDiskEndsTheProcess(t *testing.T) {
 	const variable = "ARK_TEST_FULL_STORE"
 	if dir := os.Getenv(variable); dir != "" {
-		_, err := openStore(fullDisk{vfs.Default}, dir)
+		_, err := openStore(fullDisk{vfs.Default}, dir, dir+"/copy")
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	s, err := openStore(vfs.Default, dir)
-	if err != nil || s.do(func(t *tx) error { t.post("The next start has to flush this.", nil); return nil }) != nil || s.db.Close() != nil {
+	s, err := openStore(vfs.Default, dir, dir+"/copy")
+	if err != nil || s.do(func(t *tx) error { t.post("The next start has to flush this.", nil); return nil }) != nil || s.close() != nil {
 		t.Fatal("the store cannot be made: ", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -46,12 +46,19 @@ func readCode(parent *field, name string) (code string, given bool) {
 	return readAuthInfo(parent)
 }
 
+func (s *Server) checkCode(code string) error {
+	if err := handover.CheckCode(code); err == nil || !s.cfg.RandomCodes {
+		return err
+	}
+	return handover.CheckRandomCode(code)
+}
+
 // setCode gives a domain a transfer code, or none if it is empty.
 func (c *command) setCode(d *domain, code string) error {
 	if d.Code, d.MayBeSpare = nil, false; code == "" {
 		return nil
 	}
-	if err := handover.CheckCode(code); err != nil {
+	if err := c.checkCode(code); err != nil {
 		return refuse(badAuthInfo, "%v", err)
 	}
 	key, err := handover.CodeKey(c.registry(), d.Name, code)

@@ -129,3 +129,13 @@ func TestNoLockOrNewCodeRemovesASpareKey(t *testing.T) {
 	}
 	r.want(1000, domain("update", "shop.ark", chg(withCode)))
 }
+
+func TestOnlyACodeThatArkHasDrawnIsTakenByDefault(t *testing.T) {
+	r := newRegistrar(t, func(r *registrar) { r.cfg.RandomCodes = false })
+	r.want(1000, domain("create", "shop.ark", withCode))
+	r.want(2202, domain("update", "shop.ark", chg(withCode)))
+	r.want(2202, domain("info", "shop.ark", withCode))
+	drawn := "<authInfo><pw>" + handover.NewCode() + "</pw></authInfo>"
+	r.want(1000, domain("update", "shop.ark", chg(drawn)))
+	join(t, r.cluster, "other").want(1000, domain(request, "shop.ark", drawn))
+}

@@ -38,7 +38,8 @@ func (s *script) epp() {
 	defer stop()
 	lives.Go(func() {
 		for serving.Err() == nil {
-			p := get(child.Start(s.ark("epp", "--listen", r.gateway.Addr, "--key", "owner-1.key", "--timeout", "1s", "--home", home), s.path("epp.log")))
+			p := get(child.Start(s.ark("epp", "--listen", r.gateway.Addr, "--key", "owner-1.key", "--timeout", "1s",
+				"--home", home, "--copy", filepath.Join(home, "epp-copy")), s.path("epp.log")))
 			time.Sleep(time.Duration(500+intN(4000)) * time.Millisecond)
 			child.Kill(p)
 			err := p.Crash()

@@ -7,6 +7,7 @@ import (
 	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -32,12 +33,33 @@ func CodeKey(registry record.Digest, name, code string) (record.PrivateKey, erro
 	return record.KeyFromSeed([32]byte(seed)), nil
 }
 
-// ErrWeakCode means that a transfer code could be guessed.
-var ErrWeakCode = errors.New("a transfer code needs 20 random characters of mixed case, or 25 of one case (RFC 9154)")
+// NewCode draws a transfer code. It ends in a checksum, which shows that no person has made it up.
+func NewCode() string { return withChecksum(rand.Text()) }
 
-// CheckCode returns ErrWeakCode for a code that is plainly not random enough. A code's public key is in the ledger, where anybody can
-// test guesses against it without limit. No test can show that a code is random, so that remains the registrar's duty.
+func withChecksum(drawn string) string {
+	sum := sha256.Sum256([]byte("ark/transfer-code-checksum/1 " + drawn))
+	return drawn + "-" + hex.EncodeToString(sum[:])[:5]
+}
+
+var (
+	// ErrForeignCode means that a transfer code has not come from NewCode.
+	ErrForeignCode = errors.New(`a transfer code must come from "ark epp code", unless the gateway runs with --random-codes`)
+	// ErrWeakCode means that a transfer code could be guessed.
+	ErrWeakCode = errors.New("a transfer code needs 20 random characters of mixed case, or 25 of one case (RFC 9154)")
+)
+
+// CheckCode returns ErrForeignCode unless a code has come from NewCode. A code's public key is in the ledger, where
+// anybody can test guesses against it without limit, and no test of one string shows that it was drawn at random.
 func CheckCode(code string) error {
+	if drawn, _, _ := strings.Cut(code, "-"); code != withChecksum(drawn) {
+		return ErrForeignCode
+	}
+	return nil
+}
+
+// CheckRandomCode is CheckCode for a registrar who has declared that its software draws codes at random. It returns
+// ErrWeakCode for one that plainly is not.
+func CheckRandomCode(code string) error {
 	// Twenty random characters often happen to lack a digit or a symbol, so the bar is below the 128 bits that they were drawn with.
 	const leastLength, leastBits, leastDistinct = 20, 112, 8
 	alphabet := 0

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -20,13 +19,13 @@ func TestRandomCodesPassAndGuessableOnesDoNot(t *testing.T) {
 			for i := range code {
 				code[i] = alphabet[random.IntN(len(alphabet))]
 			}
-			if err := CheckCode(string(code)); err != nil {
+			if err := CheckRandomCode(string(code)); err != nil {
 				t.Errorf("%s: %v", code, err)
 			}
 		}
 	}
 	for _, code := range []string{"", "2fooBAR", "k9$Tq2!xZm4&Wp7@", "abcdefghijklmnopqrstuvwxyz", "Aa1!Aa1!Aa1!Aa1!Aa1!Aa1!", "83920174659302817465", "kqzmwhxtpdvnrjgbysfc"} {
-		if CheckCode(code) == nil {
+		if CheckRandomCode(code) == nil {
 			t.Errorf("%q passes", code)
 		}
 	}
@@ -64,8 +63,14 @@ func TestPlanIsForOneName(t *testing.T) {
 }
 
 func TestACodeThatAWordListWouldFindIsRefused(t *testing.T) {
-	knownbug.Expect(t, "epp-code-is-a-public-key", "is taken as a code")
-	if code := "Summer-Holiday-2026-Password!"; CheckCode(code) == nil {
-		t.Errorf("%s is taken as a code", code)
+	drawn := NewCode()
+	const md5OfPassword = "5f4dcc3b5aa765d61d8327deb882cf99"
+	for _, code := range []string{"", "Summer-Holiday-2026-Password!", md5OfPassword, drawn[1:]} {
+		if CheckCode(code) == nil {
+			t.Errorf("%s is taken as a code", code)
+		}
+	}
+	if err := CheckCode(drawn); err != nil || drawn == NewCode() {
+		t.Errorf("%s is no new code: %v", drawn, err)
 	}
 }
