@@ -18,7 +18,7 @@ import (
 // vectors makes docs/vectors.json. Every verdict is written here by hand, never taken from the code under test.
 func (w *world) vectors() []vector {
 	return slices.Concat(
-		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
+		integerVectors(), signatureVectors(), w.recordVectors(), w.format2Vectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
 		w.certifiedVectors(), w.winnerVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
 		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(), w.retiredKeyVectors(),
 	)
@@ -117,7 +117,7 @@ func (w *world) recordVectors() (vectors []vector) {
 	add := func(name, verdict string, previous *record.Record, edit func(*record.Content), signers ...signer) *record.Record {
 		vec, content := vector{Type: "record", Name: name, Verdict: verdict}, w.chain[0].Content
 		if previous != nil {
-			vec.Previous, content = previous.Bytes(), previous.Next()
+			vec.Previous, content = previous.Bytes(), record.After(previous.Name, previous, record.Format1)
 		}
 		edit(&content)
 		if vec.Bytes = forge(w.id(), content, signers...); verdict == ok {
@@ -199,7 +199,8 @@ func (w *world) recordVectors() (vectors []vector) {
 	padded := bytes.Replace(claim.Bytes(), []byte(".ark\x01"), []byte(".ark\x81\x00"), 1)
 	two := func(at int) []byte { return slices.Replace(slices.Clone(claim.Bytes()), at, at+1, 2) }
 	return append(vectors,
-		vector{Type: "record", Name: "format 2", Verdict: unsupported, Bytes: two(0)},
+		vector{Type: "record", Name: "format 3", Verdict: unsupported, Bytes: append([]byte{3}, claim.Bytes()[1:]...)},
+		vector{Type: "record", Name: "format 0", Verdict: unsupported, Bytes: append([]byte{0}, claim.Bytes()[1:]...)},
 		vector{Type: "record", Name: "a key of algorithm 2", Verdict: unsupported, Bytes: two(bytes.Index(claim.Bytes(), claim.Owner.Keys[0][:]) - 1)},
 		vector{Type: "record", Name: "a signature of algorithm 2", Verdict: unsupported, Bytes: two(len(claim.Bytes()) - 65)},
 		vector{Type: "record", Name: "signed for another registry", Verdict: invalid, Bytes: forge(record.Digest{1}, claim.Content, alice)},
@@ -238,10 +239,15 @@ func (w *world) claimVectors() (vectors vectorList) {
 	release := w.chain[0].Next()
 	release.Owner, release.Data = record.Owner{}, nil
 	released := must(release.Sign(w.id(), w.chain[0], key("alice")))
-	again := released.Next()
+	again := record.After(released.Name, released, record.Format1)
 	again.Owner = record.Sole(key("bob").Public())
 	add("a released name", ok, again, "bob").Previous = released.Bytes()
 	add("a released name, signed by its last owner", invalid, again, "alice").Previous = released.Bytes()
+	inFormat2 := record.After(released.Name, released, record.Format2)
+	inFormat2.Owner, inFormat2.Request = again.Owner, record.RequestID{1}
+	add("a released name, in format 2", ok, inFormat2, "bob").Previous = released.Bytes()
+	inFormat2.Tenure = record.Format1Tenure()
+	add("a released name, with a tenure", invalid, inFormat2, "bob").Previous = released.Bytes()
 	shared := named("alice")
 	shared.Owner = record.Owner{Threshold: 2, Keys: []record.PublicKey{key("alice").Public(), key("bob").Public()}}
 	add("signed by 1 of the 2 keys that it names", invalid, shared, "alice")

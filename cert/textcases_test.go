@@ -244,8 +244,8 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("version 3", unsupported, strings.ReplaceAll(evidence, " V2-", " V3-"))
 	add("a new kind of block", unsupported, strings.ReplaceAll(evidence, "EVIDENCE", "NOVELTY"))
 	laterRecord := encode(w.certified(claim, 1))
-	laterRecord[bytes.Index(laterRecord, claim.Bytes())] = 2
-	add("a record of format 2", unsupported, string(pem.EncodeToMemory(&pem.Block{Type: "ARK CERTIFICATE V2", Bytes: laterRecord})))
+	laterRecord[bytes.Index(laterRecord, claim.Bytes())] = 3
+	add("a record of format 3", unsupported, string(pem.EncodeToMemory(&pem.Block{Type: "ARK CERTIFICATE V2", Bytes: laterRecord})))
 	add("no version", malformed, strings.ReplaceAll(evidence, " V2-", "-"))
 	add("text between the blocks", malformed, evidence+"This name is Mallory's.\n"+evidence)
 	add("a damaged block before a good one", malformed, strings.Replace(evidence, "-\n", "-\n!", 1)+evidence)

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -56,6 +57,18 @@ func (x Extensions) With(tag int, value []byte) Extensions {
 	}
 	at, _ := x.search(tag)
 	return slices.Insert(x, at, Extension{tag, value})
+}
+
+// Equal reports whether the two have the same tags and values.
+func (x Extensions) Equal(y Extensions) bool {
+	return slices.EqualFunc(x, y, func(e, f Extension) bool { return e.Tag == f.Tag && bytes.Equal(e.Value, f.Value) })
+}
+
+func (x Extensions) size() (total int) {
+	for _, e := range x {
+		total += len(e.Value)
+	}
+	return total
 }
 
 func (x Extensions) search(tag int) (at int, found bool) {

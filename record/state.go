@@ -17,15 +17,16 @@ func (r *Record) Free() bool { return !r.Held() }
 // Released reports whether r, which may be nil, gives its name up.
 func (r *Record) Released() bool { return r != nil && r.Owner.IsNobody() }
 
-// SameState reports whether two versions leave a name with the same owner and the same data, wherever they stand in its history.
+// SameState reports whether two versions leave a name with the same owner, data, memo and extensions, wherever they stand in its history.
 func (t *Content) SameState(u *Content) bool {
-	return t.Owner.Equal(u.Owner) && bytes.Equal(t.Data, u.Data)
+	return t.Owner.Equal(u.Owner) && bytes.Equal(t.Data, u.Data) && bytes.Equal(t.Memo, u.Memo) && t.Extensions.Equal(u.Extensions)
 }
 
-// SameContent reports whether two records are the same change to the same version. Their signatures may differ, since those who
+// SameContent reports whether two records are the same request for the same version. Their signatures may differ, since those who
 // share a name can each sign that change with another choice of keys.
 func (t *Content) SameContent(u *Content) bool {
-	return t.Name == u.Name && t.Version == u.Version && t.Prev == u.Prev && t.SameState(u)
+	samePlace := t.Name == u.Name && t.Version == u.Version && t.Prev == u.Prev
+	return samePlace && t.Request == u.Request && t.SameState(u)
 }
 
 // Signer returns the owner that must sign t, given the record before it (nil for version 1). A claim is signed by the owner that it

@@ -29,7 +29,7 @@ func (r *Record) signer(prev *Record) (Owner, error) {
 	if err := intact(r, prev); err != nil {
 		return Owner{}, err
 	}
-	if err := r.Follows(prev); err != nil {
+	if err := cmp.Or(r.Follows(prev), r.checkTenure(prev)); err != nil {
 		return Owner{}, err
 	}
 	signer := r.Signer(prev)
@@ -91,12 +91,12 @@ func (r *Record) VerifyClaim(registry Digest) error {
 	return cmp.Or(r.checkNewName(), r.signedBy(registry, r.Owner))
 }
 
-// checkClaim checks that r has the right number of signatures for the owner that it names.
+// checkClaim checks that r has no tenure, and the right number of signatures for the owner that it names.
 func (r *Record) checkClaim() error {
 	if err := r.Intact(); err != nil {
 		return err
 	}
-	return r.checkShares(r.Owner)
+	return cmp.Or(r.checkTenure(nil), r.checkShares(r.Owner))
 }
 
 func verifyTogether(registry Digest, records []*Record, signerOf func(i int) (Owner, error)) []error {

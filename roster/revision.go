@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/ark-registry/ark/record"
@@ -26,6 +27,36 @@ func (r Rules) Revised() bool { return r.Revision >= Revision2 }
 // Known reports whether this release can judge claims by these rules.
 func (r Rules) Known() bool {
 	return r.Unicode == record.UnicodeVersion && r.Revision <= NewestRevision
+}
+
+// RecordFormat returns the format in which writers make their records.
+func (r Rules) RecordFormat() record.Format {
+	if r.Revision < Revision3 {
+		return record.Format1
+	}
+	return record.Format2
+}
+
+// ErrOldClaim is the error for a claim of a released name in format 1, once a registry has format 2.
+var ErrOldClaim = errors.New("a released name can no longer be claimed in format 1; make the claim again with this release")
+
+// Takes returns an error unless operators take a record in the format of t, after prev.
+//
+// Format 1 stays good, so that drafts which were signed in it do. But all its claims share one tenure, so whoever claimed a
+// released name in it would pass for the former holder, and get the names that are delegated into it.
+func (r Rules) Takes(t *record.Content, prev *record.Record) error { return r.takes(t, prev.Free()) }
+
+// TakesClaim is Takes for a claim, whatever it follows.
+func (r Rules) TakesClaim(t *record.Content) error { return r.takes(t, true) }
+
+func (r Rules) takes(t *record.Content, isClaim bool) error {
+	switch {
+	case t.Format > r.RecordFormat():
+		return record.ErrNeedsFormat2
+	case t.Format < r.RecordFormat() && isClaim && t.Version > 1:
+		return ErrOldClaim
+	}
+	return nil
 }
 
 // Rosters had no field for the revision before Revision3. They stated Revision2 by this suffix on the version of Unicode.

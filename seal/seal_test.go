@@ -84,8 +84,8 @@ func (w *world) released() (release, again *record.Record) {
 	next := first.Next()
 	next.Owner, next.Data = record.Owner{}, nil
 	release = must(next.Sign(w.id, first, ownerKey(0)))
-	next = release.Next()
-	next.Owner = record.Sole(ownerKey(1).Public())
+	next = record.After(release.Name, release, w.roster.Rules.RecordFormat())
+	next.Request, next.Owner = record.RequestID{}, record.Sole(ownerKey(1).Public())
 	return release, must(next.Sign(w.id, release, ownerKey(1)))
 }
 

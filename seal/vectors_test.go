@@ -111,7 +111,7 @@ func (w *world) vectors() (vectors []vector) {
 	add("an empty record", void, all, shard, enclosing([]byte{0, 0}))
 	add("a length beyond the body", void, all, shard, enclosing(body[:end-1]))
 	add("a length beyond the record", void, all, shard, enclosing(edited(1, body[1]+1)))
-	add("a record of a later format", void, all, shard, enclosing(edited(lengthSize, 2)))
+	add("a record of a later format", void, all, shard, enclosing(edited(lengthSize, 3)))
 	add("a name in upper case", void, all, shard, enclosing(edited(lengthSize+2, 'E')))
 	add("a release", void, all, shard, w.sealer.Seal(release))
 	add("the roster", void, all, shardOf(w.roster.Record), w.sealer.Seal(w.roster.Record))

@@ -53,13 +53,35 @@ export const hashName = (name) => hash(tag('ark/name'), utf8(name));
 export const shardOf = (nameHash, shards) => parseInt(nameHash.slice(-8), 16) % shards;
 
 function content(r) {
-  r.known('record format');
+  const format = r.int();
+  need(format === 1 || format === 2, `record format ${format} is not known to this version of the software`, 'unsupported');
   const name = r.text(255);
   const version = r.int();
   const prev = version > 1 ? r.digest() : null;
   const owner = { threshold: r.int(2 ** 31 - 1), keys: r.list(255, () => r.key()) };
-  return { name, version, prev, owner, data: r.bytes(65536) };
+  const fields = { format, name, version, prev, owner, data: r.bytes(65536) };
+  if (format === 1) return { ...fields, request: null, tenure: null, memo: new Uint8Array(), extensions: [] };
+  const request = hex(r.fixed(8));
+  const tenure = r.option(() => hex(r.fixed(16)));
+  wellFormed(tenure !== '00'.repeat(16), 'a tenure of zeros must be left out');
+  return { ...fields, request, tenure, memo: r.bytes(65536), extensions: r.extensions() };
 }
+
+/** The tenure that all claims of format 1 share. */
+export const FORMAT_1_TENURE = hex(utf8('\x01ark/format-one\x01'));
+
+/**
+ * Returns the tenure under which a record holds its name: the start of the digest of the claim that it comes from. A free name has none.
+ *
+ * @param {import('../types/index.d.ts').NameRecord | null | undefined} record
+ * @returns {string | null}
+ */
+export function heldUnder(record) {
+  if (!record?.owner.keys.length) return null;
+  return record.format === 1 ? FORMAT_1_TENURE : (record.tenure ?? record.digest.slice(0, 32));
+}
+
+const carriesOnTenure = (record, prev) => (record.format === 1 ? prev?.format !== 2 : record.tenure === heldUnder(prev));
 
 export function share(r) {
   const key = r.int(15);
@@ -73,11 +95,13 @@ export function parseRecord(bytes) {
     ...r.keeping(content),
     shares: r.list(16, share),
   }));
-  const { name, version, data, shares, owner: { threshold, keys } } = record;
+  const { format, name, version, data, memo, extensions, shares, owner: { threshold, keys } } = record;
   wellFormed(bytes.length <= 65536 && version >= 1, 'a record is too large, or has version 0');
   wellFormed(isName(name), 'a record has a bad name');
-  wellFormed(name === ROSTER ? keys.length <= 16 : keys.length <= 8 && data.length <= 4096, 'a record has too many keys or too much data');
-  const release = keys.length === 0 && threshold === 0 && data.length === 0 && version > 1;
+  wellFormed(name === ROSTER ? keys.length <= 16 : keys.length <= 8 && data.length + memo.length <= 4096, 'a record has too many keys or too much data');
+  wellFormed(name !== ROSTER || format === 1, 'a roster has format 1');
+  wellFormed(extensions.reduce((size, { value }) => size + value.length, 0) <= 1024, 'the extensions of a record are too large');
+  const release = keys.length === 0 && threshold === 0 && data.length + memo.length + extensions.length === 0 && version > 1;
   wellFormed(release || (threshold >= 1 && threshold <= keys.length && soundKeys(keys)), 'a record has a bad owner');
   wellFormed(shares.every((share, i) => i === 0 || shares[i - 1].key < share.key), 'signatures are out of order');
   return { ...record, nameHash: hashName(name), digest: hash(tag('ark/digest'), bytes) };
@@ -92,7 +116,7 @@ export function isAuthorised(registry, record, prev) {
   const { threshold, keys } = prev?.owner.keys.length ? prev.owner : record.owner;
   const message = tagged('ark/record', registry, record.raw);
   const good = ({ key, signature }) => key < keys.length && verifySignature(keys[key], message, signature);
-  return follows(record, prev) && threshold > 0 && record.shares.length === threshold && record.shares.every(good);
+  return follows(record, prev) && carriesOnTenure(record, prev) && threshold > 0 && record.shares.length === threshold && record.shares.every(good);
 }
 
 /** Throws unless the record is authorised. */

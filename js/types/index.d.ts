@@ -15,6 +15,15 @@ export interface NameRecord {
   owner: Owner;
   /** Zone-file text, in UTF-8. */
   data: Uint8Array;
+  /** A record of format 1 has no request, tenure, memo or extensions. */
+  format: 1 | 2;
+  /** Says which request made this version, in 8 bytes. */
+  request: string | null;
+  /** The start of the digest of the claim that this version comes from. The claim itself has none. */
+  tenure: string | null;
+  /** For the program that keeps the name. An update keeps it, and a transfer drops it. */
+  memo: Uint8Array;
+  extensions: { tag: number; value: Uint8Array }[];
   nameHash: string;
   digest: string;
   /** What the owner has signed. */

@@ -11,6 +11,7 @@ from .verdicts import require
 
 ROSTER = b"@roster"
 NAME = re.compile(rb"(?!-)(?:(?=xn--)|(?!..--))[a-z0-9-]{1,63}(?<!-)\.ark|@roster")
+FORMAT_1_TENURE = b"\x01ark/format-one\x01"  # All claims of format 1 share it.
 INT31, INT53 = 2**31 - 1, 2**53 - 1
 EARLY, WINNERS, CHECKPOINT = range(3)  # The kinds of entry that a reader must understand.
 
@@ -80,7 +81,7 @@ class Reader:
         return value
 
     def one(self):
-        require(self.int() == 1, "a format or an algorithm needs an upgrade", "unsupported")
+        require(self.int() == 1, "an algorithm needs an upgrade", "unsupported")
 
     def bytes(self, limit):
         return self.take(self.int(limit))
@@ -126,10 +127,17 @@ class Reader:
         return Slot(self.digest(), self.int())
 
     def content(self):
-        self.one()
+        form = self.int()
+        require(form in (1, 2), "a record's format needs an upgrade", "unsupported")
         name, version = self.bytes(255), self.int()
-        return Struct(name=name, version=version, prev=self.digest() if version > 1 else None,
-                      threshold=self.int(INT31), keys=self.list(255, self.key), data=self.bytes(65536))
+        content = Struct(format=form, name=name, version=version, prev=self.digest() if version > 1 else None,
+                         threshold=self.int(INT31), keys=self.list(255, self.key), data=self.bytes(65536),
+                         request=None, tenure=None, memo=b"", extensions={})
+        if form == 2:
+            content.request, content.tenure = self.take(8), self.option(lambda: self.take(16))
+            expect(content.tenure != bytes(16), "a tenure of zeros must be left out")
+            content.memo, content.extensions = self.bytes(65536), self.extensions()
+        return content
 
     def share(self):
         index = self.int(15)
@@ -146,9 +154,11 @@ class Reader:
         keys = record.keys
         expect(NAME.fullmatch(record.name) and record.version >= 1, "a record has a bad name or version")
         expect(len(keys) <= (16 if record.name == ROSTER else 8), "a record has too many keys")
-        expect(len(record.data) <= 4096 or record.name == ROSTER, "a record has too much data")
+        expect(len(record.data) + len(record.memo) <= 4096 or record.name == ROSTER, "a record has too much data")
+        expect(record.name != ROSTER or record.format == 1, "a roster has format 1")
+        expect(sum(map(len, record.extensions.values())) <= 1024, "a record's extensions are too large")
         expect(are_usable(keys), "a key is repeated or of small order")
-        is_release = not keys and record.threshold == 0 and not record.data and record.version > 1
+        is_release = not keys and record.threshold == 0 and not (record.data or record.memo or record.extensions) and record.version > 1
         expect(is_release or 1 <= record.threshold <= len(keys), "a record has a bad threshold")
         expect(ascends([share.index for share in record.shares]), "a record's shares are out of order")
         return record
@@ -276,6 +286,13 @@ class Reader:
             said = [(self.entry(), self.member()) for _ in range(2)]
             return Struct(said=said, headers=[member.header for _, member in said])
         return Struct(said=None, headers=[self.header(), self.header()])
+
+
+def held_under(record: Struct | None) -> bytes | None:
+    """Returns the tenure under which a record holds its name: the start of its claim's digest. A free name has none."""
+    if record is None or not record.keys:
+        return None
+    return FORMAT_1_TENURE if record.format == 1 else record.tenure or record.digest[:16]
 
 
 def ask_for(name, nonce):

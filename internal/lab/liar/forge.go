@@ -10,6 +10,7 @@ import (
 // Rival returns the record that gives a name to the liars. It is valid as a claim, and a forgery as an update.
 func (l *Liar) Rival(name string, version uint64, prev record.Digest) *record.Record {
 	content := record.Content{Name: name, Version: version, Prev: prev, Owner: record.Sole(l.owner.Public()), Data: []byte("; ours now")}
+	content.Format = l.verifier.Roster().Rules.RecordFormat()
 	r, err := content.With([]record.Share{{Signature: l.owner.Sign(content.Message(l.verifier.ID()))}})
 	if err != nil {
 		panic(err) // The name is the liars' own, or comes from a record that parsed.

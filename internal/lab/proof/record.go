@@ -54,7 +54,7 @@ func (r *reader) digest() Digest            { return Digest(r.take(32)) }
 func (r *reader) bytes(limit uint64) []byte { return r.take(r.int(limit)) }
 func (r *reader) done() bool                { return !r.bad && len(r.rest) == 0 }
 
-// one reads a format or an algorithm, of which only number 1 exists.
+// one reads an algorithm, of which only number 1 exists.
 func (r *reader) one() {
 	if r.number() != 1 {
 		r.bad = true
@@ -89,7 +89,11 @@ type Record struct {
 	Name         string
 	Version      uint64
 	Prev, Digest Digest
+	Request      [8]byte // zeros in format 1
 
+	format    uint64
+	tenure    []byte // nil in a claim, and in format 1
+	memo      []byte
 	threshold int
 	keys      [][]byte
 	data      []byte
@@ -105,8 +109,8 @@ type share struct {
 // ParseRecord decodes a record.
 func ParseRecord(raw []byte) (*Record, error) {
 	r := &reader{rest: raw}
-	r.one() // the format
-	rec := &Record{Name: string(r.bytes(255)), Version: r.number(), Digest: hash([]byte("ark/digest\x00"), raw)}
+	format := r.int(2)
+	rec := &Record{format: format, Name: string(r.bytes(255)), Version: r.number(), Digest: hash([]byte("ark/digest\x00"), raw)}
 	if rec.Version > 1 {
 		rec.Prev = r.digest()
 	}
@@ -116,13 +120,21 @@ func ParseRecord(raw []byte) (*Record, error) {
 		rec.keys = append(rec.keys, r.take(32))
 	}
 	rec.data = r.bytes(65536)
+	if format == 2 {
+		copy(rec.Request[:], r.take(8))
+		if r.bool() {
+			rec.tenure = r.take(16)
+		}
+		rec.memo = r.bytes(4096)
+		r.extensions()
+	}
 	rec.content = r.since(raw)
 	for range r.int(16) {
 		key := int(r.int(15))
 		r.one() // the algorithm
 		rec.shares = append(rec.shares, share{key, r.take(64)})
 	}
-	if !r.done() || rec.Version == 0 {
+	if !r.done() || rec.Version == 0 || format == 0 {
 		return nil, errMalformed
 	}
 	return rec, nil
@@ -131,9 +143,10 @@ func ParseRecord(raw []byte) (*Record, error) {
 // Unowned reports whether the version after r is a claim. A nil r is a name that was never claimed.
 func (r *Record) Unowned() bool { return r == nil || len(r.keys) == 0 }
 
-// SameState reports whether two records have the same owner and the same data.
+// SameState reports whether two records have the same owner, data and memo.
 func (r *Record) SameState(other *Record) bool {
-	return r.threshold == other.threshold && slices.EqualFunc(r.keys, other.keys, bytes.Equal) && bytes.Equal(r.data, other.data)
+	sameOwner := r.threshold == other.threshold && slices.EqualFunc(r.keys, other.keys, bytes.Equal)
+	return sameOwner && bytes.Equal(r.data, other.data) && bytes.Equal(r.memo, other.memo)
 }
 
 func (r *Record) follows(prev *Record) bool {
@@ -143,10 +156,26 @@ func (r *Record) follows(prev *Record) bool {
 	return r.Name == prev.Name && r.Version == prev.Version+1 && r.Prev == prev.Digest
 }
 
+// heldUnder returns the tenure that a version after r must state.
+func (r *Record) heldUnder() []byte {
+	switch {
+	case r.Unowned():
+		return nil
+	case r.format == 1:
+		return []byte("\x01ark/format-one\x01")
+	case r.tenure == nil:
+		return r.Digest[:16]
+	}
+	return r.tenure
+}
+
 // Valid checks that r follows prev, and that the rightful owner signed it.
 func (g *Registry) Valid(r, prev *Record) error {
 	if !r.follows(prev) {
 		return errors.New("it does not link to the version before")
+	}
+	if prev != nil && r.format < prev.format || r.format == 2 && !bytes.Equal(r.tenure, prev.heldUnder()) {
+		return errors.New("it does not carry on the tenure of the version before")
 	}
 	signer := prev
 	if prev.Unowned() {

@@ -44,7 +44,7 @@ func TestScreenRefusesEachBadWriteAloneAndKeepsCopies(t *testing.T) {
 		limits.Claims, limits.Updates = 1, 1
 		good, second, short := envelope(t), envelope(t), envelope(t)[:100]
 		update, later, elsewhere, bare := unsigned(t, 0, 2), unsigned(t, 0, 3), unsigned(t, 1, 2), unsigned(t, 0, 1)
-		nonsense := []byte{record.Format}
+		nonsense := []byte{1}
 		m := &wire.Submit{
 			Envelopes: [][]byte{short, slices.Clone(good), second},
 			Updates:   [][]byte{nonsense, elsewhere.Bytes(), bare.Bytes(), slices.Clone(update.Bytes()), later.Bytes()},
