@@ -1,0 +1,186 @@
+package signer
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// Proofs show anybody why an operator has endorsed some records. Four liars cannot make them, so a rescue can believe a single disk.
+//
+// A winner is proven by the decided blocks since the checkpoint, the bundles that were due in them, and the shares that opened their
+// envelopes. An early update is proven by its bundle, the nine reports that mark it first, and the versions before it. A frame's
+// Proofs hold only what no earlier frame does.
+type Proofs struct {
+	Commits []*cert.Quorum
+	Blocks  []*wire.Block
+	Bundles []*wire.Bundle
+	Bases   []*Bases
+	Reports []*wire.Report
+	Before  []*record.Record
+
+	// The operator keeps the frames from Since on until a checkpoint has the block at Height, and this frame's early updates.
+	Since, Height uint64
+}
+
+// Bases open the envelopes that are due in one block.
+type Bases struct {
+	Height uint64
+	Shares []byte // see seal.Opening.AppendBasis
+}
+
+// Code is the layout on disk.
+func (b *Bases) Code(c *codec.Codec) {
+	c.Uint64(&b.Height)
+	c.Bytes(&b.Shares, math.MaxInt32)
+}
+
+// Code is the layout on disk.
+func (p *Proofs) Code(c *codec.Codec) {
+	const unbounded = math.MaxInt32
+	codec.Pointers(c, &p.Commits, unbounded)
+	codec.Pointers(c, &p.Blocks, unbounded)
+	codec.Pointers(c, &p.Bundles, unbounded)
+	codec.Pointers(c, &p.Bases, unbounded)
+	codec.Pointers(c, &p.Reports, unbounded)
+	codec.Pointers(c, &p.Before, unbounded)
+	c.Uint64(&p.Since)
+	c.Uint64(&p.Height)
+}
+
+// RestsOn returns the serial of the oldest frame that has a part of this one's proofs.
+func (f *Frame) RestsOn() uint64 {
+	if f.Proofs == nil {
+		return f.Serial
+	}
+	return f.Proofs.Since
+}
+
+// A part names a block, a bundle or a report.
+type part struct {
+	digest record.Digest
+	index  int // of a report in its batch
+}
+
+func blockPart(b *wire.Block) part   { return part{digest: b.Digest()} }
+func bundlePart(b *wire.Bundle) part { return part{digest: b.Key().ID} }
+func reportPart(r *wire.Report) part { return part{r.Member.Header.Root, r.Member.Index} }
+
+// A prover knows what the log already holds of proofs, and for how long it must.
+type prover struct {
+	stored   map[part]uint64 // the newest frame that has each
+	needed   []need          // oldest first
+	decision *cert.Quorum    // the newest
+	proven   uint64          // the height of the newest decision that is stored
+}
+
+// A need keeps the frames from one on, until a checkpoint has the block at a height.
+type need struct{ since, height uint64 }
+
+// index notes the parts that a frame holds besides its Proofs.
+func (p *prover) index(f *Frame) {
+	for _, b := range f.Blocks {
+		p.stored[blockPart(b)] = f.Serial
+	}
+	for _, b := range f.Bundles {
+		p.stored[bundlePart(b)] = f.Serial
+	}
+}
+
+// keep notes for how long a frame's Proofs are needed.
+func (p *prover) keep(f *Frame) {
+	if f.Proofs != nil && f.Proofs.Height > 0 {
+		p.needed = append(p.needed, need{f.Proofs.Since, f.Proofs.Height})
+	}
+}
+
+// forget drops the parts in the frames before one, which are about to be deleted.
+func (p *prover) forget(floor uint64) {
+	maps.DeleteFunc(p.stored, func(_ part, frame uint64) bool { return frame < floor })
+}
+
+// drop forgets the parts in a frame that will not be written.
+func (p *prover) drop(serial uint64) {
+	maps.DeleteFunc(p.stored, func(_ part, frame uint64) bool { return frame == serial })
+}
+
+// RecallProofs begins a term with what some frames hold. Those of an earlier epoch may have bundles that wait for a draw.
+func (s *Signer) RecallProofs(frames []*Frame) {
+	p := &s.prover
+	p.needed, p.decision, p.proven = nil, nil, 0
+	for _, f := range frames {
+		if f.Serial >= s.givenUp {
+			p.index(f)
+		}
+	}
+	for _, f := range s.OfPresentEpoch(frames) {
+		p.keep(f)
+	}
+}
+
+// ProofFloor returns the oldest frame that proofs need, once a checkpoint has the blocks up to a height.
+func (s *Signer) ProofFloor(height uint64) (floor uint64) {
+	p := &s.prover
+	p.needed, floor = slices.DeleteFunc(p.needed, func(n need) bool { return n.height <= height }), s.next.RestsOn()
+	for _, n := range p.needed {
+		floor = min(floor, n.since)
+	}
+	return floor
+}
+
+// proofs returns those of the frame that is being filled, and has them kept until a checkpoint has the block at a height.
+func (s *Signer) proofs(height uint64) *Proofs {
+	if s.next.Proofs == nil {
+		s.next.Proofs = &Proofs{Since: s.next.Serial}
+	}
+	s.next.Proofs.Height = max(s.next.Proofs.Height, height)
+	s.prover.index(s.next)
+	return s.next.Proofs
+}
+
+// addNew appends to a list of p those of some items that no frame holds, and has p rest on the frames that hold the others.
+func addNew[T any](s *Signer, p *Proofs, list *[]T, name func(T) part, items ...T) {
+	for _, item := range items {
+		if frame, stored := s.prover.stored[name(item)]; stored {
+			p.Since = min(p.Since, frame)
+		} else {
+			*list, s.prover.stored[name(item)] = append(*list, item), s.next.Serial
+		}
+	}
+}
+
+// ProveDecision takes nine commits, with the blocks that they have decided. The commits are stored only once a draw needs them.
+func (s *Signer) ProveDecision(commits *cert.Quorum, blocks []*wire.Block) {
+	if len(blocks) == 0 {
+		return
+	}
+	p := s.proofs(commits.Number)
+	addNew(s, p, &p.Blocks, blockPart, blocks...)
+	s.prover.decision = commits
+}
+
+// ProveDraw takes what was due in a decided block, before any of its winners is endorsed.
+func (s *Signer) ProveDraw(height uint64, due []*wire.Bundle, bases []byte) {
+	p := s.proofs(height)
+	if commits := s.prover.decision; height > s.prover.proven && commits != nil {
+		p.Commits, p.Height, s.prover.proven = []*cert.Quorum{commits}, max(p.Height, commits.Number), commits.Number
+	}
+	if addNew(s, p, &p.Bundles, bundlePart, due...); len(bases) > 0 {
+		p.Bases = append(p.Bases, &Bases{height, bases})
+	}
+}
+
+// ProveFirsts takes the grounds for endorsing some of a bundle's updates early. It returns the oldest frame that has a part of them,
+// which the caller must keep until the ledger has those updates.
+func (s *Signer) ProveFirsts(b *wire.Bundle, firsts []*wire.Report, before []*record.Record) (since uint64) {
+	p := s.proofs(0)
+	addNew(s, p, &p.Bundles, bundlePart, b)
+	addNew(s, p, &p.Reports, reportPart, firsts...)
+	p.Before = append(p.Before, before...)
+	return p.Since
+}
