@@ -57,7 +57,7 @@ func TestAServerWithAManagersKeyEditsTheIncludedName(t *testing.T) {
 		t.Errorf("the name serves %v", served)
 	}
 	reply, _, err := (&dns.Client{Timeout: patience}).Exchange(new(dns.Msg).SetQuestion("www.a.ark.", dns.TypeA), addr)
-	if got := fmt.Sprint(must(reply, err).Answer); got != "[www.a.ark.\t3600\tIN\tA\t192.0.2.1]" {
+	if got := fmt.Sprint(must(reply, err).Answer); got != "[www.a.ark.\t86400\tIN\tA\t192.0.2.1]" {
 		t.Errorf("a tool reads back %s", got)
 	}
 

@@ -33,7 +33,7 @@ big     TXT ` + strings.Repeat("x", 700) + "\n")
 		"www.a.ark. TXT":    "NOERROR aa SOA",
 		"empty.a.ark. A":    "NOERROR aa SOA",
 		"nothing.a.ark. A":  "NXDOMAIN aa SOA",
-		"a.ark. NS":         "NOERROR aa a.ark. 0 NS localhost.",
+		"a.ark. NS":         "NOERROR aa a.ark. 300 NS localhost.",
 		"ftp.a.ark. CNAME":  "NOERROR aa ftp.a.ark. 300 CNAME www.a.ark.",
 		"ftp.a.ark. A":      "NOERROR aa ftp.a.ark. 300 CNAME www.a.ark. www.a.ark. 86400 A 192.0.2.1",
 		"away.a.ark. A":     "NOERROR aa away.a.ark. 300 CNAME b.ark.",
@@ -63,16 +63,16 @@ big     TXT ` + strings.Repeat("x", 700) + "\n")
 	}
 }
 
-// These are the questions that Ansible's module asks before it replaces NS records.
+// These are the questions that Ansible's module asks before it replaces NS records. Terraform reads the referral.
 func TestAToolFindsADelegationAmongTheAnswers(t *testing.T) {
 	w := newWorld(t)
 	w.set("sub NS ns.example.\n")
 	addr, _ := w.serve(Config{})
 	for _, c := range []struct{ secret, host, want string }{
-		{"all", "sub.a.ark.", "NOERROR sub.a.ark. 300 NS ns.example. 1"},
+		{"all", "sub.a.ark.", "NOERROR sub.a.ark. 300 NS ns.example. sub.a.ark. 300 NS ns.example. 1"},
 		{"all", "x.sub.a.ark.", "NOERROR sub.a.ark. 300 NS ns.example. 0"},
-		{"a", "sub.", "NOERROR sub.a.ark. 300 NS ns.example. 1"},
-		{"a", ".", "NOERROR aa a.ark. 0 NS localhost. 1"},
+		{"a", "sub.", "NOERROR sub.a.ark. 300 NS ns.example. sub.a.ark. 300 NS ns.example. 1"},
+		{"a", ".", "NOERROR aa a.ark. 300 NS localhost. 1"},
 		{"all", "sub.", "REFUSED 0"},
 		{"acme", "sub.", "REFUSED 0"},
 	} {

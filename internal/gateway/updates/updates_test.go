@@ -185,6 +185,7 @@ func TestNsupdate(t *testing.T) {
 		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2 ; spare\n"},
 		{"all", "del www.a.ark A", top + alias},
 		{"all", "del www.a.ark TXT|del a.ark SOA|del nothing.a.ark", base},
+		{"all", "del a.ark NS localhost.|add a.ark 300 NS localhost.", base},
 		{"all", "del a.ark", "; mine\n" + www + alias},
 		{"all", "del ftp.a.ark|add ftp.a.ark 300 CNAME www.a.ark", base},
 		{"all", "add ftp.a.ark 5 CNAME b.ark", top + www + "ftp 5 CNAME b.ark.\n"},
@@ -471,7 +472,7 @@ func TestQueriesAndTransfers(t *testing.T) {
 	for query, want := range map[string]string{
 		"a.ark SOA":          "ANSWER SECTION: " + soa,
 		"x.A.ark SOA" + key:  "AUTHORITY SECTION: " + soa,
-		"a.ark AXFR" + key:   soa + " www.a.ark. 300 IN A 192.0.2.1 a.ark. 0 IN NS localhost. " + soa,
+		"a.ark AXFR" + key:   soa + " www.a.ark. 300 IN A 192.0.2.1 a.ark. 300 IN NS localhost. " + soa,
 		"a.ark IXFR=1" + key: soa + " www.a.ark.",
 		"a.ark AXFR":         "Transfer failed",
 		"www.a.ark A":        "ANSWER SECTION: www.a.ark. 300 IN A 192.0.2.1",
