@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ func issue(name string, issuer *tls.Certificate) tls.Certificate {
 	public, key, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), BasicConstraintsValid: true, IsCA: issuer == nil,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, // Public authorities grant no other.
 	}
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
@@ -47,6 +49,25 @@ func TestAnAuthorityVouchesOnlyForAgreedNames(t *testing.T) {
 		}
 		if (err == nil) != isAgreed {
 			t.Errorf("a certificate for %q gets the error %v", name, err)
+		}
+	}
+}
+
+func TestAListedCertificateNeedsNoListedAuthority(t *testing.T) {
+	listed := issue("shop.acme.example", new(issue("Authority", nil)))
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: listed.Leaf.Raw})
+	r := newRegistrar(t)
+	config, path := must(r.TLS()), filepath.Join(r.Dir, epp.ClientCertificateFile)
+	own := must(os.ReadFile(path))
+	r.restart(func() { must(0, os.WriteFile(path, append(own, text...), 0o600)) })
+	config.Certificates = []tls.Certificate{listed}
+	must(epptest.Session{Conn: must(tls.Dial("tcp", r.Addr, config))}.Receive())
+
+	r.stop()
+	for _, unusable := range [][]byte{text[:len(text)/2], pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte("?")})} {
+		must(0, os.WriteFile(path, append(own, unusable...), 0o600))
+		if _, err := epp.Open(r.cfg); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("with %q the gateway opens with %v", unusable, err)
 		}
 	}
 }

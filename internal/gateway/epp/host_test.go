@@ -283,3 +283,9 @@ func TestAHostThatIsBeingUnlockedShowsOnlyThatItsUpdateIsPending(t *testing.T) {
 	r.await(1001, host("update", "ns.shop.ark", rem(status("clientUpdateProhibited"))))
 	r.await(1000, host("info", "ns.shop.ark", ""), "status@s=pendingUpdate linked")
 }
+
+func TestAHostMayHaveHyphensWhereADomainMayNot(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, host("create", "r3---sn.example.net", ""))
+	r.want(2005, host("create", "r3-.example.net", ""))
+}
