@@ -1,15 +1,11 @@
-# A manager's wildcard or DNAME can answer the HTTPS question for a port, other than 443, of an owner's host
-
-**It is open** for wildcards and a DNAME at the host. Any record of the owner's at `_https.HOST` keeps both out.
+# A manager's wildcard or DNAME could answer the HTTPS question for a port of an owner's host
 
 **Found by** a tester, a model, in the cure of [manager-overrides-the-owner](manager-overrides-the-owner.md).
 
-**How it shows.** The owner has `a A`. The manager's `*.a HTTPS` is served as `_8443._https.a HTTPS`, which sends a browser elsewhere.
+**How it showed.** The owner had `a A`. The manager's `*.a HTTPS` was served as `_8443._https.a HTTPS`, which sends a browser elsewhere. A manager could also add TLSA and SSHFP records for `a`, and so vouch for a key of its own.
 
-**The cause.** A wildcard answers for every host that does not exist.
+**The cause.** A wildcard answers for every host that does not exist, and the rules knew only the records that say where to connect.
 
-**What was fixed.** The manager's CNAME, DNAME and NS records at or under `_https.HOST` are left out.
+**The cure.** `@ A` of the owner's beside `* CNAME` of the manager's is an ordinary zone, and to leave that wildcard out would take all its hosts offline. So the merge adds an empty TXT record at `_https.HOST`, `_tcp.HOST`, `_udp.HOST` and `_sctp.HOST`, under which no wildcard answers. Gateways invent SOA and NSEC3 records already. A manager's DNAME at the host, its TLSA and SSHFP records, and the aliases that could stand for them are left out.
 
-**Why the rest stays.** `@ A` of the owner's beside `* CNAME` of the manager's is an ordinary zone, and to leave that wildcard out would take all its hosts offline. The other cure is to invent a record at `_https.HOST`, but a zone holds only what was certified.
-
-**The tests.** A case in zone/testdata/include.json. `TestAManagersWildcardDoesNotAnswerForAPortOfAnOwnersHost` is expected to fail.
+**The tests.** Five cases in zone/testdata/include.json, which Go and JavaScript share, and `TestAManagersWildcardDoesNotAnswerForAPortOfAnOwnersHost`.

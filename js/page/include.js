@@ -2,7 +2,7 @@
 // test cases. It reads only hosts and types, so whether a record's value is valid is not judged here.
 
 const MAX_ENTRIES = 100;
-const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'CNAME', 15: 'MX', 16: 'TXT', 28: 'AAAA', 39: 'DNAME', 43: 'DS', 64: 'SVCB', 65: 'HTTPS', 257: 'CAA' });
+const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'CNAME', 15: 'MX', 16: 'TXT', 28: 'AAAA', 39: 'DNAME', 43: 'DS', 44: 'SSHFP', 52: 'TLSA', 64: 'SVCB', 65: 'HTTPS', 257: 'CAA' });
 
 /** @typedef {{name: string, since: number}} Include */
 /** @typedef {{words: string[], first: number, end: number}} Entry its first word is '' if it begins with a space, and it has the lines from first up to end */
@@ -119,6 +119,56 @@ function read(domain, { text, invalid = [] }) {
   return visible(records);
 }
 
+/** @type {(record: DNSRecord) => boolean} */
+const isHost = (record) => isAddress(record) || record.type === 'CNAME';
+
+/** @type {(record: DNSRecord) => boolean} */
+const isService = ({ type }) => type === 'HTTPS' || type === 'SVCB';
+
+/** @type {(record: DNSRecord) => boolean} */
+const leadsOn = ({ type }) => ['CNAME', 'DNAME', 'NS'].includes(type);
+
+/**
+ * Says whether a record tells the visitors of a host where to connect.
+ * @type {(record: DNSRecord, host: string) => boolean}
+ */
+function diverts(record, host) {
+  if (isService(record) || (leadsOn(record) && within(record.host, `_https.${host}`))) {
+    return record.host.replace(/^(\*\.)?(_[\w-]*\.)+/, '') === host;
+  }
+  return record.host === host && (isAddress(record) || record.type === 'DNAME');
+}
+
+/**
+ * Says whether a record tells the visitors of a host which key to expect.
+ * @type {(record: DNSRecord, host: string) => boolean}
+ */
+function vouchesFor(record, host) {
+  if (record.type === 'TLSA' || leadsOn(record)) {
+    return record.host.replace(/^((_\d+|\*)\.)?_(tcp|udp|sctp)\./, '') === host;
+  }
+  return record.host === host && record.type === 'SSHFP';
+}
+
+/** @type {(record: DNSRecord, host: string) => boolean} */
+const answersForPorts = (record, host) => record.host === `*.${host}` && (isService(record) || leadsOn(record) || record.type === 'TLSA');
+
+/**
+ * Returns the empty texts that keep a manager's wildcards from answering for the ports of the owner's hosts.
+ * @type {(owners: DNSRecord[], merged: DNSRecord[]) => DNSRecord[]}
+ */
+function guards(owners, merged) {
+  /** @type {(records: DNSRecord[], name: string) => boolean} */
+  const exists = (records, name) => records.some(({ host }) => within(host, name));
+  const hosts = merged
+    .filter((wildcard) => !exists(owners, wildcard.host) && owners.some((own) => isHost(own) && answersForPorts(wildcard, own.host)))
+    .map(({ host }) => host.slice('*.'.length));
+  return [...new Set(hosts)]
+    .flatMap((host) => ['_https', '_tcp', '_udp', '_sctp'].map((label) => `${label}.${host}`))
+    .filter((host) => host.replace(/\\\d{3}/g, 'x').length < 255 && !exists(merged, host))
+    .map((host) => ({ host, type: 'TXT', value: '""' }));
+}
+
 /**
  * Says why an included record may not stand beside the owner's, or returns ''.
  * @type {(owners: DNSRecord[], record: DNSRecord, top: string) => string}
@@ -133,9 +183,9 @@ function objection(owners, record, top) {
     if (sameHost && (own.type === 'CNAME' || type === 'CNAME')) return 'would put a CNAME beside another record';
     if (isAbove && ((type === 'NS' && !(sameHost && own.type === 'DS')) || (type === 'DNAME' && !sameHost))) return 'would hide the owner’s records';
     if (own.type === 'NS' && within(host, own.host)) return 'would join the owner’s delegation';
-    const leadsOn = ['CNAME', 'DNAME', 'NS'].includes(type) && within(host, `_https.${own.host}`);
-    const diverted = ['HTTPS', 'SVCB'].includes(type) || leadsOn ? host.replace(/^(_[\w-]*\.)*/, '') : isAddress(record) && host;
-    if (isAddress(own) && own.host === diverted) return 'would take visitors from the owner’s address';
+    if (isHost(own) && diverts(record, own.host)) return 'would take visitors from the owner’s address';
+    if (isHost(own) && vouchesFor(record, own.host)) return 'would vouch for a key of the owner’s host';
+    if (isHost(own) && answersForPorts(record, own.host) && exists(host)) return 'would answer for the ports of the owner’s host';
     if (own.type === 'CAA' && within(host, own.host) && ['CAA', 'CNAME'].includes(type) && owners.some((other) => within(other.host, host))) return 'would take the place of the owner’s CAA record';
   }
   let encloser = host;
@@ -155,6 +205,7 @@ export function mergeRecords(domain, ownText, includedText) {
   /** @type {(record: DNSRecord) => string} */
   const bypass = ({ host }) => (undelegated.some((ds) => within(host, ds.host)) ? 'would get around the owner’s DS record' : '');
   const served = visible([...owners, ...admitted.filter((record) => !bypass(record))]).kept;
+  served.push(...guards(own.kept, served));
   const leftOut = offered.filter((record) => !served.includes(record));
   return { served, leftOut: leftOut.map((record) => ({ ...record, why: objection(owners, record, `${domain}.`) || bypass(record) || 'is hidden, or lacks its delegation' })) };
 }

@@ -31,13 +31,14 @@ func (t target) edited() *record.Record {
 
 // recordsWith returns what the name would serve if the edited record had some data, and what would be left out of the included text.
 func (t target) recordsWith(data []byte) (zone.Records, error) {
-	switch {
-	case t.managed:
-		return zone.Merge(t.own.Name, t.own.Data, data)
-	case t.included != nil:
-		return zone.Merge(t.own.Name, data, t.included.Data)
+	own, included := data, []byte(nil)
+	if t.managed {
+		own, included = t.own.Data, data
+	} else if t.included != nil {
+		included = t.included.Data
 	}
-	return zone.Merge(t.own.Name, data, nil)
+	records, leftOut := zone.Merge(t.own.Name, own, included)
+	return slices.DeleteFunc(records, zone.IsGuard), leftOut // A tool would try to delete what it has not written.
 }
 
 func (t target) records() zone.Records {

@@ -82,7 +82,7 @@ func WithoutInclude(data []byte) []byte {
 
 // Absorbed returns data that names no manager, given a name's data and the records that it serves with those that it includes.
 func Absorbed(name string, data []byte, served Records) ([]byte, error) {
-	data, err := Rewrite(name, WithoutInclude(data), served)
+	data, err := Rewrite(name, WithoutInclude(data), slices.DeleteFunc(slices.Clone(served), IsGuard))
 	if err != nil {
 		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
 	}
@@ -112,7 +112,7 @@ func CheckIncludedKept(name string, before, after, included []byte) error {
 	own := read(name, before)
 	had, _ := Merge(name, before, included)
 	has, _ := Merge(name, after, included)
-	for _, rr := range had {
+	for _, rr := range slices.DeleteFunc(had, IsGuard) {
 		if h := rr.Header(); !has.Has(rr) && !own.records.Has(rr) && !own.loneDS.Has(rr) {
 			return fmt.Errorf("the %s record of %s, which its manager has set, would no longer be served", typeName(h.Rrtype), h.Name)
 		}

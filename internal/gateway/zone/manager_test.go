@@ -9,7 +9,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -24,10 +23,15 @@ func TestAManagerCannotDivertTheVisitorsOfAnOwnersHost(t *testing.T) {
 }
 
 func TestAManagersWildcardDoesNotAnswerForAPortOfAnOwnersHost(t *testing.T) {
-	knownbug.Expect(t, "manager-diverts-a-port", "a browser is told")
 	served, _ := Merge("a.ark", []byte("@ A 192.0.2.1"), []byte("* CNAME elsewhere.example."))
 	if answer := answerOf(served, "_8443._https.a.ark.", dns.TypeHTTPS); len(answer) > 0 {
 		t.Errorf("a browser is told %v", answer)
+	}
+	if answer := answerOf(served, "_25._tcp.a.ark.", dns.TypeTLSA); len(answer) > 0 {
+		t.Errorf("a mail server is told %v", answer)
+	}
+	if answer := answerOf(served, "www.a.ark.", dns.TypeA); len(answer) != 1 {
+		t.Errorf("the wildcard's own hosts get %v", answer)
 	}
 }
 

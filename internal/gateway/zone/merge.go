@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -61,7 +60,7 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 		rr.Header().Ttl = min(rr.Header().Ttl, MaxIncludedTTL)
 	}
 	merged, loneDS, hidden := append(owners, admitted...).visible()
-	return merged, errors.Join(slices.Concat(problems, hidden, loneDS.lackDelegations())...)
+	return append(merged, own.records.guards(merged)...), errors.Join(slices.Concat(problems, hidden, loneDS.lackDelegations())...)
 }
 
 // objection says why an included record may not stand beside these, which are the owner's. It returns "" if it may.
@@ -78,25 +77,17 @@ func (rs Records) objection(h *dns.RR_Header) string {
 			return "would hide the owner's records of " + own.Name
 		case own.Rrtype == dns.TypeNS && isBelow:
 			return "would join the owner's delegation of " + own.Name
-		case isAddress(own) && diverts(h, own.Name):
+		case locatesHost(own) && diverts(h, own.Name):
 			return "would take visitors from the owner's address of " + own.Name
+		case locatesHost(own) && vouchesFor(h, own.Name):
+			return "would vouch for a key of the owner's host " + own.Name
+		case locatesHost(own) && answersForPorts(h, own.Name) && rs.Exists(h.Name): // A guard would hide the owner's wildcard too.
+			return "would answer for the ports of the owner's host " + own.Name
 		case own.Rrtype == dns.TypeCAA && isBelow && (h.Rrtype == dns.TypeCAA || h.Rrtype == dns.TypeCNAME) && rs.Exists(h.Name):
 			return "would take the place of the owner's CAA record of " + own.Name // An authority obeys the nearest, and follows aliases.
 		}
 	}
 	return ""
-}
-
-// servicePrefix matches the labels that name a port and a scheme of a host (RFC 9460, section 2.3).
-var servicePrefix = regexp.MustCompile(`^(_[\w-]*\.)*`)
-
-// diverts reports whether a record tells the visitors of a host where to connect.
-func diverts(h *dns.RR_Header, host string) bool {
-	leadsOn := h.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeDNAME || h.Rrtype == dns.TypeNS
-	if h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB || leadsOn && Within(h.Name, "_https."+host) {
-		return servicePrefix.ReplaceAllString(h.Name, "") == host
-	}
-	return isAddress(h) && h.Name == host
 }
 
 // objectionOfWildcard is objection for the owner's wildcards. One answers only for hosts that do not exist, so any record at or under such

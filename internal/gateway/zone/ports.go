@@ -1,0 +1,81 @@
+package zone
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// A visitor asks for more than a host's address: where to connect (HTTPS and SVCB), and which key to expect (TLSA and
+// SSHFP). Most of those questions are for names such as _443._tcp.HOST. This file keeps a manager from answering them
+// for a host of the owner's.
+
+// portLabels are the labels directly under a host, under which the questions about its ports are asked.
+var portLabels = []string{"_https.", "_tcp.", "_udp.", "_sctp."}
+
+var (
+	// servicePrefix matches the labels that name a port and a scheme of a host (RFC 9460, section 2.3).
+	servicePrefix = regexp.MustCompile(`^((\*\.)?(_[\w-]*\.)+)?`)
+	// portPrefix matches those of a TLSA record (RFC 6698, section 3), and of what could answer in its place.
+	portPrefix = regexp.MustCompile(`^((_\d+|\*)\.)?_(tcp|udp|sctp)\.`)
+)
+
+func locatesHost(h *dns.RR_Header) bool { return isAddress(h) || h.Rrtype == dns.TypeCNAME }
+
+func isService(h *dns.RR_Header) bool { return h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB }
+
+// leadsOn reports whether a record has somebody else answer.
+func leadsOn(h *dns.RR_Header) bool {
+	return h.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeDNAME || h.Rrtype == dns.TypeNS
+}
+
+// diverts reports whether a record tells the visitors of a host where to connect.
+func diverts(h *dns.RR_Header, host string) bool {
+	if isService(h) || leadsOn(h) && Within(h.Name, "_https."+host) {
+		return servicePrefix.ReplaceAllString(h.Name, "") == host
+	}
+	return h.Name == host && (isAddress(h) || h.Rrtype == dns.TypeDNAME)
+}
+
+// vouchesFor reports whether a record tells the visitors of a host which key to expect.
+func vouchesFor(h *dns.RR_Header, host string) bool {
+	if h.Rrtype == dns.TypeTLSA || leadsOn(h) {
+		return portPrefix.ReplaceAllString(h.Name, "") == host
+	}
+	return h.Name == host && h.Rrtype == dns.TypeSSHFP
+}
+
+// answersForPorts reports whether a record is a wildcard that would answer a question about a port of a host.
+func answersForPorts(h *dns.RR_Header, host string) bool {
+	return h.Name == "*."+host && (isService(h) || leadsOn(h) || h.Rrtype == dns.TypeTLSA)
+}
+
+// guards returns the records that keep a manager's wildcards from answering for the ports of these hosts, which are the
+// owner's. To leave such a wildcard out would take all its hosts offline. But none answers under a name that exists,
+// and an empty text makes a name exist.
+func (rs Records) guards(merged Records) (guards Records) {
+	for _, rr := range merged {
+		wildcard := rr.Header()
+		host := strings.TrimPrefix(wildcard.Name, "*.")
+		isOwnersHost := func(own dns.RR) bool { return locatesHost(own.Header()) && own.Header().Name == host }
+		if !answersForPorts(wildcard, host) || rs.Exists(wildcard.Name) || !slices.ContainsFunc(rs, isOwnersHost) {
+			continue
+		}
+		for _, label := range portLabels {
+			header := dns.RR_Header{Name: label + host, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: wildcard.Ttl}
+			if _, fits := dns.IsDomainName(header.Name); fits && !merged.Exists(header.Name) && !guards.Exists(header.Name) {
+				guards = append(guards, &dns.TXT{Hdr: header, Txt: []string{""}})
+			}
+		}
+	}
+	return guards
+}
+
+// IsGuard reports whether a record has the form of one that Merge adds by itself, and that nobody has written.
+func IsGuard(rr dns.RR) bool {
+	text, isText := rr.(*dns.TXT)
+	isAtPorts := func(label string) bool { return strings.HasPrefix(rr.Header().Name, label) }
+	return isText && slices.Equal(text.Txt, []string{""}) && slices.ContainsFunc(portLabels, isAtPorts)
+}
