@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A rig is the log of seat 12, which leads none of the views in these tests.
@@ -52,8 +53,16 @@ func (r *rig) said(e cert.Entry) bool {
 
 func (r *rig) prepares(b *wire.Block, want bool, opening ...*wire.Leave) {
 	r.t.Helper()
-	if r.log.Propose(int(b.View), &wire.Proposal{Block: b, Opening: opening}); r.said(entry(cert.KindPrepare, b)) != want {
+	r.log.Propose(int(b.View), &wire.Proposal{Block: b, Opening: opening})
+	if r.log.Vote(r.Vote(int(b.View), entry(cert.KindPrepare, b))); r.said(entry(cert.KindPrepare, b)) != want {
 		r.t.Fatalf("preparing block %d of view %d should be %v", b.Height, b.View, want)
+	}
+}
+
+// hear has some seats pulse.
+func (r *rig) hear(seats roster.Set) {
+	for seat := range seats.Seats() {
+		r.log.Pulse(seat, new(wire.Pulse))
 	}
 }
 
@@ -150,7 +159,7 @@ func TestOnlyAReportThatCouldHaveBeenDecidedDrawsAComplaint(t *testing.T) {
 	complains := func() bool {
 		r.log.Tick(0)
 		r.Pass(r.Patience)
-		r.log.Pulse(0, new(wire.Pulse))
+		r.hear(r.Size.All())
 		r.log.Tick(0)
 		return r.said(cert.Entry{Kind: cert.KindComplaint})
 	}
@@ -260,8 +269,9 @@ func TestANewLeaderIsGivenTimeToSettleUnlessItIsSilent(t *testing.T) {
 		r.Pass(r.Patience / 2)
 		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
 		complains := func(after time.Duration) bool {
-			if r.Pass(after); !silent {
-				r.log.Pulse(1, new(wire.Pulse))
+			r.Pass(after)
+			if r.hear(r.Size.All().Without(1)); !silent {
+				r.hear(world.One(1))
 			}
 			r.log.Tick(0)
 			return r.said(cert.Entry{Kind: cert.KindComplaint, Round: 1})
@@ -339,6 +349,21 @@ func TestNothingIsRelayedToANewLeaderBeforeItCouldHavePulsed(t *testing.T) {
 	r.log.Tick(0)
 	if slices.ContainsFunc(r.Sent, func(s coretest.Sent) bool { _, ok := s.Message.(*wire.Reports); return ok }) {
 		t.Fatal("it was sent a report at once")
+	}
+}
+
+func TestABlockIsPreparedOnlyWithTheLeadersPrepare(t *testing.T) {
+	r := newRig(t)
+	signed, unsigned := r.block(0, nil, 1), r.block(0, nil, 2)
+	r.log.Propose(0, &wire.Proposal{Block: unsigned})
+	r.log.Vote(r.Vote(1, entry(cert.KindPrepare, unsigned)))
+	vouched := r.Vote(0, entry(cert.KindPrepare, signed))
+	if r.log.Vote(vouched); r.said(entry(cert.KindPrepare, unsigned)) {
+		t.Fatal("a block was prepared that the leader has not signed")
+	}
+	r.log.Passed(5, &wire.Passed{Proposal: wire.Proposal{Block: signed}, Prepare: vouched.Signed().Member})
+	if !r.said(entry(cert.KindPrepare, signed)) {
+		t.Fatal("the unsigned block has kept the signed one out")
 	}
 }
 

@@ -8,7 +8,7 @@ const (
 	Unseen    Ground = iota
 	Leaving          // The leader has said that it is about to be stopped.
 	Silent           // Nothing has been heard from it.
-	Deceitful        // It has sent a false block.
+	Deceitful        // It has signed two blocks at one height.
 	Late             // It has not proposed in time what nine operators have heard.
 	Undecided        // It has proposed in time, but the votes have not come. The fault may be the network's.
 	Grounds          // how many there are

@@ -61,6 +61,8 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 	}{
 		{"delay", leader, []string{"bypass"}, []string{"made-up claims", "stolen updates", "churn", "muddle", "land"}},
 		{"delay", follower, []string{"dally", "shun"}, []string{"made-up claims", "refused copy", "own shares only", "false shares"}},
+		{"halt:stall", leader, nil, nil},
+		{"halt:deceive", leader, nil, nil},
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},
 		{"exhaust", follower, nil, []string{"made-up claims", "litter", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},
 		{"steal", follower, []string{"path"}, []string{"made-up claims", "churn"}},

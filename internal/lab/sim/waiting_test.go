@@ -18,6 +18,13 @@ func TestAWindowWaitsForAnOperatorThatBootsAndIsVouchedFor(t *testing.T) {
 // log has heard of its certificate.
 func TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster(t *testing.T) {
 	knownbug.Expect(t, "change-in-a-window", "the pause in lookups")
+	// The attack needs a checkpoint to end at the right moment, so the change is handed in at several.
+	for delay := 100 * ms; delay <= 500*ms; delay += 100 * ms {
+		t.Run(delay.String(), func(t *testing.T) { feignAnAbsenceAtAChange(t, delay) })
+	}
+}
+
+func feignAnAbsenceAtAChange(t *testing.T, delay time.Duration) {
 	s := usual(7, setOf(3, 6))
 	s.rules.Opening = draws
 	play(t, s, func(w *world) {
@@ -26,7 +33,7 @@ func TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster(t *testing.T) {
 		w.until(func() bool { return w.at(0).checkpoint >= 23 })
 		w.tell(w.honest(5), 3, &wire.Bundle{Seat: 3, Priced: true, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}})
 		w.until(func() bool { return w.at(0).checkpoint >= 25 })
-		w.pass(100 * ms)
+		w.pass(delay)
 		w.amendRules()
 		w.until(func() bool { return w.referee.roster().Version() == 2 })
 		w.inTime(5*time.Second, "the pause in lookups", func() {

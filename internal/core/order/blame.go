@@ -1,0 +1,63 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+)
+
+// blame holds what keeps an operator from blaming a leader for slowness that its successor would share. A needless
+// change of view adds to the backlog, and brings the lead nearer to the liars.
+type blame struct {
+	// lag is how long this operator's last prepare took to be stored. Had it led, its block would have waited as long.
+	lag time.Duration
+	// unheardAt is when a report last waited while fewer than nine operators were heard from. No leader can decide
+	// anything then, and the fault may be this operator's own. So the leader's time begins again afterwards.
+	unheardAt time.Duration
+}
+
+// lagsToShow and lagsToDecide are how many lags a leader is allowed at least, to show a report and to have it decided.
+// A report is stored once on its way into a block, and three times on its way to a decision. The rest is margin.
+const lagsToShow, lagsToDecide = 2, 6
+
+// noteLag takes the operator's own prepare, once that is durable. The bound keeps one stall of the disk from giving a
+// lying leader many seconds.
+func (l *Log) noteLag(height uint64) {
+	if said, known := l.preparedAt[height]; known {
+		l.lag = min(l.term.Now-said, l.term.Patience/2)
+	}
+}
+
+// hearsQuorum reports whether nine operators, with this one, have spoken within half of the patience.
+func (l *Log) hearsQuorum() bool {
+	t, since := l.term, l.term.Now-l.Patience()/2
+	heard := l.heardFrom
+	heard[t.Self] = t.Now
+	return len(slices.DeleteFunc(heard[:t.Size], func(at time.Duration) bool { return at < since })) >= t.Size.Quorum()
+}
+
+// complaintDue returns when the operator is to complain, unless the leader loses the race sooner, or world.Never.
+func (l *Log) complaintDue() time.Duration {
+	t, patience, waiting := l.term, l.Patience(), l.oldestOwed()
+	heard := l.heardFrom[l.Leader()]
+	switch {
+	case heard == longAgo:
+		return longAgo
+	case t.Self == l.Leader() && waiting == world.Never:
+		return world.Never
+	case waiting == world.Never:
+		return heard + patience
+	case !l.hearsQuorum():
+		l.unheardAt = t.Now
+	}
+	waiting = max(waiting, l.entered+t.Settle)
+	due := max(waiting, l.unheardAt) + max(patience, lagsToDecide*l.lag)
+	if t.Self != l.Leader() {
+		// While reports wait, every operator pulses several times in this time. A successor that has been silent
+		// all along is passed over at once.
+		due = min(due, max(heard, l.OldestHeard(), l.unheardAt)+patience/2, max(heard, l.unheardAt)+patience)
+	}
+	// Messages may come in bursts for ever, and a bad leader must still be replaced.
+	return min(due, waiting+t.Patience<<mostDoublings)
+}

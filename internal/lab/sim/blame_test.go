@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// These scenarios are about when a leader falls: soon if another would do better, and otherwise not at all.
+
+func (r *rush) mustStayInView(view uint64) {
+	if got := r.at(11).status().View; got != view {
+		r.violate("the view is %d, and should be %d", got, view)
+	}
+}
+
+// Four operators are silent, and the ninth is unheard for two seconds at a time, as TCP makes it on a lossy link.
+func TestNoLeaderIsBlamedForANinthOperatorThatStutters(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.rate = landrush / 25
+		for range 4 {
+			r.pass(time.Second)
+			r.at(5).pausedUntil = r.now + 2*time.Second
+			r.pass(2 * time.Second)
+		}
+		r.mustAnswer(2*time.Second, 2*time.Second)
+		r.mustStayInView(0)
+	})
+}
+
+func TestADeadLeaderAndItsDeadSuccessorCostOneWait(t *testing.T) {
+	playRush(t, 0, func(r *rush) {
+		r.rate, r.avoided = landrush/5, setOf(0, 1)
+		r.pass(2 * time.Second)
+		r.at(0).switchOff()
+		r.at(1).switchOff()
+		r.mustAnswer(time.Second, 1500*ms)
+		r.mustStayInView(2)
+	})
+}
+
+// The leader gives two operators a false chain, and the liars cast no other vote. The other seven
+// are shown everything in good time, and would decide nothing by themselves.
+func TestAttackByDeceivingTwoOperators(t *testing.T) {
+	for name, signed := range map[string]bool{"unsigned": false, "signed": true} {
+		t.Run(name, func(t *testing.T) {
+			deceived := setOf(7, 8)
+			var chain falseChain
+			race(t, leaders, func(r *rush, from, to *machine, m wire.Message) time.Duration {
+				p, isProposal := m.(*wire.Proposal)
+				switch {
+				case from.status().View > 0:
+				case isProposal && deceived.Has(to.seat):
+					b := chain.rivalOf(p.Block)
+					if r.tell(setOf(to.seat), 0, &wire.Proposal{Block: b}); signed {
+						r.tell(setOf(to.seat), 0, r.leadersPrepare(b))
+					}
+					return never
+				case isProposal:
+					r.tell(setOf(to.seat), 0, r.leadersPrepare(p.Block))
+				case says(m, cert.KindPrepare) || says(m, cert.KindCommit):
+					return never
+				}
+				return 0
+			}, func(r *rush) { r.mustAnswer(4*time.Second, 1400*ms) })
+		})
+	}
+}
+
+// A falseChain keeps one block behind the true one, so it shows every report nearly as soon.
+type falseChain struct{ last, lastTrue *wire.Block }
+
+// rivalOf returns the false block at the height of a true one.
+func (c *falseChain) rivalOf(b *wire.Block) *wire.Block {
+	switch {
+	case c.last == nil:
+		c.last = &wire.Block{Height: b.Height, Parent: b.Parent, Next: b.Next}
+		for _, r := range b.Reports {
+			c.last.Next[r.Seat()]--
+		}
+	case c.last.Height < b.Height:
+		c.last = &wire.Block{Height: b.Height, Parent: c.last.Digest(), Next: c.lastTrue.Next, Reports: c.lastTrue.Reports}
+	}
+	c.lastTrue = b
+	return c.last
+}
