@@ -68,7 +68,7 @@ const countedVariable = "ARK_COUNTED_DATA"
 // nothing show too. Work inside the standard library shows only by its calls and its memory.
 func buildCounter(t *testing.T) func(data string) work {
 	program, profile := filepath.Join(t.TempDir(), "counter.exe"), filepath.Join(t.TempDir(), "profile")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-o", program, "-covermode=count", "-coverpkg=.,github.com/miekg/dns").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-o", program, "-covermode=count", "-coverpkg=.,github.com/miekg/dns,../../zonetext").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	startUp := 0

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -25,7 +26,7 @@ func (i Include) String() string { return fmt.Sprintf("%s %s %d", includeDirecti
 
 // include reads the argument of an $INCLUDE line.
 func (p *parser) include(argument string) error {
-	name, version := cutWord(strings.TrimLeft(argument, " "))
+	name, version := zonetext.CutWord(strings.TrimLeft(argument, " "))
 	version = strings.TrimLeft(version, " ")
 	since, err := strconv.ParseUint(version, 10, 53) // Every verifier's language has integers of that size.
 	switch {
@@ -42,7 +43,7 @@ func (p *parser) include(argument string) error {
 
 // cutInclude returns the argument of an entry, if that is an $INCLUDE line.
 func cutInclude(entry string) (argument string, found bool) {
-	first, rest := cutWord(entry)
+	first, rest := zonetext.CutWord(entry)
 	return rest, strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
 }
 
@@ -58,7 +59,7 @@ func IncludeOf(name string, data []byte) (_ Include, found bool) {
 		return Include{}, false
 	}
 	p, count := newParser(name), 0
-	for _, text := range entries(data) {
+	for _, text := range zonetext.Entries(data) {
 		if argument, ok := cutInclude(text); ok && p.include(argument) == nil {
 			return p.included, true
 		}
@@ -72,9 +73,9 @@ func IncludeOf(name string, data []byte) (_ Include, found bool) {
 // WithoutInclude returns a name's data without any $INCLUDE line. Those that do not count go too, or a second would come into force.
 func WithoutInclude(data []byte) []byte {
 	lines := slices.Collect(bytes.Lines(data))
-	for at, text := range entries(data) {
+	for at, text := range zonetext.Entries(data) {
 		if _, ok := cutInclude(text); ok {
-			clear(lines[at.first:at.end])
+			clear(lines[at.First:at.End])
 		}
 	}
 	return bytes.Join(lines, nil)

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/ark-registry/ark/internal/zonetext"
 )
 
 // Zone-file syntax gives many slips a lawful meaning: a target with no final dot is a subdomain, and a semicolon ends a mail policy. Such a
@@ -141,20 +143,20 @@ func newMender(name string, before, typed []byte, limit int) (*mender, error) {
 	}
 	typed = m.mendCharacters(withNewlines(typed), stored)
 	m.rest = string(typed)
-	for at, entry := range split(typed, true) {
+	for at, entry := range zonetext.Split(typed, true) {
 		if len(m.entries) == limit {
 			return nil, errTooMany
 		}
 		// The source is a part of typed, so the difference of their capacities is its offset.
-		start, done := cap(typed)-cap(at.source), len(typed)-len(m.rest)
-		e := &typedEntry{line: at.first + 1, blank: m.rest[:start-done], tail: string(at.source), stored: true}
-		m.rest = m.rest[start-done+len(at.source):]
+		start, done := cap(typed)-cap(at.Source), len(typed)-len(m.rest)
+		e := &typedEntry{line: at.First + 1, blank: m.rest[:start-done], tail: string(at.Source), stored: true}
+		m.rest = m.rest[start-done+len(at.Source):]
 		for line := range strings.Lines(e.tail) {
 			e.stored = e.stored && stored[strings.TrimSuffix(line, "\n")]
 		}
 		for entry = entry[:min(len(entry), len(e.tail))]; strings.TrimLeft(entry, " ") != ""; {
 			gap := len(entry) - len(strings.TrimLeft(entry, " "))
-			word, _ := cutWord(entry[gap:])
+			word, _ := zonetext.CutWord(entry[gap:])
 			e.gaps, e.words = append(e.gaps, e.tail[:gap]), append(e.words, e.tail[gap:gap+len(word)])
 			entry, e.tail = entry[gap+len(word):], e.tail[gap+len(word):]
 		}

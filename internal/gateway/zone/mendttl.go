@@ -19,7 +19,7 @@ func (m *mender) keepTTLs(name string, before []byte) {
 			continue
 		}
 		served := old[slices.IndexFunc(old, inSet)].rr.Header().Ttl
-		at := slices.IndexFunc(m.entries, func(e *typedEntry) bool { return e.line == heir.first+1 && e.typeAt >= 0 })
+		at := slices.IndexFunc(m.entries, func(e *typedEntry) bool { return e.line == heir.First+1 && e.typeAt >= 0 })
 		if served == heir.rr.Header().Ttl || at < 0 {
 			continue
 		}

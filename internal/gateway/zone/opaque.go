@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/zonetext"
 )
 
 // Some lawful records do not survive the library's types. It loses a backslash in a CAA or URI value and cannot hold a long one, leaves out
@@ -196,7 +198,7 @@ func (e *encoder) base64() {
 
 // scanOpaque reads all of a record but its owner, if it is a sound one of the types above. Otherwise it returns nil.
 func scanOpaque(text, origin string, ttl uint32) dns.RR {
-	words := wordsOf(text)
+	words := zonetext.Words(text)
 	at := typeIndex(words)
 	if at == len(words) {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -149,7 +150,7 @@ func ignoredTTLs(name string, data []byte) (flaws []flaw) {
 		if len(set) > 0 && set[0].Header().Ttl != e.rr.Header().Ttl {
 			first := set[0].Header()
 			flaws = append(flaws, flaw{why: fmt.Sprintf("%s: the %s records of %s share one TTL, which is %d",
-				strings.Join(wordsOf(e.text), " "), typeName(first.Rrtype), first.Name, first.Ttl)})
+				strings.Join(zonetext.Words(e.text), " "), typeName(first.Rrtype), first.Name, first.Ttl)})
 		}
 	}
 	return flaws

@@ -40,7 +40,7 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 	for _, rr := range added {
 		line := lineOf(name, rr)
 		for _, e := range entriesOf(rr) {
-			for _, comment := range e.comments {
+			for _, comment := range e.Comments {
 				line = fmt.Sprintf("%s %s", line, comment)
 			}
 		}

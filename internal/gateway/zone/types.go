@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/zonetext"
 )
 
 // This file reads and writes the text of one record. The library does nearly all of that, and the rest is what it lacks or gets wrong.
@@ -139,7 +141,7 @@ func scanExtended(text, origin string, ttl uint32) (dns.RR, error) {
 	if err == nil {
 		return rr, nil
 	}
-	words := wordsOf(text)
+	words := zonetext.Words(text)
 	at := typeIndex(words)
 	if at == len(words) {
 		return nil, err

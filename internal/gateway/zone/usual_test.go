@@ -4,14 +4,16 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/zonetext"
 )
 
 // readBothWays returns how many entries of some data the quick path has read.
 func readBothWays(t *testing.T, data string) (quick int) {
 	p := newParser("a.ark")
-	for _, text := range entries([]byte(data)) {
+	for _, text := range zonetext.Entries([]byte(data)) {
 		p.entry(text)
-		first, rest := cutWord(text)
+		first, rest := zonetext.CutWord(text)
 		if rr := p.usual(rest); rr != nil && !strings.HasPrefix(first, "$") {
 			quick++
 			want := p.record(rest)

@@ -1,0 +1,98 @@
+package zonetext
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+)
+
+// A reference names a string, and anybody can claim a name that has been released. So a record pins each name that it refers to, with
+// the tenure that the name was held under, and the reference lapses when that tenure ends. See journal/references.md.
+
+// pinsTag is the extension that holds the pins: for each name in turn, its length, its bytes and its tenure.
+const pinsTag = 1
+
+// ListedPin returns the tenure that r lists for target, or zero.
+func ListedPin(r *record.Record, target string) record.Tenure {
+	for rest := r.Extensions.Get(pinsTag); len(rest) > 0; {
+		var p pin
+		var err error
+		if rest, err = codec.DecodePrefix(rest, &p); err == nil && p.target == target {
+			return p.tenure
+		}
+	}
+	return record.Tenure{}
+}
+
+// ServerPin returns the tenure under which target must be held for r's NS records in it to be served, or zero if any will do.
+// A name that was claimed in format 1 could list no pins, so it is tied to the names that were also claimed in format 1.
+func ServerPin(r *record.Record, target string) record.Tenure {
+	if listed := ListedPin(r, target); !listed.IsZero() || r.HeldUnder() != record.Format1Tenure() {
+		return listed
+	}
+	return record.Format1Tenure()
+}
+
+type pin struct {
+	target string
+	tenure record.Tenure
+}
+
+func (p *pin) Code(c *codec.Codec) {
+	c.String(&p.target, 127) // so that its length is one byte
+	c.Fixed(p.tenure[:])
+}
+
+// An UnownedError means that a new reference leads to a .ark name that has no owner, and so no tenure to be pinned to.
+type UnownedError struct{ Reference }
+
+func (e *UnownedError) Error() string {
+	return fmt.Sprintf("%q leads to %s, which has no owner, and whoever claimed that could answer in its place", e.Text, e.Target)
+}
+
+// Pin sets the pins of next, whose data must be final. from is the record that the data was edited from, or nil.
+//
+// A reference that from has too keeps its pin, even if that has lapsed, so an edit never hands a name to whoever has claimed its target
+// since. For a name that is newly referred to, Pin calls lookUp, which returns the newest record or nil. An error of lookUp is passed on.
+// Pin does nothing in format 1.
+func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*record.Record, error)) error {
+	if next.Format == record.Format1 {
+		return nil
+	}
+	var kept []Reference
+	if from.Held() {
+		kept = References(from.Name, from.Data)
+	}
+	pins, renewed := map[string]record.Tenure{}, map[string]bool{}
+	for _, r := range References(next.Name, next.Data) {
+		switch {
+		case renewed[r.Target]:
+		case slices.Contains(kept, r) && next.Name == from.Name:
+			pins[r.Target] = ListedPin(from, r.Target)
+		case slices.Contains(kept, r): // The text moves to another name, which may have to list what from did not.
+			pins[r.Target] = ServerPin(from, r.Target)
+		default:
+			target, err := lookUp(r.Target)
+			if err != nil {
+				return fmt.Errorf("%s, which %s refers to, cannot be read: %w", r.Target, next.Name, err)
+			} else if target.Free() {
+				return &UnownedError{r}
+			}
+			pins[r.Target], renewed[r.Target] = target.HeldUnder(), true
+		}
+	}
+	var value []byte
+	for _, target := range slices.Sorted(maps.Keys(pins)) {
+		if !pins[target].IsZero() {
+			value = codec.Append(value, &pin{target, pins[target]})
+		}
+	}
+	if len(value) > record.MaxExtensionBytes {
+		return fmt.Errorf("%w: it refers to %d other .ark names, and has no room to pin so many", record.ErrTooLarge, len(pins))
+	}
+	next.Extensions = next.Extensions.With(pinsTag, value)
+	return nil
+}
