@@ -32,7 +32,7 @@ func (g *log) nextChange() <-chan struct{} {
 func (g *log) spoil(page uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if at, noted := slices.BinarySearch(g.damaged, page); !noted && page+1 < g.starts.Len() {
+	if at, noted := slices.BinarySearch(g.damaged, page); !noted && page < g.pages() {
 		g.setDamaged(slices.Insert(g.damaged, at, page))
 	}
 }
@@ -44,13 +44,12 @@ func (g *log) lacks(from uint64) uint64 {
 	if at, _ := slices.BinarySearch(g.damaged, from); at < len(g.damaged) {
 		return g.damaged[at]
 	}
-	return g.starts.Len() - 1
+	return g.pages()
 }
 
 // suspect checks the page of a row that has led to a bad read, and reports whether it is damaged.
 func (g *log) suspect(at place) bool {
-	offset, _ := span(at)
-	page := g.pageAt(offset)
+	page := g.pageAt(offsetOf(at))
 	if g.lacks(page) > page {
 		_, _ = g.readPage(nil, page) // It notes any damage.
 	}
@@ -95,7 +94,7 @@ func (g *log) readDamagedHeader(i uint64) error {
 			g.forget(i)
 			g.add(length, hash)
 			g.spoil(i)
-			return g.readHeaders()
+			return g.readHeaders(nil)
 		}
 	}
 }
@@ -119,7 +118,7 @@ func (g *log) fits(i uint64, p page) bool {
 
 // mend puts a page that fits in place of the damaged page i.
 func (g *log) mend(i uint64, p page) error {
-	if err := disk.Mend(g.fs, logFile, g.file, encode(i, p), g.fileSize(i)); err != nil {
+	if err := g.file.mend(encode(i, p), g.fileSize(i)); err != nil {
 		return err
 	}
 	g.mu.Lock()

@@ -29,8 +29,7 @@ func (l *Ledger) Time(slot record.Slot) (uint64, error) {
 func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, hashed int, _ error) {
 	history, places, err := l.history(from, limit)
 	for _, at := range places {
-		offset, _ := span(at)
-		time, size, err := l.checkedTime(l.log.pageAt(offset))
+		time, size, err := l.checkedTime(l.log.pageAt(offsetOf(at)))
 		if hashed += size; err != nil {
 			return nil, nil, hashed, err
 		}
@@ -45,8 +44,7 @@ func (l *Ledger) PageOf(slot record.Slot) (page uint64, found bool, _ error) {
 	if len(history) == 0 {
 		return 0, false, err
 	}
-	offset, _ := span(places[0])
-	return l.log.pageAt(offset), true, nil
+	return l.log.pageAt(offsetOf(places[0])), true, nil
 }
 
 // PageTime returns the time of every record in one page of the checkpoint, or 0 if they have none.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"testing"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -12,6 +13,20 @@ import (
 // NewSmallImport is NewImport for such a ledger.
 func NewSmallImport(fs disk.FS, unsaved uint64) *Import {
 	return newImport(tree.Config{FS: fs, Unsaved: unsaved}, 0)
+}
+
+// UseSmallSegments gives each segment 2^bits pages, until the test ends.
+func UseSmallSegments(t testing.TB, bits int) {
+	usual := segmentBits
+	t.Cleanup(func() { segmentBits = usual })
+	segmentBits = bits
+}
+
+// UseFarPlacesFrom has places take their far form from an offset on, until the test ends.
+func UseFarPlacesFrom(t testing.TB, offset int64) {
+	usual := farOffset
+	t.Cleanup(func() { farOffset = usual })
+	farOffset = offset
 }
 
 // PagesSkipped returns how many pages the start did not have to read.
@@ -44,3 +59,6 @@ func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, share float64,
 	}
 	return im.Finish()
 }
+
+// PageHash returns the hash of a page.
+func PageHash(rows []byte) record.Digest { return newPage(rows).hash }

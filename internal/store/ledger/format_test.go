@@ -13,12 +13,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-func tinyLog(n int) (h hashes, rows [][]byte) {
+func tinyLog(n int) (_ subtrees, rows [][]byte) {
+	var h levels
 	for i := range n {
 		rows = append(rows, []byte{byte(i)})
-		h.add(nil, newPage(rows[i]).hash)
+		h.add(newPage(rows[i]).hash)
 	}
-	return h, rows
+	return h.subtree, rows
 }
 
 func TestRootsAreThoseOfRFC6962(t *testing.T) {
@@ -37,7 +38,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 		for size, kept := uint64(i+1), uint64(0); kept <= size; kept++ {
 			var added []record.Digest
 			for page := kept; page < size; page++ {
-				added = append(added, h[0].At(page))
+				added = append(added, h(0, page))
 			}
 			if h.rootWith(0, size, kept, added) != record.Digest(want) {
 				t.Fatalf("wrong root for %d pages, %d of them kept", size, kept)
@@ -101,7 +102,7 @@ func FuzzPage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		entries, _ := appendEntries(nil, rows, 0, &noTree)
 		for _, e := range entries {
-			offset, length := span(e.Place)
+			offset, length := offsetOf(e.Place), int(e.Place%(1<<lengthBits))
 			row, size, err := cutRow(rows[offset:][:length])
 			if err != nil || size != length {
 				t.Fatalf("no row at %d: %v", offset, err)

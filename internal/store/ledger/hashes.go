@@ -5,46 +5,49 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/merkle"
-	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
-// hashes is the RFC 6962 tree over pages. Level k holds the roots of the complete subtrees of 2^k pages.
-type hashes []disk.Spill[record.Digest]
+// levels is an RFC 6962 tree in memory. Level k holds the roots of the complete subtrees of 2^k leaves.
+type levels [][]record.Digest
 
-func (h *hashes) add(dir disk.FS, hash record.Digest) {
+func (h *levels) add(hash record.Digest) {
 	for k := 0; ; k++ {
 		if k == len(*h) {
-			*h = append(*h, disk.Spill[record.Digest]{})
+			*h = append(*h, nil)
 		}
-		level := &(*h)[k]
-		if level.Append(dir, hash); level.Len()%2 == 1 {
+		level := append((*h)[k], hash)
+		if (*h)[k] = level; len(level)%2 == 1 {
 			return
 		}
-		left := level.At(level.Len() - 2)
-		hash = merkle.Parent(&left, &hash)
+		hash = merkle.Parent(&level[len(level)-2], &level[len(level)-1])
 	}
 }
 
-func (h hashes) truncate(pages uint64) {
+func (h levels) truncate(leaves uint64) {
 	for k := range h {
-		h[k].Truncate(pages >> k)
+		h[k] = h[k][:leaves>>k]
 	}
 }
+
+func (h levels) subtree(level int, i uint64) record.Digest { return h[level][i] }
+
+// subtrees is the RFC 6962 tree over a log's pages. It returns the root of the ith run of 2^level of them.
+type subtrees func(level int, i uint64) record.Digest
 
 // middle returns where the subtree over pages lo to hi divides.
 func middle(lo, hi uint64) uint64 { return lo + 1<<(bits.Len64(hi-lo-1)-1) }
 
 // root returns the root of the subtree over pages lo to hi.
-func (h hashes) root(lo, hi uint64) record.Digest { return h.rootWith(lo, hi, hi, nil) }
+func (h subtrees) root(lo, hi uint64) record.Digest { return h.rootWith(lo, hi, hi, nil) }
 
 // rootWith is root for a log that has its first kept pages, and then those whose hashes are added.
-func (h hashes) rootWith(lo, hi, kept uint64, added []record.Digest) record.Digest {
+func (h subtrees) rootWith(lo, hi, kept uint64, added []record.Digest) record.Digest {
 	if lo >= kept {
 		return merkle.Root(slices.Clone(added[lo-kept : hi-kept]))
 	}
 	if k := bits.TrailingZeros64(hi - lo); hi <= kept && hi-lo == 1<<k {
-		return h[k].At(lo >> k)
+		return h(k, lo>>k)
 	}
 	mid := middle(lo, hi)
 	left, right := h.rootWith(lo, mid, kept, added), h.rootWith(mid, hi, kept, added)
@@ -52,7 +55,7 @@ func (h hashes) rootWith(lo, hi, kept uint64, added []record.Digest) record.Dige
 }
 
 // prove appends the roots of the largest subtrees that lie wholly outside pages first to end, from left to right.
-func (h hashes) prove(proof []record.Digest, lo, hi, first, end uint64) []record.Digest {
+func (h subtrees) prove(proof []record.Digest, lo, hi, first, end uint64) []record.Digest {
 	switch {
 	case hi <= first || lo >= end:
 		return append(proof, h.root(lo, hi))
@@ -89,13 +92,13 @@ func provenRoot(size, first uint64, pages []page, proof []record.Digest) (root r
 // rootBefore returns the root of the pages before first, from a proof that provenRoot has accepted. The proof begins with their
 // complete subtrees, one for each bit of that number. The root of no pages is zero here.
 func rootBefore(first uint64, proof []record.Digest) (root record.Digest) {
-	subtrees := proof[:bits.OnesCount64(first)]
-	if len(subtrees) == 0 {
+	left := proof[:bits.OnesCount64(first)]
+	if len(left) == 0 {
 		return root
 	}
-	root = subtrees[len(subtrees)-1]
-	for _, left := range slices.Backward(subtrees[:len(subtrees)-1]) {
-		root = merkle.Parent(&left, &root)
+	root = left[len(left)-1]
+	for _, subtree := range slices.Backward(left[:len(left)-1]) {
+		root = merkle.Parent(&subtree, &root)
 	}
 	return root
 }

@@ -101,15 +101,16 @@ func (l *Ledger) explain(e *tree.Entry, err error) error {
 
 // misplaces reports whether the log is sound at e's place, and yet does not have e's record there.
 func (g *log) misplaces(e *tree.Entry) bool {
-	offset, length := span(e.Place)
+	offset := offsetOf(e.Place)
 	isRow := func(buf []byte) bool {
 		r, size, err := cutRow(buf)
-		return err == nil && size == length && record.Sum(r.raw) == e.Digest
+		return err == nil && placeAt(offset, size) == e.Place && record.Sum(r.raw) == e.Digest
 	}
-	page, buf := g.pageAt(offset), make([]byte, length)
-	if g.readAt(buf, position(offset, page)) == nil && isRow(buf) {
+	from, length := g.locate(e.Place)
+	if buf := make([]byte, length); g.readAt(buf, from) == nil && isRow(buf) {
 		return false
 	}
+	page := g.pageAt(offset)
 	start, size, _ := g.entry(page)
 	if size == 0 {
 		return true

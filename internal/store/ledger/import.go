@@ -37,7 +37,7 @@ func newImport(images tree.Config, shard int) *Import {
 	case head != nil:
 		im.err = errors.New("the directory already holds a ledger")
 	default:
-		im.log, im.err = openLog(fs)
+		im.log, im.err = openLog(fs, nil)
 		if im.err == nil {
 			im.err = errors.Join(im.log.truncate(0), tree.RemoveImages(fs))
 		}
@@ -100,7 +100,7 @@ func (im *Import) Finish() (cert.Checkpoint, error) {
 	}
 	k, err := im.finish()
 	im.tree.Close()
-	err = errors.Join(err, im.log.file.Close())
+	err = errors.Join(err, im.log.close())
 	*im = Import{err: errImportEnded}
 	return k, err
 }
@@ -111,7 +111,7 @@ func (im *Import) Abandon() error {
 		return nil
 	}
 	im.tree.Close()
-	err := errors.Join(im.log.truncate(0), tree.RemoveImages(im.fs), im.log.file.Close())
+	err := errors.Join(im.log.truncate(0), tree.RemoveImages(im.fs), im.log.close())
 	*im = Import{err: errImportEnded}
 	return err
 }

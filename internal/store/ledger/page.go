@@ -12,21 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-const (
-	// MaxPage bounds a page.
-	MaxPage    = 256 << 10
-	lengthBits = 17
-)
-
-// A place says where a row is in the log: its offset, above lengthBits bits of length. The offset counts the bytes of all the
-// rows before it and nothing else. Operators agree on places, so they must not depend on how anyone stores the pages.
-type place = uint64
-
-func placeAt(offset int64, length int) place { return uint64(offset)<<lengthBits | uint64(length) }
-
-func span(p place) (offset int64, length int) {
-	return int64(p >> lengthBits), int(p & (1<<lengthBits - 1))
-}
+// MaxPage bounds a page.
+const MaxPage = 256 << 10
 
 // A page is a series of rows, and its hash as a leaf of the log's tree. If its checkpoint has a time, the first row is a stamp.
 type page struct {

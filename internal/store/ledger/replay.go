@@ -31,11 +31,11 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 	if names, err := fs.List(); err != nil || !slices.Contains(names, logFile) {
 		return errors.Join(err, fmt.Errorf("%w: %s is missing", ErrCorrupt, logFile))
 	}
-	g, err := openLog(fs)
+	g, err := openLog(fs, nil)
 	if err != nil {
 		return err
 	}
-	defer g.file.Close()
+	defer g.close()
 	if g.lacks(0) < g.len() {
 		return fmt.Errorf("%w: the first line of %s is spoiled", ErrCorrupt, logFile)
 	}

@@ -14,7 +14,7 @@ import (
 // holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn. What it finds there may
 // be a record's data, which its owner has made to look like a page.
 func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
-	file, err := other.Open(logFile)
+	file, err := segmentsIn(other)
 	if err != nil {
 		return err
 	}
@@ -56,14 +56,14 @@ func (l *Ledger) SharesClaim(other disk.FS, name record.NameHash) bool {
 		}
 		entry.Slot.Version, entry.Digest, entry.Place = r.Version-1, r.Prev, back
 	}
-	file, err := other.Open(logFile)
+	file, err := segmentsIn(other)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	offset, length := span(entry.Place)
+	from, length := l.log.locate(entry.Place)
 	buf := make([]byte, length)
-	if n, _ := file.ReadAt(buf, position(offset, l.log.pageAt(offset))); n == 0 || n < length {
+	if n, _ := file.ReadAt(buf, from); n == 0 || n < length {
 		return false
 	}
 	row, _, err := cutRow(buf)

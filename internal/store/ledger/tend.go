@@ -139,6 +139,7 @@ func (l *Ledger) CheckPages() bool {
 	var rows []byte
 	for end = l.log.fit(first, end, 16*MaxPage); l.checked < end; l.checked++ {
 		rows, _ = l.log.readPage(rows, l.checked) // It notes any damage.
+		l.log.checkHeader(l.checked)
 	}
 	return true
 }

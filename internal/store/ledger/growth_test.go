@@ -16,11 +16,11 @@ func TestAPageTakesAlmostNoMemoryForGood(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer dir.Close()
-	g, err := openLog(dir)
+	g, err := openLog(dir, &keeper{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer g.file.Close()
+	defer g.close()
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()

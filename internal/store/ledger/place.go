@@ -1,0 +1,47 @@
+package ledger
+
+import "encoding/binary"
+
+// A place says where a row is in the log. Its offset counts the bytes of all the rows before it and nothing else.
+// Operators agree on places, since each row has that of the version before, so they must not depend on how anyone
+// stores the pages. Places grow along the log.
+//
+// Below farOffset, a place is the offset above lengthBits bits of the row's length. That form would wrap at 128 TiB.
+// So from there on a place is farBit and the offset, which leaves room for any, and the row alone has its length.
+type place = uint64
+
+const (
+	lengthBits = 17
+	farBit     = 1 << 63
+)
+
+// farOffset is 64 TiB, the first offset that would reach farBit. Tests lower it.
+var farOffset int64 = farBit >> lengthBits
+
+func placeAt(offset int64, length int) place {
+	if offset >= farOffset {
+		return farBit | uint64(offset)
+	}
+	return uint64(offset)<<lengthBits | uint64(length)
+}
+
+func offsetOf(p place) int64 {
+	if p&farBit != 0 {
+		return int64(p &^ farBit)
+	}
+	return int64(p >> lengthBits)
+}
+
+// locate returns the position of the row at a place, and its length. Both may be nonsense if the log or the place is.
+func (g *log) locate(at place) (int64, int) {
+	offset := offsetOf(at)
+	from := position(offset, g.pageAt(offset))
+	if at&farBit == 0 {
+		return from, int(at % (1 << lengthBits))
+	}
+	var start [2 * binary.MaxVarintLen64]byte
+	_, _ = g.file.ReadAt(start[:], from) // If this fails, so does the read of the row, or its check.
+	_, back := binary.Uvarint(start[:])
+	length, size := binary.Uvarint(start[max(0, back):])
+	return from, max(0, back) + max(0, size) + int(length%(1<<lengthBits))
+}
