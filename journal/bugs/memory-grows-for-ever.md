@@ -1,6 +1,6 @@
 # Operators and mirrors of a shard that was always written to gained 5 GB of memory a year
 
-**It is fixed**, on Linux.
+**It is fixed.** The [tables of segments](../segments.md) have since replaced the nameless files of the fix below, on every system.
 
 **Found by** a model that read the documents.
 

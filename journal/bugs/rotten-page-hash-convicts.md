@@ -8,4 +8,6 @@
 
 **The fix.** Each entry has a checksum, and one that fails it ends the process before it is used. The next start makes the file afresh.
 
-**The test.** `TestASpillGivesNoElementThatTheDiskHasChanged` in internal/store/disk.
+The [tables of segments](../segments.md) have since replaced those files, and every entry of theirs is checked too.
+
+**The test.** `TestNoDamageToATableIsBelievedOrNeedsAPeer` in internal/store/ledger.
