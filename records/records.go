@@ -19,6 +19,8 @@ var ErrIncludes = errors.New("the name includes the records of another")
 
 // Parse returns the records in one version of a name, with no lookup. Hosts are absolute and in lower case. A record that the library's
 // type cannot hold exactly is a *dns.RFC3597. If there is an error it lists what is left out, and the records are usable all the same.
+//
+// A name server in another .ark name may have lapsed, which takes a lookup to tell. Use a Reader before you follow one.
 func Parse(r *record.Record) ([]dns.RR, error) {
 	if r.Free() {
 		return nil, client.ErrNotClaimed
@@ -40,8 +42,8 @@ type Reader struct {
 // NewReader returns a Reader that asks through c.
 func NewReader(c *client.Client) *Reader { return &Reader{c, zone.NewReader(c)} }
 
-// Lookup returns the records that a gateway serves for a name: its own, and those that it includes. Both names are proven fresh, or else
-// there is an error and no record. The error for a name that is proven to have no owner matches client.ErrNotClaimed.
+// Lookup returns the records that a gateway serves for a name: its own, and those that it includes, less any name server that has
+// lapsed. All the names that this takes are proven fresh, or else there is an error and no record. The error for a name that is proven to have no owner matches client.ErrNotClaimed.
 func (r *Reader) Lookup(ctx context.Context, name string) ([]dns.RR, error) {
 	found, err := r.client.Lookup(ctx, name)
 	if err != nil {

@@ -179,7 +179,7 @@ func (w *writer) heldRecord(name string) (*record.Record, error) {
 func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]byte, error) {
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
-	if include, err := zone.NewReader(w.client).Follow(ctx, current.Name, current.Data); err != nil {
+	if include, err := zone.NewReader(w.client).Included(ctx, current); err != nil {
 		return nil, &owner.ReadError{Name: current.Name, Cause: err}
 	} else if include != nil {
 		if !include.InForce || !handover.IsPlanOf(include.Name, current.Name) || !include.Record.Owner.Equal(record.Sole(registrar)) {

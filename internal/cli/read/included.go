@@ -10,14 +10,14 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// A servedView is what gateways serve for a name that has an $INCLUDE line.
+// A servedView is what gateways serve for a name that has an $INCLUDE line or a lapsed name server.
 type servedView struct {
 	*zone.View
 	Manager *shell.OwnerView `json:"manager,omitempty"`
 	Warning string           `json:"warning,omitempty"`
 }
 
-// viewServed returns nil for a name that includes nothing. If the included name cannot be proven, the view has only a warning: the owner
+// viewServed returns nil for any other name. If a name that it refers to cannot be proven, the view has only a warning: the owner
 // must still be able to read her own record, and a manager could make a history too long to read in time.
 func (a *App) viewServed(ctx context.Context, c *client.Client, result *client.Result) *servedView {
 	if result.Record == nil || !result.Fresh {
@@ -25,27 +25,38 @@ func (a *App) viewServed(ctx context.Context, c *client.Client, result *client.R
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	inclusion, err := zone.NewReader(c).Follow(ctx, result.Name, result.Record.Data)
+	served, err := zone.NewReader(c).Serve(ctx, result.Record)
 	if err != nil {
 		return &servedView{Warning: "unknown, since " + err.Error()}
-	} else if inclusion == nil {
+	}
+	view := &servedView{View: new(served.View())}
+	switch inclusion := served.Inclusion; {
+	case inclusion == nil && len(served.Lapsed) == 0:
 		return nil
+	case inclusion == nil:
+	case inclusion.InForce:
+		view.Manager = &shell.OwnerView{Owner: inclusion.Record.Owner}
+	default:
+		view.Warning = inclusion.WhyInert()
 	}
-	view := zone.ViewOf(result.Record, inclusion)
-	if !inclusion.InForce {
-		return &servedView{View: &view, Warning: inclusion.WhyInert()}
-	}
-	return &servedView{View: &view, Manager: &shell.OwnerView{Owner: inclusion.Record.Owner}}
+	return view
 }
 
 func (a *App) printServed(view *servedView) {
 	switch {
 	case view == nil:
+		return
+	case view.View == nil:
+		a.Field("served", view.Warning)
+		return
 	case view.Manager == nil:
 		a.Field("manager", view.Warning)
 	default:
 		a.Field("manager", fmt.Sprintf("%s\nwho owns %s, at version %d", shell.DescribeOwner(&view.Manager.Owner), view.Include.Name, view.Include.Version))
 		a.Field("served", strings.Join(view.Lines(), "\n"))
 		a.Field("not served", strings.Join(view.Include.LeftOut, "\n"))
+	}
+	for _, host := range view.Lapsed {
+		a.Field("not served", zone.WhyLapsed(host))
 	}
 }

@@ -59,7 +59,7 @@ func newApex(top zone.Top, key dns.DNSKEY, ttl uint32) *apex {
 }
 
 // answer adds what q.holding says about q.name to the reply, as in RFC 1034, section 4.3.2. It returns false if it has
-// moved q.name along a CNAME.
+// moved q.name along a CNAME, or needs another name to be looked up.
 func (s *server) answer(q *query) (done bool) {
 	q.reply.Authoritative = true
 	if q.name == zone.Apex {
@@ -73,6 +73,10 @@ func (s *server) answer(q *query) (done bool) {
 	records, afforded := s.parse(q)
 	if !afforded {
 		return true
+	}
+	records, known := q.withoutLapsed(records)
+	if !known {
+		return false
 	}
 	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
 		q.unfinished = true

@@ -74,6 +74,7 @@ type query struct {
 	// What the registry said last, of the name and of one that it includes. If err is nil, that is proven.
 	holding, manager holding
 	included         []byte // the manager's data, if the line that includes it is in force
+	targets          targets
 	err              error
 
 	denials [maxDenials]*denial // follow the reply's records; those not in use are nil

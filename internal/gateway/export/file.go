@@ -63,6 +63,6 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 		return err
 	}
 	return written(ctx, index, index.Start(), newest, func(text []byte, n Name) []byte {
-		return zone.AppendName(text, n.Name, n.Data, n.Included)
+		return zone.AppendName(text, n.Name, n.Data, n.Included, n.Lapsed...)
 	}, write)
 }

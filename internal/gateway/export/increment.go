@@ -32,7 +32,7 @@ func (x *Index) knows(s Snapshot) bool {
 			}
 		}
 	}
-	return true
+	return x.knowsTenures(s)
 }
 
 // redirectsRemovedHost reports whether an increment adds a DNAME above a host that it removes. A Knot that signs the zone checks it while

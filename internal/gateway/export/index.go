@@ -1,7 +1,8 @@
 // Package export works the whole zone out from audited copies of the ledgers, for the zone's file and for its primary.
 //
 // The zone is never in memory. A Snapshot of it is a number of pages in each shard's log, and its names are read from those pages on every
-// core. Only the names that take part in an $INCLUDE are indexed, since their records depend on each other.
+// core. Only the names that take part in an $INCLUDE, or in a delegation into another .ark name, are indexed, since their records depend
+// on each other.
 package export
 
 import (
@@ -13,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -38,18 +40,21 @@ type Index struct {
 	pages     []uint64 // by shard: how many have been read
 
 	mu        sync.RWMutex
-	timelines map[string]*timeline     // of each name that has ever included another, or been included
+	timelines map[string]*timeline     // of each name that has ever referred to another, or been referred to
 	hashes    map[record.NameHash]bool // of the same names
 	included  []*timeline              // those that have been included
+	targets   []*timeline              // those that have had another name's servers
 }
 
-// A timeline says which version of a name was the newest at each page, from the time at which it first took part in an $INCLUDE.
+// A timeline says which version of a name was the newest at each page, from the time at which it first took part in a reference.
 type timeline struct {
-	name      string
-	shard     int
-	steps     []step
-	knownFrom uint64             // with fewer pages than this in its shard, the name may have had an earlier version than its first step's
-	includers map[*timeline]bool // all that have ever included the name
+	name       string
+	shard      int
+	steps      []step
+	knownFrom  uint64                 // with fewer pages than this in its shard, the name may have had an earlier version than its first step's
+	includers  map[*timeline]bool     // all that have ever included the name
+	dependants map[*timeline]bool     // all that have ever been tied to it
+	pinned     map[record.Tenure]bool // the tenures that they were tied to
 }
 
 type step struct {
@@ -57,6 +62,8 @@ type step struct {
 	version  uint64
 	includes *timeline // nil if the version includes nothing
 	since    uint64    // the version that its line names
+	tenure   record.Tenure
+	isTied   bool // the version has a pinned name server
 }
 
 // NewIndex returns an Index that has read no page yet.
@@ -104,7 +111,16 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 		}
 		return x.timelines[name]
 	}
-	err := x.scan(ctx, pages, zone.MayInclude, func(s sighting) {
+	mayRefer := func(encoded []byte) bool { return zonetext.MayName(encoded, 2) } // The first is in the record's own name.
+	err := x.scan(ctx, pages, mayRefer, func(s sighting) {
+		for _, tie := range s.ties {
+			target := timelineOf(tie.Target)
+			if target.dependants == nil {
+				target.dependants, target.pinned = map[*timeline]bool{}, map[record.Tenure]bool{}
+				x.targets = append(x.targets, target)
+			}
+			target.dependants[timelineOf(s.name)], target.pinned[tie.Tenure] = true, true
+		}
 		if s.include.Name == "" {
 			return
 		}
@@ -117,7 +133,7 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 	if err == nil && len(x.timelines) > 0 {
 		err = x.scan(ctx, pages, x.hasTimeline, func(s sighting) {
 			t := x.timelines[s.name]
-			t.steps = append(t.steps, step{s.pages, s.version, x.timelines[s.include.Name], s.include.Since})
+			t.steps = append(t.steps, step{s.pages, s.version, x.timelines[s.include.Name], s.include.Since, s.tenure, len(s.ties) > 0})
 		})
 	}
 	if err == nil {
@@ -137,6 +153,8 @@ type sighting struct {
 	name           string
 	include        zone.Include
 	version, pages uint64
+	tenure         record.Tenure
+	ties           []zonetext.Tie
 }
 
 // scan gives note, in order and under the lock, the wanted records of the pages that have not been read yet.
@@ -148,7 +166,7 @@ func (x *Index) scan(ctx context.Context, pages []uint64, wanted func(encoded []
 		}
 		for _, r := range records {
 			include, _ := zone.IncludeOf(r.Name, r.Data)
-			found = append(found, sighting{r.Name, include, r.Version, at.page + 1})
+			found = append(found, sighting{r.Name, include, r.Version, at.page + 1, r.HeldUnder(), zonetext.Ties(r, nil)})
 		}
 		return found, nil
 	}, func(found []sighting) error {
@@ -186,14 +204,22 @@ func (x *Index) findStarts(ctx context.Context, fresh []*timeline, pages []uint6
 		}
 		return nil
 	})
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, t := range fresh {
-		if version := starts[t.name]; version > 0 {
-			t.steps, t.knownFrom = slices.Insert(t.steps, 0, step{version: version}), x.pages[t.shard]
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	for _, t := range fresh {
+		if starts[t.name] == 0 {
+			continue
+		}
+		r, err := x.record(t.name, starts[t.name])
+		if err != nil {
+			return err
+		}
+		x.mu.Lock()
+		t.steps, t.knownFrom = slices.Insert(t.steps, 0, step{version: r.Version, tenure: r.HeldUnder()}), x.pages[t.shard]
+		x.mu.Unlock()
+	}
+	return nil
 }
 
 // at returns what a name was when the shards had so many pages. Its version is 0 if it had not been claimed. The caller has the lock.
@@ -225,9 +251,9 @@ func (t *timeline) given(s Snapshot, since uint64) uint64 {
 	return max(t.lent(s), since)
 }
 
-// includedBy returns the text that a record includes in a snapshot, or nil.
-func (x *Index) includedBy(ctx context.Context, r *record.Record, s Snapshot) ([]byte, error) {
-	include, ok := zone.IncludeOf(r.Name, r.Data)
+// includedBy returns the record that another includes in a snapshot, or nil.
+func (x *Index) includedBy(ctx context.Context, r *record.Record, s Snapshot) (*record.Record, error) {
+	include, ok := zone.IncludeIn(r)
 	if !ok {
 		return nil, nil
 	}
@@ -249,7 +275,7 @@ func (x *Index) includedBy(ctx context.Context, r *record.Record, s Snapshot) ([
 	if inForce, err := x.histories.InForce(ctx, include, included); !inForce {
 		return nil, err
 	}
-	return included.Data, nil
+	return included, nil
 }
 
 // A ripple is a change of an included name between two snapshots.

@@ -97,7 +97,7 @@ func (r registry) zoneAt(pages []uint64) map[string]bool {
 		if h := histories[include.Name]; h != nil && len(h) >= int(include.Since) && !slices.ContainsFunc(h[include.Since-1:], (*record.Record).Released) {
 			included = h[len(h)-1].Data
 		}
-		for _, rr := range Records([]Name{{name, data, included}}) {
+		for _, rr := range Records([]Name{{Name: name, Data: data, Included: included}}) {
 			lines[rr.String()] = true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -21,6 +22,7 @@ const batchNames = 32
 type Name struct {
 	Name           string
 	Data, Included []byte
+	Lapsed         []string // the name servers to leave out
 }
 
 // Records returns those of some names' records that go to other servers.
@@ -32,7 +34,7 @@ func Records(names []Name) (records zone.Records) {
 }
 
 func appendRecords(records zone.Records, n Name) zone.Records {
-	exported, _ := zone.Exported(n.Name, n.Data, n.Included)
+	exported, _ := zone.Exported(n.Name, n.Data, n.Included, n.Lapsed...)
 	return append(records, exported...)
 }
 
@@ -44,7 +46,7 @@ func Added(ctx context.Context, x *Index, from, to Snapshot, use func(zone.Recor
 	if err := written(ctx, x, from, to, appendRecords, use); err != nil {
 		return err
 	}
-	return rippled(ctx, x, x.ripples(from, to), to, from, use)
+	return rippled(ctx, x, x.reached(from, to), to, from, use)
 }
 
 // Deleted is Added for the records that the increment deletes first.
@@ -63,7 +65,7 @@ func Deleted(ctx context.Context, x *Index, from, to Snapshot, use func(zone.Rec
 	if err := walk(ctx, x, from, to, forwards, replaced, from, appendRecords, use); err != nil {
 		return err
 	}
-	return rippled(ctx, x, x.ripples(from, to), from, to, use)
+	return rippled(ctx, x, x.reached(from, to), from, to, use)
 }
 
 // written renders the newest version of each name that has been written between two snapshots.
@@ -139,16 +141,19 @@ func weight(r *record.Record) int {
 }
 
 func (x *Index) name(ctx context.Context, r *record.Record, at Snapshot) (Name, error) {
+	n := Name{Name: r.Name, Data: r.Data}
 	included, err := x.includedBy(ctx, r, at)
-	return Name{r.Name, r.Data, included}, err
+	if err != nil {
+		return n, err
+	} else if included != nil {
+		n.Included = included.Data
+	}
+	n.Lapsed, err = zone.Lapsed(zonetext.Ties(r, included), func(target string) (record.Tenure, error) { return x.tenure(target, at) })
+	return n, err
 }
 
-// rippled renders the records that some ripples' names have in one snapshot, and lack in another.
-func rippled(ctx context.Context, x *Index, ripples []ripple, has, lacks Snapshot, use func(zone.Records) error) error {
-	var reached []versioned
-	for _, r := range ripples {
-		reached = append(reached, r.reaches...)
-	}
+// rippled renders the records that some versions of names have in one snapshot, and lack in another.
+func rippled(ctx context.Context, x *Index, reached []versioned, has, lacks Snapshot, use func(zone.Records) error) error {
 	return inOrder(ctx, slices.Chunk(reached, 4*batchBytes/record.MaxData), func(batch []versioned) (zone.Records, error) {
 		return x.difference(ctx, batch, has, lacks)
 	}, use)

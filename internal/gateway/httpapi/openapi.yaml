@@ -129,6 +129,10 @@ paths:
                       version: { type: integer, format: int64, description: "The included name's newest, or 0." }
                       in_force: { type: boolean, description: "The included name has that version, and has not been released since." }
                       left_out: { type: array, items: { type: string }, description: Why some of the included text is not served. }
+                  lapsed:
+                    type: array
+                    items: { type: string }
+                    description: Name servers that are left out, because the .ark name that they lie in has been released since they were written.
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{key}/names:
     get:

@@ -32,11 +32,11 @@ func (a *api) records(r *http.Request) (any, error) {
 	} else if name == record.RosterName {
 		return nil, badRequest("the roster has no DNS records")
 	}
-	found, inclusion, err := a.reader.Find(r.Context(), name)
+	found, served, err := a.reader.Find(r.Context(), name)
 	if err != nil {
 		return nil, err
 	} else if found.Record.Free() {
 		return nil, problem{http.StatusNotFound, name + " is proven to have no owner"}
 	}
-	return recordsView{name, found.Record.Version, zone.ViewOf(found.Record, inclusion)}, nil
+	return recordsView{name, found.Record.Version, served.View()}, nil
 }

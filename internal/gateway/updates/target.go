@@ -115,7 +115,7 @@ func (s *Server) targetOf(ctx context.Context, name string, own *record.Record) 
 	if own.Owner.CanSign(keys) && !s.cfg.AsOwner {
 		return t, errors.Join(&OwnersKeyError{name}, authority.Refuse(dns.RcodeNotAuth, "run the server with a manager's key, or name the owner's with --key"))
 	}
-	inclusion, err := s.reader.Follow(ctx, name, own.Data)
+	inclusion, err := s.reader.Included(ctx, own)
 	if err != nil {
 		return t, err
 	}

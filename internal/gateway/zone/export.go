@@ -25,14 +25,15 @@ func (t Top) Text(registry record.Digest, checkpoints []*cert.CertifiedCheckpoin
 }
 
 // Exported returns the records of a name that go to other servers, and whether those are all that its data and the text that it includes say.
-func Exported(name string, data, included []byte) (_ Records, whole bool) {
+// lapsed has the name servers to leave out.
+func Exported(name string, data, included []byte, lapsed ...string) (_ Records, whole bool) {
 	if name == record.RosterName {
 		return nil, true
 	}
 	own := read(name, data)
 	records, err := own.merge(name, included)
 	all := len(records)
-	records = records.exportable()
+	records = records.WithoutServers(lapsed).exportable()
 	return records, len(own.problems) == 0 && err == nil && len(records) == all
 }
 
@@ -46,8 +47,8 @@ func (rs Records) exportable() Records {
 }
 
 // AppendName adds a name's lines to the zone's file. It writes what it has parsed, and never the owner's own text.
-func AppendName(text []byte, name string, data, included []byte) []byte {
-	records, whole := Exported(name, data, included)
+func AppendName(text []byte, name string, data, included []byte, lapsed ...string) []byte {
+	records, whole := Exported(name, data, included, lapsed...)
 	if !whole {
 		text = fmt.Appendf(text, "; %s has data that is left out\n", name)
 	}

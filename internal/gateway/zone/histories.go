@@ -29,6 +29,7 @@ const (
 
 // Histories judges $INCLUDE lines. Anybody can claim a name that has been released, and would then be the manager of all that include it.
 // So a line counts only if the included name has the line's version, and has had an owner in that and every later one.
+// It must also be held under the tenure that the line is pinned to, or a claim that a rescue has lost could be made by anybody.
 //
 // That takes the name's history, so it remembers what it has read. It does so by digests, which fix all the versions before them, so
 // nothing that it remembers can go out of date. It is safe for concurrent use.
@@ -94,7 +95,8 @@ func (h *Histories) Known(include Include, newest *record.Record) (inForce, know
 
 // recall judges a line by what is remembered. If that is not enough, it returns the newest version that has yet to be read.
 func (h *Histories) recall(include Include, newest *record.Record) (inForce bool, unread stretch) {
-	if newest.Free() || newest.Version < include.Since {
+	otherTenure := !include.Pin.IsZero() && include.Pin != newest.HeldUnder()
+	if newest.Free() || newest.Version < include.Since || otherTenure {
 		return false, stretch{}
 	} else if newest.Version == include.Since {
 		return true, stretch{}

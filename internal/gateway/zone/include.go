@@ -19,6 +19,8 @@ const includeDirective = "$INCLUDE"
 type Include struct {
 	Name  string `json:"name"`  // canonical
 	Since uint64 `json:"since"` // a version that Name had when the manager was appointed
+	// Pin is the tenure that Name must be held under, if it is not zero. It is in the record, and not in the line: see IncludeIn.
+	Pin record.Tenure `json:"-"`
 }
 
 // String returns the line, without its end.
@@ -37,7 +39,7 @@ func (p *parser) include(argument string) error {
 	case p.included != Include{}:
 		return errors.New("a name can have only one $INCLUDE line")
 	}
-	p.included = Include{name, since}
+	p.included = Include{Name: name, Since: since}
 	return nil
 }
 
@@ -68,6 +70,18 @@ func IncludeOf(name string, data []byte) (_ Include, found bool) {
 		}
 	}
 	return Include{}, false
+}
+
+// IncludeIn is IncludeOf with the pin, for whoever is to follow the line.
+func IncludeIn(r *record.Record) (_ Include, found bool) {
+	if r.Free() {
+		return Include{}, false
+	}
+	include, found := IncludeOf(r.Name, r.Data)
+	if found {
+		include.Pin = zonetext.ListedPin(r, include.Name)
+	}
+	return include, found
 }
 
 // WithoutInclude returns a name's data without any $INCLUDE line. Those that do not count go too, or a second would come into force.

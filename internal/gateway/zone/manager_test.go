@@ -55,7 +55,7 @@ func TestAManagersLongHistoryIsJudgedWithinOneQuery(t *testing.T) {
 		}))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if inForce, err := histories.InForce(ctx, Include{"plan.ark", 1}, chain[versions]); !inForce {
+		if inForce, err := histories.InForce(ctx, Include{Name: "plan.ark", Since: 1}, chain[versions]); !inForce {
 			t.Error(err)
 		}
 		time.Sleep(2 * roundTrip) // The last fetch outlasts its caller.

@@ -150,7 +150,7 @@ func TestALineLapsesWithAnyReleaseSinceItsVersion(t *testing.T) {
 		histories := NewHistories(versions)
 		for range 100 {
 			since, newest := 1+random.IntN(100), random.IntN(101)
-			got, err := histories.InForce(t.Context(), Include{"plan.ark", uint64(since)}, chain[newest])
+			got, err := histories.InForce(t.Context(), Include{Name: "plan.ark", Since: uint64(since)}, chain[newest])
 			if want := since <= newest && (newest < released || since > released); err != nil || got != want {
 				t.Fatalf("since %d, at version %d: got %t, %v", since, newest, got, err)
 			}
@@ -158,7 +158,7 @@ func TestALineLapsesWithAnyReleaseSinceItsVersion(t *testing.T) {
 	}
 
 	// A walk that fails gives no verdict, and the next goes on from there.
-	histories, line := NewHistories(versions), Include{"plan.ark", released + 1}
+	histories, line := NewHistories(versions), Include{Name: "plan.ark", Since: released + 1}
 	fetched, limit = 0, 3
 	if _, err := histories.InForce(t.Context(), line, chain[91]); err == nil {
 		t.Error("a history that cannot be read gives a verdict")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -19,7 +20,7 @@ type Archive interface {
 	Historian
 }
 
-// A Reader follows $INCLUDE lines, by fresh lookups. It is safe for concurrent use.
+// A Reader follows $INCLUDE lines and judges pins, by fresh lookups. It is safe for concurrent use.
 type Reader struct {
 	*Histories
 	archive Archive
@@ -37,45 +38,90 @@ type Inclusion struct {
 
 // Data returns the text to give to Merge. It is nil if i is, or if the line is not in force.
 func (i *Inclusion) Data() []byte {
+	if manager := i.Manager(); manager != nil {
+		return manager.Data
+	}
+	return nil
+}
+
+// Manager returns the included record. It is nil if i is, or if the line is not in force.
+func (i *Inclusion) Manager() *record.Record {
 	if i == nil || !i.InForce {
 		return nil
 	}
-	return i.Record.Data
+	return i.Record
 }
 
 // WhyInert explains a line that is not in force.
 func (i *Inclusion) WhyInert() string {
-	if i.Record == nil || i.Record.Version < i.Since {
+	if i.Pin.IsZero() && (i.Record == nil || i.Record.Version < i.Since) {
 		return fmt.Sprintf("%q does nothing yet, since %s has no version %d, and whoever writes that version will be the manager", i.Include, i.Name, i.Since)
 	}
 	return fmt.Sprintf("%q has lapsed, since %s has been released", i.Include, i.Name)
 }
 
-// Records returns the records that a version of a name serves, with those that it includes by a fresh lookup. If that fails it returns
-// none, since the owner's records alone would deny hosts that exist.
-func (r *Reader) Records(ctx context.Context, of *record.Record) (Records, error) {
-	inclusion, err := r.Follow(ctx, of.Name, of.Data)
+// Served is what gateways serve for one version of a name.
+type Served struct {
+	Records   Records
+	Inclusion *Inclusion // nil if the name includes nothing
+	Lapsed    []string   // the name servers that are left out: see WhyLapsed
+	leftOut   error      // of Merge
+}
+
+// Serve makes fresh lookups of the name that a record includes, and of those that have its name servers. If one fails it returns no
+// records, since the others alone would deny hosts that exist.
+func (r *Reader) Serve(ctx context.Context, of *record.Record) (*Served, error) {
+	inclusion, err := r.Included(ctx, of)
 	if err != nil {
 		return nil, err
 	}
-	records, _ := Merge(of.Name, of.Data, inclusion.Data())
-	return records, nil
+	lapsed, err := Lapsed(zonetext.Ties(of, inclusion.Manager()), func(target string) (record.Tenure, error) {
+		found, err := r.archive.Lookup(ctx, target)
+		if err != nil {
+			return record.Tenure{}, err
+		}
+		return found.Record.HeldUnder(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	records, leftOut := Merge(of.Name, of.Data, inclusion.Data())
+	return &Served{records.WithoutServers(lapsed), inclusion, lapsed, leftOut}, nil
 }
 
-// Find makes a fresh lookup of a name, and then Follows its record if it has one.
-func (r *Reader) Find(ctx context.Context, name string) (*client.Result, *Inclusion, error) {
+// Records returns only the records of Serve.
+func (r *Reader) Records(ctx context.Context, of *record.Record) (Records, error) {
+	served, err := r.Serve(ctx, of)
+	if err != nil {
+		return nil, err
+	}
+	return served.Records, nil
+}
+
+// Find makes a fresh lookup of a name, and then Serves its record if it has one.
+func (r *Reader) Find(ctx context.Context, name string) (*client.Result, *Served, error) {
 	found, err := r.archive.Lookup(ctx, name)
 	if err != nil || found.Record == nil {
 		return found, nil, err
 	}
-	inclusion, err := r.Follow(ctx, found.Name, found.Record.Data)
-	return found, inclusion, err
+	served, err := r.Serve(ctx, found.Record)
+	return found, served, err
 }
 
-// Follow makes a fresh lookup of what a name's data includes. It returns nil if the data includes nothing.
+// Included makes a fresh lookup of what a record includes. It returns nil if the record includes nothing.
+func (r *Reader) Included(ctx context.Context, of *record.Record) (*Inclusion, error) {
+	include, _ := IncludeIn(of)
+	return r.follow(ctx, of.Name, include)
+}
+
+// Follow is Included for data that has yet to be pinned and saved.
 func (r *Reader) Follow(ctx context.Context, name string, data []byte) (*Inclusion, error) {
-	include, ok := IncludeOf(name, data)
-	if !ok {
+	include, _ := IncludeOf(name, data)
+	return r.follow(ctx, name, include)
+}
+
+func (r *Reader) follow(ctx context.Context, name string, include Include) (*Inclusion, error) {
+	if include == (Include{}) {
 		return nil, nil
 	}
 	found, err := r.archive.Lookup(ctx, include.Name)

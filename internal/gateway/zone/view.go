@@ -3,14 +3,13 @@ package zone
 import (
 	"fmt"
 	"strings"
-
-	"github.com/ark-registry/ark/record"
 )
 
 // A View is what a name serves, as the commands and the HTTP API show it.
 type View struct {
 	Records []RecordView `json:"records"`
 	Include *IncludeView `json:"include,omitempty"`
+	Lapsed  []string     `json:"lapsed,omitempty"`
 }
 
 // A RecordView is one DNS record. Its value is zone-file text.
@@ -29,11 +28,10 @@ type IncludeView struct {
 	LeftOut []string `json:"left_out,omitempty"`
 }
 
-// ViewOf takes a version of a name, and what Follow returns for it.
-func ViewOf(r *record.Record, inclusion *Inclusion) View {
-	view := View{Records: []RecordView{}}
-	records, leftOut := Merge(r.Name, r.Data, inclusion.Data())
-	for _, rr := range records {
+// View returns s for showing.
+func (s *Served) View() View {
+	view, inclusion := View{Records: []RecordView{}, Lapsed: s.Lapsed}, s.Inclusion
+	for _, rr := range s.Records {
 		h := rr.Header()
 		view.Records = append(view.Records, RecordView{h.Name, h.Ttl, typeName(h.Rrtype), valueOf(rr)})
 	}
@@ -44,8 +42,8 @@ func ViewOf(r *record.Record, inclusion *Inclusion) View {
 	if inclusion.Record != nil {
 		view.Include.Version = inclusion.Record.Version
 	}
-	if leftOut != nil {
-		view.Include.LeftOut = strings.Split(leftOut.Error(), "\n")
+	if s.leftOut != nil {
+		view.Include.LeftOut = strings.Split(s.leftOut.Error(), "\n")
 	}
 	return view
 }
