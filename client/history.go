@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/read"
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -35,22 +35,25 @@ func (c *Client) Certificate(ctx context.Context, name string, version uint64) (
 	return c.reader.Certificate(ctx, name, version)
 }
 
-// Dates says when versions of a name were certified, to about a second, by the operators' agreed time. It is one server's word. A proof would
-// take a whole page of the ledger for each version: see journal/dates-in-pages.md.
+// Dates are the two dates of a version that registries show. Each is zero if it has none.
 //
-// A version has no date if it was imported, carried over by a rescue or certified before the registry kept time. Nor has it one for about its first second.
-//
-//	Of      map[uint64]time.Time // by version
-//	Claimed time.Time            // of the claim that the version asked for goes back to, or zero if that is not known
-//	Changed time.Time            // of that version, or zero if it is the claim
+//	Claimed time.Time // of the claim that the version goes back to, unless hundreds of versions lie between them
+//	Changed time.Time // the version's own, unless it is the claim
 type Dates = read.Dates
 
-// DatedAtOnce is how many versions one call of Client.Dates covers.
-const DatedAtOnce = wire.MaxHistory
+// Dates says when a version and its claim were certified, to about a second, by the operators' agreed time. Each date
+// is proven by the page of the ledger that holds the version, which may take 256 KiB. This shows the name's hash.
+//
+// A version has no date if it was imported, carried over by a rescue or certified before the registry kept time. Nor
+// has it one for about its first second.
+func (c *Client) Dates(ctx context.Context, of record.Slot) (Dates, error) {
+	return c.reader.Dates(ctx, of)
+}
 
-// Dates returns the dates of a version and of those before it. This shows the name's hash.
-func (c *Client) Dates(ctx context.Context, from record.Slot) (Dates, error) {
-	return c.reader.Dates(ctx, from)
+// VersionDates proves the dates of so many versions of a name, from one downwards, as Dates does. It leaves out those
+// that have none. With an error it still returns what it has proven.
+func (c *Client) VersionDates(ctx context.Context, from record.Slot, count int) (map[uint64]time.Time, error) {
+	return c.reader.VersionDates(ctx, from, count)
 }
 
 // A Cursor is a place in the registry's ledger, as text that can be stored. It holds at every server. The empty one is the beginning.

@@ -72,8 +72,8 @@ func scriptStep(command string, shown []string) string {
 	switch {
 	case command == "ark evidence": // it takes a moment to go round, which a person typing allows
 		script = fmt.Sprintf("eventually ark evidence | grep %s\n", quote(patterns[0]))
-	case strings.Contains(strings.Join(shown, ""), "by one server's word"): // so does a date
-		script = fmt.Sprintf("eventually %s | grep %s\n", command, quote("'UTC, by one server'"))
+	case strings.Contains(strings.Join(shown, ""), "certified    … UTC"): // so does a date
+		script = fmt.Sprintf("eventually %s | grep %s\n", command, quote("'certified .* UTC'"))
 	case strings.Contains(command, "is in force") || strings.HasPrefix(command, "ark operator statement"): // likewise
 		script = fmt.Sprintf("eventually %s\n", quote(command+" | grep -E "+quote(patterns[len(patterns)-1]))) + script
 	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") && !strings.HasPrefix(shown[0], "ark: warning: ") || strings.HasPrefix(shown[0], "Lost: ")):

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"time"
 
@@ -198,7 +197,7 @@ func (a *App) HistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show every version of a name",
-		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked. The dates are one server's word.",
+		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked. Each date is proven by the ledger's page.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.NameToRead(args[0])
@@ -213,7 +212,7 @@ func (a *App) HistoryCommand() *cobra.Command {
 				if err != nil {
 					return exit.Errorf(exit.Unavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
 				}
-				return a.reportHistory(name, records, datesOf(ctx, c, records))
+				return a.reportHistory(name, records, a.datesOf(ctx, c, records))
 			})
 		},
 	}
@@ -230,17 +229,16 @@ func (a *App) history(ctx context.Context, c *client.Client, name string, privat
 	return c.History(ctx, name)
 }
 
-// datesOf returns, by version, those dates of a history that are to be had.
-func datesOf(ctx context.Context, c *client.Client, history []*record.Record) map[uint64]time.Time {
-	all := map[uint64]time.Time{}
-	for i := len(history) - 1; i >= 0; i -= client.DatedAtOnce {
-		dates, err := c.Dates(ctx, history[i].Slot())
-		if err != nil {
-			break
-		}
-		maps.Copy(all, dates.Of)
+// datesOf returns, by version, those dates of a history that can be proven in time.
+func (a *App) datesOf(ctx context.Context, c *client.Client, history []*record.Record) map[uint64]time.Time {
+	if len(history) == 0 {
+		return nil
 	}
-	return all
+	dates, err := c.VersionDates(ctx, history[len(history)-1].Slot(), len(history))
+	if err != nil {
+		a.Notef("warning: some dates are left out, since they could not be proven: %v", err)
+	}
+	return dates
 }
 
 type versionView struct {
@@ -262,7 +260,7 @@ func (a *App) reportHistory(name string, records []*record.Record, dates map[uin
 			a.Printf("%s version %d: %s", name, r.Version, describeChange(previous, r))
 			a.PrintRecord(versions[i].RecordView)
 			if at, dated := dates[r.Version]; dated {
-				a.Field("certified", shell.DescribeMoment(at)+", by one server's word")
+				a.Field("certified", shell.DescribeMoment(at))
 			}
 			previous = r.Owner
 		}

@@ -4,22 +4,34 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
-// datesCost is how many of a source's Lookups a request for dates counts as, and dateCost each date. A server charges the mirror for them,
-// and all callers share that budget, so each pays several times as much.
-const datesCost, dateCost = 128, 8
+const (
+	// datesCost is how many of a source's Lookups a request for dates counts as, and dateCost each version that it may
+	// read. A server charges the mirror for them, and all callers share that budget, so each pays several times as much.
+	datesCost, dateCost = 128, 16
+	// datedAtOnce is how many versions one request dates, if their pages can be read within datesPatience.
+	datedAtOnce, datesPatience = 256, 2 * time.Second
+)
 
-func (a *api) datesOf(ctx context.Context, from record.Slot) (client.Dates, error) {
+func payForDates(ctx context.Context, from record.Slot) error {
 	source := sourceOf(ctx)
 	if paid := source.Lookups.Take(datesCost); !paid {
-		return client.Dates{}, errTooMany
+		return errTooMany
 	}
-	source.Lookups.Charge(dateCost * int(min(from.Version, client.DatedAtOnce)))
-	return a.client.Dates(ctx, from)
+	source.Lookups.Charge(dateCost * int(min(from.Version, datedAtOnce)))
+	return nil
+}
+
+func (a *api) datesOf(ctx context.Context, of record.Slot) (client.Dates, error) {
+	if err := payForDates(ctx, of); err != nil {
+		return client.Dates{}, err
+	}
+	return a.client.Dates(ctx, of)
 }
 
 // dates returns when a version and those before it were certified.
@@ -32,6 +44,15 @@ func (a *api) dates(r *http.Request) (any, error) {
 	if err != nil || version == 0 {
 		return nil, badRequest("a version is a number from 1 up")
 	}
-	dates, err := a.datesOf(r.Context(), record.Slot{Name: record.HashName(name), Version: version})
-	return map[string]any{"certified_at": dates.Of}, err
+	from := record.Slot{Name: record.HashName(name), Version: version}
+	if err := payForDates(r.Context(), from); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), datesPatience)
+	defer cancel()
+	dates, err := a.client.VersionDates(ctx, from, datedAtOnce)
+	if len(dates) == 0 && err != nil {
+		return nil, err
+	}
+	return map[string]any{"certified_at": dates}, nil
 }

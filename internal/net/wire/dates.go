@@ -5,36 +5,28 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// GetDates asks when the versions of a name were certified, from Slot's downwards.
+// GetDates asks which pages of the ledger hold so many versions of a name, from Slot's downwards. A page begins with
+// the date of all its records.
 type GetDates struct {
-	ID   uint64
-	Slot record.Slot
+	ID    uint64
+	Slot  record.Slot
+	Count int
 }
 
-func (m *GetDates) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Slot.Code(c) }
+func (m *GetDates) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	m.Slot.Code(c)
+	codec.Uint(c, &m.Count, MaxHistory)
+}
 
-// Dates replies to GetDates, newest first, and leaves out the versions that are not in the server's checkpoint yet. Nothing proves it.
+// Dates replies to GetDates with the number of each version's page, newest first. It has none if the server's
+// checkpoint lacks the first. Only the pages themselves prove it.
 type Dates struct {
 	ID    uint64
-	Dates []Date
+	Pages []uint64
 }
 
 func (m *Dates) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
-	codec.List(c, &m.Dates, MaxHistory, (*Date).Code)
-}
-
-// A Date is the agreed time of the checkpoint that listed a version, in milliseconds since 1970, or 0 if that had none.
-type Date struct {
-	Version, Time uint64
-	Released      bool // so the next version is a claim
-}
-
-// lastTime is the end of the year 9999, beyond which RFC 3339 has no spelling.
-const lastTime = 253_402_300_799_999
-
-func (d *Date) Code(c *codec.Codec) {
-	c.Uint64(&d.Version)
-	codec.Uint(c, &d.Time, lastTime)
-	c.Bool(&d.Released)
+	codec.List(c, &m.Pages, MaxHistory, func(page *uint64, c *codec.Codec) { c.Uint64(page) })
 }

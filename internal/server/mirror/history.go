@@ -13,8 +13,6 @@ const (
 	// maxHistoryLookups bounds the lookups' worth of history that an operator serves to strangers in a second, which may take a
 	// quarter of a core.
 	maxHistoryLookups = 20_000
-	// hashedBytes is how much of a page counts as one lookup, when the page is hashed to check its date.
-	hashedBytes = 16 << 10
 )
 
 // handleLarge serves a request for history or leaves. Its source pays for as many lookups as serve says that the reply is worth.
@@ -67,24 +65,12 @@ func (s *Service) history(m *wire.GetHistory, unfiled []*record.Record) (_ wire.
 	return &wire.History{ID: m.ID, Records: records}, reads + bytes/lookupBytes
 }
 
-// dates returns the dates of some versions, and how many lookups they are worth.
+// dates returns the pages of some versions, and how many lookups that is worth.
 func (s *Service) dates(m *wire.GetDates) (_ wire.Message, lookups int) {
-	reply, from := &wire.Dates{ID: m.ID}, m.Slot
-	_, newest, err := s.Ledger.Records([]record.NameHash{from.Name})
-	if err != nil {
-		return refusal(m.ID, wire.NotReady), 1
-	} else if newest[0] == nil {
-		return reply, 1
-	}
-	from.Version = min(from.Version, newest[0].Version)
-	reads := s.Ledger.HistoryReads(from, wire.MaxHistory)
-	records, times, hashed, err := s.Ledger.DatedHistory(from, wire.MaxHistory)
-	reads += hashed / hashedBytes
+	reads := s.Ledger.HistoryReads(m.Slot, m.Count)
+	pages, err := s.Ledger.PagesOf(m.Slot, m.Count)
 	if err != nil {
 		return refusal(m.ID, wire.NotReady), reads
 	}
-	for i, r := range records {
-		reply.Dates = append(reply.Dates, wire.Date{Version: r.Version, Time: times[i], Released: r.Released()})
-	}
-	return reply, reads + len(records)
+	return &wire.Dates{ID: m.ID, Pages: pages}, reads
 }

@@ -1,75 +1,54 @@
 package ledger
 
 import (
-	"sync/atomic"
+	"fmt"
+	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
-// A timeCache holds the times of pages that have lately been checked, by page number. Each version in a history would otherwise cost
-// the hashing of a whole page.
-type timeCache [1 << 12]atomic.Pointer[pageTime]
-
-type pageTime struct {
-	hash record.Digest
-	time uint64
-}
-
-// Time returns the agreed time of the checkpoint that listed a version, in milliseconds since 1970. It returns 0 if that checkpoint had no
-// time, or if the ledger does not have the version. It costs what History does for that one version, and the reading of a page.
-func (l *Ledger) Time(slot record.Slot) (uint64, error) {
-	page, found, err := l.PageOf(slot)
-	if !found {
-		return 0, err
-	}
-	return l.PageTime(page)
-}
-
-// DatedHistory is History, and also returns what Time would for each version, and how many bytes of pages it has hashed for that.
-func (l *Ledger) DatedHistory(from record.Slot, limit int) (history []*record.Record, times []uint64, hashed int, _ error) {
-	history, places, err := l.history(from, limit)
+// PagesOf returns the number of the page of each version that History would. Such a page, with its proof from Pages,
+// shows the version's date to anyone.
+func (l *Ledger) PagesOf(from record.Slot, limit int) (pages []uint64, _ error) {
+	_, places, err := l.history(from, limit)
 	for _, at := range places {
-		time, size, err := l.checkedTime(l.log.pageAt(offsetOf(at)))
-		if hashed += size; err != nil {
-			return nil, nil, hashed, err
-		}
-		times = append(times, time)
+		pages = append(pages, l.log.pageAt(offsetOf(at)))
 	}
-	return history, times, hashed, err
+	return pages, err
 }
 
-// PageOf returns the number of the page that holds a version. That page, with its proof from Pages, shows the version's time to anyone.
-func (l *Ledger) PageOf(slot record.Slot) (page uint64, found bool, _ error) {
-	history, places, err := l.history(slot, 1)
-	if len(history) == 0 {
-		return 0, false, err
+// ReadDate is Verify for the page that is said to hold a version. It returns that record, and the agreed time of the
+// checkpoint that listed it, to the second. The time is zero if that checkpoint had none.
+func ReadDate(k *cert.Checkpoint, page uint64, reply *wire.Pages, of record.Slot) (_ *record.Record, at time.Time, _ error) {
+	verified, err := Verify(k, page, reply)
+	if err != nil {
+		return nil, at, err
 	}
-	return l.log.pageAt(offsetOf(places[0])), true, nil
+	rows := verified.pages[0].rows
+	found, err := parseRows(rows, func(encoded []byte) bool {
+		slot, err := record.SlotOf(encoded)
+		return err == nil && slot == of
+	})
+	if err != nil {
+		return nil, at, err
+	}
+	if len(found) == 0 {
+		return nil, at, fmt.Errorf("%w: page %d does not hold version %d", cert.ErrInvalid, page, of.Version)
+	}
+	if stamp, _ := cutStamp(rows); stamp != 0 {
+		at = time.UnixMilli(int64(stamp)).UTC().Truncate(time.Second)
+	}
+	return found[0], at, nil
 }
 
-// PageTime returns the time of every record in one page of the checkpoint, or 0 if they have none.
+// PageTime returns the time of every record in one page of the checkpoint, in milliseconds since 1970, or 0 if they
+// have none.
 func (l *Ledger) PageTime(i uint64) (uint64, error) {
-	time, _, err := l.checkedTime(i)
+	rows, err := l.page(i)
+	time, _ := cutStamp(rows)
 	return time, err
-}
-
-func (l *Ledger) checkedTime(i uint64) (time uint64, hashed int, _ error) {
-	l.paging.RLock()
-	defer l.paging.RUnlock()
-	if !l.covers(i) {
-		return 0, 0, ErrIncomplete
-	}
-	_, _, hash := l.log.entry(i)
-	cached := &l.times[i%uint64(len(l.times))]
-	if known := cached.Load(); known != nil && known.hash == hash {
-		return known.time, 0, nil
-	}
-	rows, err := l.log.readPage(nil, i) // Only the hash of the whole page covers its stamp.
-	time, _ = cutStamp(rows)
-	if len(rows) > smallPage {
-		cached.Store(&pageTime{hash, time})
-	}
-	return time, len(rows), err
 }
 
 // Page returns the records in one page of the checkpoint, oldest first.

@@ -21,6 +21,20 @@ func commitTimed(g *ledgertest.Registry, l *ledger.Ledger, time uint64, records 
 	g.Must(l.Commit(u, g.Certify(&u.Checkpoint)))
 }
 
+// timeOf has a ledger prove a version's time to a reader.
+func timeOf(l *ledger.Ledger, slot record.Slot) (uint64, error) {
+	pages, err := l.PagesOf(slot, 1)
+	if len(pages) == 0 {
+		return 0, err
+	}
+	k := &l.Checkpoint().Checkpoint
+	_, at, err := ledger.ReadDate(k, pages[0], l.Pages(&wire.GetPages{First: pages[0], Count: 1, Size: k.Pages}), slot)
+	if at.IsZero() {
+		return 0, err
+	}
+	return uint64(at.UnixMilli()), err
+}
+
 func TestEachVersionHasTheTimeOfItsCheckpoint(t *testing.T) {
 	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
 	l, want := g.Open(fs), map[record.Slot]uint64{}
@@ -36,7 +50,7 @@ func TestEachVersionHasTheTimeOfItsCheckpoint(t *testing.T) {
 	g.Must(ledgertest.Copy(copied, l, l.Checkpoint()))
 	for _, l := range []*ledger.Ledger{l, copied, g.Open(fs.Clone())} {
 		for slot, time := range want {
-			if got, err := l.Time(slot); got != time || err != nil {
+			if got, err := timeOf(l, slot); got != time || err != nil {
 				t.Fatalf("version %d has the time %d (%v), want %d", slot.Version, got, err, time)
 			}
 		}
@@ -69,24 +83,13 @@ func TestADamagedStampGivesNoTime(t *testing.T) {
 	l, claim := g.Open(fs), g.Claims(0, 1, 1)[0]
 	commitTimed(g, l, noon, claim)
 	fs.Flip(pagesFile, int64(strings.Index(fs.Contents()[pagesFile], string(binary.AppendUvarint(nil, noon)))))
-	if time, err := l.Time(claim.Slot()); time != 0 || !errors.Is(err, ledger.ErrCorrupt) {
+	if time, err := timeOf(l, claim.Slot()); time != 0 || err == nil {
+		t.Errorf("a reader is shown the time %d (%v)", time, err)
+	}
+	if time, err := l.PageTime(0); time != 0 || !errors.Is(err, ledger.ErrCorrupt) {
 		t.Errorf("the time is %d (%v)", time, err)
 	}
-}
-
-func TestADamagedStampGivesAHistoryNoFalseDate(t *testing.T) {
-	for _, names := range []int{1, 50} {
-		for _, readBefore := range []bool{false, true} {
-			g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
-			l, claims := g.Open(fs), g.Claims(0, names, 1000)
-			if commitTimed(g, l, noon, claims...); readBefore {
-				l.DatedHistory(claims[0].Slot(), 1)
-			}
-			fs.Flip(pagesFile, int64(strings.Index(fs.Contents()[pagesFile], string(binary.AppendUvarint(nil, noon)))))
-			_, times, _, err := l.DatedHistory(claims[0].Slot(), 1)
-			if gaps, _ := l.Gaps(); err == nil && times[0] != noon || err != nil && len(gaps) != 1 {
-				t.Errorf("in a page of %d names the times are %d (%v), and the gaps %v", names, times, err, gaps)
-			}
-		}
+	if gaps, _ := l.Gaps(); len(gaps) != 1 {
+		t.Errorf("the gaps are %v", gaps)
 	}
 }

@@ -381,7 +381,7 @@ func TestReadersDoNotRaceWithSealing(t *testing.T) {
 	for range 2 {
 		readers.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				if _, err := l.Time(old[i%len(old)].Slot()); err != nil {
+				if _, err := timeOf(l, old[i%len(old)].Slot()); err != nil {
 					t.Error(err)
 				}
 			}
