@@ -183,7 +183,8 @@ paths:
       operationId: dates
       summary: Say when a version and the 255 before it were certified
       description: |
-        The dates are one server's word, and have no proof. A version has none if it was imported, carried over by a rescue
+        The mirror checks each date against the ledger's page, but sends no proof, and leaves out the older ones if that
+        takes over 2 s. A version has none if it was imported, carried over by a rescue
         or certified before the registry kept time, and none for about its first second.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }

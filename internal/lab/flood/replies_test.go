@@ -18,7 +18,8 @@ func TestNoKindOfUnreadReplyExhaustsAServer(t *testing.T) {
 	const sources, each, repeats = 4, 8, 512
 	newest := record.Slot{Name: big, Version: 8}
 	requests := []wire.Message{
-		&wire.Peek{Name: big}, &wire.GetHistory{Slot: newest}, &wire.GetDates{Slot: newest}, &wire.GetPages{Count: 1, Size: 1},
+		&wire.Peek{Name: big}, &wire.GetHistory{Slot: newest}, &wire.GetDates{Slot: newest, Count: 8},
+		&wire.GetPages{Count: 1, Size: 1},
 		&wire.GetLeaves{Branches: make([]crowd.Branch, wire.MaxBranches)}, &wire.Watch{Slots: slices.Repeat([]record.Slot{newest}, 2)},
 		&wire.Question{Question: cert.Question{Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(big)}}}}},
 		&wire.GetStatus{}, &wire.Follow{}, &wire.GetRosters{}, &wire.GetEvidence{}, &wire.GetWarrants{},
