@@ -17,6 +17,12 @@ const (
 	Gather
 	// Store runs from there until the core knows that the frame is durable.
 	Store
+	// Disk is the part of that which a sync of the write-ahead log takes.
+	Disk
+	// Return is how long work that has been done in the background, such as that, waits for the loop.
+	Return
+	// Core is how long a goroutine that could run waits for a core.
+	Core
 	// Vote is Gather and Store together: from the cause of a vote until it is handed to the connections.
 	Vote
 	// Wire runs from there until the kernel has it.
@@ -34,7 +40,7 @@ const (
 )
 
 func (s Stage) String() string {
-	return [Stages]string{"inbox", "tick", "gather", "store", "vote", "wire", "lane", "order", "block", "fold"}[s]
+	return [Stages]string{"inbox", "tick", "gather", "store", "disk", "return", "core", "vote", "wire", "lane", "order", "block", "fold"}[s]
 }
 
 // TimingBounds are the upper bounds of a Timing's buckets, in milliseconds.
@@ -49,10 +55,13 @@ type Timing struct {
 }
 
 // Add counts one passage.
-func (t *Timing) Add(took time.Duration) {
+func (t *Timing) Add(took time.Duration) { t.AddMany(took, 1) }
+
+// AddMany counts some that took the same time.
+func (t *Timing) AddMany(took time.Duration, count uint64) {
 	at, _ := slices.BinarySearch(TimingBounds[:], 1000*took.Seconds())
-	t.Counts[at]++
-	t.Seconds += took.Seconds()
+	t.Counts[at] += count
+	t.Seconds += float64(count) * took.Seconds()
 }
 
 // Since returns what has been counted since an earlier copy was taken.

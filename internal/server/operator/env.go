@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/catchup"
@@ -43,7 +44,15 @@ type dealtTo struct {
 
 func (d dealtTo) Send(m wire.Message) { d.conn.Send(m.(*wire.Bundle).CopyFor(d.seat)) }
 
-func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(work()) }) }
+func (e env) Go(work func() (then func())) {
+	e.workers.Go(func() {
+		then, done := work(), e.time()
+		e.post(func() {
+			e.stopwatch.add(world.Return, e.clock()-done)
+			then()
+		})
+	})
+}
 
 func (e env) FetchPages(target *cert.Checkpoint, then func(error)) {
 	e.download(then, func(ctx context.Context) error { return e.fetcher.Load().Fetch(ctx, target) })

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -8,33 +9,71 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
 )
 
 // A stopwatch times the stages that the core cannot see. It is safe for concurrent use.
 type stopwatch struct {
-	mu         sync.Mutex
-	tick, wire world.Timing
+	mu     sync.Mutex
+	stages [world.Stages]world.Timing
 }
 
-func (s *stopwatch) ticked(took time.Duration) {
+func (s *stopwatch) add(stage world.Stage, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tick.Add(took)
+	s.stages[stage].Add(took)
 }
 
 // Wrote is for transport.Limits.
-func (s *stopwatch) Wrote(took time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wire.Add(took)
-}
+func (s *stopwatch) Wrote(waited time.Duration) { s.add(world.Wire, waited) }
 
 // complete adds those stages to the core's own.
 func (s *stopwatch) complete(stats node.Stats) node.Stats {
+	stats.Stages[world.Core] = waitsForCores()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats.Stages[world.Tick], stats.Stages[world.Wire] = s.tick, s.wire
+	for _, stage := range []world.Stage{world.Tick, world.Disk, world.Return, world.Wire} {
+		stats.Stages[stage] = s.stages[stage]
+	}
 	return stats
+}
+
+// waitsForCores returns the runtime's own sample of those, for the whole process.
+func waitsForCores() (t world.Timing) {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	h := sample[0].Value.Float64Histogram()
+	for i, count := range h.Counts {
+		t.AddMany(time.Duration(max(h.Buckets[i], 0)*float64(time.Second)), count)
+	}
+	return t
+}
+
+// A timedFS times the syncs of the write-ahead log.
+type timedFS struct {
+	disk.FS
+	watch *stopwatch
+}
+
+func (fs timedFS) Open(name string) (disk.File, error) {
+	file, err := fs.FS.Open(name)
+	if _, isSegment := wal.Segment(name); isSegment && err == nil {
+		file = timedFile{file, fs.watch}
+	}
+	return file, err
+}
+
+type timedFile struct {
+	disk.File
+	watch *stopwatch
+}
+
+func (f timedFile) Sync() error {
+	began := time.Now()
+	err := f.File.Sync()
+	f.watch.add(world.Disk, time.Since(began))
+	return err
 }
 
 func (out sink) stages(stats *node.Stats) {
