@@ -22,7 +22,7 @@ func (c *Cluster) shareCores() error {
 	}
 	for seat := range int(c.Workload.Size()) {
 		if c.Workload.Liar(seat) == nil {
-			c.cores[seat], cores = cores[:c.Pin], cores[c.Pin:]
+			cores, c.cores[seat] = cores[:len(cores)-c.Pin], cores[len(cores)-c.Pin:]
 		}
 	}
 	runtime.GOMAXPROCS(len(cores))
