@@ -15,3 +15,25 @@ func (n *Node) CameAt(at time.Duration) {
 		w.Cause = min(at, cmp.Or(w.Cause, at))
 	}
 }
+
+// A decision is a block whose winners have yet to be certified.
+type decision struct {
+	height uint64
+	at     time.Duration
+}
+
+// timeDecision is called for each block as the log decides it.
+func (t *term) timeDecision(height uint64) {
+	if t.log.Voting > 0 {
+		t.Counters.Stages[world.Block].Add(t.log.Voting)
+	}
+	t.decisions = append(t.decisions, decision{height, t.Now})
+}
+
+// timeFold is called after each turn of the fold.
+func (t *term) timeFold() {
+	for len(t.decisions) > 0 && t.decisions[0].height <= t.fold.Finished() {
+		t.Time(world.Fold, t.decisions[0].at)
+		t.decisions = t.decisions[1:]
+	}
+}
