@@ -57,7 +57,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [note-in-memory](note-in-memory.md) | telling a restarted process from a restored disk, and when a person must vouch |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [rescue](rescue.md) | restarting after five lost disks, and what that may give up |
-| [frozen-slots](frozen-slots.md) | a rescue that waits for every party, and freezes what it cannot tell apart |
+| [frozen-slots](frozen-slots.md) | a rescue that waits for every party, and froze what it could not tell apart |
+| [rescue-by-replay](rescue-by-replay.md) | operators store proofs, so that one honest disk outweighs four liars |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
 | [impossible](impossible.md) | the limits that no protocol can remove, with the arguments |
 

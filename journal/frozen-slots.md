@@ -1,5 +1,7 @@
 # A rescue loses a write only with every honest signer's disk
 
+[A rescue now replays proofs](rescue-by-replay.md), and freezes nothing. It still waits for every party, as decided here.
+
 **The problem.** A reading of the threat model found three ways in which [a rescue](rescue.md) lost a saved write although an honest signer of it still had its disk.
 
 1. Nine surveys were enough, so the four parties that were left out could hold the only copies.

@@ -63,12 +63,21 @@ The server cannot limit a local proxy's callers in the proxy's place. It sees on
 | pass off the plan of one that was called off | An offline key signs only with the code of its party's present halt, which that plan lacks. **The offline machine cannot check that a code is the present one**: a party that gives an old one counts among the 4. |
 | fork one | Two would need an honest key to sign both, and `ark` refuses that, even if they follow different rosters. Choosing other signatures makes no other record. |
 | invent its contents | Five honest signers have each worked the plan out. **The offline machine cannot check that**, having no ledger: a party that signs a plan which someone else made counts among the 4. |
-| take it further back | Each honest signer's checkpoint is kept, and each write since the last rescue that its survey shows is carried over or frozen. That is no help if no honest signer has a disk. |
+| take it further back | Each honest signer's checkpoint is kept, and each write since the last rescue that its survey proves is carried over. That is no help if no honest signer has a disk. |
 | keep the old registry going | Five honest signers have halted, of every roster that a shard may still be under, unless the plan was told to go on without an outgoing operator. So even a reader that has not heard of the rescue gets no fresh answer from the old roster. |
 
 A change of roster that was certified as the disks were lost, and that no survey knows of, is a rival of the rescue. A client that is shown it first gives it up for the rescue, as soon as any server shows that. Until then it can be shown what the rescue gave up, and may take honest operators' words
 from either side of it for evidence. The plan warns if a survey has a vote for such a change. Unless a retired offline key is among them, some honest signer of any rescue has also signed that change,
 so do not sign until you know what became of every change that you have signed; `--certificate` takes its certificate.
+
+## A write whose signers are all gone
+
+Let five honest operators and four liars certify a write, while the other four hear nothing of it. The five lose their disks, and the owner is away. Every disk that is left, and all that the liars choose to show, is now as it would be if the write had never been made.
+
+In that other history the registry must sooner or later take a rival, or it could never take any write: the write may be of any name. Nobody can tell the two histories apart, so it takes the rival in this one too, and one of two saved writes is lost.
+To let a late certificate overrule the rival would only choose the other. It takes all nine signers to fail, and a crash is no such failure, since it keeps what is durable. Only the owner is sure to hold the certificate, so owners' programs hand it in when they hear of a halt.
+
+The same holds of a slot that an older rescue froze. The ledger is the same whether a certificate for it exists or not, so any rule that thaws it without one can give a saved write's place to a rival.
 
 ## Runs behind the limits
 

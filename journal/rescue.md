@@ -48,7 +48,7 @@ Those given up were claims that the liars had raced. A rescue has not been timed
 
 ## With the third core
 
-Rounds and proofs are gone, so the ranks are now those of [the protocol](../docs/protocol.md#11-making-a-rescue): a certificate, five operators' folds, five early endorsements, fewer endorsements, and good marks.
+[Proofs have since replaced these ranks](rescue-by-replay.md). Without rounds, they were: a certificate, five operators' folds, five early endorsements, fewer endorsements, and good marks.
 The fold outranks an early endorsement because one honest fold shows what every other would take, while the fold may still take a rival of an update that only some endorsed early.
 
 A survey used to hold the operator's signed batches, and the bundles that gave them meaning. It only ever held that operator's own, and the survey is signed too, so it now just lists the records under what the operator said of them.

@@ -27,6 +27,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/record"
@@ -64,7 +65,7 @@ func TestRescue(t *testing.T) {
 		must(0, os.RemoveAll(d.path("data-%d", seat)))
 	}
 	d.ark(6, "status")
-	d.ark(1, "rescue", "halt", "-c", "0-0.toml", "--out", "too-soon")
+	d.ark(1, "rescue", "halt", "--collect=0", "-c", "0-0.toml", "--out", "too-soon")
 	child.Stop(time.Minute, d.processes(slices.Concat(survivors, liars)...)...)
 	d.ark(0, "keygen", "new.key")
 	must(0, os.Rename(d.path("new.key"), d.path("operator-4.key")))
@@ -80,11 +81,14 @@ func TestRescue(t *testing.T) {
 	for _, seat := range all[:12] {
 		for shard := range *rescueShards {
 			survey := fmt.Sprintf("%d-%d.survey", seat, shard)
-			said := d.ark(0, "rescue", "halt", "-c", fmt.Sprintf("%d-%d.toml", seat, shard), "--out", survey)
+			said := d.ark(0, "rescue", "halt", "--collect=0", "-c", fmt.Sprintf("%d-%d.toml", seat, shard), "--out", survey)
 			if slices.Contains(wiped, seat) && !bytes.Contains(said, []byte("no complete log")) {
 				t.Errorf("halting an empty directory says only: %s", said)
 			}
 			codes = append(codes, strings.Fields(string(regexp.MustCompile(`--halt-code \w+`).Find(said)))...)
+			if slices.Contains(liars, seat) {
+				must(0, liar.SurveyFile(d.path("%s", survey), d.path("operator-%d.key", seat), d.genesis.ID(), load.lastNames()...))
+			}
 			plan = append(plan, survey, "--ledger", d.data(seat, shard))
 		}
 	}
@@ -141,7 +145,7 @@ func TestRescue(t *testing.T) {
 	// An operator that has voted since, and then loses its disk, must not declare once more that it has signed nothing.
 	child.Kill(d.processes(0)...)
 	must(0, os.RemoveAll(d.data(0, 0)))
-	d.ark(0, "rescue", "halt", "-c", "0-0.toml", "--out", "again.survey")
+	d.ark(0, "rescue", "halt", "--collect=0", "-c", "0-0.toml", "--out", "again.survey")
 	if _, code, said := d.try(append([]string{"rescue", "apply", "-c", "0-0.toml"}, signed...)...); code != 5 || !strings.Contains(said, `delete the file "halted"`) {
 		t.Errorf("the rescue is applied again: %s", said)
 	}
@@ -269,7 +273,8 @@ func (d *drill) processes(seats ...int) (processes []*child.Process) {
 // apply applies the plan in one shard. One of those with no disk is given a copy of the ledger, and the rest must fetch theirs.
 func (d *drill) apply(seats []int, shard int, from uint64, signed []string) {
 	args := func(seat int) []string {
-		return append([]string{"rescue", "apply", "-c", fmt.Sprintf("%d-%d.toml", seat, shard)}, signed...)
+		lied := fmt.Sprint("--despite-unsurveyed=", slices.Contains(liars, seat))
+		return append([]string{"rescue", "apply", lied, "-c", fmt.Sprintf("%d-%d.toml", seat, shard)}, signed...)
 	}
 	if !slices.ContainsFunc(slices.Concat(survivors, liars[:3]), func(holder int) bool {
 		_, code, _ := d.try(append(args(wiped[1]), "--ledger", d.data(holder, shard))...)
@@ -359,13 +364,12 @@ func (l *load) until(enough func() bool) {
 	l.t.Fatal("too few writes are saved")
 }
 
-// check wants every saved write in the registry. One may be missing only if it is from before the rescue, and either the plan
-// listed its name, or no honest signer of its certificate kept its disk.
+// check wants every saved write in the registry. One may be missing only if it is from before the rescue, and no honest
+// signer of its certificate kept its disk. The liars' surveys must have added nothing.
 func (l *load) check(accounts []rescue.Account) {
-	listed := map[string]bool{}
 	for _, account := range accounts {
-		for _, loss := range account.GivenUp {
-			listed[loss.Name] = true
+		if account.Unproven > 0 {
+			l.t.Errorf("the plan carries over writes without proofs: %+v", account)
 		}
 	}
 	var missing atomic.Int64
@@ -378,7 +382,7 @@ func (l *load) check(accounts []rescue.Account) {
 				return err
 			}
 			missing.Add(1)
-			if !beforeRescue(saved) || !listed[saved.Record.Name] && slices.ContainsFunc(survivors, proof(saved).Signers().Has) {
+			if !beforeRescue(saved) || slices.ContainsFunc(survivors, proof(saved).Signers().Has) {
 				return fmt.Errorf("%s version %d is missing: %w", saved.Record.Name, saved.Record.Version, err)
 			}
 			return nil
@@ -388,6 +392,17 @@ func (l *load) check(accounts []rescue.Account) {
 		l.t.Error(err)
 	}
 	l.t.Logf("%d writes were saved before the rescue, and %d after it; %d are missing", len(l.saved)-l.rescued, l.rescued, missing.Load())
+}
+
+// lastNames returns those of the newest saved writes, and one that is free.
+func (l *load) lastNames() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	names := []string{"free.ark"}
+	for _, saved := range l.saved[max(len(l.saved)-100, 0):] {
+		names = append(names, saved.Record.Name)
+	}
+	return names
 }
 
 // renew asks the registry to prove a record again, until it has an answer.

@@ -139,6 +139,7 @@ These are in the order of their names.
 | [flipped-bit-changes-a-date](flipped-bit-changes-a-date.md) | One flipped bit in a ledger gave names a false date |
 | [form-loses-a-default-ttl](form-loses-a-default-ttl.md) | Removing a set's first row in the page's form lost a TTL that came from `$TTL` |
 | [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
+| [frozen-certificate-lapses](frozen-certificate-lapses.md) | A write that a rescue had frozen could not come back once five of its signers' keys had been replaced |
 | [frozen-for-good](frozen-for-good.md) | After a rescue, a name could be frozen for good |
 | [frozen-update-lost](frozen-update-lost.md) | After a rescue, an old draft could take the place of a saved update |
 | [full-disk-keeps-dns-down](full-disk-keeps-dns-down.md) | A DNS gateway that restarted on a full disk exited with 2, so its unit never started it again |
@@ -274,6 +275,7 @@ These are in the order of their names.
 | [rescue-counts-a-stale-survey](rescue-counts-a-stale-survey.md) | A plan counts a survey from a halt that was called off |
 | [rescue-in-a-draw-bills-twice](rescue-in-a-draw-bills-twice.md) | A rescue during a draw dropped the waiting claims and kept their price |
 | [rescue-leaves-claims-unbilled](rescue-leaves-claims-unbilled.md) | Claims that were drawn while their seat was away went unbilled after a rescue |
+| [rescue-loses-unlisted](rescue-loses-unlisted.md) | A saved write whose nine signers are all gone is lost in a rescue, unless its certificate is handed in |
 | [rescue-refills-a-quota-from-anothers](rescue-refills-a-quota-from-anothers.md) | After a rescue, a spent quota was refilled out of another's |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [rescue-reopens-the-draws](rescue-reopens-the-draws.md) | After a rescue, a registry whose draws were over held another window |
@@ -312,6 +314,7 @@ These are in the order of their names.
 | [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
 | [spare-without-a-network-does-not-wait](spare-without-a-network-does-not-wait.md) | A spare machine whose network came up late ran beside the first |
 | [sponsor-shares-the-queue](sponsor-shares-the-queue.md) | A mob delays a sponsor's claims, and a stranger at its address its new connections |
+| [stakeless-claim-stays-frozen](stakeless-claim-stays-frozen.md) | A free name that a rescue by 691265f4 froze stays frozen without a certificate |
 | [stakeless-slot-stays-frozen](stakeless-slot-stays-frozen.md) | A version that a rescue by 691265f4 froze stays frozen if it has no certificate |
 | [stalled-transfers-never-end](stalled-transfers-never-end.md) | Transfers that nobody read shut a secondary out |
 | [statement-needs-the-keys-variable](statement-needs-the-keys-variable.md) | `ark operator statement` failed unless `$CREDENTIALS_DIRECTORY` was set |

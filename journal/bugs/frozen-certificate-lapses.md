@@ -1,13 +1,13 @@
-# A write that a rescue has frozen cannot come back once five of its signers' keys have been replaced
+# A write that a rescue had frozen could not come back once five of its signers' keys had been replaced
 
-**It is open.** A model that read the documents found it.
+A model that read the documents found it.
 
-**How it shows.** `ark renew` says that the write was given up, though its owner holds the certificate. A buyer is in the same place if the seller withholds the frozen version before the buyer's.
+**How it showed.** `ark renew` said that the write was given up, though its owner held the certificate. Four liars and one lost disk could force a rescue and contest the write, and the parties would then replace just those five keys.
 
-**Why it stays.** Retired keys may leak. Five of them and four liars can sign a certificate of the rival, and nothing tells the two apart. To accept either would let a thief take a saved write's place. A rescue cannot record which certificate is true, since it would carry that record over if it knew.
+**The cause.** Retired keys may leak. Five of them and four liars can sign a certificate of the rival, and nothing tells the two apart. [A patch](../../experiments/recovery/lapsed-certificate.patch) that took four seated signers gave the name to a thief.
 
-**What was tried.** [A patch](../../experiments/recovery/lapsed-certificate.patch) takes four seated signers. The marked test then passes, and `TestRetiredKeysAndLiarsCannotThawARival` fails: a thief gets the name. The two tests differ only in which four seats are honest, so no rule passes both. [The model](../../spec/rescue/stakes.go) finds the same theft.
+**The fix.** [A rescue replays proofs](../rescue-by-replay.md), and freezes nothing. A survivor proves its endorsements before any key is replaced.
 
-**What helps.** A certificate that is handed to the plan is judged before the rescue replaces any key. And a name that has an owner is no longer blocked: its owners can [release their stakes](frozen-for-good.md), and make the change again.
+**What is left.** A version that an older release's rescue froze still needs five seated signers.
 
-**The test.** `TestAFrozenWriteComesBackThoughFiveOfItsSignersHaveBeenReplaced`, in internal/server/rescue, is expected to fail.
+**The test.** `TestAContestedWriteIsCarriedOverThoughFiveOfItsSignersAreReplaced`, in internal/server/rescue.

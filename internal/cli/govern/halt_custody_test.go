@@ -25,7 +25,7 @@ func TestADirectoryThatWasAbsentAtTheHaltIsHaltedWhenItReturns(t *testing.T) {
 		return errors.Is(members.CheckNotHalted(data), members.ErrHalted)
 	}
 	clitest.Must(0, os.Rename("data0", "unmounted"))
-	p.do("rescue halt --config 0.toml --out survey")
+	p.do("rescue halt --collect 0 --config 0.toml --out survey")
 	clitest.Must(0, errors.Join(os.RemoveAll("data0"), os.Rename("unmounted", "data0")))
 	if !isHalted() {
 		t.Fatal("the key has given a survey, and could run on")

@@ -38,11 +38,11 @@ func TestAPlaceThatAnOperatorHasLeftGivesNoSurvey(t *testing.T) {
 	_, ark := preparedOperator(t)
 	survey := filepath.Join(t.TempDir(), "survey")
 	clitest.Must(0, ark("operator", "move", "out"))
-	if err := ark("rescue", "halt", "--out", survey); exit.Of(err) != exit.Usage {
+	if err := ark("rescue", "halt", "--collect=0", "--out", survey); exit.Of(err) != exit.Usage {
 		t.Fatalf("it ends with %v", err)
 	}
 	clitest.Must(0, ark("operator", "move", "in"))
-	clitest.Must(0, ark("rescue", "halt", "--out", survey))
+	clitest.Must(0, ark("rescue", "halt", "--collect=0", "--out", survey))
 }
 
 // The snapshot has the whole log, but not the halt. An operator that ran from it would vote on after it had given its survey.
@@ -50,7 +50,7 @@ func TestASnapshotFromBeforeAHaltIsAnOldOne(t *testing.T) {
 	s, ark := preparedOperator(t)
 	stamp := filepath.Join(s.Data, "stamp")
 	before := clitest.Must(os.ReadFile(stamp))
-	clitest.Must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	clitest.Must(0, ark("rescue", "halt", "--collect=0", "--out", filepath.Join(t.TempDir(), "survey")))
 	if found := clitest.Must(custody.Inspect(s.Paths(), s.PrivateKey.Public())); found.Restored != "" {
 		t.Fatal("the halt itself is taken for a restore, since", found.Restored)
 	}
@@ -66,7 +66,7 @@ func TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing(t *testing.T) {
 	s, ark := preparedOperator(t)
 	clitest.Must(0, ark("operator", "move", "in"))
 	clitest.Must(0, os.Rename(s.Data, s.Data+"-unmounted"))
-	clitest.Must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	clitest.Must(0, ark("rescue", "halt", "--collect=0", "--out", filepath.Join(t.TempDir(), "survey")))
 	s.Data += "-unmounted"
 	if found := clitest.Must(custody.Inspect(s.Paths(), s.PrivateKey.Public())); found.Restored != "" {
 		t.Error("it is taken for a restore, since", found.Restored)
@@ -79,7 +79,7 @@ func TestOnlyTheDataDirectoryItselfIsMadePrivate(t *testing.T) {
 	ordinary, parent := filepath.Join(t.TempDir(), "ordinary"), filepath.Join(t.TempDir(), "ark")
 	clitest.Must(0, os.Mkdir(ordinary, 0o755))
 	s.Data = filepath.Join(parent, "0")
-	clitest.Must(0, New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).halt(s, filepath.Join(t.TempDir(), "survey")))
+	clitest.Must(0, New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).halt(t.Context(), s, filepath.Join(t.TempDir(), "survey"), 0))
 	mode := func(path string) os.FileMode { return clitest.Must(os.Stat(path)).Mode().Perm() }
 	if mode(parent) != mode(ordinary) || mode(s.Data) != 0o700 {
 		t.Errorf("its mode is %v, and its parent's %v", mode(s.Data), mode(parent))

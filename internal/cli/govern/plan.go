@@ -35,7 +35,7 @@ type plan struct {
 	before, after *roster.Roster
 }
 
-// The two formats have one layout. A release that knows only the first would ignore the debts and stakes in a plan, and so must refuse it.
+// The two formats have one layout. A release that knows only the first would ignore the debts in a plan, and so must refuse it.
 const planFormat, firstPlanFormat = "ark/rescue/2", "ark/rescue/1"
 
 func newPlan(v *cert.Verifier, made *rescue.Plan) *plan {
@@ -203,19 +203,12 @@ func (a *App) reportPlan(p *plan, path string) {
 func (a *App) printAccount(r *roster.Roster, restart cert.Restart, account rescue.Account) {
 	list := func(seats roster.Set) string { return shell.OneLine(strings.Join(shell.OperatorNames(r, seats), ", ")) }
 	a.Printf("Shard %d keeps all up to checkpoint %d, and restarts with %d names.", restart.Checkpoint.Shard, restart.From, restart.Checkpoint.Names)
-	a.Field("carries over", fmt.Sprintf("%d later writes that were saved, and %d that may have been", account.Certified, account.Unproven))
+	a.Field("carries over", fmt.Sprintf("%d later writes that are proven, and %d on a party's word", account.Certified, account.Unproven))
 	a.Field("gives up", fmt.Sprintf("%d that the surveys show", len(account.GivenUp)))
 	for _, loss := range account.GivenUp {
-		fate := ""
-		if loss.Frozen {
-			fate = "; it is frozen for whoever brings its certificate"
-		}
-		a.Field("", shell.OneLine(fmt.Sprintf("%s version %d: %s%s", loss.Name, loss.Version, loss.Why, fate)))
+		a.Field("", shell.OneLine(fmt.Sprintf("%s version %d: %s", loss.Name, loss.Version, loss.Why)))
 	}
-	for _, s := range account.Stakes {
-		a.Field("stake", shell.OneLine(fmt.Sprintf("in %s version %d, for %v to release if no certificate comes: %s", s.Name, s.Version, shell.DescribeOwner(&s.Holder), s.Stake)))
-	}
-	a.Field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
+	a.Field("and any", "later write that no survey proves. An owner's certificate saves one: see --certificate")
 	for _, checkpoint := range account.PassedOver {
 		a.Field("PASSES OVER", shell.OneLine(checkpoint))
 	}

@@ -74,7 +74,7 @@ func (p *parties) halt(occasion string) {
 			Code string `json:"halt_code"`
 		}
 		file := fmt.Sprint(occasion, seat)
-		clitest.Must(0, json.Unmarshal([]byte(p.do("rescue halt --config %d.toml --out %s --json", seat, file)), &said))
+		clitest.Must(0, json.Unmarshal([]byte(p.do("rescue halt --collect 0 --config %d.toml --out %s --json", seat, file)), &said))
 		p.codes[file] = said.Code
 	}
 }

@@ -70,8 +70,7 @@ func TestAPlanNamesEachFileThatItPassesOverAndIsNotChangedByThem(t *testing.T) {
 	certificate := func(r *record.Record, signers int) cert.File {
 		return cert.File{Certificates: []*cert.Certified{{Record: r, Certificate: d.SignedBy(signers, cert.EarlyEntry(r))}}}
 	}
-	// The orphan is in both plans, since a true certificate freezes the slots that lead to it.
-	without, _ := planWith(d, map[string]cert.File{"orphan.cert": certificate(orphan, 3)})
+	without, _ := planWith(d, nil)
 	with, output := planWith(d, map[string]cert.File{
 		"forged.cert": certificate(update, 2),
 		"orphan.cert": certificate(orphan, 3),
@@ -81,7 +80,7 @@ func TestAPlanNamesEachFileThatItPassesOverAndIsNotChangedByThem(t *testing.T) {
 	for _, want := range []string{
 		"forged.cert is passed over, and the plan does not have that a.ark version 2: " + cert.ErrInvalid.Error(),
 		"orphan.cert is passed over, and the plan does not have that b.ark version 2: its signatures are in order",
-		"b.ark version 2: the version before it is not carried over; it is frozen",
+		"b.ark version 2: it does not follow the version before it",
 		"empty.proof has no name's record",
 	} {
 		if !strings.Contains(output, want) {

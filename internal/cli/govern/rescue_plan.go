@@ -22,8 +22,8 @@ import (
 
 // planFlags name what a plan is made from, besides the surveys.
 type planFlags struct {
-	ledgers, certificates, replacements, lost []string
-	fewLogs, newerCheckpoint, outgoing        bool
+	ledgers, certificates, replacements, lost  []string
+	fewLogs, newerCheckpoint, outgoing, rivals bool
 }
 
 func (a *App) rescuePlanCommand() *cobra.Command {
@@ -56,6 +56,9 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	// that still runs could help the old roster to save writes, which would be lost. Give it once that server is known to have stopped. No
 	// gain was measured; see journal/bugs/outgoing-not-halted.md.
 	cmd.Flags().BoolVar(&flags.outgoing, "despite-outgoing-operator", false, "go on although an operator that has just been replaced may still be running")
+	// --despite-rivals allows a rescue when two sources name different winners, and nothing tells which is true. It is off because one
+	// of the two may have been saved. Give it once the owners have been asked for their certificates: see journal/rescue.md.
+	cmd.Flags().BoolVar(&flags.rivals, "despite-rivals", false, "go on although two sources contradict each other, and give up what they disagree on")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
 	return shell.Required(cmd, "ledger", "out")
 }
@@ -103,6 +106,7 @@ func (a *App) planRescue(surveys []string, flags planFlags, out string) error {
 		return err
 	}
 	sources.Despite.FewLogs, sources.Despite.NewerCheckpoint, sources.Despite.OutgoingOperator = flags.fewLogs, flags.newerCheckpoint, flags.outgoing
+	sources.Despite.Rivals = flags.rivals
 	made, err := rescue.NewPlan(v, sources)
 	switch {
 	case errors.Is(err, rescue.ErrMissingSurvey):
@@ -111,6 +115,9 @@ func (a *App) planRescue(surveys []string, flags planFlags, out string) error {
 		return exit.Errorf(exit.Refused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
 	case errors.Is(err, rescue.ErrOutgoingOperator):
 		return exit.Errorf(exit.Refused, "%w.\nHave that key halt too, or wait for more surveys. If you know that its server has stopped for good, add --despite-outgoing-operator.", err)
+	case errors.Is(err, rescue.ErrRivals):
+		return exit.Errorf(exit.Refused, "%w.\nAsk the owners for their certificates. If the parties know which sources are false, leave those out, and add --lost OPERATOR.\n"+
+			"Failing both, add --despite-rivals, which gives up what the sources disagree on.", err)
 	case errors.Is(err, rescue.ErrNewerCheckpoint):
 		return exit.Errorf(exit.Refused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
 			"That carries over the writes in their sound pages. It gives up any others in between, and cannot list them.", err)

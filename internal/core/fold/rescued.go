@@ -3,22 +3,28 @@ package fold
 import (
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/store/frozen"
+	"github.com/ark-registry/ark/record"
 )
 
-// DebtsOf returns how far each seat's allowance is from full in an encoded State, but for the claims that wait for a draw. A rescue drops those.
-func DebtsOf(encoded []byte) frozen.Debts {
-	g := &peek(encoded).Gate
-	g.index()
+// Markers returns the records by which a rescue carries the state of a replayed fold over. Without them it would refill the seats'
+// allowances, or begin an opening again. The claims that wait for a draw are dropped, and their price is given back.
+func (f *Fold) Markers(rescue frozen.Rescue) (markers []*record.Record, err error) {
+	v, g := f.term.Verifier, &f.state.Gate
+	debts, times := frozen.Debts(g.owed), frozen.Times{Agreed: f.state.Clocks.Time, Filled: g.filled}
 	for key := range g.holders {
-		g.owed[key.Seat] -= min(g.owed[key.Seat], uint64(key.Price)*secondsInADay)
+		debts[key.Seat] -= min(debts[key.Seat], uint64(key.Price)*secondsInADay)
 	}
-	return g.owed
-}
-
-// TimesOf returns those of an encoded State.
-func TimesOf(encoded []byte) frozen.Times {
-	s := peek(encoded)
-	return frozen.Times{Agreed: s.Clocks.Time, Filled: s.Gate.filled}
+	var marker *record.Record
+	if debts != (frozen.Debts{}) {
+		marker, err = rescue.DebtsMarker(v.ID(), debts)
+		markers = append(markers, marker)
+	}
+	hasOpening := v.Roster().Rules.OpensAt != 0 || v.Roster().Rules.DrawUntil != 0
+	if err == nil && times.Agreed != 0 && (marker != nil || hasOpening) {
+		marker, err = rescue.TimesMarker(v.ID(), times)
+		markers = append(markers, marker)
+	}
+	return markers, err
 }
 
 // resumeAllowances gives the empty state of a restart the debts and times that its rescue has carried over.

@@ -7,18 +7,17 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Restore takes a record that was saved before a rescue. If the rescue has frozen it, the operator treats it as an owner's update for the
-// rest of the term, even if it is a claim: its name has long been out.
-func (n *Node) Restore(c desk.Client, p frozen.Proof) {
-	if !n.world.Begin() {
-		return
-	}
-	if t := n.term; t != nil && !t.fold.Settled(p.Record.Slot()) {
-		if !t.fold.Frozen.Thaws(p) {
-			c.Send(&wire.Refusal{Record: p.Record.Digest(), Reason: wire.NotFrozen})
-			return
-		}
+// Thaw takes a record that was saved before a rescue. If that has frozen it, the operator submits it, and treats it as an owner's update
+// for the rest of the term. It does so even with a claim, whose name has long been out.
+func (n *Node) Thaw(p frozen.Proof) {
+	if t := n.term; n.world.Begin() && t != nil && !t.fold.Settled(p.Record.Slot()) && t.fold.Frozen.Thaws(p) {
 		t.marks.Thaw(p.Record)
+		n.desk.Submit(nobody{}, nil, []*record.Record{p.Record}, n.quorate())
 	}
-	n.desk.Submit(c, nil, []*record.Record{p.Record}, n.quorate())
 }
+
+// nobody is a client that waits for no outcome.
+type nobody struct{}
+
+func (nobody) Send(wire.Message)   {}
+func (nobody) Source() desk.Source { return nobody{} }

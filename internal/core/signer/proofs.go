@@ -63,13 +63,15 @@ func (f *Frame) RestsOn() uint64 {
 
 // A part names a block, a bundle or a report.
 type part struct {
-	digest record.Digest
-	index  int // of a report in its batch
+	digest record.Digest // for a report, the start of its batch's signature, since two seats may say the very same
+	index  int           // of a report in its batch
 }
 
 func blockPart(b *wire.Block) part   { return part{digest: b.Digest()} }
 func bundlePart(b *wire.Bundle) part { return part{digest: b.Key().ID} }
-func reportPart(r *wire.Report) part { return part{r.Member.Header.Root, r.Member.Index} }
+func reportPart(r *wire.Report) part {
+	return part{record.Digest(r.Member.Header.Signature[:]), r.Member.Index}
+}
 
 // A prover knows what the log already holds of proofs, and for how long it must.
 type prover struct {
@@ -78,6 +80,9 @@ type prover struct {
 	decision *cert.Quorum    // the newest
 	proven   uint64          // the height of the newest decision that is stored
 }
+
+// Mute returns a signer that must not Write. All that it is given stays in its Note.
+func Mute() *Signer { return &Signer{next: new(Frame), prover: prover{stored: map[part]uint64{}}} }
 
 // A need keeps the frames from one on, until a checkpoint has the block at a height.
 type need struct{ since, height uint64 }

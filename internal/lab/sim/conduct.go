@@ -23,6 +23,8 @@ type conduct struct {
 	onDisk   *cert.Header // where its disk stood at its last start, if that is short of what it has sent
 	reminded bool         // a peer has shown it a batch that is not on that disk
 
+	sinceReplay int // counts its ticks, for judgeProofs
+
 	checkpoint uint64 // its ledger's
 	inForce    uint64 // the roster of the last epoch in which it has spoken
 }

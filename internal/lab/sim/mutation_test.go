@@ -50,7 +50,7 @@ var verdict = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 
 // Without -mutate this only checks that each mutation still fits the code.
 func TestMutationsAreCaught(t *testing.T) {
-	for _, m := range slices.Concat(safety, progress, handovers, admission, dealing, windows, fairness, opening, adjourning, seconding, backlogs, sponsoring, standstills, metering, timekeeping) {
+	for _, m := range slices.Concat(safety, progress, handovers, admission, dealing, windows, fairness, opening, adjourning, seconding, backlogs, sponsoring, proving, standstills, metering, timekeeping) {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := m.overlay(t)
 			if !*mutate {

@@ -31,7 +31,7 @@ var hardCases = []string{
 	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
 	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "keys seated again", "snapshots offered as bait",
-	"disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
+	"winners replayed", "early updates replayed", "surveys forged", "disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
 	"forged checkpoints that the deceived have signed", "restarts with a grant", "orderly stops",
 }
 

@@ -14,8 +14,7 @@ var sponsoring = []mutation{
 	{"the public may spend a sponsor's quota", "desk/opening.go", theAttack("ByDrainingTheSeatOfASponsor"), []string{"d.quotas.of(source).Left()", "1<<30"}},
 	{"quotas that add up to more than the allowance", "desk/quotas.go", theSeeds, []string{"excess = min(excess, spared)", "excess = 0"}},
 	{"a liar's word for a payment", "desk/payments.go", theAttack("ByInventingAPayment"), []string{">= d.world.Size.OneHonest()", "> 0"}},
-	{"a rescue that refills the allowances", "fold/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"return g.owed", "return frozen.Debts{}"}},
-	{"a slot that thaws with its first stake", "../store/frozen/frozen.go", theAttack("OnAFrozenSale"), []string{"return len(s.keptStakes(r, slot)) > 0", "return slices.Contains(s.keptStakes(r, slot), 0)"}},
+	{"a rescue that refills the allowances", "fold/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},
 	{"billing the last to bring a claim for the whole bundle", "desk/tabs.go", theSeeds, []string{"for i, it := range items {", "for i := range items {\nit := items[len(items)-1]"}},
 }
 

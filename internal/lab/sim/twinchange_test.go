@@ -11,8 +11,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A liar puts its own share in the place of another in the first change of roster, and bundles that twin. Honest operators mark both good,
-// and so their surveys show both. The disks are lost in the handover.
+// A liar puts its own share in the place of another in the first change of roster, and bundles that twin. Honest operators mark both good.
+// The disks are lost in the handover.
 func TestARescueIsPlannedThoughTheFirstChangeHadATwin(t *testing.T) {
 	for name, twinned := range map[string]bool{"a twin": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
@@ -46,8 +46,8 @@ func TestARescueIsPlannedThoughTheFirstChangeHadATwin(t *testing.T) {
 				from.Despite.FewLogs, from.Despite.NewerCheckpoint, from.Despite.OutgoingOperator = true, true, true
 				v := cert.NewVerifier(w.cast.genesis)
 				must(rescue.Learn(v, from))
-				if givenUp := must(rescue.NewPlan(v, from)).Accounts[0].GivenUp; (len(givenUp) > 0) != twinned {
-					t.Errorf("only a twin should be given up, and the plan lists %+v", givenUp)
+				if givenUp := must(rescue.NewPlan(v, from)).Accounts[0].GivenUp; len(givenUp) > 0 {
+					t.Errorf("the twin has not won, and the plan lists %+v", givenUp)
 				}
 			})
 		})

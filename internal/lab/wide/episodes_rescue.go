@@ -1,9 +1,7 @@
 package wide
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -11,8 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/lab/liar"
 )
 
 // rescuing are the episodes that end in a rescue.
@@ -38,8 +35,8 @@ func (s *script) rescueInChange() {
 	})
 }
 
-// followRescueRunbook does what docs/recovery.md says, and leaves the operators ready to start. The liars take part as the honest
-// do. The mirrors, the gateways and the clients are told nothing.
+// followRescueRunbook does what docs/recovery.md says, and leaves the operators ready to start. The liars give false surveys.
+// The mirrors, the gateways and the clients are told nothing.
 func (s *script) followRescueRunbook(lostAt time.Duration, forgetful []int, absent ...int) {
 	e := event{Kind: kindRescue, Start: lostAt}
 	parties := s.ofSeats(allBut(absent...)...)
@@ -52,10 +49,14 @@ func (s *script) followRescueRunbook(lostAt time.Duration, forgetful []int, abse
 	for _, seat := range absent {
 		planning = append(planning, "--lost", fmt.Sprint(seat))
 	}
+	planning = append(planning, s.handIn(prefix+".cert", slices.Concat(forgetful, absent, s.liars))...)
 	codes := map[int][]string{}
 	for _, n := range parties {
 		survey := fmt.Sprintf("%s-%s.survey", prefix, n.name)
 		codes[n.seat] = append(codes[n.seat], "--halt-code", s.halt(n, survey))
+		if n.lies {
+			must(liar.SurveyFile(s.path("%s", survey), n.keyFile, s.genesis.ID(), s.coveted()...))
+		}
 		planning = append(planning, survey, "--ledger", n.data())
 	}
 	var signed []string
@@ -68,14 +69,14 @@ func (s *script) followRescueRunbook(lostAt time.Duration, forgetful []int, abse
 	}
 	e.GivenUp = s.givenUp(signed[0])
 	for _, n := range parties {
-		s.do(s.at(n, s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n)}, signed)...)))
+		s.do(s.at(n, s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n), fmt.Sprint("--despite-unsurveyed=", n.lies)}, signed)...)))
 		if n.lab {
 			must(os.WriteFile(s.intactFile(n), nil, 0o644))
 		}
 	}
 	s.rec.add(e)
 	s.abandon(e.GivenUp)
-	s.afterwards = func() { s.restoreFrozen(e.GivenUp, slices.Concat(forgetful, absent, s.liars)) }
+	s.demandKept(e.GivenUp)
 	s.owed = rescuesKeepOrList
 	s.note("a rescue is applied, which gives up writes of %d names", len(e.GivenUp))
 }
@@ -85,7 +86,7 @@ func (s *script) halt(n *node, survey string) string {
 	var said struct {
 		Code string `json:"halt_code"`
 	}
-	must(json.Unmarshal(get(s.at(n, s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey, "--json")).Output()), &said))
+	must(json.Unmarshal(get(s.at(n, s.ark("rescue", "halt", "--collect=0", "--config", s.configure(n), "--out", survey, "--json")).Output()), &said))
 	return said.Code
 }
 
@@ -128,47 +129,38 @@ func (l *load) keepCertificate(encoded []byte) {
 	}
 }
 
-// restoreFrozen is what owners do with "ark renew" after a rescue, once a rival has tried to take the name. A saved write that the plan has
-// listed must come back, unless each of its signers is among those who cannot be relied on to have shown it.
-func (s *script) restoreFrozen(givenUp map[string]uint64, unreliable []int) {
-	c, restored := s.dial(viaNew), 0
-	defer c.Close()
-	for _, name := range slices.Sorted(maps.Keys(givenUp)) {
-		for version := givenUp[name]; ; version++ {
-			s.mu.Lock()
-			old := s.certificates[name][version]
-			s.mu.Unlock()
-			if old == nil {
-				break
+// handIn writes the certificates that owners must bring, since none of their signers can be relied on for a proof. The plan gets no others.
+func (s *script) handIn(file string, unreliable []int) (flags []string) {
+	isReliable := func(m cert.Member) bool { return !slices.Contains(unreliable, m.Header.Seat) }
+	var owed cert.File
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, versions := range s.certificates {
+		for _, c := range versions {
+			if c.Certificate != nil && !slices.ContainsFunc(c.Certificate.Members, isReliable) {
+				owed.Certificates = append(owed.Certificates, c)
 			}
-			s.lookup(c, kindRead, name) // The client hears of the rescue.
-			if !errors.Is(c.Verifier().Certified(old), cert.ErrRescued) {
-				break
-			}
-			if version == 1 {
-				s.save(c, "rival", nil, s.sign(get(client.DraftClaim(name, nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil), lookupLimit)
-			}
-			err := s.restoreOne(c, old)
-			owed := old.Certificate == nil || slices.ContainsFunc(old.Certificate.Members, func(m cert.Member) bool { return !slices.Contains(unreliable, int(m.Header.Seat)) })
-			s.rec.check(rescuesKeepOrList, err == nil || !owed, 0, "%s version %d was saved, and an honest signer has its disk, but it is not restored: %v", name, version, err)
-			if err != nil {
-				break
-			}
-			restored++
 		}
 	}
-	s.note("owners have restored %d saved writes of the %d names that the rescue has listed", restored, len(givenUp))
+	if s.note("owners hand in %d certificates", len(owed.Certificates)); len(owed.Certificates) == 0 {
+		return nil
+	}
+	must(os.WriteFile(s.path("%s", file), get(owed.MarshalText()), 0o644))
+	return []string{"--certificate", file}
 }
 
-// restoreOne records a success as a saved write, which must then be in the final history.
-func (s *script) restoreOne(c *caller, old *cert.Certified) error {
-	ctx, cancel := context.WithTimeout(s.ctx, stall)
-	defer cancel()
-	e := event{Kind: kindWrite, Via: c.via, Call: "Restore", Name: old.Record.Name, Sent: old.Record.Bytes(), Known: c.Verifier().Roster().Version(), Start: s.rec.Now(), Outcome: saved}
-	certified, err := c.Restore(ctx, old)
-	if err == nil {
-		e.Got, e.Proof = [][]byte{certified.Record.Bytes()}, get(certified.MarshalBinary())
-		s.rec.add(e)
+// coveted returns the names that the liars' surveys claim: a free one, and some that have been written.
+func (s *script) coveted() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return append([]string{"invented.ark"}, slices.Collect(maps.Keys(s.certificates))...)
+}
+
+// demandKept is because no saved write may be given up, whether or not the plan lists it.
+func (s *script) demandKept(givenUp map[string]uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, version := range givenUp {
+		s.rec.check(rescuesKeepOrList, s.certificates[name][version] == nil, 0, "%s version %d was saved, and the plan gives it up", name, version)
 	}
-	return err
 }

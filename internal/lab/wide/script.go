@@ -20,7 +20,6 @@ type script struct {
 	latest string  // the last thing that was done
 	owed   promise // by which the operators must return after this episode, if it is not that of a plain restart
 
-	afterwards func() // what is left of an episode once everything has recovered
 }
 
 // A harm is one step of an episode that has several.
@@ -137,10 +136,6 @@ func (s *script) play() {
 			if episodes[name](s); !s.recover() {
 				s.note("it has not recovered from %s, so these episodes are left out: %v", name, s.episodes[i+1:])
 				break
-			}
-			if s.afterwards != nil {
-				s.afterwards()
-				s.afterwards = nil
 			}
 			s.sleep(2 * time.Second)
 		}

@@ -67,32 +67,20 @@ func damageLog(fs *faultfs.Memory) string {
 	return fs.Contents()[firstSegment]
 }
 
-func TestASurveyHasTheRecordsInTheLog(t *testing.T) {
-	s, fs := newScene(), halted()
-	own := s.claim(3)
-	run(fs, signer.Frame{Winners: [][]*record.Record{own[:1]}, Marks: []signer.Mark{{Record: own[1], Early: true}, {Record: own[2], First: true}}})
-	survey := must(rescue.Halt(fs, s.v.Genesis(), 0, s.keys[0]))
-	for i, list := range [][]*record.Record{survey.Won, survey.Early, survey.Marked} {
-		if len(list) != 1 || list[0].Digest() != own[i].Digest() {
-			t.Errorf("in place of version %d, it has %v", i+1, list)
-		}
-	}
-}
-
 // A service manager may well have started the operator once more, which sets a damaged log aside.
 func TestADamagedFrameCostsASurveyOnlyThatFrame(t *testing.T) {
 	s, fs := newScene(), halted()
 	own := s.claim(3)
 	var ends []int
 	for _, r := range own {
-		run(fs, signer.Frame{Winners: [][]*record.Record{{r}}})
+		run(fs, signer.Frame{Proofs: &signer.Proofs{Before: []*record.Record{r}}})
 		ends = append(ends, len(fs.Contents()[firstSegment]))
 	}
 	fs.Flip(firstSegment, int64(ends[0]+6)) // in the length of the second
 	for _, when := range []string{"before", "after"} {
 		survey := must(rescue.Halt(fs, s.v.Genesis(), 0, s.keys[0]))
-		if len(survey.Won) != 2 || survey.Won[0].Version != 1 || survey.Won[1].Version != 3 || survey.Remembers {
-			t.Errorf("%s the log is set aside, the survey has %d records, and claims a whole log: %v", when, len(survey.Won), survey.Remembers)
+		if len(survey.Proofs.Before) != 2 || survey.Proofs.Before[0].Version != 1 || survey.Proofs.Before[1].Version != 3 || survey.Remembers {
+			t.Errorf("%s the log is set aside, the survey has %d records, and claims a whole log: %v", when, len(survey.Proofs.Before), survey.Remembers)
 		}
 		must(0, wal.SetAside(fs))
 	}
@@ -100,10 +88,10 @@ func TestADamagedFrameCostsASurveyOnlyThatFrame(t *testing.T) {
 
 func TestASurveyLeavesOutWhatAnEarlierRescueSettled(t *testing.T) {
 	p, fs := newSignedPlan(), halted()
-	run(fs, signer.Frame{Winners: [][]*record.Record{p.claim(1)}})
+	run(fs, signer.Frame{Proofs: &signer.Proofs{Before: p.claim(1)}})
 	damageLog(fs)
 	must(p.apply(fs, nil))
-	if survey := must(rescue.Halt(fs, p.v.Genesis(), 0, p.keys[0])); len(survey.Won) > 0 {
+	if survey := must(rescue.Halt(fs, p.v.Genesis(), 0, p.keys[0])); len(survey.Proofs.Before) > 0 {
 		t.Error("it has a record from the log that was set aside")
 	}
 }

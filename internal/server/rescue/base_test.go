@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -117,9 +118,11 @@ func TestARescueJoinsDamagedLedgersAndChangesNone(t *testing.T) {
 func TestTheSurveyOfAKeyThatLeftSeveralChangesAgoIsHeard(t *testing.T) {
 	s := newScene()
 	saved, outgoing := s.claim(1)[0], s.keys[0]
+	s.win(saved, quorum, 0)
+	survey := s.Surveys[0]
+	s.Surveys[0] = new(rescue.Survey)
 	s.rekey(0, 1)
 	must(s.plan())
-	survey := &rescue.Survey{Won: []*record.Record{saved}}
 	survey.Sign(s.v.ID(), outgoing)
 	s.Surveys = append(s.Surveys, survey)
 	if p := must(rescue.NewPlan(s.v, s.Sources)); !slices.Contains(p.Carried[0], saved) {
@@ -251,4 +254,35 @@ func TestANewcomersLogIsNotAmongTheFive(t *testing.T) {
 	}
 	s.Surveys[5].Remembers = true
 	must(s.plan())
+}
+
+// Each copy has lost its checkpoint, and has a page beyond the one that the plan keeps.
+func TestPagesShowByThemselvesWhichRescueTheyFollow(t *testing.T) {
+	s := newScene()
+	withPage := func(fs *faultfs.Memory, records ...*record.Record) disk.FS {
+		l := must(ledger.Open(fs, s.v, 0))
+		for _, r := range records {
+			update := must(l.Prepare([]*record.Record{r}))
+			must(0, l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)))
+		}
+		must(0, errors.Join(l.Close(), fs.Remove("ledger-checkpoint")))
+		return fs
+	}
+	named := func(name string, size int) *record.Record {
+		key := record.GenerateKey()
+		return must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: make([]byte, size)}.Sign(s.v.ID(), nil, key))
+	}
+	givenUp, saved := named("given-up.ark", 0), named("saved.ark", 0)
+	older := withPage(faultfs.NewMemory(), named("padding.ark", 4000), givenUp)
+	s.apply()
+	newer := withPage(s.Ledgers[0].(*faultfs.Memory).Clone(), saved)
+
+	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, older, newer), true
+	p := must(s.plan())
+	if carries(p, givenUp) || !carries(p, saved) {
+		t.Errorf("the plan brings back what was given up: %v, and keeps what was saved since: %v", carries(p, givenUp), carries(p, saved))
+	}
+	if !slices.ContainsFunc(p.Accounts[0].PassedOver, func(line string) bool { return strings.Contains(line, "since the last rescue") }) {
+		t.Errorf("the signers are told only %q", p.Accounts[0].PassedOver)
+	}
 }

@@ -14,9 +14,10 @@ import (
 func TestTheSurveyOfAnOutgoingOperatorIsHeard(t *testing.T) {
 	s := newScene()
 	saved, outgoing := s.claim(1)[0], s.keys[0]
+	s.win(saved, quorum, 0)
 	s.rekey(0)
 	survey := *s.Surveys[0]
-	survey.Won = []*record.Record{saved}
+	s.Surveys[0] = new(rescue.Survey)
 	survey.Sign(s.v.ID(), outgoing)
 	must(s.plan())
 	s.Surveys = append(s.Surveys, &survey)

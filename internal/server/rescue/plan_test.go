@@ -8,7 +8,11 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/frozen"
@@ -19,7 +23,7 @@ import (
 )
 
 // In these scenes, seats 0 to 3 are honest and have their disks, 4 to 8 have lost theirs, and 9 to 12 lie.
-var survivors, liars, quorum = []int{0, 1, 2, 3}, []int{9, 10, 11, 12}, []int{4, 5, 6, 7, 8, 9, 10, 11, 12}
+var liars, quorum = []int{9, 10, 11, 12}, []int{4, 5, 6, 7, 8, 9, 10, 11, 12}
 
 // A scene is what a plan is made from. The test holds every key.
 type scene struct {
@@ -27,9 +31,13 @@ type scene struct {
 	v             *cert.Verifier
 	keys, offline []record.PrivateKey
 	owners        map[record.Digest]record.PrivateKey // by claim
+	tip           *wire.Block                         // of the log, since the last checkpoint that the scene has made
+	state         fold.State                          // at that checkpoint
 }
 
-func newScene() *scene {
+func newScene() *scene { return newSceneUnder(roster.DefaultRules()) }
+
+func newSceneUnder(rules roster.Rules) *scene {
 	s := &scene{owners: map[record.Digest]record.PrivateKey{}}
 	for seat := range 13 {
 		s.keys, s.offline = append(s.keys, record.GenerateKey()), append(s.offline, record.GenerateKey())
@@ -39,7 +47,7 @@ func newScene() *scene {
 		})
 		s.Surveys = append(s.Surveys, new(rescue.Survey))
 	}
-	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", s.Operators))})
+	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.NewWithRules("test", rules, s.Operators))})
 	s.Ledgers = []disk.FS{faultfs.NewMemory()}
 	s.Despite.FewLogs, s.Lost = true, s.v.Size().All()
 	return s
@@ -70,22 +78,7 @@ func (s *scene) newKey(seat int) {
 }
 
 func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
-	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Seat: seat}, []cert.Entry{e})
-}
-
-// A word is how an operator has spoken of a record.
-type word func(*rescue.Survey) *[]*record.Record
-
-func marked(s *rescue.Survey) *[]*record.Record { return &s.Marked }
-func early(s *rescue.Survey) *[]*record.Record  { return &s.Early }
-func won(s *rescue.Survey) *[]*record.Record    { return &s.Won }
-
-// say puts r in some seats' surveys.
-func (s *scene) say(how word, r *record.Record, seats ...int) {
-	for _, seat := range seats {
-		list := how(s.Surveys[seat])
-		*list = append(*list, r)
-	}
+	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Epoch: max(s.state.Epoch.Number, s.v.LastRestart(0)), Seat: seat}, []cert.Entry{e})
 }
 
 // certified returns r with the fold's certificate.
@@ -114,6 +107,8 @@ func (s *scene) ledgerOf(r *record.Record, seats []int) (disk.FS, *cert.Certifie
 	l := must(ledger.Open(fs, s.v, 0))
 	defer l.Close()
 	update := must(l.Prepare([]*record.Record{r}))
+	s.tip, s.state = nil, fold.State{Epoch: epoch.Epoch{Roster: s.v.Roster().Version()}, Ended: 1}
+	fold.Bind(&update.Checkpoint, codec.Append(nil, &s.state))
 	must(0, l.Commit(update, s.quorum(update.Checkpoint.Entry(), seats)))
 	return fs, l.Checkpoint()
 }
@@ -136,102 +131,6 @@ func withoutMarkers(p *rescue.Plan) []*record.Record {
 // lists reports whether a plan tells its signers of r's slot.
 func lists(p *rescue.Plan, r *record.Record) bool {
 	return slices.ContainsFunc(p.Accounts[0].GivenUp, func(l rescue.Loss) bool { return l.Name == r.Name && l.Version == r.Version })
-}
-
-func TestWhatIsCarriedOver(t *testing.T) {
-	for _, test := range []struct {
-		name             string
-		carried, givenUp int // versions of the true chain; no other record may be carried
-		set              func(s *scene, own []*record.Record, rival *record.Record)
-	}{
-		{"one survivor's endorsement, with no rival", 1, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.say(won, own[0], 0) }},
-		{"an update that one survivor has marked good", 2, 0, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.say(won, own[0], 0)
-			s.say(marked, own[1], 0)
-		}},
-		{"four against four", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], survivors...)
-			s.say(early, own[1], survivors...)
-			s.say(won, rival, liars...)
-		}},
-		{"one against four", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], 0)
-			s.say(won, rival, liars...)
-		}},
-		{"five against four, who say it often", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], 0, 1, 2, 3, 4)
-			s.say(won, rival, append(liars, liars...)...)
-			s.say(early, rival, liars...)
-			s.say(marked, rival, 0, 9, 10, 11, 12)
-		}},
-		{"one endorsement against good marks", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.handIn(own[0], quorum)
-			s.say(early, own[1], 0)
-			s.say(marked, s.otherUpdate(own[0]), 1, 9, 10, 11, 12)
-		}},
-		{"five in the fold against five ahead of the log", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.handIn(own[0], quorum)
-			s.say(early, s.otherUpdate(own[0]), 0, 9, 10, 11, 12)
-			s.say(won, own[1], 0, 1, 2, 3, 4)
-		}},
-		{"five ahead of the log against four in the fold", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.say(marked, own[0], 0)
-			s.say(early, own[1], 0, 1, 2, 3, 4)
-			s.say(won, s.otherUpdate(own[0]), liars...)
-		}},
-		{"endorsements of two kinds, which do not add up", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.handIn(own[0], quorum)
-			other := s.otherUpdate(own[0])
-			s.say(won, own[1], survivors...)
-			s.say(early, other, 0)
-			s.say(won, other, liars...)
-		}},
-		{"a fifth endorsement by a key that the rescue seats", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], survivors...)
-			s.say(won, rival, append(liars, 4)...)
-			s.newKey(4)
-		}},
-		{"a rival that its owner did not sign", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], 0)
-			s.say(won, must(rival.With(own[0].Shares)), liars...)
-		}},
-		{"an owner's certificate, which settles the version before too", 2, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(marked, own[0], 0)
-			s.say(won, rival, 0, 9, 10, 11, 12)
-			s.handIn(own[1], quorum)
-		}},
-		{"a certificate of eight", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, own[0], 0)
-			s.handIn(rival, quorum[1:])
-		}},
-		{"a certificate whose version before is gone, but for a rival", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(won, rival, liars...)
-			s.handIn(own[1], quorum)
-		}},
-		{"an update of a claim that is not the one carried over", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.say(won, own[0], liars...)
-			s.say(early, s.claim(2)[1], survivors...)
-		}},
-		{"a certificate whose version before is gone", 0, 1, func(s *scene, own []*record.Record, _ *record.Record) { s.handIn(own[1], quorum) }},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			s := newScene()
-			own := s.claim(2)
-			test.set(s, own, s.claim(1)[0])
-			p := must(s.plan())
-			carried := slices.DeleteFunc(withoutMarkers(p), func(r *record.Record) bool { return r.Name == record.RosterName })
-			if !slices.Equal(carried, own[:test.carried]) || len(p.Accounts[0].GivenUp) != test.givenUp {
-				t.Errorf("%d records are carried over: %+v", len(carried), p.Accounts[0])
-			}
-			if p.Restarts[0].Checkpoint.Fold != (record.Digest{}) {
-				t.Error("the shard does not restart with an empty epoch")
-			}
-			slices.Reverse(s.Surveys)
-			if again := must(rescue.NewPlan(s.v, s.Sources)); again.Restarts[0] != p.Restarts[0] {
-				t.Error("the plan depends on the order of the surveys")
-			}
-		})
-	}
 }
 
 func TestLiarsCannotChooseTheCheckpoint(t *testing.T) {
@@ -278,7 +177,7 @@ func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
 	s.Operators = slices.Clone(s.Operators)
 	s.Operators[4].Key, s.Operators[4].SealingKey = newKey.Public(), roster.SealingKeyOf(newKey)
 	change := must(must(first.Replace(4, s.Operators[4])).Sign(s.v.ID(), first.Record, s.offline...))
-	s.say(marked, change, 0)
+	s.win(change, quorum, 0)
 	certified := s.certified(change, quorum)
 	if lost := must(s.plan()).Accounts[0].GivenUp; len(lost) != 1 || lost[0].Name != record.RosterName {
 		t.Errorf("without the change's certificate, the plan gives up %+v", lost)
@@ -311,7 +210,7 @@ func TestChangesOfRosterDoNotTakeAPlanBack(t *testing.T) {
 	newest, head := s.ledgerOf(own[0], quorum)
 	s.Ledgers, s.Surveys[0].Checkpoint = append(s.Ledgers, newest), head
 	s.handIn(own[1], quorum)
-	s.say(early, own[2], 0)
+	s.markFirst(own[2], quorum, 0)
 	s.rekey(0, 4, 5, 6, 7)
 	s.Despite.OutgoingOperator = true
 	if p := must(s.plan()); p.Restarts[0].Checkpoint.Prev != head.Digest() || p.Accounts[0].Certified+p.Accounts[0].Unproven != 2 {
@@ -347,4 +246,17 @@ func TestARescueNeverUndoesAnEarlierOne(t *testing.T) {
 	if second := must(s.plan()).Restarts[0]; second.From != p.Restarts[0].Checkpoint.Number {
 		t.Errorf("the second plan starts from checkpoint %d", second.From)
 	}
+}
+
+// apply signs the scene's plan, applies it to the first ledger, and empties the surveys for another rescue.
+func (s *scene) apply() *rescue.Plan {
+	p := must(s.plan())
+	s.sign(p)
+	must(0, members.Halt(s.Ledgers[0], members.HaltNote{}))
+	must(rescue.Apply(s.Ledgers[0], s.v, 0, p.Carried[0]))
+	for seat := range s.Surveys {
+		s.Surveys[seat] = &rescue.Survey{Changes: s.v.Changes(0)}
+	}
+	s.Certificates, s.tip, s.state = nil, nil, fold.State{}
+	return p
 }

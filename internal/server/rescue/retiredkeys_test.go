@@ -55,8 +55,8 @@ func TestAForgedCheckpointNeitherStopsAPlanNorProvesAThiefsClaim(t *testing.T) {
 	s.rekey(4, 5, 6, 7)
 	genuine, _ := s.ledgerOf(must(record.Content{Name: "b.ark", Version: 1, Owner: saved.Owner}.With(nil)), quorum)
 	s.Ledgers, s.Surveys[8].Checkpoint, s.Certificates = append(s.Ledgers, genuine), theft.Checkpoint, []*cert.Certified{theft}
-	s.say(won, saved, 0)
-	if p := must(s.plan()); !slices.Contains(p.Carried[0], saved) {
+	s.win(saved, quorum, 0)
+	if p := must(s.plan()); !carries(p, saved) {
 		t.Errorf("the saved claim is not carried over: %+v", p.Accounts[0])
 	}
 }

@@ -1,7 +1,7 @@
 // Package rescue restarts a registry that can no longer certify anything, because too many operators have lost their memory.
 //
 // Each operator stops for good under the old roster, and publishes a Survey of its disk. From the same surveys, every party
-// works out the same Plan for itself: the newest certified checkpoint, and on top of it the writes that the surveys still show.
+// works out the same Plan for itself: the newest certified checkpoint, and on top of it the writes that the surveys prove.
 // Nine offline keys sign that, and each operator applies it. journal/rescue.md has the argument.
 package rescue
 
@@ -16,19 +16,16 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
-	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's. Its certificates
-// speak for themselves, and the rest is one operator's word.
+// A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's.
 type Survey struct {
 	Operator  record.PublicKey
 	Shard     int
@@ -37,36 +34,38 @@ type Survey struct {
 	Changes   []*cert.Certified
 	// Checkpoint is nil if there is none. If the log has been trimmed up to one that the ledger no longer shows, it has only that one's
 	// shard and number.
-	Checkpoint   *cert.CertifiedCheckpoint
+	Checkpoint *cert.CertifiedCheckpoint
+	// Logged is the newest checkpoint in the log, or nil. The proofs go on from there, even if the ledger is lost.
+	Logged *cert.CertifiedCheckpoint
+	// States are those of the fold in the log. Each counts only with a checkpoint that has its hash.
+	States       [][]byte
+	Proofs       signer.Proofs
 	Certificates []*cert.Certified
-	// These are the records in its log, in the order of their epochs. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
-	// Marked ones are updates that it has marked good, and all that it endorsed under an earlier roster than its checkpoint's.
-	Won, Early, Marked []*record.Record
-	Signature          record.Signature
-	// Fold is the state at the checkpoint, if claims are rationed. The checkpoint vouches for it, so it is not signed.
-	Fold []byte
+	// Endorsed and Marked are the records in frames that may lack proofs: see unproven.go.
+	Endorsed, Marked []*record.Record
+	Signature        record.Signature
 }
 
 func (s *Survey) signed(c *codec.Codec) {
+	const unbounded = math.MaxInt32
 	s.Operator.Code(c)
 	codec.Uint(c, &s.Shard, roster.MaxShards-1)
 	c.Fixed(s.Nonce[:])
 	c.Bool(&s.Remembers)
-	codec.Pointers(c, &s.Changes, math.MaxInt32)
+	codec.Pointers(c, &s.Changes, unbounded)
 	codec.Optional(&s.Checkpoint, c)
-	codec.Pointers(c, &s.Certificates, math.MaxInt32)
-	codec.Pointers(c, &s.Won, math.MaxInt32)
-	codec.Pointers(c, &s.Early, math.MaxInt32)
-	codec.Pointers(c, &s.Marked, math.MaxInt32)
+	codec.Optional(&s.Logged, c)
+	codec.List(c, &s.States, unbounded, func(state *[]byte, c *codec.Codec) { c.Bytes(state, unbounded) })
+	s.Proofs.Code(c)
+	codec.Pointers(c, &s.Certificates, unbounded)
+	codec.Pointers(c, &s.Endorsed, unbounded)
+	codec.Pointers(c, &s.Marked, unbounded)
 }
 
 // Code is the binary layout.
 func (s *Survey) Code(c *codec.Codec) {
 	s.signed(c)
 	c.Fixed(s.Signature[:])
-	if len(s.Fold) > 0 || c.Reading() && c.More() {
-		c.Bytes(&s.Fold, math.MaxInt32)
-	}
 }
 
 func (s *Survey) message(registry record.Digest) []byte {
@@ -87,55 +86,21 @@ func isBare(k *cert.CertifiedCheckpoint) bool {
 	return k.Certificate == nil && k.Number > 0 && k.Checkpoint == cert.Checkpoint{Shard: k.Shard, Number: k.Number}
 }
 
-// isInformed reports whether no retired key can have misled the operator into its endorsements. Those are all from the roster of its
-// checkpoint or a later one, so it is enough that every key since then has kept its seat.
-func (s *Survey) isInformed(v *cert.Verifier) bool {
-	since := max(s.checkpointsRoster(v), 1)
-	sameKey := func(a, b roster.Operator) bool { return a.Key == b.Key }
-	for version := since; version < v.Roster().Version(); version++ {
-		if !slices.EqualFunc(v.RosterAt(version).Operators, v.Roster().Operators, sameKey) {
-			return false
+// AddFrames takes some frames of the operator's log, oldest first.
+func (s *Survey) AddFrames(v *cert.Verifier, frames []*signer.Frame) {
+	for _, f := range frames {
+		if s.Logged = cmp.Or(f.Certified, s.Logged); len(f.Snapshot) > 0 {
+			s.States = append(s.States, f.Snapshot)
 		}
+		p, more := &s.Proofs, cmp.Or(f.Proofs, new(signer.Proofs))
+		p.Commits = append(p.Commits, more.Commits...)
+		p.Blocks = append(append(p.Blocks, f.Blocks...), more.Blocks...)
+		p.Bundles = append(append(p.Bundles, f.Bundles...), more.Bundles...)
+		p.Bases = append(p.Bases, more.Bases...)
+		p.Reports = append(p.Reports, more.Reports...)
+		p.Before = append(p.Before, more.Before...)
 	}
-	return since >= v.LastRescue()
-}
-
-// missedRescue reports whether the operator has never heard of the newest rescue. It could then not leave out of its survey the records
-// which that rescue has settled, and it has no others. One that has only lost its rosters still shows a checkpoint from since.
-func (s *Survey) missedRescue(v *cert.Verifier) bool {
-	rescues := v.Rescues()
-	if len(rescues) == 0 || s.Checkpoint != nil && s.Checkpoint.Number >= v.LastRestart(s.Shard) {
-		return false
-	}
-	return !slices.ContainsFunc(s.Changes, func(c *cert.Certified) bool { return sameChange(c, rescues[len(rescues)-1]) })
-}
-
-// checkpointsRoster returns the version of the roster that has signed the survey's checkpoint, or 0 if the survey does not show that.
-func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
-	if s.Checkpoint == nil {
-		return 0
-	}
-	return trust.RosterOf(v, s.Checkpoint)
-}
-
-// addFrame notes the records in one frame of the log. The ledger has all that truly won under an earlier roster than its own, so the
-// operator stands by no endorsement from then: retired keys may have misled it, before it caught up.
-func (s *Survey) addFrame(v *cert.Verifier, f *signer.Frame) {
-	if k := s.Checkpoint; k != nil && v.Roster().Rules.Rationed() && fold.Hash(f.Snapshot) == k.Fold {
-		s.Fold = f.Snapshot
-	}
-	won, early := &s.Won, &s.Early
-	if f.Roster < s.checkpointsRoster(v) {
-		won, early = &s.Marked, &s.Marked
-	}
-	*won = append(*won, slices.Concat(f.Winners...)...)
-	for _, m := range f.Marks {
-		if m.Early {
-			*early = append(*early, m.Record)
-		} else {
-			s.Marked = append(s.Marked, m.Record)
-		}
-	}
+	s.addWords(v, frames)
 }
 
 func (s *Survey) name() string { return "the survey of " + s.Operator.Checksummed() }
@@ -186,9 +151,7 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	slices.SortStableFunc(sound, func(a, b *signer.Frame) int {
 		return cmp.Or(cmp.Compare(a.Roster, b.Roster), cmp.Compare(a.Epoch, b.Epoch))
 	})
-	for _, f := range sound {
-		s.addFrame(v, f)
-	}
+	s.AddFrames(v, sound)
 	s.Certificates, err = members.LoadOutcomes(fs)
 	if err != nil {
 		return nil, err

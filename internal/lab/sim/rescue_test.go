@@ -1,16 +1,23 @@
 package sim
 
 import (
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/server/rescue"
-	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/record"
 )
+
+var proving = []mutation{
+	{"endorsing winners without their shares", drawGo, theSeeds, []string{"world.Take(&j.bases)", "nil"}},
+	{"endorsing early with eight reports", earlyGo, theSeeds, []string{"b.FirstReports, unproven", "b.FirstReports[1:], unproven"}},
+	{"replaying a block without its commits", "../server/rescue/proofs.go", theSeeds, []string{"isCredible(p.v, p.v.Quorum(q, p.ledger.Checkpoint().Shard), q)", "true"}},
+	{"believing a survey's word", "../server/rescue/unproven.go", theAttack("ByContestingSavedWritesInARescue"), []string{"r.Rules.Revision < roster.Revision3", "r.Rules.Revision <= roster.Revision3"}},
+}
 
 // These scenarios make a real rescue from the machines' disks. Of four seats, 0 keeps its disk, 1 and 2 lose theirs, and 3 lies.
 
@@ -22,27 +29,25 @@ func playRescue(t *testing.T, s setting, script func(w *world)) {
 	})
 }
 
-// loseDisks returns the certificates that only the survivor's memory has, as their owners would.
-func (w *world) loseDisks() (held []*cert.Certified) {
+// loseDisks also kills the survivor, so that it stores no certificate.
+func (w *world) loseDisks() {
 	for _, m := range w.machines[1:3] {
 		m.crash(time.Hour)
 		m.disk = faultfs.NewMemory()
 	}
 	w.pass(5 * time.Second)
-	held = w.machines[0].node.Outcomes()
 	w.machines[0].kill(time.Hour)
-	return held
 }
 
 // rescueFromDisks restarts the registry by a plan in which the liar's survey says that some records have won.
 func (w *world) rescueFromDisks(liarsWinners ...*record.Record) *rescue.Plan {
 	v := cert.NewOperatorVerifier(w.cast.genesis)
-	sources := rescue.Sources{Operators: v.Roster().Operators}
+	sources := rescue.Sources{Operators: v.Roster().Operators, Limits: &w.machines[0].limits}
 	sources.Despite.FewLogs = true
 	for _, m := range w.machines[:w.size] {
 		survey := must(rescue.Halt(m.disk, w.cast.genesis, 0, m.key))
 		if m.lies {
-			survey.Won = liarsWinners
+			liar.Survey(survey, rand.New(rand.NewPCG(1, 1)), liarsWinners...)
 		}
 		survey.Sign(v.ID(), m.key)
 		sources.Surveys, sources.Ledgers = append(sources.Surveys, survey), append(sources.Ledgers, m.disk)
@@ -53,6 +58,7 @@ func (w *world) rescueFromDisks(liarsWinners ...*record.Record) *rescue.Plan {
 		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: w.cast.offline[seat].Sign(signed.Message(v.ID(), plan.Roster.Record))})
 	}
 	must(0, v.Follow(&cert.Certified{Record: plan.Roster.Record, Rescue: signed}))
+	clear(w.referee.horizons) // The checkpoints that they name will never be.
 	w.referee.rosters = append(w.referee.rosters, v.Roster())
 	for _, r := range plan.Carried[0] {
 		w.referee.winners[r.Slot()], w.referee.newest[r.Slot().Name] = w.referee.meet(r, true), r
@@ -67,54 +73,35 @@ func (w *world) rescueFromDisks(liarsWinners ...*record.Record) *rescue.Plan {
 	return plan
 }
 
-// setAside has the referee forget a saved record that the rescue will freeze, and that readers therefore do not get.
-func (r *referee) setAside(saved, prev *record.Record) {
-	delete(r.winners, saved.Slot())
-	delete(r.proofs, saved.Slot())
-	r.newest[saved.Slot().Name], r.owed = prev, slices.DeleteFunc(r.owed, func(s record.Slot) bool { return s == saved.Slot() })
+// The survivor is the only signer of a sale and a claim that is left. The seller, a thief and the liar say that their records won instead.
+func TestAttackByContestingSavedWritesInARescue(t *testing.T) {
+	playRescue(t, usual(4, setOf(3)), func(w *world) {
+		claim := w.claimed("a.ark")
+		signWhere := func(sold bool) (r *record.Record) {
+			for r == nil || r.Owner.Equal(claim.Owner) == sold {
+				r = w.sign(claim.Name, claim)
+			}
+			return r
+		}
+		saved := []*record.Record{signWhere(true), w.sign("b.ark", nil)}
+		for _, r := range saved {
+			w.mustWin(w.submit(r, setOf(0)))
+		}
+		w.loseDisks()
+		w.assume(!w.machines[0].hasFiled(saved[0]) && !w.machines[0].hasFiled(saved[1]))
+		plan := w.rescueFromDisks(signWhere(false), w.sign("b.ark", nil), w.sign("free.ark", nil))
+		if a := plan.Accounts[0]; a.Certified != len(saved) || a.Unproven > 0 || len(a.GivenUp) > 0 {
+			w.violate("two writes were saved, and the plan has %+v", a)
+		}
+		for _, r := range saved {
+			w.save(w.sign(r.Name, r))
+		}
+		w.claimed("free.ark")
+	})
 }
 
-// A sale is saved, and the seller and the liar say that an update won instead. The seller then gives up its own stake.
-func TestAttackOnAFrozenSale(t *testing.T) {
-	for name, buyerGivesUp := range map[string]bool{"the buyer brings its certificate": false, "the buyer gives up": true} {
-		t.Run(name, func(t *testing.T) {
-			playRescue(t, usual(4, setOf(3)), func(w *world) {
-				claim := w.claimed("a.ark")
-				signWhere := func(sold bool) (r *record.Record) {
-					for r == nil || r.Owner.Equal(claim.Owner) == sold {
-						r = w.sign(claim.Name, claim)
-					}
-					return r
-				}
-				sale, rival := signWhere(true), signWhere(false)
-				w.mustWin(w.submit(sale, setOf(0)))
-				held := w.loseDisks()
-				w.referee.setAside(sale, claim)
-				plan := w.rescueFromDisks(rival)
-				w.assume(len(held) == 1 && len(plan.Accounts[0].Stakes) == 2)
-				giveUp := func(stake int) {
-					w.save(w.release(w.referee.newest[record.HashName(plan.Accounts[0].Stakes[stake].Stake)]))
-				}
-
-				giveUp(0)
-				(&client{world: w, record: rival, spoilt: true}).send(w.honest())
-				w.liarsReport(w.honest(), vouch(0, w.bundle(w.honest(), 3, rival)))
-				if w.pass(5 * time.Second); w.referee.winners[sale.Slot()] != nil {
-					w.violate("a saved sale is undone, though its buyer has its stake")
-				}
-				if buyerGivesUp {
-					giveUp(1)
-					w.save(rival)
-					return
-				}
-				buyer := w.newClient(sale)
-				for _, m := range w.serving() {
-					m.turn(0, func() { m.node.Restore(caller{buyer, m}, must(frozen.Prove(m.verifier, held[0]))) })
-				}
-				w.mustWin(buyer)
-			})
-		})
-	}
+func (m *machine) hasFiled(r *record.Record) bool {
+	return m.ledger.Newest(r.Slot().Name).Digest == r.Digest()
 }
 
 // A seat has spent some of its allowance, and more on claims that wait for a draw. The rescue drops those, and must give back just their price.

@@ -1,0 +1,117 @@
+package rescue_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/frozen"
+	"github.com/ark-registry/ark/record"
+)
+
+// A frozenSale is a registry in which a rescue of protocol 4 has frozen the version in which a name was sold.
+type frozenSale struct {
+	*inproc.Cluster
+	user          *client.Client
+	seller, buyer record.PrivateKey
+	sale, rival   *record.Record
+	stakes        []*record.Record // the seller's and the buyer's
+}
+
+// certify returns a certificate from before the rescue.
+func (f *frozenSale) certify(r *record.Record, seats ...int) *cert.Certified {
+	list := cert.NewWinners([]*record.Record{r})
+	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.KindWinners, Number: 1 << 20, Digest: list.Digest()}, Place: list.Place(0)}
+	for _, seat := range seats {
+		h := cert.Header{Roster: 1, Seat: seat, Number: 1 << 20}
+		q.Members = append(q.Members, cert.NewBatch(f.Genesis.ID(), f.Keys[seat], h, []cert.Entry{q.Entry}).Signed(0).Member)
+	}
+	return &cert.Certified{Record: r, Certificate: q}
+}
+
+// freezeASale gets the markers of that release into the restart by certifying them.
+func freezeASale(t *testing.T) *frozenSale {
+	f := &frozenSale{Cluster: inproc.StartSimulated(t, inproc.Options{}), seller: record.GenerateKey(), buyer: record.GenerateKey()}
+	id, this, notary := f.Genesis.ID(), frozen.Rescue{Version: 2, Shards: 1}, record.KeyFromSeed(sha256.Sum256([]byte("ark/marker")))
+	give := func(prev *record.Record, to, by record.PrivateKey) *record.Record {
+		next := prev.Next()
+		next.Owner = record.Sole(to.Public())
+		return must(next.Sign(id, prev, by))
+	}
+	claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(f.seller.Public())}.Sign(id, nil, f.seller))
+	f.sale, f.rival = give(claim, f.buyer, f.seller), give(claim, record.GenerateKey(), f.seller)
+	slot := frozen.Slot(f.sale.Slot(), claim.Digest())
+	restart := []*record.Record{claim, must(this.Marker(id, frozen.Some)), must(this.Marker(id, slot))}
+	for number, holder := range []record.PrivateKey{f.seller, f.buyer} {
+		marker := must(this.Marker(id, frozen.Stake(slot, number)))
+		f.stakes = append(f.stakes, give(marker, holder, notary))
+		restart = append(restart, marker, f.stakes[number])
+	}
+	f.RescueFrom(func(_ int, s *rescue.Survey) {
+		for _, r := range restart {
+			s.Certificates = append(s.Certificates, f.certify(r, 0, 1, 2))
+		}
+	}, 0, 1, 2, 3)
+	f.user = f.Client()
+	claimAll(t, f.user, "other")
+	f.wantFrozen(t)
+	return f
+}
+
+func (f *frozenSale) wantFrozen(t *testing.T) {
+	t.Helper()
+	time.Sleep(5 * time.Second)
+	if _, err := f.user.Save(t.Context(), f.rival); !errors.Is(err, wire.Frozen.Err()) {
+		t.Fatal("saving a rival of the frozen sale:", err)
+	}
+}
+
+func (f *frozenSale) handIn(t *testing.T, c *cert.Certified) {
+	for seat, o := range f.Genesis.Roster.Operators {
+		conn := must(transport.Dialer{Registry: f.Genesis.ID(), TCP: f.Dial}.Dial(t.Context(), o.Addrs[0], 0, f.Keys[seat].Public()))
+		handIn(conn, c)
+	}
+}
+
+func TestASlotThatAnOlderRescueFrozeTakesOnlyTheRecordOfItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := freezeASale(t)
+		f.Rescue(0, 1, 2, 3)
+		claimAll(t, f.user, "more")
+		f.handIn(t, f.certify(f.rival, 0, 1))
+		f.wantFrozen(t)
+		saved := f.certify(f.sale, 0, 1, 2)
+		f.handIn(t, saved)
+		time.Sleep(5 * time.Second)
+		awaitRecords(t, f.user, saved)
+		time.Sleep(5 * time.Second)
+		if _, err := audit.Registry(t.Context(), f.user.Verifier(), 0, f.Dial, nil); err != nil {
+			t.Errorf("the audit fails: %v", err)
+		}
+	})
+}
+
+func TestItThawsOnceEveryStakeIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := freezeASale(t)
+		release := func(stake *record.Record, holder record.PrivateKey) {
+			next := stake.Next()
+			next.Give(record.Owner{})
+			must(f.user.Save(t.Context(), must(next.Sign(f.Genesis.ID(), stake, holder))))
+		}
+		release(f.stakes[0], f.seller)
+		f.wantFrozen(t)
+		release(f.stakes[1], f.buyer)
+		time.Sleep(5 * time.Second)
+		must(f.user.Save(t.Context(), f.rival))
+	})
+}
