@@ -67,8 +67,8 @@ The server cannot limit a local proxy's callers in the proxy's place. It sees on
 | keep the old registry going | Five honest signers have halted, of every roster that a shard may still be under, unless the plan was told to go on without an outgoing operator. So even a reader that has not heard of the rescue gets no fresh answer from the old roster. |
 
 A change of roster that was certified as the disks were lost, and that no survey knows of, is a rival of the rescue. A client that is shown it first gives it up for the rescue, as soon as any server shows that. Until then it can be shown what the rescue gave up, and may take honest operators' words
-from either side of it for evidence. The plan warns if a survey has a vote for such a change. Unless a retired offline key is among them, some honest signer of any rescue has also signed that change,
-so do not sign until you know what became of every change that you have signed; `--certificate` takes its certificate.
+from either side of it for evidence. Unless a retired offline key is among them, some honest signer of any rescue has also signed that change,
+and refuses until the plan makes it too, or the parties decline it.
 
 ## A write whose signers are all gone
 

@@ -279,6 +279,7 @@ These are in the order of their names.
 | [rescue-refills-a-quota-from-anothers](rescue-refills-a-quota-from-anothers.md) | After a rescue, a spent quota was refilled out of another's |
 | [rescue-refills-allowances](rescue-refills-allowances.md) | A rescue refilled every seat's allowance |
 | [rescue-reopens-the-draws](rescue-reopens-the-draws.md) | After a rescue, a registry whose draws were over held another window |
+| [rescue-rivals-a-change](rescue-rivals-a-change.md) | A rescue undid a change of roster that was certified as the disks were lost |
 | [rescue-sign-warns-too-late](rescue-sign-warns-too-late.md) | `ark rescue sign` told of a change of roster only once other keys were bound to the plan |
 | [restart-sends-a-held-bundle](restart-sends-a-held-bundle.md) | A seat that was killed while it held a sponsor's claims back sent them after its restart, and never billed them |
 | [restart-spends-anothers-quota](restart-spends-anothers-quota.md) | A restart of an operator took one sponsor's claims out of another's quota |

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -29,6 +30,8 @@ type plan struct {
 	Changes    [][]byte                    `json:"roster_changes"` // all since the genesis
 	Unsigned   []byte                      `json:"rescue"`
 	Carried    [][][]byte                  `json:"carried"` // records, by shard
+	// Draft is the record of a change of roster that the rescue makes for want of its certificate.
+	Draft []byte `json:"draft,omitempty"`
 
 	verifier      *cert.Verifier
 	change        *cert.Certified
@@ -44,6 +47,9 @@ func newPlan(v *cert.Verifier, made *rescue.Plan) *plan {
 		Format: planFormat, Registry: v.ID(), Accounts: made.Accounts, Signatures: map[record.PublicKey][]byte{},
 		Unsigned: codec.Append(nil, change), Carried: make([][][]byte, v.Shards()),
 		verifier: v, change: change, before: v.Roster(), after: made.Roster,
+	}
+	if made.Draft != nil {
+		p.Draft = made.Draft.Bytes()
 	}
 	for _, earlier := range v.Changes(0) {
 		p.Changes = append(p.Changes, codec.Append(nil, earlier))
@@ -123,6 +129,15 @@ func (p *plan) message() []byte { return p.change.Rescue.Message(p.Registry, p.c
 
 // fingerprint is for the parties to compare by another channel.
 func (p *plan) fingerprint() record.Digest { return sha256.Sum256(p.message()) }
+
+// draftMade returns the fingerprint of the draft whose change the plan makes, or "". The signatures do not cover the plan's word for that.
+func (p *plan) draftMade() string {
+	draft, err := record.Parse(p.Draft)
+	if err != nil || !rescue.Makes(p.before, p.after, draft) {
+		return ""
+	}
+	return own.DraftFingerprint(p.Registry, draft).String()
+}
 
 // checkSigner returns an error unless the plan was made from the present halt of an offline key's party, in every shard. An offline machine
 // has only the codes that the party has brought from its server by which to tell the plan of a rescue that was called off. The error does not

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -19,7 +20,9 @@ func TestAKeyDoesNotUnwittinglySignARescueThatUndoesItsChangeOfRoster(t *testing
 	p, genesis := newParties(t), new(roster.Genesis)
 	clitest.Must(0, files.ReadJSON("genesis.json", genesis))
 	drafter := own.New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}})
-	change := clitest.Must(genesis.Roster.Amend(roster.DefaultRules()))
+	rules := genesis.Roster.Rules
+	rules.ClaimBytes++
+	change := clitest.Must(genesis.Roster.Amend(rules))
 	clitest.Must(0, drafter.Propose(cert.NewVerifier(genesis), "change", change, genesis.Roster.Record, nil))
 	p.do("roster sign change --key offline0 --yes")
 	p.halt("s")
@@ -29,6 +32,10 @@ func TestAKeyDoesNotUnwittinglySignARescueThatUndoesItsChangeOfRoster(t *testing
 	p.refused("would undo", "rescue sign plan --review --key offline0")
 	p.refused("would undo", "%s", sign)
 	p.refused("would undo", "%s --instead-of 0000000000000000", sign)
+	p.do("rescue plan s0 s1 s2 s3 --ledger data0 --draft change --out amending")
+	if shown := p.do("rescue sign amending --review --key offline0"); !strings.Contains(shown, fmt.Sprint(rules.ClaimBytes)) {
+		t.Errorf("the signers are not shown the change:\n%s", shown)
+	}
 	_, refusal := p.try("%s", sign)
 	p.do("%s %s", sign, regexp.MustCompile(`--instead-of \w+`).FindString(fmt.Sprint(refusal)))
 }

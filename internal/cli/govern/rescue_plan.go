@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -23,6 +24,7 @@ import (
 // planFlags name what a plan is made from, besides the surveys.
 type planFlags struct {
 	ledgers, certificates, replacements, lost  []string
+	draft                                      string
 	fewLogs, newerCheckpoint, outgoing, rivals bool
 }
 
@@ -43,6 +45,7 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
 	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a `file` with a certificate or a saved lookup that an owner has handed in, or a directory of those; its record is carried over, or a warning says why not")
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
+	cmd.Flags().StringVar(&flags.draft, "draft", "", "the `file` of a change of roster that has been signed, and has no certificate; the rescue makes that change too")
 	cmd.Flags().StringArrayVar(&flags.lost, "lost", nil, "go on without the survey of this `operator`, and give up whatever only its disks hold")
 	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off because liars could then choose an old
 	// checkpoint, and so undo saved writes. Give it once no further log can be found. No gain was measured; see journal/rescue.md and
@@ -104,6 +107,11 @@ func (a *App) planRescue(surveys []string, flags planFlags, out string) error {
 	}
 	if sources.Lost, err = findSeats(v.Roster(), flags.lost); err != nil {
 		return err
+	}
+	if flags.draft != "" {
+		if sources.Draft, err = own.ReadRosterDraft(v, flags.draft); err != nil {
+			return err
+		}
 	}
 	sources.Despite.FewLogs, sources.Despite.NewerCheckpoint, sources.Despite.OutgoingOperator = flags.fewLogs, flags.newerCheckpoint, flags.outgoing
 	sources.Despite.Rivals = flags.rivals

@@ -40,7 +40,7 @@ A key that has signed a change of roster which the plan lacks signs only if --in
 	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, check the drafts that --key has signed, and sign nothing")
 	// --instead-of lets a rescue go on after a draft has been dropped. It is off because the draft may have been saved as the disks were lost.
-	// Give it once whoever submitted the draft has been asked for its certificate. See journal/bugs/rescue-rivals-a-change.md.
+	// Give it once the parties have agreed to decline that change. See journal/bugs/rescue-rivals-a-change.md.
 	cmd.Flags().StringArrayVar(&dropped, "instead-of", nil, "the `fingerprint` of a change of roster that this key has signed, and that has no certificate")
 	return cmd
 }
@@ -63,11 +63,11 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 		return err
 	}
 	// A change that was saved has nine signers, and so has the rescue. So an honest party finds it here, even if no survey shows it.
-	if rival, note, err := a.own.RivalDraft(v, p.after.Version(), keyFiles, keys, dropped...); err != nil {
+	if rival, note, err := a.own.RivalDraft(v, p.after.Version(), keyFiles, keys, append(dropped, p.draftMade())...); err != nil {
 		return err
 	} else if rival != "" {
 		return exit.Errorf(exit.Refused, "nothing was signed: %s records that this key has signed a draft of roster %d, %s, which the plan would undo.\n"+
-			"Ask whoever may have submitted it for the certificate, and plan again with --certificate. If there is none, add --instead-of %[3]s.",
+			"Plan again with its --certificate, or else with the file that was signed as --draft. If all parties decline that change, add --instead-of %[3]s.",
 			note, p.after.Version(), rival)
 	}
 	if review {

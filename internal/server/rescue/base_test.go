@@ -286,3 +286,15 @@ func TestPagesShowByThemselvesWhichRescueTheyFollow(t *testing.T) {
 		t.Errorf("the signers are told only %q", p.Accounts[0].PassedOver)
 	}
 }
+
+func TestAPlanNamesTheSurveyWhoseFalseCertificateStopsIt(t *testing.T) {
+	s := newScene()
+	claim := s.claim(1)[0]
+	_, head := s.ledgerOf(claim, quorum)
+	forged := *head
+	forged.Number++
+	s.Surveys[12].Certificates = []*cert.Certified{{Record: claim, Checkpoint: &forged}}
+	if _, err := s.plan(); err == nil || !strings.Contains(err.Error(), s.keys[12].Public().Checksummed()) {
+		t.Errorf("the parties are not told whose survey to leave out: %v", err)
+	}
+}

@@ -140,7 +140,7 @@ type choice struct {
 	carried             []*record.Record // in the order of their slots
 	certified, unproven int
 	givenUp             []Loss
-	change              *record.Record // of the roster, if one was under way
+	change              *record.Record // of the roster, if one has won
 	rivals              error          // the first ErrRivals
 }
 
@@ -193,7 +193,7 @@ func (c *candidates) decide(rivals []*candidate, ch *choice) error {
 	case c.records[rivals[0].Digest] == nil:
 		ch.giveUp(rivals[0], "a later version shows that it was saved, but no source has it")
 	case rivals[0].name == record.RosterName: // One that has a certificate has been followed.
-		if slot.Version > c.v.Roster().Version() {
+		if slot.Version > c.v.Roster().Version() && rivals[0].isProven() {
 			ch.change = c.records[rivals[0].Digest]
 		}
 	default:

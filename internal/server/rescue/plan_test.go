@@ -179,9 +179,12 @@ func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
 	change := must(must(first.Replace(4, s.Operators[4])).Sign(s.v.ID(), first.Record, s.offline...))
 	s.win(change, quorum, 0)
 	certified := s.certified(change, quorum)
-	if lost := must(s.plan()).Accounts[0].GivenUp; len(lost) != 1 || lost[0].Name != record.RosterName {
-		t.Errorf("without the change's certificate, the plan gives up %+v", lost)
+	changed := s.Operators
+	s.Operators = first.Operators
+	if p := must(s.plan()); p.Roster.Operators[4].Key != newKey.Public() {
+		t.Error("without its certificate, the plan undoes a change that has won in the log")
 	}
+	s.Operators = changed
 
 	must(0, s.v.Follow(certified))
 	s.keys[4] = newKey

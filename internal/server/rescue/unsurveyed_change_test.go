@@ -1,8 +1,12 @@
 package rescue_test
 
 import (
+	"reflect"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -31,5 +35,37 @@ func TestAPlanFollowsAChangeOfRosterWhoseCertificateASurvivorHolds(t *testing.T)
 	s.Surveys[0].Certificates = append(s.Surveys[0].Certificates, s.certified(change, quorum))
 	if p := must(s.plan()); p.Roster.Record.Prev != change.Digest() {
 		t.Errorf("the plan is a rival of a change that was saved: %+v", p.Accounts[0].GivenUp)
+	}
+}
+
+// All its signers are gone, and only a client has been shown its certificate.
+func TestAChangeThatNoSurveyShowsIsInForceAfterTheRescue(t *testing.T) {
+	rules, newcomer := roster.DefaultRules(), record.GenerateKey()
+	rules.ClaimBytes++
+	for name, draft := range map[string]func(*roster.Roster) (record.Content, error){
+		"of the rules": func(r *roster.Roster) (record.Content, error) { return r.Amend(rules) },
+		"of a seat": func(r *roster.Roster) (record.Content, error) {
+			seat := r.Operators[4]
+			seat.Key, seat.SealingKey = newcomer.Public(), roster.SealingKeyOf(newcomer)
+			return r.Replace(4, seat)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene()
+			first, client := s.v.Roster(), cert.NewVerifier(s.v.Genesis())
+			content := must(draft(first))
+			must(0, client.Follow(s.certified(must(content.Sign(s.v.ID(), first.Record, s.offline...)), quorum)))
+			shown := client.Roster()
+			if rescue.Makes(first, must(s.plan()).Roster, shown.Record) {
+				t.Fatal("a plan without the draft passes for one with it")
+			}
+			s.Draft = must(content.With(nil))
+			s.sign(must(s.plan()))
+			must(0, client.Follow(s.v.Changes(0)...))
+			now := client.Roster()
+			if client.LastRescue() == 0 || now.Rules != shown.Rules || !reflect.DeepEqual(now.Operators, shown.Operators) {
+				t.Errorf("roster %d has undone the change", now.Version())
+			}
+		})
 	}
 }
