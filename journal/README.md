@@ -32,6 +32,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [window-end](window-end.md) | why updates and lookups waited at the end of a draw's window, and the pacing of its shares and outcomes |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
+| [certified-bills](certified-bills.md) | why the fold counts the names that are won, and keeps each hour in the ledger |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |

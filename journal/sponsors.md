@@ -1,5 +1,7 @@
 # Sponsors: dividing an allowance, and billing for it
 
+Quotas still work as this page says. Its tabs and stored use have given way to [certified bills](certified-bills.md).
+
 ## The problem
 
 [Each seat's allowance](opening.md) went to whoever came first, so a mob could take all of it, and an operator had nothing to sell. Spoilt envelopes made that free: they are never paid for, but hold allowance until their bundle lapses.

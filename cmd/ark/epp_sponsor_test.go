@@ -60,9 +60,10 @@ func TestAGatewayCreatesFromItsSponsorsQuota(t *testing.T) {
 		t.Error("a create beyond the quota is saved")
 	}
 
+	time.Sleep(2 * time.Second) // for a checkpoint
 	cluster.Stop(0)
-	bill := clitest.Must(sponsors.ReadStatement(cluster.Keep(0, 0), time.Time{}, time.Now().Add(time.Hour))).Lines
-	if len(bill) != 1 || bill[0].Name != acme.Name || bill[0].Claims != quota {
+	bill := clitest.Must(sponsors.ReadStatement(cluster.Keep(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})).Lines
+	if len(bill) != 1 || bill[0].Name != acme.Name || bill[0].Won != quota {
 		t.Errorf("the seat's statement has %+v", bill)
 	}
 }

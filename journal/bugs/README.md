@@ -15,6 +15,7 @@ These are in the order of their names.
 |---|---|
 | [abandoned-job-ends-the-checks](abandoned-job-ends-the-checks.md) | After a killed job, later jobs no longer checked its names before they wrote |
 | [absent-seat-bills-a-repeat](absent-seat-bills-a-repeat.md) | A seat that was away at a claim's verdict billed it although another seat had |
+| [absent-seat-bills-again](absent-seat-bills-again.md) | A seat that missed a claim's verdict could still bill a repeat |
 | [alias-hides-a-ds-record](alias-hides-a-ds-record.md) | With `--upstream`, a DS query through an owner's alias denied a DS record that the ledger has |
 | [anyone-takes-a-rescue-marker](anyone-takes-a-rescue-marker.md) | A stranger could take a rescue's marker, and have its records served |
 | [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
@@ -348,6 +349,7 @@ These are in the order of their names.
 | [upgrade-in-a-draw-convicts](upgrade-in-a-draw-convicts.md) | An upgrade from release 691265f4 during draws could stop checkpoints, and convict honest operators |
 | [upgrade-raises-a-false-alert](upgrade-raises-a-false-alert.md) | A rolling restart raised `ArkLeadersChanging` |
 | [upgrade-rehearsal-always-fails](upgrade-rehearsal-always-fails.md) | The manual's rehearsal of the upgrade from 691265f4 said that three promises were broken |
+| [upgrade-spends-an-idle-quota](upgrade-spends-an-idle-quota.md) | Upgrading a seat while claims were under way could bill them twice, or spend an idle sponsor's quota |
 | [upstream-denies-the-alias](upstream-denies-the-alias.md) | An answer through an alias into .ark came with the root's proof that there is no .ark |
 | [upstream-ignores-max-ttl](upstream-ignores-max-ttl.md) | With `--upstream`, an answer could carry a week's TTL |
 | [urge-stops-a-half-upgraded-log](urge-stops-a-half-upgraded-log.md) | A rejoin could stop all writes while just nine operators had upgraded |

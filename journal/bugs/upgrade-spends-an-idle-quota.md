@@ -1,6 +1,6 @@
 # Upgrading a seat from 691265f4 while claims are under way can bill them twice, or take some out of an idle sponsor's quota
 
-**It is open.** A tester, a model, found it.
+A tester, a model, found it.
 
 **How it shows.** A seat was upgraded during a job of 500 claims. In 1 of 3 runs, 499 were billed, and a sponsor that had sent nothing lost one of its 5,000.
 
@@ -10,6 +10,6 @@ The bill can also be too high (`upgrade-in-a-draw-bills-twice`). A tester, a mod
 
 **What was tried.** [A patch](../../experiments/recovery/charge-the-busy.patch) takes it first from the quotas that are in use. With ten claims under way, the idle sponsor then loses none if only the other had claimed before. But it still loses 5 if neither had, and all 10 if only it had.
 
-**What helps.** Upgrade a seat between its sponsors' jobs. The quota fills again at its daily rate.
+**The cure.** Quotas are now [independent buckets](../certified-bills.md), so a shortfall of unknown origin is charged to nobody. A claim that is resumed in a draw loses to its own first entry, and so is not billed again. What 691265f4 has billed twice by itself cannot be found afterwards.
 
-**The test.** `TestAnUpgradeTakesNothingFromAnIdleQuota`, in internal/core/desk, is expected to fail.
+**The test** is `TestPaymentsThatARestartHasMissedTakeNothingFromAnIdleQuota`, in internal/core/desk.

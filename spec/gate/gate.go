@@ -3,7 +3,7 @@
 // The log is taken as agreed, and the liars choose its order: when a claim has its ninth receipt, when a checkpoint ends, how far the
 // agreed time jumps there, and when an epoch is asked to end. There is one lane, and each claim costs 1.
 //
-// absence.go models how a window waits for an operator, and quotas.go how a seat divides its allowance.
+// absence.go models how a window waits for an operator, quotas.go how a seat divides its allowance, and bills.go how sponsors are billed.
 package gate
 
 import (
@@ -151,7 +151,7 @@ func (m *model) Goal(s *state) bool { return s.phase == open && s.waiting == 0 &
 
 // Cases returns every search of this package's models.
 func Cases() []search.Case {
-	return slices.Concat(gateCases(), absenceCases(), quotaCases(), paymentCases(), clockCases())
+	return slices.Concat(gateCases(), absenceCases(), quotaCases(), billCases(), clockCases())
 }
 
 // casesOf returns a function that makes the case of a model which lacks one rule.

@@ -75,9 +75,8 @@ func (m *quotas) left(s *books, account int) int8 {
 func (m *quotas) raise(s books) books {
 	s.burst[public], s.level[public] = s.burst[public]-1, max(s.level[public]-1, 0)
 	s.burst[sponsor], s.level[sponsor] = s.burst[sponsor]+1, s.level[sponsor]+1
-	if m.keeps("quota: the accounts are cut to the allowance") {
-		s.level[sponsor] = min(s.level[sponsor], s.allowance)
-		s.level[public] = min(s.level[public], s.allowance-s.level[sponsor])
+	if m.keeps("quota: a raised one gains only what no other has") {
+		s.level[sponsor] = min(s.level[sponsor], s.allowance-s.level[public])
 	}
 	s.promised = s.level[sponsor]
 	return s
@@ -103,6 +102,6 @@ func quotaCases() []search.Case {
 		without("", search.Holds),
 		without("quota: a claim holds its price until it is due", CrowdedOut),
 		without("quota: an account covers only its own claims", CrowdedOut),
-		without("quota: the accounts are cut to the allowance", CrowdedOut),
+		without("quota: a raised one gains only what no other has", CrowdedOut),
 	}
 }

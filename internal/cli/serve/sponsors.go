@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"text/tabwriter"
 	"time"
@@ -56,20 +57,24 @@ func (s *OperatorSetup) checkSponsors() (summary string, warnings []string, _ er
 func (a *App) statementCommand() *cobra.Command {
 	var month, from, to string
 	var asCSV bool
+	var seat int
 	cmd := &cobra.Command{
 		Use:   "statement",
-		Short: "Show what each sponsor has used of the seat's allowance, to bill by",
-		Long: `Show how many claims this seat has paid for in one shard, for each sponsor and for the public,
-and their price in units of the allowance. A claim counts whether or not it won.
+		Short: "Show what each sponsor has won and entered through the seat, to bill by",
+		Long: `Show how many claims have won their names through this seat in one shard, for each sponsor and
+for the public, and the units of the allowance that all their envelopes cost, won or lost.
+All operators count these together, so any of them can show the statement of any seat.
 
 The period is the present month unless another is given. A date means its first moment in UTC,
-and a time must be a whole hour of UTC. The operator may be running or stopped.`,
+and a time must be a whole hour of UTC. The operator may be running or stopped, but a period
+that is over is shown only if the operator has seen it end.`,
 		Example: `  ark operator statement -c /etc/ark/0.toml --month 2030-01 --csv
   ark operator statement -c /etc/ark/0.toml --from 2030-01-15 --to "2030-02-15 00:00 Europe/Zurich"`,
 	}
 	cmd.Flags().StringVar(&month, "month", "", "a `month` of UTC, such as 2030-01")
 	cmd.Flags().StringVar(&from, "from", "", "the `date` or time at which the period begins")
 	cmd.Flags().StringVar(&to, "to", "", "the `date` or time at which the next period begins (default: the end of the present hour)")
+	cmd.Flags().IntVar(&seat, "seat", 0, "the `number` of the seat to show (default: this operator's)")
 	// --csv only changes the form of the output. Give it for a spreadsheet.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "write the statement as CSV")
 	return configuredBy(readPublicSetup, cmd, func(_ context.Context, s *OperatorSetup) error {
@@ -80,7 +85,14 @@ and a time must be a whole hour of UTC. The operator may be running or stopped.`
 		if err != nil {
 			return exit.Errorf(exit.Usage, "%w", err)
 		}
-		return a.showStatement(s, p, asCSV)
+		q := sponsors.Query{From: p.from, To: p.to, Seat: seat}
+		if !cmd.Flags().Changed("seat") {
+			q.Seat = sponsors.OwnSeat
+		} else if size := int(s.rosters.Size()); seat < 0 || seat >= size {
+			return exit.Errorf(exit.Usage, "--seat is %d, and the seats are 0 to %d", seat, size-1)
+		}
+		q.Listed, _ = s.readSponsors() // It only adds names, and a mistake in it must not keep the bills back.
+		return a.showStatement(s, q, asCSV)
 	})
 }
 
@@ -129,24 +141,31 @@ func parseHour(flag, text string, start time.Time) (time.Time, error) {
 type statementLine struct {
 	Sponsor string `json:"sponsor"`
 	Key     string `json:"key,omitempty"`
-	Claims  uint64 `json:"claims"`
+	Claims  uint64 `json:"claims"` // to bill: those that won, and any that an earlier release has counted
+	Won     uint64 `json:"won"`
 	Units   uint64 `json:"units"`
 }
 
-func (a *App) showStatement(s *OperatorSetup, p period, asCSV bool) error {
-	keep := s.Paths().Keep
-	statement, err := sponsors.ReadStatement(disk.ReadOnly(keep), p.from, p.to)
+func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) error {
+	keep, p := s.Paths().Keep, period{q.From, q.To}
+	statement, err := sponsors.ReadStatement(disk.ReadOnly(keep), q)
 	if errors.Is(err, fs.ErrNotExist) {
 		return exit.Errorf(exit.Usage, "there is no %s, so this shard has not run with this keep", keep)
 	} else if err != nil {
 		return err
+	}
+	if now := time.Now(); statement.Behind && (!p.to.After(now) || statement.Until.Unix() == 0) {
+		return exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
+			"or have another operator give the statement with --seat")
+	} else if statement.Behind && now.Sub(statement.Until) > time.Hour+time.Minute {
+		a.Warn([]string{"this operator is behind, so what came after " + shell.DescribeMoment(statement.Until) + " may be left out"})
 	}
 	for _, name := range statement.Damaged {
 		a.Warn([]string{filepath.Join(keep, name) + " is damaged, so the use that it held is left out"})
 	}
 	lines := []statementLine{}
 	for _, l := range statement.Lines {
-		line := statementLine{Sponsor: l.Name, Claims: l.Claims, Units: l.Units}
+		line := statementLine{Sponsor: l.Name, Claims: l.Claims(), Won: l.Won, Units: l.Units}
 		if l.Key != (record.PublicKey{}) {
 			line.Key = l.Key.Checksummed()
 		}
@@ -172,6 +191,10 @@ func (a *App) showStatement(s *OperatorSetup, p period, asCSV bool) error {
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", l.Sponsor, l.Claims, l.Units, cmp.Or(l.Key, "-"))
 		}
 		table.Flush()
+		a.Printf("CLAIMS are those that won their names. UNITS are what all envelopes cost, won or lost.")
+		if slices.ContainsFunc(statement.Lines, func(l sponsors.Line) bool { return l.Earlier > 0 }) {
+			a.Printf("An earlier release has counted a part of this period, and its CLAIMS include those that lost.")
+		}
 	})
 	return nil
 }

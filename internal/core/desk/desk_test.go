@@ -28,7 +28,6 @@ func (c *client) Send(m wire.Message) {
 
 type rig struct {
 	*coretest.Rig
-	due    []lanes.Item // that await their verdicts
 	desk   *Desk
 	lanes  *lanes.Lanes
 	sealer *seal.Sealer
@@ -59,21 +58,10 @@ func (r *rig) bundled() uint64 {
 	for _, b := range world.Take(&r.lanes.Arrived) {
 		r.desk.Arrived(b)
 	}
-	r.giveVerdicts()
 	r.desk.Tick()
 	r.lanes.Tick(r.behind)
 	r.Work()
 	return r.Counters.Bundled
-}
-
-// giveVerdicts gives those that the fold would.
-func (r *rig) giveVerdicts() {
-	for ; len(r.due) > 0 && r.due[0].Bundle.Bundle != nil; r.due = r.due[1:] { // The fold judges in order, and waits for each bundle.
-		for _, b := range world.Take(&r.lanes.Arrived) {
-			r.desk.Arrived(b)
-		}
-		r.desk.noteVerdict(fold.Verdict{Via: r.due[0]})
-	}
 }
 
 func TestABackupWaitsForThisSeatsReceiptAndNotForTheClock(t *testing.T) {

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -49,17 +50,15 @@ func (r *rig) decide(key wire.BundleKey, good wire.Selection) {
 		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: key, Good: good}}}))
 	}
 	r.desk.parts.Fold.Apply(block, r.lanes)
-	for i := range good.Indexes() {
-		r.due = append(r.due, lanes.Item{Bundle: r.lanes.Known(key), Index: i})
-	}
 }
 
-func (r *rig) lastBundle() wire.BundleKey { return r.desk.tabs[len(r.desk.tabs)-1].bundle.Key() }
+func (r *rig) lastBundle() wire.BundleKey {
+	return r.desk.unpaidBundles[len(r.desk.unpaidBundles)-1].Key()
+}
 
-func (r *rig) account(s Sponsor) *account { return r.desk.quotas.bySponsor[s] }
+func (r *rig) account(s Sponsor) *Account { return r.desk.quotas.bySponsor[s] }
 
 func (r *rig) nextEpoch() {
-	r.giveVerdicts()
 	r.desk.End()
 	old, term := r.lanes, *r.Term
 	term.Epoch++
@@ -94,7 +93,7 @@ func TestHowTheAllowanceIsDivided(t *testing.T) {
 	}
 }
 
-func TestSpoiltEnvelopesHoldOnlyTheirOwnQuotaAndAreNeverBilled(t *testing.T) {
+func TestSpoiltEnvelopesHoldOnlyTheirOwnQuotaAndAreNeverCharged(t *testing.T) {
 	r, spoiler, honest := newRationedRig(t, 100, Quota{acme, 60}, Quota{zenith, 40}), &sponsorClient{key: zenith}, &sponsorClient{key: acme}
 	r.takes(spoiler, &spoiler.refusals)
 	r.bundled()
@@ -107,7 +106,7 @@ func TestSpoiltEnvelopesHoldOnlyTheirOwnQuotaAndAreNeverBilled(t *testing.T) {
 	}
 	r.lanes.Complete(new(wire.Report))
 	r.lanes.Land(1, func(wire.BundleKey) bool { return false }, 10)
-	if r.bundled(); r.account(zenith).Left() != 40 || r.account(zenith).Use != (Use{}) {
+	if r.bundled(); r.account(zenith).Left() != 40 || r.account(zenith).Units != 0 {
 		t.Fatalf("after the bundle has lapsed, the account is %+v", r.account(zenith))
 	}
 }
@@ -126,7 +125,7 @@ func TestAMobThatFillsTheDeskLeavesASponsorItsRoomAndPlaces(t *testing.T) {
 	}
 }
 
-func TestASponsorIsBilledOnlyForWhatItsSeatPays(t *testing.T) {
+func TestASponsorIsChargedOnlyForWhatItsSeatPays(t *testing.T) {
 	r, c := newRationedRig(t, 100, Quota{acme, 10}), &sponsorClient{key: acme}
 	hedge, own := r.envelope(), r.envelope()
 	peers := &wire.Bundle{Seat: 5, Priced: true, Envelopes: []seal.Envelope{hedge}}
@@ -137,17 +136,17 @@ func TestASponsorIsBilledOnlyForWhatItsSeatPays(t *testing.T) {
 	}
 	r.submit(new(client), own)
 	r.decide(peers.Key(), wire.All(1))
-	if r.bundled(); r.account(acme).Use != (Use{}) || r.account(acme).Held != 1 {
+	if r.bundled(); r.account(acme).Units != 0 || r.account(acme).Held != 1 {
 		t.Fatalf("before the seat has paid anything, the account is %+v", r.account(acme))
 	}
 	r.desk.SetQuotas(nil) // A sponsor that is dropped still owes for what it has handed in.
 	r.decide(r.lastBundle(), wire.All(1))
-	if r.bundled(); r.account(acme).Use != (Use{1, 1}) || r.account(Sponsor{}).Use != (Use{}) || r.account(Sponsor{}).Left() != 99 {
+	if r.bundled(); r.account(acme).Units != 1 || r.account(Sponsor{}).Units != 0 || r.account(Sponsor{}).Left() != 99 {
 		t.Fatalf("the books are %+v", r.desk.Books())
 	}
 }
 
-func TestNoEnvelopeIsBilledTwiceAcrossTheEndOfAnEpoch(t *testing.T) {
+func TestAQuotaPaysWhatItsSeatDoesAcrossTheEndOfAnEpoch(t *testing.T) {
 	for dueBefore, wantPaid := range []int{3, 2, 1} {
 		r, c := newRationedRig(t, 100, Quota{acme, 10}), &sponsorClient{key: acme}
 		envelopes := []seal.Envelope{r.envelope(), r.envelope(), r.envelope()}
@@ -162,49 +161,83 @@ func TestNoEnvelopeIsBilledTwiceAcrossTheEndOfAnEpoch(t *testing.T) {
 		r.bundled()
 		r.decide(r.lastBundle(), wire.All(r.lastBundle().Count))
 		r.bundled()
-		if a, paid := r.account(acme), 100-r.desk.Allowance(); a.Use != (Use{3, 3}) || a.Held != 0 || paid != wantPaid {
+		if a, paid := r.account(acme), 100-r.desk.Allowance(); a.Units != uint64(3*min(dueBefore, 1)+wantPaid) || a.Held != 0 || paid != wantPaid {
 			t.Errorf("with %d of 3 due in the old epoch, the seat paid for %d in the new, and the account is %+v", dueBefore, paid, a)
 		}
 	}
 }
 
-func TestRaisedQuotasAndForgottenPaymentsSpareTheOtherSponsors(t *testing.T) {
-	q, seat := newQuotas(), bucket{perDay: 100, burst: 100, level: 100, filled: 1000}
-	step := func(what string, want ...int) {
+func TestARaisedQuotaGainsOnlyWhatNoOtherHas(t *testing.T) {
+	q, seat := newQuotas(), allowance{perDay: 100, burst: 100, usable: 100}
+	step := func(what string, now uint64, savings int, want ...int) {
 		t.Helper()
-		q.follow(seat, func() {})
+		q.fill(now)
+		q.fit(seat, savings)
 		for i, a := range q.accounts {
-			if a.level() != want[i] {
-				t.Fatalf("%s: account %d has %d, and should have %d", what, i, a.level(), want[i])
+			if a.Left() != want[i] {
+				t.Fatalf("%s: account %d has %d, and should have %d", what, i, a.Left(), want[i])
 			}
 		}
 	}
 	q.list([]Quota{{acme, 30}})
-	step("at first", 70, 30)
-	seat.level = 40
-	step("after payments that no account remembers", 10, 30)
+	step("at first", 1000, 100, 70, 30)
+	q.public().charge(60)
 	q.list([]Quota{{acme, 30}, {zenith, 70}})
-	step("with a new sponsor", 0, 30, 10)
-	seat.filled, seat.level = seat.filled+secondsInADay/2, 90
-	step("half a day later", 0, 30, 45)
-	seat.filled, seat.level = seat.filled-10, 50
-	step("while a restart folds an earlier window again", 0, 30, 45)
+	step("with a new sponsor", 1000, 40, 0, 30, 10)
+	step("half a day later", 1000+secondsInADay/2, 90, 0, 30, 45)
+	step("while a restart folds an earlier window again", 990+secondsInADay/2, 50, 0, 30, 45)
+	step("once it has done so", 1000+secondsInADay/2, 90, 0, 30, 45)
+}
+
+func TestASpellOfDrawsLeavesEachQuotaAsItWas(t *testing.T) {
+	q := newQuotas()
+	q.list([]Quota{{acme, 50}, {zenith, 950}})
+	q.fit(allowance{1000, 1000, 1000}, 1000)
+	q.bySponsor[acme].charge(50)
+	for usable, idle := range map[int]int{100: 95, 1000: 950} {
+		if q.fit(allowance{1000, 1000, usable}, 950); q.bySponsor[acme].Left() != 0 || q.bySponsor[zenith].Left() != idle {
+			t.Errorf("with a burst of %d the spent account is %+v, and the idle one %+v", usable, q.bySponsor[acme], q.bySponsor[zenith])
+		}
+	}
+}
+
+// The seat has paid for ten claims of acme's that were under way, and that its stored books lack.
+func TestPaymentsThatARestartHasMissedTakeNothingFromAnIdleQuota(t *testing.T) {
+	for _, used := range [][2]int{{20, 0}, {0, 0}, {0, 20}} {
+		for _, size := range []int{500, math.MaxInt32} { // The books of an earlier release have no sizes.
+			d := &Desk{quotas: newQuotas()}
+			d.RestoreBooks(Books{Filled: 1, Accounts: []Account{
+				{Sponsor: acme, Size: size, Owed: uint64(used[0]) * secondsInADay},
+				{Sponsor: zenith, Size: size, Owed: uint64(used[1]) * secondsInADay},
+			}})
+			d.SetQuotas([]Quota{{acme, 500}, {zenith, 500}})
+			d.quotas.fit(allowance{1000, 1000, 1000}, 990-used[0]-used[1])
+			if lost := 500 - used[1] - d.quotas.bySponsor[zenith].Left(); lost != 0 {
+				t.Errorf("after a use of %v, the idle sponsor has lost %d", used, lost)
+			}
+		}
+	}
 }
 
 // The model is one token bucket for each party, which knows nothing of the others.
 func TestEachQuotaIsABucketOfItsOwnThatTheSeatCanAlwaysCover(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		amount := rapid.IntRange(1, 100_000)
-		q, seat, seatOwes := newQuotas(), bucket{perDay: amount.Draw(t, "perDay"), burst: amount.Draw(t, "burst"), filled: 1}, 0
+		q, seatOwes, now := newQuotas(), 0, uint64(1)
+		seat := allowance{perDay: amount.Draw(t, "perDay"), burst: amount.Draw(t, "burst")}
+		seat.usable = seat.burst
 		q.list([]Quota{{Sponsor{}, amount.Draw(t, "public")}, {acme, amount.Draw(t, "acme")}, {zenith, amount.Draw(t, "zenith")}})
+		q.fill(now)
+		q.fit(seat, seat.burst)
 		var owes [3]int
 		for range 30 {
 			party, seconds := rapid.IntRange(0, 2).Draw(t, "party"), rapid.IntRange(0, 5000).Draw(t, "seconds")
 			paid := rapid.IntRange(0, q.accounts[party].Left()).Draw(t, "claims") * secondsInADay
 			seatOwes = max(seatOwes-seconds*seat.perDay, 0) + paid
-			seat.filled, seat.level = seat.filled+uint64(seconds), (seat.burst*secondsInADay-seatOwes)/secondsInADay
-			q.follow(seat, func() { q.accounts[party].Owed += uint64(paid) })
-			left := seat.level
+			now += uint64(seconds)
+			q.fill(now)
+			q.accounts[party].charge(paid / secondsInADay)
+			left := (seat.burst*secondsInADay - seatOwes) / secondsInADay
 			for i, a := range q.accounts {
 				if owes[i] = max(owes[i]-seconds*a.PerDay, 0); i == party {
 					owes[i] += paid

@@ -15,10 +15,10 @@ import (
 type contest struct {
 	entries []int // indexes into the job's claims
 	winner  *record.Record
-	isNext  bool          // they follow the ledger's leaf
-	lost    bool          // their slot has a winner already
-	stored  record.Digest // of their name's newest record in the ledger
-	first   [1]int        // has room for the entries of nearly every contest
+	won     int    // its index
+	isNext  bool   // they follow the ledger's leaf
+	lost    bool   // their slot has a winner already
+	first   [1]int // has room for the entries of nearly every contest
 }
 
 // decidedRaces holds some of the slots that a claim has lately lost. The claims of a race fall due in many blocks, and each block would
@@ -56,7 +56,7 @@ func (f *Fold) nominate(j *job) error {
 		if c.winner == nil {
 			continue
 		}
-		next := candidate{winner: newWinner(c.winner), isNext: c.isNext}
+		next := candidate{winner: newWinner(c.winner), isNext: c.isNext, entry: c.won}
 		if c.winner.Version > 1 {
 			var err error
 			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
@@ -88,13 +88,13 @@ func (f *Fold) contests(j *job) (contests []*contest) {
 		c := bySubject[s]
 		if c == nil {
 			leaf := f.term.Ledger.Newest(s.slot.Name)
-			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot), stored: leaf.Digest}
+			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot)}
 			c.entries = c.first[:0]
 			if bySubject[s] = c; !c.lost {
 				contests = append(contests, c)
 			}
 		}
-		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost, hadWon: c.lost && r.Digest() == c.stored}
+		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost}
 	}
 	ranks := make([]record.Digest, len(j.claims))
 	for _, c := range contests {
@@ -138,7 +138,8 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 	})
 	for _, c := range open {
 		if at := slices.IndexFunc(pick(c), func(claim int) bool { return j.dockets[claim].forged == nil }); at >= 0 {
-			c.winner = j.claims[pick(c)[at]]
+			c.won = pick(c)[at]
+			c.winner = j.claims[c.won]
 		}
 	}
 }

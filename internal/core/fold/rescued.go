@@ -1,13 +1,16 @@
 package fold
 
 import (
+	"cmp"
+
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/record"
 )
 
 // Markers returns the records by which a rescue carries the state of a replayed fold over. Without them it would refill the seats'
-// allowances, or begin an opening again. The claims that wait for a draw are dropped, and their price is given back.
+// allowances, lose the last bills, or begin an opening again.
+// The claims that wait for a draw are dropped, and their price is given back.
 func (f *Fold) Markers(rescue frozen.Rescue) (markers []*record.Record, err error) {
 	v, g := f.term.Verifier, &f.state.Gate
 	debts, times := frozen.Debts(g.owed), frozen.Times{Agreed: f.state.Clocks.Time, Filled: g.filled}
@@ -24,7 +27,8 @@ func (f *Fold) Markers(rescue frozen.Rescue) (markers []*record.Record, err erro
 		marker, err = rescue.TimesMarker(v.ID(), times)
 		markers = append(markers, marker)
 	}
-	return markers, err
+	markers = append(markers, f.lastSheets()...)
+	return markers, cmp.Or(err, f.term.Err())
 }
 
 // resumeAllowances gives the empty state of a restart the debts and times that its rescue has carried over.

@@ -10,7 +10,6 @@ import (
 type docket struct {
 	slot   record.Slot // zero if the envelope is void
 	lost   bool        // its slot was known to have a winner, in the ledger or among the decided races
-	hadWon bool        // that winner is this very record
 	forged error       // nil unless the signatures have been checked, and are bad
 }
 
@@ -33,7 +32,7 @@ func (f *Fold) judgeClaims(j *job, until int) {
 		default:
 			v = f.verdict(via, j.claims[j.judged], d.forged)
 		}
-		if v.Claim, v.HadWon = j.claims[j.judged], d.hadWon; v.Err != nil {
+		if v.Err != nil {
 			j.notLost++
 			f.term.Counters.ClaimsInvalid++
 		}

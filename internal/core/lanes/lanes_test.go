@@ -104,7 +104,7 @@ func TestABundleIsKeptThroughARestartWhileTheLogCountsItsReceipt(t *testing.T) {
 	}
 }
 
-// The seat stores its bundle while its desk is still storing the sponsors, and is killed before it has reported a receipt.
+// The seat stores its bundle, and is killed before it has reported a receipt.
 func TestARestartedSeatSendsNoPricedBundleFromItsLog(t *testing.T) {
 	for _, rationed := range []bool{false, true} {
 		r := newRig(t)

@@ -31,20 +31,6 @@ func (l *Lanes) setUnpaid(b *Bundle, unpaid bool) {
 	b.unpaid = unpaid
 }
 
-// TakePaid returns the bundles, of any seat, for which the log has charged an allowance since the last call.
-func (l *Lanes) TakePaid() (paid []wire.BundleKey) {
-	if l.taken == l.turns {
-		return nil
-	}
-	for _, b := range l.all {
-		if b.Turn > l.taken && b.key.Price > 0 {
-			paid = append(paid, b.key)
-		}
-	}
-	l.taken = l.turns
-	return paid
-}
-
 // Known returns what the operator knows of a bundle, or nil if that is nothing.
 func (l *Lanes) Known(key wire.BundleKey) *Bundle { return l.bundles[key] }
 

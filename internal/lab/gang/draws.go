@@ -5,11 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/roster"
 )
 
 // scorn marks every claim in an honest bundle bad, as an honest operator would if a mob had spoilt them. The seat also votes and signs, as silence
@@ -45,38 +43,14 @@ func pose(p *player) {
 	}})
 }
 
-// perjure tells each honest seat that it has paid for every bundle that the liar has seen of it, but for those which the liar knows to be paid.
-// It also keeps asking for its own payments.
-func perjure(p *player) {
-	var mu sync.Mutex
-	var unpaid [roster.MaxSeats][][8]byte
+// poach copies the envelopes of honest seats' sponsors into the liar's own lane, with their tags.
+// It hopes that both entries are billed, or that its own is put on the honest seat's bill.
+func poach(p *player) {
+	sponsored := func(tag wire.Tag) bool { return tag != wire.Tag{} }
 	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
-		if b, ok := m.(*wire.Bundle); ok && b.Priced {
-			mu.Lock()
-			defer mu.Unlock()
-			id, seen := b.Key().ID, unpaid[b.Seat]
-			unpaid[b.Seat] = append(seen[max(len(seen)+1-wire.MaxPayments, 0):], [8]byte(id[:]))
+		if b, ok := m.(*wire.Bundle); ok && !c.Fellow() && slices.ContainsFunc(b.Tags, sponsored) {
+			p.publishAs(p.Honest(), &wire.Bundle{Envelopes: b.Envelopes, Tags: b.Tags})
 		}
 		return m
-	}, Out: func(c *liar.Conn, m wire.Message) wire.Message {
-		paid, ok := m.(*wire.Payments)
-		if !ok || !c.Among(p.Honest()) {
-			return m
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		seat, _ := c.Seat()
-		unpaid[seat] = slices.DeleteFunc(unpaid[seat], func(id [8]byte) bool { return slices.Contains(paid.Bundles, id) })
-		return nil
 	}})
-	p.repeat(core.PulseEvery, func() {
-		for seat := range p.Honest().Seats() {
-			mu.Lock()
-			invented := &wire.Payments{Bundles: slices.Clone(unpaid[seat])}
-			mu.Unlock()
-			p.Tell(world.One(seat), invented)
-			p.Tell(world.One(seat), &wire.WantPayments{})
-			p.lies.Add(uint64(len(invented.Bundles)))
-		}
-	})
 }

@@ -1,15 +1,12 @@
 package gang
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
-	"github.com/ark-registry/ark/internal/server/sponsors"
-	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -47,54 +44,5 @@ func corner(t *testing.T, bringBack func(*stage)) {
 			t.Errorf("the liar has not played, and has told only %v", s.members[0].Lies())
 		}
 		s.judge()
-	})
-}
-
-// The sponsor's first seat lies, and a mob has used up the public's quota at all the others.
-func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) { overbill(t, func(*stage) {}) }
-
-func TestASponsorIsBilledOnceThoughItsSeatsRestartBesideALiar(t *testing.T) {
-	overbill(t, func(s *stage) {
-		time.Sleep(2 * time.Second)
-		s.Restart(0, 1)
-	})
-}
-
-func overbill(t *testing.T, meanwhile func(*stage)) {
-	simulate(t, func(t *testing.T) {
-		const operators, liar, count = 7, 6, 5
-		key := record.GenerateKey()
-		list := sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: key.Public(), ClaimsPerDay: count}}}
-		s := newStage(t, play{operators: operators, liars: []int{liar}, behaviours: []string{"overbill"}, amend: func(o *inproc.Options) {
-			o.Rules.Opening, o.Keeps, o.Sponsors = endlessDraws, true, map[int]func() (sponsors.List, error){}
-			for seat := range liar {
-				o.Sponsors[seat] = func() (sponsors.List, error) { return list, nil }
-			}
-		}})
-		s.attack()
-		time.Sleep(2 * time.Second)
-		c := s.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: key, Seats: []int{liar, 0, 1}}, Dial: s.nearLiars})
-		var claimants sync.WaitGroup
-		for _, r := range s.claims("sold", count) {
-			claimants.Go(func() { s.save(patience, c, nil, r) })
-		}
-		meanwhile(s)
-		claimants.Wait()
-		if slices.ContainsFunc(movesOf("overbill"), func(move string) bool { return s.members[0].players[move].lies.Load() == 0 }) {
-			t.Error("a move has had nothing to do")
-		}
-		s.judge()
-		var billed uint64
-		for seat := range liar {
-			s.Stop(seat)
-			for _, line := range must(sponsors.ReadStatement(s.Keep(seat, 0), time.Time{}, time.Now().Add(time.Hour))).Lines {
-				if line.Name == "acme" {
-					billed += line.Claims
-				}
-			}
-		}
-		if billed != count {
-			t.Errorf("the sponsor has been billed for %d claims, and has made %d", billed, count)
-		}
 	})
 }

@@ -73,7 +73,7 @@ func (c *Conn) replayGossip() {
 	switch old := l.archive.old(l, gossip[l.intN(len(gossip))]).(type) {
 	case nil:
 	case *wire.Bundle:
-		c.emit(&wire.Bundle{Epoch: l.Epoch(), Seat: l.cfg.Seat, Number: old.Number, Priced: old.Priced, Envelopes: old.Envelopes, Updates: old.Updates}, replay)
+		c.emit(&wire.Bundle{Epoch: l.Epoch(), Seat: l.cfg.Seat, Number: old.Number, Priced: old.Priced, Envelopes: old.Envelopes, Updates: old.Updates, Tags: old.Tags}, replay)
 	default:
 		c.emit(old, replay)
 	}

@@ -83,6 +83,9 @@ func (a *adversary) overspend() {
 	}
 	e := a.seal(a.sign(a.coin(first.shard), nil))
 	b := &wire.Bundle{Epoch: first.node.Status().Epoch, Seat: seat, Priced: true, Envelopes: slices.Repeat([]seal.Envelope{e}, oneOf(a.world, 12, 100))}
+	for i := range b.Envelopes { // It puts the claims down to other seats' sponsors, or to more sponsors than it has.
+		b.Tags = append(b.Tags, oneOf(a.world, tagOf(first.seat, oneOf(a.world, sponsors...)), wire.Tag{byte(i)}))
+	}
 	for _, m := range a.machines {
 		if m.shard == first.shard {
 			a.tell(m, seat, b)

@@ -19,13 +19,13 @@ type gateLog struct {
 	opened    map[place]uint64             // the blocks in which envelopes were, each with the number of checkpoints that its epoch had then
 	spent     [2][roster.MaxSeats]int      // by shard and lane: the opened envelopes that no other lane has carried
 
-	sponsored map[patronage]map[record.Digest]bool // the identities of the envelopes that have been brought
+	sponsored map[patronage]map[record.Digest]record.Slot // the claims that have been brought
 }
 
 func newGateLog() gateLog {
 	return gateLog{
 		envelopes: map[seal.Share]record.Digest{}, carriers: map[record.Digest]roster.Set{}, opened: map[place]uint64{},
-		sponsored: map[patronage]map[record.Digest]bool{},
+		sponsored: map[patronage]map[record.Digest]record.Slot{},
 	}
 }
 

@@ -27,7 +27,7 @@ var opening = []mutation{
 	{"an epoch that ends in a window", "epoch/epoch.go", "^TestAWindowOutlasts$", []string{" && !e.Held", ""}},
 	{"forgetting a bundle that waits for its draw", "fold/state.go", "^TestAWindowOutlasts$", []string{" || s.Gate.holders[key].Has(voter)", ""}},
 	{"a desk that forgets what it has sent", "desk/opening.go desk/quotas.go", "^TestASeatRefusesAtOnceWhatItCannotPayFor$", []string{
-		"-d.parts.Lanes.Unpaid()", "", "a.level()-a.Held", "a.level()"}},
+		"-d.parts.Lanes.Unpaid()", "", "a.owes()-a.Held", "a.owes()"}},
 }
 
 func after(d time.Duration) int64 { return founded.Add(d).Unix() }

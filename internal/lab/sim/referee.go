@@ -386,6 +386,7 @@ func (r *referee) inspectLedger(m *machine) {
 	m.checkpoint, m.questioned = k.Number, false
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
 	r.learnState(m, k)
+	r.judgeBills(m)
 	r.unlanded = slices.DeleteFunc(r.unlanded, func(slot record.Slot) bool {
 		if m.holds(slot) {
 			r.landed[slot] = k.Number

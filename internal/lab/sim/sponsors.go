@@ -1,22 +1,26 @@
 package sim
 
 import (
-	"time"
+	"slices"
 
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // sponsors are those for which seats keep quotas, in a storm under a roster that rations claims.
 var sponsors = []desk.Sponsor{{1}, {2}}
 
-// A patronage is one sponsor's dealings with one life of a machine.
+// A patronage is one sponsor's dealings with one seat.
 type patronage struct {
-	at      *machine
-	life    int
-	sponsor desk.Sponsor
+	shard, seat int
+	tag         wire.Tag
 }
+
+func tagOf(seat int, s desk.Sponsor) wire.Tag { return bills.TagOf(seat, record.PublicKey(s)) }
 
 // listSponsors has an operator change its quotas. It may sell more than it has, leave a sponsor out, or keep nothing for the public.
 func (w *world) listSponsors() {
@@ -56,34 +60,76 @@ func (w *world) claimForSponsor() {
 	}
 }
 
-// noteSponsored remembers an envelope that a machine is given by a sponsor.
+// noteSponsored remembers a claim that a machine is given by a sponsor.
 func (r *referee) noteSponsored(m *machine, c *client) {
-	if p := (patronage{m, m.life, c.sponsor}); c.sponsor != (desk.Sponsor{}) {
+	if p := (patronage{m.shard, m.seat, tagOf(m.seat, c.sponsor)}); c.sponsor != (desk.Sponsor{}) {
 		if r.gate.sponsored[p] == nil {
-			r.gate.sponsored[p] = map[record.Digest]bool{}
+			r.gate.sponsored[p] = map[record.Digest]record.Slot{}
 		}
-		r.gate.sponsored[p][c.envelope.Identity()] = true
+		r.gate.sponsored[p][c.record.Digest()] = c.record.Slot()
 	}
 }
 
-// judgeBooks demands that an honest seat bills a sponsor only for what that has brought, and can pay for all that its accounts have left.
+// billed adds up all the sheets that a machine has at its ledger's checkpoint.
+func (m *machine) billed() map[patronage]bills.Line {
+	sheets := []bills.Sheet{fold.BillsOf(m.snapshot().Fold)}
+	newest := m.ledger.Newest(record.HashName(bills.Name(m.shard, m.shards))).Slot
+	filed, _ := m.ledger.History(newest, int(newest.Version)) // A ledger that is being repaired shows less.
+	for _, r := range filed {
+		sheets = append(sheets, must(bills.Parse(r.Data)))
+	}
+	sums := map[patronage]bills.Line{}
+	for _, sheet := range sheets {
+		for seat, lines := range sheet.Seats {
+			for _, l := range lines {
+				p := patronage{m.shard, seat, l.Tag}
+				sums[p] = bills.Line{Units: sums[p].Units + l.Units, Won: sums[p].Won + l.Won}
+			}
+		}
+	}
+	return sums
+}
+
+// judgeBooks demands that no quota frees more than it has held.
 func (r *referee) judgeBooks(m *machine) {
-	if !r.rules.Rationed() || m.lies || m.node.Status().State != wire.Live {
+	overfreed := func(a desk.Account) bool { return a.Held < 0 }
+	if r.rules.Rationed() && !m.lies && slices.ContainsFunc(m.node.Stats().Books.Accounts, overfreed) {
+		r.violate("%v has freed more of a quota than it has held", m)
+	}
+}
+
+// judgeBills takes a machine with a new checkpoint. An honest seat may bill a sponsor only for the claims which that has
+// brought to it and which have won, and all seats together for no more names than have been won.
+func (r *referee) judgeBills(m *machine) {
+	if !r.rules.Rationed() || m.lies {
 		return
 	}
-	stats, left := m.node.Stats(), 0
-	for i, a := range stats.Books.Accounts {
-		if brought := len(r.gate.sponsored[patronage{m, m.life, a.Sponsor}]); i > 0 && a.Claims > uint64(brought) {
-			r.violate("%v bills a sponsor for %d claims, and has been brought %d", m, a.Claims, brought)
-		} else if i > 0 && a.Claims > 0 {
-			r.note("bills examined")
+	var total, claimed uint64
+	for p, line := range m.billed() {
+		total += line.Won
+		mayLie := slices.ContainsFunc(r.rosters, func(in *roster.Roster) bool { return r.adversary.seatsIn(in).Has(p.seat) })
+		if mayLie || p.tag == (wire.Tag{}) {
+			continue
 		}
-		if left += a.Left(); a.Held < 0 {
-			r.violate("%v has freed more of a quota than it has held", m)
+		var won uint64
+		for digest, slot := range r.gate.sponsored[p] {
+			if winner := r.winners[slot]; winner != nil && winner.Digest() == digest {
+				won++
+			}
+		}
+		if line.Won > won {
+			r.violate("%v has seat %d bill a sponsor for %d names, and %d of its claims there have won", m, p.seat, line.Won, won)
 		}
 	}
-	// A restart takes the fold back for a moment, while the accounts stay as they were.
-	if len(stats.Allowances) > 0 && stats.Books.Filled <= stats.Clocks.Time/uint64(time.Second/ms) && left > stats.Allowances[m.seat] {
-		r.violate("%v has promised %d claims, and can pay for %d", m, left, stats.Allowances[m.seat])
+	for slot := range r.winners {
+		before := r.winners[record.Slot{Name: slot.Name, Version: slot.Version - 1}]
+		if slot.Name.Shard(r.shards) == m.shard && (slot.Version == 1 || before != nil && before.Owner.IsNobody()) {
+			claimed++
+		}
+	}
+	if total > claimed {
+		r.violate("%v has bills for %d names, and %d have been won", m, total, claimed)
+	} else if total > 0 {
+		r.note("bills examined")
 	}
 }

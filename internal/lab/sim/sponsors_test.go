@@ -12,10 +12,11 @@ import (
 
 var sponsoring = []mutation{
 	{"the public may spend a sponsor's quota", "desk/opening.go", theAttack("ByDrainingTheSeatOfASponsor"), []string{"d.quotas.of(source).Left()", "1<<30"}},
-	{"quotas that add up to more than the allowance", "desk/quotas.go", theSeeds, []string{"excess = min(excess, spared)", "excess = 0"}},
-	{"a liar's word for a payment", "desk/payments.go", theAttack("ByInventingAPayment"), []string{">= d.world.Size.OneHonest()", "> 0"}},
+	{"billing a claim that has lost", "fold/draw.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"f.bills.Enter(via.Bundle.Bundle, via.Index)", "f.bills.Win(via.Bundle.Bundle, via.Index)"}},
+	{"a sheet of bills that is not filed", "fold/file.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"f.turnSheet(j.ends.time)...", "f.turnSheet(j.ends.time)[:0]..."}},
+	{"an update of the bills", "early/early.go", theAttack("ByUpdatingTheBills"), []string{"case bills.IsName(r.Name):", "case false && bills.IsName(r.Name):"}},
 	{"a rescue that refills the allowances", "fold/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},
-	{"billing the last to bring a claim for the whole bundle", "desk/tabs.go", theSeeds, []string{"for i, it := range items {", "for i := range items {\nit := items[len(items)-1]"}},
+	{"billing the last to bring a claim for the whole bundle", "desk/holds.go", theSeeds, []string{"for i, it := range p.items {", "for i := range p.items {\nit := p.items[len(p.items)-1]"}},
 }
 
 // A mob asks a seat for all its allowance, in good envelopes and in ones that are never due. The sponsor comes last, and must get all of its quota and no more.
@@ -84,10 +85,13 @@ func TestAttackOnASponsorsBill(t *testing.T) {
 					c.send(setOf(seat))
 				}
 				w.pass(3 * time.Second)
+				w.until(func() bool { return w.at(0).holds(c.record.Slot()) })
 				var bills, charged uint64
+				for _, line := range w.at(0).billed() {
+					bills += line.Won
+				}
 				for seat := range next.Seats() {
 					account := w.at(seat).node.Stats().Books.Accounts[1]
-					bills += account.Claims
 					if account.Left() < account.Burst {
 						charged++
 					}

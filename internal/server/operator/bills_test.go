@@ -1,15 +1,19 @@
 package operator_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/server/sponsors"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -146,7 +150,6 @@ func TestAClaimThatARescueHasKeptIsNotBilledAgain(t *testing.T) {
 		acme := record.GenerateKey()
 		m := newMarket(t, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 500}}})
 		c := m.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: acme, Seats: []int{0}}})
-		c.SealRepeatably([32]byte{1})
 		claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(acme.Public())}.Sign(m.Genesis.ID(), nil, acme))
 		must(c.Save(lasting(t, time.Minute), claim))
 		m.Rescue(0, 1, 2, 3)
@@ -211,4 +214,54 @@ func TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+// hourly returns the sponsor's names in each of some hours, as one operator has them for seat 0.
+func (m *market) hourly(operator int, first time.Time, hours int) (won []uint64) {
+	m.t.Helper()
+	for i := range hours {
+		from := first.Add(time.Duration(i) * time.Hour)
+		s := must(sponsors.ReadStatement(m.Keep(operator, 0), sponsors.Query{From: from, To: from.Add(time.Hour), Listed: *m.list.Load()}))
+		if won = append(won, 0); len(s.Lines) == 1 && s.Lines[0].Name == "acme" {
+			won[i] = s.Lines[0].Won
+		}
+	}
+	return won
+}
+
+func TestEveryOperatorHasEachHoursBillThoughTheSeatHasLostBothDirectories(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acme, first := record.GenerateKey(), time.Now().Truncate(time.Hour)
+		time.Sleep(time.Until(first.Add(time.Hour - 20*time.Second)))
+		m := newMarket(t, admit.Default(), sponsors.List{Sponsors: []sponsors.Sponsor{{Name: "acme", Key: acme.Public(), ClaimsPerDay: 500}}})
+		m.expect(&acme, 3, 3, "in the first hour")
+		time.Sleep(30 * time.Second)
+		m.expect(&acme, 4, 4, "in the second hour")
+		m.Wipe(0)
+		m.LoseKeeps(0)
+		m.Restart(0)
+		if err := m.AwaitLive(lasting(t, time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		for operator := range 4 {
+			if won := m.hourly(operator, first, 2); !slices.Equal(won, []uint64{3, 4}) {
+				t.Errorf("operator %d has the bills %v", operator, won)
+			}
+		}
+
+		m.Stop(1)
+		m.Keep(1, 0).(*faultfs.Memory).Put("bills-000000", "rot")
+		if _, err := sponsors.ReadStatement(m.Keep(1, 0), sponsors.Query{To: time.Now()}); !errors.Is(err, sponsors.ErrIncomplete) {
+			t.Errorf("a statement from a damaged copy gets %v", err)
+		}
+		m.Restart(1)
+		if time.Sleep(10 * time.Second); !slices.Equal(m.hourly(1, first, 2), []uint64{3, 4}) {
+			t.Error("a restart has not mended the copy")
+		}
+		m.Stop(2)
+		if _, err := audit.Directory(t.Context(), m.Disks[2][0], cert.NewVerifier(m.Genesis), nil); err != nil {
+			t.Errorf("a ledger with bills fails its audit: %v", err)
+		}
+	})
 }

@@ -112,7 +112,7 @@ func (c claimsCollector) opening(out sink, stats *node.Stats) {
 func (c claimsCollector) sponsors(out sink, stats *node.Stats) {
 	p := &c.o.sponsors
 	out.gauge("sponsors_list_rejected", "1 while the file of sponsors cannot be used, and an earlier list is in force.", float64(flag(p.rejected.Load())), nil)
-	out.gauge("sponsors_use_unstored", "1 while the sponsors' use cannot be written to the keep.", float64(flag(p.unstored.Load())), nil)
+	out.gauge("sponsors_use_unstored", "1 while the sponsors' quotas or bills cannot be written to the keep.", float64(flag(p.unstored.Load())), nil)
 	shown := map[string]bool{}
 	for i, a := range stats.Books.Accounts {
 		name, connections := p.describe(a.Sponsor)

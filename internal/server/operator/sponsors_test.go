@@ -85,11 +85,12 @@ func (m *market) expectOf(c *client.Client, claims, want int64, when string) {
 
 func (m *market) expectStatement(want map[string]uint64) {
 	m.t.Helper()
+	time.Sleep(2 * time.Second) // for a checkpoint
 	m.Stop(0)
-	statement, err := sponsors.ReadStatement(m.Keep(0, 0), time.Time{}, time.Now().Add(time.Hour))
+	statement, err := sponsors.ReadStatement(m.Keep(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})
 	billed := map[string]uint64{}
 	for _, line := range statement.Lines {
-		billed[line.Name] = line.Claims
+		billed[line.Name] = line.Won
 	}
 	if err != nil || !maps.Equal(billed, want) {
 		m.t.Fatalf("the statement has %v (%v), and should have %v", billed, err, want)

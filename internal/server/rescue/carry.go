@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/trust"
@@ -70,8 +71,9 @@ func newCandidates(v *cert.Verifier, l *ledger.Ledger) *candidates {
 // know takes a record that nothing speaks for, in case it is the version before a proven one.
 func (c *candidates) know(r *record.Record) { c.records[r.Digest()] = r }
 
+// add leaves the bills to the replay, since anybody can sign a sheet.
 func (c *candidates) add(r *record.Record, s standing, source string) {
-	if r.Slot().Name.Shard(c.v.Shards()) == c.shard {
+	if r.Slot().Name.Shard(c.v.Shards()) == c.shard && !bills.IsName(r.Name) {
 		c.know(r)
 		c.raise(candidate{cert.Leaf{Slot: r.Slot(), Digest: r.Digest()}, r.Name, s, []string{source}})
 	}

@@ -1,5 +1,5 @@
-// Package sponsors has whom an operator gives its seat's allowance to, and keeps what each has used, for the operator to bill by.
-// The desk does the counting. See docs/sponsors.md and journal/sponsors.md.
+// Package sponsors has whom an operator gives its seat's allowance to, stores their quotas, and makes statements.
+// The fold does the counting, in package bills. See docs/sponsors.md and journal/sponsors.md.
 package sponsors
 
 import (
@@ -54,6 +54,12 @@ func (l List) Total() (total int64) {
 		total += int64(q.PerDay)
 	}
 	return total
+}
+
+func (l List) nameIn(names map[record.PublicKey]string) {
+	for _, s := range l.Sponsors {
+		names[s.Key] = s.Name
+	}
 }
 
 func (l *List) code(c *codec.Codec) {

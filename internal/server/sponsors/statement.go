@@ -4,112 +4,129 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
-// A Line is what one key has used, under the name that it had then. The public's key is zero.
+// OwnSeat stands for the seat of the operator whose keep is read.
+const OwnSeat = -1
+
+// A Query says which statement is wanted.
+type Query struct {
+	From, To time.Time // It covers the hours that begin at or after From, and before To.
+	Seat     int
+	Listed   List // names sponsors that the keep may not know
+}
+
+// A Line is what one sponsor has used. The key is zero for the public, and for a sponsor of which only the tag is known.
 type Line struct {
-	Name          string
-	Key           record.PublicKey
-	Claims, Units uint64 // as in desk.Use
+	Name       string
+	Key        record.PublicKey
+	Won, Units uint64 // as in bills.Line
+	Earlier    uint64 // the claims that an earlier release has billed, whether or not they won
 }
 
-func (l Line) party() Line { return Line{Name: l.Name, Key: l.Key} }
-
-func (l Line) plus(more Line) Line {
-	return Line{l.Name, l.Key, l.Claims + more.Claims, l.Units + more.Units}
-}
-
-// A day is the use in each hour of one day of UTC. Each has a file.
-type day struct {
-	date  time.Time
-	hours [24][]Line
-}
-
-const dayPrefix = "use-"
-
-func (d *day) format() disk.Format {
-	return disk.Format{Kind: dayPrefix + d.date.Format(time.DateOnly), Version: 1, Dispensable: true}
-}
-
-func (d *day) Code(c *codec.Codec) {
-	for hour := range d.hours {
-		codec.List(c, &d.hours[hour], math.MaxInt32, func(l *Line, c *codec.Codec) {
-			c.String(&l.Name, MaxName)
-			c.Fixed(l.Key[:])
-			c.Uint64(&l.Claims)
-			c.Uint64(&l.Units)
-		})
-	}
-}
-
-// line returns the one that an hour has for the party of another. It adds an empty one if there is none.
-func (d *day) line(hour int, of Line) *Line {
-	at := slices.IndexFunc(d.hours[hour], func(l Line) bool { return l.party() == of.party() })
-	if at < 0 {
-		at, d.hours[hour] = len(d.hours[hour]), append(d.hours[hour], of.party())
-	}
-	return &d.hours[hour][at]
-}
-
-// raiseTo takes each line of another copy of the day that has more claims, and reports whether any has. The two may count the same claims, so
-// they are never added up.
-func (d *day) raiseTo(other *day) (raised bool) {
-	for hour, lines := range other.hours {
-		for _, total := range lines {
-			if line := d.line(hour, total); line.Claims < total.Claims {
-				*line, raised = total, true
-			}
-		}
-	}
-	return raised
-}
+// Claims returns how many the sponsor is to be billed for.
+func (l Line) Claims() uint64 { return l.Won + l.Earlier }
 
 // A Statement is the use in a period.
 type Statement struct {
-	Lines   []Line   // by name, for those who have used anything
-	Damaged []string // files of that period which cannot be read, so that their use is left out
+	Lines []Line // by name, for those who have used anything
+	// Behind is set if the copy of the bills ends before the period does. Every hour before Until is whole.
+	Behind  bool
+	Until   time.Time
+	Damaged []string // an earlier release's files of that period which cannot be read, so that their use is left out
 }
 
-// ReadStatement adds up the hours that begin at or after from, and before to. An operator may be writing to the directory.
-func ReadStatement(dir disk.FS, from, to time.Time) (s Statement, _ error) {
-	names, err := dir.List()
-	if err != nil {
+// totals adds lines up by their names and keys.
+type totals map[Line]Line
+
+func (t totals) add(l Line) {
+	party := Line{Name: l.Name, Key: l.Key}
+	sum := t[party]
+	t[party] = Line{l.Name, l.Key, sum.Won + l.Won, sum.Units + l.Units, sum.Earlier + l.Earlier}
+}
+
+// ErrIncomplete means that a keep's copy of the bills has a hole.
+var ErrIncomplete = errors.New("the copy of the bills is missing or damaged; restart the operator, which makes it again")
+
+// ReadStatement reads one from a keep, to which its operator may be writing.
+func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
+	sums := totals{}
+	var h head
+	found, err := headFormat.Read(dir, &h)
+	if errors.Is(err, disk.ErrDamaged) {
+		return s, fmt.Errorf("%w (%w)", ErrIncomplete, err)
+	} else if err != nil {
 		return s, err
 	}
-	sums := map[Line]Line{}
-	for _, name := range names {
-		setAside, text, _ := strings.Cut(name, dayPrefix)
-		date, err := time.Parse(time.DateOnly, text)
-		if err != nil || !date.Before(to) || !date.AddDate(0, 0, 1).After(from) {
-			continue
+	if q.Seat == OwnSeat {
+		q.Seat = h.seat
+	}
+	if s.Until = time.UnixMilli(int64(h.time)).UTC().Truncate(time.Hour); found {
+		s.Behind = s.Until.Before(q.To)
+		err = q.addBills(dir, &h, sums)
+	} else if found, _ = savedFormat.Read(dir, new(Saved)); found {
+		err = ErrIncomplete
+	}
+	if err == nil && q.Seat == h.seat {
+		s.Damaged, err = q.addEarlier(dir, sums)
+	}
+	s.Lines = slices.SortedFunc(maps.Values(sums), func(a, b Line) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	return s, err
+}
+
+func (q Query) covers(hour time.Time) bool { return !hour.Before(q.From) && hour.Before(q.To) }
+
+func (q Query) addBills(dir disk.FS, h *head, sums totals) error {
+	parties := q.parties(dir)
+	add := func(sheet bills.Sheet) {
+		if !q.covers(time.Unix(int64(sheet.Begins), 0)) {
+			return
 		}
-		d := &day{date: date}
-		if setAside == "" {
-			_, err = d.format().Read(dir, d)
-		}
-		if setAside != "" || errors.Is(err, disk.ErrDamaged) {
-			s.Damaged = append(s.Damaged, name)
-		} else if err != nil {
-			return s, err
-		}
-		for hour, lines := range d.hours {
-			if at := date.Add(time.Duration(hour) * time.Hour); at.Before(from) || !at.Before(to) {
-				continue
-			}
-			for _, l := range lines {
-				sums[l.party()] = l.plus(sums[l.party()])
-			}
+		for _, l := range sheet.Seats[q.Seat] {
+			party := cmp.Or(parties[l.Tag], Line{Name: fmt.Sprintf("#%x", l.Tag)})
+			party.Won, party.Units = l.Won, l.Units
+			sums.add(party)
 		}
 	}
-	s.Lines = slices.SortedFunc(maps.Values(sums), func(a, b Line) int { return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key[:], b.Key[:])) })
-	return s, nil
+	for first := uint64(0); first < h.versions; first += volumeSize {
+		var v volume
+		format, count := volumeFormat(first/volumeSize), int(min(volumeSize, h.versions-first))
+		if _, err := format.Read(dir, &v); err != nil && !errors.Is(err, disk.ErrDamaged) {
+			return err
+		} else if len(v) < count {
+			return fmt.Errorf("%s: %w", format.Kind, ErrIncomplete)
+		}
+		for _, data := range v[:count] { // The operator may have added more since the head was read.
+			sheet, err := bills.Parse(data)
+			if err != nil {
+				return fmt.Errorf("%s: %w", format.Kind, err)
+			}
+			add(sheet)
+		}
+	}
+	add(h.open)
+	return nil
+}
+
+// parties returns whom each of the seat's tags stands for, as far as that is known.
+func (q Query) parties(dir disk.FS) map[wire.Tag]Line {
+	saved := Saved{Names: map[record.PublicKey]string{}}
+	_, _ = savedFormat.Read(dir, &saved) // Without that file, sponsors that have been dropped are shown by their tags.
+	q.Listed.nameIn(saved.Names)
+	parties := map[wire.Tag]Line{{}: {Name: Public}}
+	for key, name := range saved.Names {
+		parties[bills.TagOf(q.Seat, key)] = Line{Name: name, Key: key}
+	}
+	return parties
 }

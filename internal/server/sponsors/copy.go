@@ -1,0 +1,128 @@
+package sponsors
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/bills"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// The bills are in the ledger and in the fold's state, which only a running operator can read. So it keeps a copy for
+// statements, and makes again whatever is missing of that.
+
+var headFormat = disk.Format{Kind: "bills", Version: 1, Dispensable: true}
+
+// A head is the bills as of one checkpoint.
+type head struct {
+	seat     int    // the operator's own
+	time     uint64 // that is agreed for the checkpoint, in milliseconds, or 0 if the operator has had none
+	versions uint64 // of the ledger's name for bills, which the volumes hold
+	open     bills.Sheet
+}
+
+func (h *head) Code(c *codec.Codec) {
+	codec.Uint(c, &h.seat, roster.MaxSeats-1)
+	c.Uint64(&h.time)
+	c.Uint64(&h.versions)
+	h.open.Code(c)
+}
+
+// toTheHour returns the encoding of a head, but with no finer a time than statements need.
+func (h head) toTheHour() []byte {
+	h.time -= h.time % uint64(time.Hour.Milliseconds())
+	return codec.Append(nil, &h)
+}
+
+// A volume is the data of up to volumeSize consecutive versions.
+type volume [][]byte
+
+const volumeSize = 256
+
+func volumeFormat(number uint64) disk.Format {
+	return disk.Format{Kind: fmt.Sprintf("bills-%06d", number), Version: 1, Dispensable: true}
+}
+
+func (v *volume) Code(c *codec.Codec) {
+	codec.List(c, (*[][]byte)(v), volumeSize, func(data *[]byte, c *codec.Codec) { c.Bytes(data, record.MaxData) })
+}
+
+// A Source is where an operator has the bills.
+type Source struct {
+	Seat     int
+	Name     string // of its shard's bills
+	Ledger   *ledger.Ledger
+	Snapshot *wire.Snapshot // its newest, or nil
+}
+
+// CopyBills brings the copy up to a snapshot, unless the ledger has gone on from that. The next call then does.
+func (k *Keeper) CopyBills(from Source) error {
+	if k.copied == nil { // A head from the start tells a keep that is behind from one of an earlier release.
+		first := &head{seat: from.Seat}
+		found, err := headFormat.Read(k.dir, new(head))
+		if errors.Is(err, disk.ErrDamaged) || err == nil && !found {
+			err = headFormat.Write(k.dir, first)
+		}
+		if err != nil {
+			return err
+		}
+		k.copied = first
+	}
+	if from.Snapshot == nil || from.Snapshot.Checkpoint.Time == 0 || from.Snapshot.Checkpoint.Time == k.copied.time {
+		return nil
+	}
+	name := record.HashName(from.Name)
+	at, items, err := from.Ledger.Prove([]record.NameHash{name})
+	if err != nil || at.Digest() != from.Snapshot.Checkpoint.Digest() {
+		return unlessNotReady(err)
+	}
+	next := &head{from.Seat, at.Time, items[0].Version(), fold.BillsOf(from.Snapshot.Fold)}
+	// The first pass of a run looks at every volume.
+	for first := k.copied.versions / volumeSize * volumeSize; first < next.versions && next.versions != k.copied.versions; first += volumeSize {
+		if err := k.copyVolume(from.Ledger, record.Slot{Name: name, Version: min(first+volumeSize, next.versions)}); err != nil {
+			return unlessNotReady(err)
+		}
+	}
+	if !bytes.Equal(next.toTheHour(), k.copied.toTheHour()) {
+		if err := headFormat.Write(k.dir, next); err != nil {
+			return err
+		}
+	}
+	k.copied = next
+	return nil
+}
+
+func unlessNotReady(err error) error {
+	if errors.Is(err, ledger.ErrNotReady) {
+		return nil
+	}
+	return err
+}
+
+// copyVolume writes the volume that ends with a slot, unless its file has the same already.
+func (k *Keeper) copyVolume(l *ledger.Ledger, last record.Slot) error {
+	format, count := volumeFormat((last.Version-1)/volumeSize), int((last.Version-1)%volumeSize+1)
+	records, err := l.History(last, count)
+	if err != nil {
+		return err
+	} else if len(records) != count {
+		return ledger.ErrNotReady
+	}
+	var stored, wanted volume
+	for _, r := range slices.Backward(records) {
+		wanted = append(wanted, r.Data)
+	}
+	if _, err := format.Read(k.dir, &stored); err == nil && slices.EqualFunc(stored, wanted, bytes.Equal) {
+		return nil
+	}
+	return format.Write(k.dir, &wanted)
+}
