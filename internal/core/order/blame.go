@@ -1,7 +1,6 @@
 package order
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/world"
@@ -13,8 +12,11 @@ type blame struct {
 	// lag is how long this operator's last prepare took to be stored. Had it led, its block would have waited as long.
 	lag time.Duration
 	// unheardAt is when a report last waited while fewer than nine operators were heard from. No leader can decide
-	// anything then, and the fault may be this operator's own. So the leader's time begins again afterwards.
+	// anything then, so its time for the report begins again afterwards.
 	unheardAt time.Duration
+	// deafAt is the same for fewer than five peers. The fault may then be this operator's own, so not even the
+	// leader's silence counts.
+	deafAt time.Duration
 }
 
 // lagsToShow and lagsToDecide are how many lags a leader is allowed at least, to show a report and to have it decided.
@@ -29,12 +31,20 @@ func (l *Log) noteLag(height uint64) {
 	}
 }
 
-// hearsQuorum reports whether nine operators, with this one, have spoken within half of the patience.
-func (l *Log) hearsQuorum() bool {
-	t, since := l.term, l.term.Now-l.Patience()/2
-	heard := l.heardFrom
-	heard[t.Self] = t.Now
-	return len(slices.DeleteFunc(heard[:t.Size], func(at time.Duration) bool { return at < since })) >= t.Size.Quorum()
+// noteWhoIsHeard is called while a report waits. It counts the operators that have spoken within half of the patience.
+func (l *Log) noteWhoIsHeard() {
+	t, since, heard := l.term, l.term.Now-l.Patience()/2, 1
+	for seat := range t.Size.All().Without(t.Self).Seats() {
+		if l.heardFrom[seat] > since {
+			heard++
+		}
+	}
+	if heard < t.Size.Quorum() {
+		l.unheardAt = t.Now
+	}
+	if heard <= t.Size.OneHonest() {
+		l.deafAt = t.Now
+	}
 }
 
 // complaintDue returns when the operator is to complain, unless the leader loses the race sooner, or world.Never.
@@ -48,15 +58,14 @@ func (l *Log) complaintDue() time.Duration {
 		return world.Never
 	case waiting == world.Never:
 		return heard + patience
-	case !l.hearsQuorum():
-		l.unheardAt = t.Now
 	}
+	l.noteWhoIsHeard()
 	waiting = max(waiting, l.entered+t.Settle)
 	due := max(waiting, l.unheardAt) + max(patience, lagsToDecide*l.lag)
 	if t.Self != l.Leader() {
 		// While reports wait, every operator pulses several times in this time. A successor that has been silent
 		// all along is passed over at once.
-		due = min(due, max(heard, l.OldestHeard(), l.unheardAt)+patience/2, max(heard, l.unheardAt)+patience)
+		due = min(due, max(heard, l.OldestHeard(), l.deafAt)+patience/2, max(heard, l.deafAt)+patience)
 	}
 	// Messages may come in bursts for ever, and a bad leader must still be replaced.
 	return min(due, waiting+t.Patience<<mostDoublings)

@@ -46,6 +46,8 @@ func TestWhomTheOperatorHearsDecidesHowSoonItComplains(t *testing.T) {
 	}{
 		"nine":                 {nine, 1200 * time.Millisecond},
 		"nine, but no leader":  {nine << 1, 600 * time.Millisecond},
+		"eight, and no leader": {eight << 1, 600 * time.Millisecond},
+		"nobody":               {0, 9600 * time.Millisecond},
 		"too few for a quorum": {eight, 9600 * time.Millisecond},
 	} {
 		r := newRig(t)

@@ -179,7 +179,11 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 			late = a.limits.Patience * 3 / 4
 		}
 		if a.has(forking) && victim {
-			return a.fork(m), late
+			rival := a.fork(m)
+			if from.last != nil { // The leader's prepare for it comes before that for the true block.
+				a.tell(to, from.seat, a.say(*from.last, from.seat, prepareOf(rival.Block)))
+			}
+			return rival, late
 		}
 	case *wire.Reports:
 		if a.has(boasting) {
@@ -234,6 +238,10 @@ func (a *adversary) screen(message wire.Message) wire.Message {
 		}
 	}
 	return message
+}
+
+func prepareOf(b *wire.Block) cert.Entry {
+	return cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Round: b.View, Digest: b.Digest()}
 }
 
 // fork returns a rival of a proposal, on a chain of its own that lacks one seat's reports. If the proposal opens a view, the

@@ -20,7 +20,9 @@ import (
 func TestAttackByRestartingIntoAnEarlierEra(t *testing.T) {
 	mislead(t, leaders, func(w *world, p *podium) {
 		last, victim := leadToAnEra(p), w.at(12)
-		mend := w.drop(func(from, _ *machine, m wire.Message) bool { return from == victim && is[*wire.Blocks](m) })
+		mend := w.drop(func(from, _ *machine, m wire.Message) bool {
+			return from == victim && is[*wire.Blocks](m) || is[*wire.Passed](m)
+		})
 		p.put(last, setOf(1, 2, 4, 5, 12), setOf(12))
 		p.stopped = true
 		w.until(func() bool { return victim.node.Stats().Complaints > 0 })
@@ -138,10 +140,15 @@ func TestAttackOnADecidedBlock(t *testing.T) {
 			}
 			return all
 		}
+		offered := map[[2]uint64]*wire.Block{} // by view and height
 		offer := func(view uint64, parent *wire.Block, opening []*wire.Leave) *wire.Block {
 			b := p.block(parent)
 			b.View = view
-			w.tell(w.honest(), int(view), &wire.Proposal{Block: b, Opening: opening})
+			if signed := offered[[2]uint64{view, b.Height}]; signed != nil { // A second would convict the leader.
+				b = signed
+			}
+			offered[[2]uint64{view, b.Height}] = b
+			p.offer(&wire.Proposal{Block: b, Opening: opening}, w.honest())
 			w.pass(50 * ms)
 			return b
 		}

@@ -80,6 +80,7 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 		last := &wire.Block{Epoch: second.Epoch, Height: 1, Reports: w.report(second, 3, wire.Report{Done: true}).Reports}
 		last.Next[3] = 1
 		w.adversary.tell(victim, 3, &wire.Proposal{Block: last})
+		w.adversary.tell(victim, 3, w.adversary.say(second, 3, cert.Entry{Kind: cert.KindPrepare, Number: 1, Digest: last.Digest()}))
 		w.until(func() bool { return victim.status().State != wire.Live })
 		w.adversary.tell(victim, 3, &wire.Rosters{Changes: changes[:2]})
 		w.until(func() bool { return victim.node.Roster().Version() == 3 })

@@ -62,6 +62,7 @@ func TestALeaderIsHeldToTheRateOfReports(t *testing.T) {
 				w.referee.blocks[bare.Digest()] = bare
 				bare.Reports = nil // or the referee would keep them
 				proposal := &wire.Proposal{Block: tip}
+				w.tell(w.honest(), 0, w.adversary.say(w.present(), 0, prepareOf(tip)))
 				for _, to := range w.serving() {
 					to.turn(0, func() {
 						if to.node.Verify(proposal) == nil {

@@ -54,7 +54,7 @@ func TestAttackByFramingAnOperatorOnAForgedChain(t *testing.T) {
 		w.adversary.tell(victim, 3, branch)
 		w.pass(10 * ms)
 		w.adversary.tell(victim, 3, s)
-		w.pass(3 * time.Second)
+		w.pass(12 * time.Second) // An operator that hears nobody is slow to complain, and signs nothing else.
 
 		e := &cert.Evidence{A: cert.Signed{Member: cert.Member{Header: genuine}}}
 		for _, f := range victim.stored() { // It sends them to whoever says that it is live.

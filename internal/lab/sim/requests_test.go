@@ -64,7 +64,7 @@ func TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn(t *testing.T) {
 		w.until(func() bool { return victim.node != nil })
 		kept, reached := w.keepRequests(), w.at(0).checkpoint
 		w.network.drops = func(*machine, *machine, wire.Message) bool { return true } // The registry stands still meanwhile.
-		for number := reached + 3; number < reached+25; number++ {
+		for number := reached + 1; number < reached+25; number++ {
 			f.show(f.snapshot(number, epoch.Epoch{Number: number, Roster: 1}), 3, victim)
 			delete(w.referee.checkpoints, place{number: number})
 			delete(w.referee.states, place{number: number})

@@ -75,8 +75,7 @@ func TestAttackByOtherBlocksForOneWhoSignedTheTrueEnd(t *testing.T) {
 		w.drop(func(from, to *machine, m wire.Message) bool { return to.seat == turned && endsTheRoster(from, m) })
 		w.mustWin(w.insist(w.sign("a.ark", nil)))
 		w.replaceAtOnce(outgoing)
-		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
-		w.until(func() bool { return w.at(0).checkpoint == 2 })
+		w.until(func() bool { return !w.machines[outgoing].trueEnd.IsZero() && w.at(0).checkpoint == 2 })
 		w.assume(w.at(turned).checkpoint == 1)
 	})
 	sideAfterOneCheckpoint(t, setOf(0, 2, 4, turned), func(w *world) {
