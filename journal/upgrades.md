@@ -21,7 +21,16 @@ It passed for both releases from the archives, and with the real programs, both 
 
 To make an archive, run this in an empty directory, with the release's block of ports from `TestUpgrade`:
 
-    live ark-RELEASE PORT KILL && tar -c --owner 0 --group 0 --exclude '*.log' * | zstd -19 >../RELEASE.tar.zst
+    live SOURCE-OF-RELEASE PORT KILL && rm *.log && tar -c --owner 0 --group 0 * | zstd -19 --long=26 >../RELEASE.tar.zst
+
+## Protocol 4's two releases
+
+691265f4 and 95d457b7 have two archives each. One is of the life above. The other is of [a harder life](../cmd/ark/testdata/upgrade/rescued/live), with four seats: a rescue that
+freezes two slots and leaves a third write out, a sponsor's bill, a manager, an EPP store with locks, a hold, a code and a message, and a kill while a bulk job, single commands and an EPP create are pending.
+
+Honest programs cannot freeze a slot, since that takes a survey which endorses a rival. So a small program, built in the older release's tree, rewrites two surveys and signs them again. Everything else is the older program's own work.
+
+The first archives of that life had lost the EPP store's contacts, which looked like a fault of the upgrade. The cause was `tar --exclude '*.log'`, meant for the servers' logs: Pebble's write-ahead log has that suffix too.
 
 ## A user's upgrade
 
