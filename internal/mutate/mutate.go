@@ -9,11 +9,11 @@
 //
 // All the switches go into one build, which makes a mutant cost a function call instead of a compilation. (These are the
 // mutant schemata of Untch, Offutt and Harrold, 1993.) The source on disk is left alone: see "go help build" on -overlay.
+//
+// Mutants that are written by hand share a build in the same way: see Switches.
 package mutate
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"go/ast"
 	"go/constant"
@@ -25,12 +25,6 @@ import (
 	"strings"
 
 	"golang.org/x/tools/go/packages"
-)
-
-// Every file imports package live, and uses it even if it has no rule.
-const (
-	liveImport = `; import _live "github.com/ark-registry/ark/internal/mutate/live"`
-	liveUse    = "\nvar _ = _live.None\n"
 )
 
 // A Mutant is the program with one rule taken out. Its number is its index in the list that Overlay returns.
@@ -46,7 +40,7 @@ func Overlay(dir string, patterns ...string) (overlay string, mutants []Mutant, 
 	if err != nil {
 		return "", nil, err
 	}
-	replace := map[string]string{}
+	files := map[string]string{}
 	for _, pkg := range loaded {
 		if len(pkg.Errors) > 0 {
 			return "", nil, pkg.Errors[0]
@@ -60,15 +54,11 @@ func Overlay(dir string, patterns ...string) (overlay string, mutants []Mutant, 
 			r := rewriter{pkg: pkg, file: file, source: source, mutants: mutants}
 			r.findRules(syntax)
 			mutants = r.mutants
-			replace[file.Name()] = filepath.Join(dir, pkg.Name+"."+filepath.Base(file.Name()))
-			if err := os.WriteFile(replace[file.Name()], r.rewritten(), 0o644); err != nil {
-				return "", nil, err
-			}
+			files[file.Name()] = string(withInsertions(source, r.insertions))
 		}
 	}
-	overlay = filepath.Join(dir, "overlay.json")
-	text, _ := json.Marshal(map[string]any{"Replace": replace})
-	return overlay, mutants, os.WriteFile(overlay, text, 0o644)
+	overlay, err = WriteOverlay(dir, files)
+	return overlay, mutants, err
 }
 
 // A rewriter works on one file. It only inserts text within lines, so a panic still names the right line.
@@ -80,11 +70,6 @@ type rewriter struct {
 
 	function   string // that is being read
 	insertions []insertion
-}
-
-type insertion struct {
-	offset int
-	text   string
 }
 
 func (r *rewriter) findRules(syntax *ast.File) {
@@ -212,14 +197,4 @@ func (r *rewriter) insert(at token.Pos, text string) {
 // text returns the source of a node, on one line.
 func (r *rewriter) text(node ast.Node) string {
 	return strings.Join(strings.Fields(string(r.source[r.file.Offset(node.Pos()):r.file.Offset(node.End())])), " ")
-}
-
-func (r *rewriter) rewritten() (text []byte) {
-	slices.SortStableFunc(r.insertions, func(a, b insertion) int { return cmp.Compare(a.offset, b.offset) })
-	copied := 0
-	for _, in := range r.insertions {
-		text = append(append(text, r.source[copied:in.offset]...), in.text...)
-		copied = in.offset
-	}
-	return append(text, r.source[copied:]...)
 }

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -13,13 +13,16 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/mutate"
+	"github.com/ark-registry/ark/internal/mutate/live"
 )
 
 var (
 	// -mutate shows that some test notices the loss of each rule; without it a mutation is only checked to fit the code, which once hid two
-	// that nothing caught (journal/changed-tests.md). It is off because it builds the tests again for each. "make test" gives it, and so
+	// that nothing caught (journal/changed-tests.md). It is off because it runs a judge for each. "make test" gives it, and so
 	// should whoever changes the core or a test's judge. See journal/simulator.md.
-	mutate      = flag.Bool("mutate", false, "build the tests with each mutation, and demand that they fail (some minutes)")
+	runMutants  = flag.Bool("mutate", false, "run the tests with each mutation, and demand that they fail (some minutes)")
 	mutantSeeds = flag.Int("mutant-seeds", 3000, "how many seeds may be needed to catch a mutation")
 )
 
@@ -38,26 +41,56 @@ const theSeeds judge = "^TestSeeds$"
 
 func theAttack(name string) judge { return judge("^TestAttack" + name + "$") }
 
-// run returns the first failure that counts, or nil. A mutation can also derail an attack's script, or fail to compile, and
-// that is not catching it.
-func (j judge) run(flags ...string) (failure [][]byte, out []byte, _ error) {
-	args := append([]string{"test", "-vet=off", "-ldflags=-s -w", "-timeout=0", "-run", string(j)}, flags...)
-	out, err := exec.Command("go", append(args, ".", "-seeds", fmt.Sprint(*mutantSeeds), "-failures", "1")...).CombinedOutput()
-	return verdict.FindSubmatch(out), out, err
+// A build is these tests as a program, with mutations in it.
+type build string
+
+func newBuild(t *testing.T, overlay string) build {
+	program := filepath.Join(t.TempDir(), "sim.test")
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", program, ".")
+	if out, err := compile.CombinedOutput(); err != nil {
+		t.Fatalf("a mutation does not compile:\n%s", out)
+	}
+	return build(program)
+}
+
+// run returns a judge's first failure that counts, or nil. A mutation can also derail an attack's script, and that is not catching it.
+func (b build) run(j judge, mutant int) (failure [][]byte, out []byte) {
+	cmd := exec.Command(string(b), "-test.run", string(j), "-seeds", fmt.Sprint(*mutantSeeds), "-failures", "1")
+	cmd.Env = append(os.Environ(), fmt.Sprint(live.Variable, "=", mutant))
+	out, _ = cmd.CombinedOutput()
+	return verdict.FindSubmatch(out), out
 }
 
 var verdict = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 
-// Without -mutate this only checks that each mutation still fits the code.
+// Without -mutate this only checks that each mutation still fits the code. The judges are ordinary tests of this package, so its
+// own run shows that they pass without a mutation. Only a seed may lie beyond those that it runs.
 func TestMutationsAreCaught(t *testing.T) {
-	for _, m := range slices.Concat(safety, progress, handovers, admission, dealing, windows, fairness, opening, adjourning, seconding, backlogs, sponsoring, proving, standstills, metering, timekeeping) {
+	mutations := slices.Concat(safety, progress, handovers, admission, dealing, windows, fairness, opening, adjourning, seconding, backlogs, sponsoring, proving, standstills, metering, timekeeping)
+	if !*runMutants {
+		for _, m := range mutations {
+			t.Run(m.name, func(t *testing.T) { m.apply(t) })
+		}
+		return
+	}
+
+	// One build serves nearly all. Those that change a constant or a declaration get their own.
+	switches, apart := mutate.Switches{}, map[int]bool{}
+	for i, m := range mutations {
+		err := switches.Add(i, m.apply(t))
+		if apart[i] = errors.Is(err, mutate.ErrNoSwitch); err != nil && !apart[i] {
+			t.Fatalf("%s: %v", m.name, err)
+		}
+	}
+	shared := newBuild(t, must(switches.Overlay(t.TempDir())))
+	for i, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			overlay := m.overlay(t)
-			if !*mutate {
-				return
-			}
 			t.Parallel()
-			failure, out, _ := m.by.run("-overlay", overlay)
+			b := shared
+			if apart[i] {
+				b = newBuild(t, must(mutate.WriteOverlay(t.TempDir(), m.apply(t))))
+			}
+			failure, out := b.run(m.by, i)
 			if failure == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
@@ -68,17 +101,15 @@ func TestMutationsAreCaught(t *testing.T) {
 				if Run(seed, nil).Err != nil {
 					t.Fatalf("seed %d fails without the mutation too", seed)
 				}
-			} else if _, _, err := m.by.run(); err != nil {
-				t.Fatalf("%s fails without the mutation too", m.by)
 			}
 			t.Logf("%s", failure[0])
 		})
 	}
 }
 
-// overlay writes the mutated files, and returns a file that has the go command use them in place of the real ones.
-func (m mutation) overlay(t *testing.T) string {
-	dir, replace, matches := t.TempDir(), map[string]string{}, map[string]int{}
+// apply returns the text of each mutated file, by its path.
+func (m mutation) apply(t *testing.T) map[string]string {
+	files, matches := map[string]string{}, map[string]int{}
 	for _, file := range strings.Fields(m.files) {
 		path := must(filepath.Abs(filepath.Join("..", "..", "core", file)))
 		source := string(must(os.ReadFile(path)))
@@ -86,15 +117,12 @@ func (m mutation) overlay(t *testing.T) string {
 			matches[m.edits[i]] += strings.Count(source, m.edits[i])
 			source = strings.Replace(source, m.edits[i], m.edits[i+1], 1)
 		}
-		replace[path] = filepath.Join(dir, filepath.Base(file))
-		must(0, os.WriteFile(replace[path], []byte(source), 0o600))
+		files[path] = source
 	}
 	for text, count := range matches {
 		if count != 1 {
-			t.Fatalf("%s has %q %d times: bring the mutation up to date", m.files, text, count)
+			t.Fatalf("%s: %s has %q %d times: bring the mutation up to date", m.name, m.files, text, count)
 		}
 	}
-	overlay := filepath.Join(dir, "overlay.json")
-	must(0, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": %s}`, must(json.Marshal(replace))), 0o600))
-	return overlay
+	return files
 }

@@ -1,15 +1,30 @@
 // Package live holds the switches that package mutate builds into a program. They are for one goroutine.
 package live
 
+import (
+	"os"
+	"strconv"
+)
+
+// Variable is the environment variable that switches a mutant on from the start.
+const Variable = "ARK_MUTANT"
+
 // None stands for the program as it was written.
 const None = -1
 
 var (
 	// Active is the number of the one mutant that is switched on.
-	Active = None
+	Active = fromEnvironment()
 	// Reached collects the mutants that could have changed what the program did, had they been switched on.
 	Reached = map[int]bool{}
 )
+
+func fromEnvironment() int {
+	if mutant, err := strconv.Atoi(os.Getenv(Variable)); err == nil {
+		return mutant
+	}
+	return None
+}
 
 // Bool stands in for a condition, which the mutant forces.
 func Bool(mutant int, forced, value bool) bool {
