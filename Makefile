@@ -28,14 +28,9 @@ release:
 quick:
 	.ci/quick
 
-# Runs the parts in turn until one fails, and then prints how long each took.
-test:
-	@for part in $(PARTS); do \
-		began=$$(date +%s); $(MAKE) --no-print-directory $$part; status=$$?; \
-		times="$$times $$part $$(( $$(date +%s) - began ))"; \
-		test $$status = 0 || break; \
-	done; \
-	printf '%-16s %5d s\n' $$times; exit $$status
+# Runs all the parts, and then prints how long each took.
+test: deps build
+	.ci/suite
 
 deps: js/node_modules/.package-lock.json
 	go mod download
