@@ -2,6 +2,7 @@ package gang
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/server/sponsors"
+	"github.com/ark-registry/ark/internal/store/frozen"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -35,15 +39,13 @@ func newBilling(t *testing.T, operators int, liars []int, quota int) *billing {
 			}
 		}
 	}})
-	s.attack()
-	time.Sleep(2 * time.Second)
 	return &billing{stage: s, sponsor: s.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: key, Seats: []int{liars[0], 0, 1}}, Dial: s.nearLiars})}
 }
 
 // begin starts some claims of the sponsor's.
 func (b *billing) begin(count int) {
 	for _, r := range b.claims(fmt.Sprint("sold", b.claimed), count) {
-		b.claimants.Go(func() { b.save(5*patience, b.sponsor, nil, r) })
+		b.claimants.Go(func() { b.save(2*patience, b.sponsor, nil, r) })
 	}
 	b.claimed += uint64(count)
 }
@@ -100,6 +102,8 @@ func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				b := newBilling(t, 7, []int{6}, 5)
+				b.attack()
+				time.Sleep(2 * time.Second)
 				b.begin(5)
 				time.Sleep(2 * time.Second)
 				b.Restart(restarted...)
@@ -107,4 +111,50 @@ func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each fault comes while claims wait for a draw. An hour turns between the kills and the rescue.
+func TestBillsAreExactBesideFourLiarsKillsLostDisksDrawsAndARescue(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		hour := time.Now().Truncate(time.Hour).Add(time.Hour)
+		time.Sleep(time.Until(hour) - 35*time.Second)
+		liars := []int{9, 10, 11, 12}
+		b := newBilling(t, 13, liars, 40)
+		during := func(fault func()) {
+			b.begin(4)
+			time.Sleep(2 * time.Second)
+			fault()
+			b.begin(2)
+			b.claimants.Wait()
+		}
+		during(func() { // The liars are silent once they attack, and a lost disk would then be a fifth fault, and need a rescue.
+			b.Wipe(0)
+			b.LoseKeeps(0)
+			b.Restart(0)
+		})
+		time.Sleep(10 * time.Second)
+		must(0, b.AwaitLive(t.Context()))
+		b.attack()
+		during(func() { b.Restart(0, 1) })
+		time.Sleep(time.Until(hour) + time.Second)
+		during(func() { b.Restart(1) })
+		during(func() {
+			for seat := range 5 {
+				b.Wipe(seat)
+			}
+			b.LoseKeeps(1)
+			plan := b.RescueFrom(func(seat int, s *rescue.Survey) {
+				if slices.Contains(liars, seat) {
+					liar.Survey(s, rand.New(rand.NewPCG(uint64(seat), 1)), b.claim("invented.ark"))
+				}
+			}, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+			for _, r := range plan.Carried[0] {
+				if frozen.IsMarker(r.Name) || r.Name == record.RosterName {
+					b.unbilled++
+				}
+			}
+		})
+		b.unbilled++ // The bills have a name too.
+		b.judgeBills()
+	})
 }
