@@ -207,6 +207,7 @@ These are in the order of their names.
 | [next-version-in-a-standstill](next-version-in-a-standstill.md) | Liars could make a name's next update wait for the log |
 | [no-alert-for-a-dns-gateway](no-alert-for-a-dns-gateway.md) | No alert fired for a DNS gateway that was down, or failed every query |
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
+| [no-read-between-keys](no-read-between-keys.md) | Even stale reads were refused in an outage that began just after a change of key |
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |

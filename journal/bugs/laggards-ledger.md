@@ -44,9 +44,9 @@ Three things turned up in taking it out.
 - **With every true answer refused, a liar's checkpoint 0 would have been the only one left**, and a stale lookup would have called the name unclaimed. It is dropped whenever any server shows a retired checkpoint.
 - **An ordinary handover has a gap of a second or so**, in which every stale lookup would fail. The client asks again, as it does of a server that is catching up.
 
-**The cost.** If an outage begins between a change of key and the new roster's first checkpoint, a reader who knows of the change gets nothing until the outage ends.
+**The cost.** If an outage begins between a change of key and the new roster's first checkpoint, a reader who knows of the change gets nothing until the outage ends. [A narrow exception](no-read-between-keys.md) has since been made for stale lookups.
 
 **An option that was not built.** A draft of a change could name a recent checkpoint of each shard, for the offline keys to sign. That would keep both promises, but every server would have to keep that old tree of names.
 
-**The tests.** `TestAReaderThatHasOnlyHeardOfAChangeRefusesTheLaggardsLedger` in the simulator; `TestNothingIsReadBetweenAChangeOfKeyAndTheNextCheckpoint` and `TestALiarCannotCallANameUnclaimedWhileTheOtherAnswersAreRetired` in client;
+**The tests.** `TestAReaderThatHasOnlyHeardOfAChangeRefusesTheLaggardsLedger` in the simulator; `TestAReaderThatWasHandedAChangeOfKeyReadsNothingUntilTheNextCheckpoint` and `TestALiarCannotCallANameUnclaimedWhileTheOtherAnswersAreRetired` in client;
 `TestPagesFromBeforeAChangeOfKeyStandOnlyOnceTheNewRosterHasCertifiedThem` in internal/server/audit; and the vectors whose names begin "no statements".

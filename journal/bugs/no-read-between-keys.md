@@ -1,7 +1,5 @@
 # Even stale reads are refused in an outage that begins just after a change of key
 
-**It is open.** No answer is wrong.
-
 **Found by** a model that read the documents. It is the cost of the fix for [laggards-ledger](laggards-ledger.md#the-second-fix-no-exception).
 
 **The cause.** Until the new roster's first checkpoint, a retired key may have signed every one. A reader cannot tell those from checkpoints that this key, four liars and four laggards have forged.
@@ -14,6 +12,10 @@ In [a third](../../experiments/progress/no-read-between-keys.patch), the draft o
 - A name that was claimed while the draft was being signed was called unclaimed. Signing can take days.
 - A change that names no ledger, as in the test, is still followed by refusals. For such a change [no rule can be safe](laggards-ledger.md#what-the-first-fix-left-open).
 
-**What to try next.** The same, with a request for just the page that holds a name. That could prove a record, but no absence. All verifiers would need a new field of the roster.
+**No cure is free.** Eight operators that show the old key's last checkpoint look just like four liars and four laggards that show a forged one, so a reader takes both or neither. The read is promised, and the forgery takes five bad keys, so the reader now takes them, as narrowly as it can.
 
-**The test.** `TestAStaleReadIsAnsweredBetweenAChangeOfKeyAndTheNextCheckpoint` in client is expected to fail. `TestNothingIsReadBetweenAChangeOfKeyAndTheNextCheckpoint` demands the refusal, and a cure must replace it.
+**The cure.** A stale lookup that finds no other answer takes a record that five seated operators have just shown under the outgoing roster. It does not if it was handed the change, or has seen the new roster at work. [The first fix](laggards-ledger.md) took such a checkpoint from any one server, so a liar could show it long after all had healed. Now an honest operator must still be cut off at the moment of the read, and the reader must reach no server that has gone on. Nothing is stored for this, and the verifiers are unchanged: the Go client judges those answers with a second verifier that lacks the change.
+
+**What is left.** That corner is a [stated limit](../../docs/security.md#too-few-operators). Fewer than five operators give no answer, and Python, the page and audits still refuse.
+
+**The tests** are in client/stale_between_keys_test.go.

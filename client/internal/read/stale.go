@@ -37,7 +37,7 @@ func (rd *Reader) lookupStale(ctx context.Context, name string) (*Result, error)
 	for began := time.Now(); ; {
 		var catchingUp bool
 		var err error
-		results, catchingUp, err = peekAll(ctx, servers, name, ask)
+		results, catchingUp, err = peekAll(ctx, sh, servers, name, ask)
 		if len(results) > 0 {
 			break
 		}
@@ -57,12 +57,13 @@ func (r *Result) recent() bool { return time.Since(r.AsOf) < oldAfter }
 
 // peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
 // Any liar can say that its answer is recent, so the wait for the rest is cut short only when more seats have said so than can lie.
-func peekAll(ctx context.Context, servers []*conn.Server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
+func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var notReady, retired atomic.Bool
 	var mu sync.Mutex
 	var recent roster.Set
+	old := newOutgoing(sh)
 	results, err := conn.Poll(ctx, servers, 1, oldGrace, func(ctx context.Context, s *conn.Server) (*Result, error) {
 		result, err := peek(ctx, s, name, ask)
 		switch {
@@ -70,6 +71,7 @@ func peekAll(ctx context.Context, servers []*conn.Server, name string, ask *cert
 			notReady.Store(true)
 		case errors.Is(err, cert.ErrRetired):
 			retired.Store(true)
+			old.add(s, result)
 		case err == nil && result.recent() && s.Seat != conn.NoSeat:
 			mu.Lock()
 			defer mu.Unlock()
@@ -81,7 +83,11 @@ func peekAll(ctx context.Context, servers []*conn.Server, name string, ask *cert
 	})
 	if retired.Load() {
 		// Any liar can show checkpoint 0, in which the name has not been claimed. It must not be left as the only answer.
-		return slices.DeleteFunc(results, func(r *Result) bool { return r.answer.Checkpoint.Number == 0 }), true, cert.ErrRetired
+		results = slices.DeleteFunc(results, func(r *Result) bool { return r.answer.Checkpoint.Number == 0 })
+		if len(results) == 0 {
+			results = old.agreed
+		}
+		return results, true, cert.ErrRetired
 	}
 	return results, notReady.Load(), err
 }
@@ -95,11 +101,14 @@ func peek(ctx context.Context, s *conn.Server, name string, ask *cert.Ask) (*Res
 		return nil, fmt.Errorf("%w: %d items for one name", cert.ErrInvalid, len(m.Items))
 	}
 	item := &m.Items[0]
-	return &Result{Name: name, Record: item.Record, AsOf: m.Age.Time(), ask: ask, answer: &m.Answer, item: item}, s.Verify(ctx, func() error {
-		reading, err := s.Shard.Verifier.Answer(ask, &m.Answer)
-		if err != nil {
-			return err
-		}
-		return reading.Authentic(item)
-	})
+	r := &Result{Name: name, Record: item.Record, AsOf: m.Age.Time(), ask: ask, answer: &m.Answer, item: item}
+	return r, s.Verify(ctx, func() error { return r.authentic(s.Shard.Verifier) })
+}
+
+func (r *Result) authentic(v *cert.Verifier) error {
+	reading, err := v.Answer(r.ask, r.answer)
+	if err != nil {
+		return err
+	}
+	return reading.Authentic(r.item)
 }

@@ -94,7 +94,8 @@ func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupF
 			return err
 		}
 	}
-	if result.Record != nil {
+	// What only an outgoing roster has signed is shown, and nothing is built on it.
+	if result.Record != nil && (result.Fresh || c.Verifier().Certified(result.Certified()) == nil) {
 		if result.Fresh || result.Record.Version > a.LastSeen(c.Verifier(), name).Version {
 			a.NoteSeen(c.Verifier(), result.Record)
 		}
@@ -122,7 +123,7 @@ func (a *App) lookup(ctx context.Context, c *client.Client, name string, f looku
 	}
 	result, err = try(c.LookupStale)
 	if errors.Is(err, cert.ErrRetired) {
-		return nil, exit.Errorf(exit.Unavailable, "no record of %s can be believed: an operator's key has been replaced, and no server has a checkpoint from since then.\nSee \"ark status\".", name)
+		return nil, exit.Errorf(exit.Unavailable, "no record of %s can be believed: an operator's key has been replaced, no server has a checkpoint from since then, and too few operators agree on an older one.\nSee \"ark status\".", name)
 	}
 	if err != nil {
 		return nil, exit.Errorf(exit.Unavailable, "no operator or mirror answers for %s: %w\nSee \"ark status\".", name, err)

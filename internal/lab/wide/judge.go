@@ -356,7 +356,8 @@ func (j *judge) duringOutage(e, w *event) {
 	if e.Kind == kindRead {
 		j.require(freshnessNeedsAQuorum, e.End > w.End || e.Outcome != answered, "%v, while %s", e, w.Note)
 	} else if e.Kind == kindStale && e.Via != viaHTTP {
-		// Between a seat's two keys every checkpoint is of a roster that has lost one, and a reader who knows that must refuse it.
+		// Between a seat's two keys every checkpoint is of a roster that has lost one, which a reader who was handed the change must refuse.
+		// Any other may, if the liars leave too few operators that agree.
 		betweenKeys := w.Promise == retiredKeysCountForNothing && e.Outcome == refused && strings.Contains(e.Note, "has left the roster")
 		j.require(staleReadsInOutages, e.Outcome == answered || betweenKeys, "%v, while %s", e, w.Note)
 		if w.Promise == retiredKeysCountForNothing && e.Via != viaTransfer && e.Known >= w.Known && e.End <= w.End {

@@ -383,7 +383,7 @@ func (l *load) anyRead(name string) {
 func (l *load) lookup(c *caller, kind kind, name string) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 	defer cancel()
-	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Roster().Version(), Start: l.rec.Now(), Outcome: answered}, c.Lookup
+	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Handed(), Start: l.rec.Now(), Outcome: answered}, c.Lookup
 	if kind == kindStale {
 		ask, e.Limit = c.LookupStale, 3*lookupLimit
 	}
