@@ -62,7 +62,9 @@ func (g *Opening) Settle(buf []byte) (rest []byte) {
 	case len(claimed.proven) > 0:
 		g.Doubt()
 		for _, p := range claimed.proven {
-			g.Prove(p.seat, p.share, p.path)
+			if p.seat < int(g.size) {
+				g.Prove(p.seat, p.share, p.path)
+			}
 		}
 		return rest
 	case len(rest) < g.size.OneHonest()*ShareSize:
