@@ -697,6 +697,7 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	add("revision 2 as a field", invalid, edited(func(d *draftRoster) { d.rules.Revision = 2 }))
 	add("revision 3", ok, edited(func(d *draftRoster) { d.rules.Revision = 3 }))
 	add("a revision that is yet to come", ok, edited(func(d *draftRoster) { d.rules.Revision = 99 }))
+	add("revision 2147483648", invalid, edited(func(d *draftRoster) { d.rules.Revision = most + 1 }))
 	add("revision 3, and half an opening", invalid, edited(func(d *draftRoster) { d.rules.Revision, d.rules.ClaimsBurst = 3, 1 }))
 	ending := func(tail ...byte) *Certified {
 		return relayed(0, func(c *record.Content) { c.Data = append(c.Data, tail...) })

@@ -27,6 +27,7 @@ func extensionCases(ifMalformed string) []extensionCase {
 		{"16 extensions", ok, tagged(odd[:16]...)},
 		{"17 extensions", ifMalformed, tagged(odd...)},
 		{"an extension that must be understood", unsupported, tagged(101, 102)},
+		{"extension 2147483648", ifMalformed, tagged(1 << 31)},
 		{"extension 0", unsupported, tagged(0)},
 		{"extensions out of order", ifMalformed, tagged(103, 101)},
 		{"one extension twice", ifMalformed, tagged(101, 101)},

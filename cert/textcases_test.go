@@ -166,6 +166,9 @@ func genesisVectors() (vectors []vector) {
 	add("revision 1 as a member", invalid, edited(rejoin, `"revision":1,`+rejoin))
 	add("revision 0 as a member", invalid, edited(rejoin, `"revision":0,`+rejoin))
 	add("an extension with no revision", invalid, draft(4, func(d *draftGenesis) { d.extensions = extensionCases("")[0].list }))
+	extended := draft(4, func(d *draftGenesis) { d.rules.Revision, d.extensions = 3, extensionCases("")[0].list })
+	add("an extension's unknown member", invalid, strings.Replace(extended, `"tag"`, `"note":"","tag"`, 1))
+	add("an extension that the id does not cover", invalid, edited(`"imported"`, `"extensions":[{"tag":1,"value":""}],"imported"`))
 	add("an empty list of extensions", invalid, draft(4, func(d *draftGenesis) { d.rules.Revision, d.extensions = 3, record.Extensions{} }))
 	add("an allowance and relays", ok, draft(4, func(d *draftGenesis) {
 		d.rules.ClaimsPerDay, d.rules.ClaimsBurst, d.operators[1].Relays = 1, 1, []string{"r:1"}

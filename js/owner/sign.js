@@ -1,6 +1,6 @@
 // Making records: section 2 of docs/protocol.md.
 
-import { concat, encodeBytes, encodeInt, encodeList, hex, tagged, unhex, utf8 } from '../src/codec.js';
+import { concat, encodeBytes, encodeInt, encodeList, hash, hex, tagged, unhex, utf8 } from '../src/codec.js';
 import { heldUnder, parseRecord, verifyRecord } from '../src/record.js';
 
 const ED25519 = encodeInt(1);
@@ -8,10 +8,16 @@ const ED25519 = encodeInt(1);
 export const soleOwner = (key) => ({ threshold: 1, keys: [key] });
 
 /** @type {() => string} */
-export const newRequest = () => hex(crypto.getRandomValues(new Uint8Array(8)));
+const newRequest = () => hex(crypto.getRandomValues(new Uint8Array(8)));
+
+/**
+ * Returns the request id that stands for a caller's word. The ark command's --request makes the same.
+ * @type {(word: string) => string}
+ */
+export const requestID = (word) => hash(utf8(word)).slice(0, 16);
 
 /** @type {(roster: import('../types/index.d.ts').Roster) => 1 | 2} */
-export const formatOf = (roster) => (roster.rules?.revision >= 3 ? 2 : 1);
+export const formatOf = (roster) => (roster?.rules?.revision >= 3 ? 2 : 1);
 
 /**
  * Encodes the fields that format 2 adds.

@@ -22,6 +22,7 @@ const TIMEOUT_MS = 10_000;
  * @typedef {object} Registry
  * @property {{id: string}} verifier
  * @property {(name: string, options: {reveal: boolean}) => Promise<Verified | null>} lookup
+ * @property {(names: string[], options: {reveal: boolean}) => Promise<(Verified | null)[]>} lookupAll
  * @property {<T>(path: string, accept: (reply: any) => T, options: {limitMS: number}) => Promise<T>} read
  */
 
@@ -33,7 +34,7 @@ export class FoundNames {
   #places = [];
   /** @type {{name: string, given: boolean}[]} listed by the mirror, and not looked up yet */
   #waiting = [];
-  /** @type {Map<string, HTMLElement>} */
+  /** @type {Map<string, {row: HTMLElement, given: boolean}>} */
   #rows = new Map();
   /** @type {Set<string>} the names that have had a row here or in the browser's own list, and get no further one */
   #seen = new Set();
@@ -72,13 +73,27 @@ export class FoundNames {
     this.search();
   }
 
+  /** Looks the names up again, since they come and go by what is done elsewhere. While that fails, their rows say that they are old. */
+  async refresh() {
+    const shown = [...this.#rows];
+    const records = await this.client.lookupAll(shown.map(([name]) => name), { reveal: true }).catch(() => null);
+    for (const [i, [name, was]] of shown.entries()) {
+      const record = records?.[i];
+      if (this.#rows.get(name) !== was) continue;
+      if (!records) /** @type {HTMLElement} */ (was.row.querySelector('small')).textContent = 'may have changed since';
+      else if (!record || keysHeld(record, this.keys) === 0) this.drop(name);
+      else this.#add(record, was.given);
+    }
+    this.onChange();
+  }
+
   /**
    * Takes off a name that the keys do not hold. It is found again if it comes back.
    * @param {string} name
    */
   drop(name) {
     this.#seen.delete(name);
-    this.#rows.get(name)?.remove();
+    this.#rows.get(name)?.row.remove();
     this.#rows.delete(name);
   }
 
@@ -154,9 +169,11 @@ export class FoundNames {
     const message = tagged('ark/record', this.client.verifier.id, raw);
     const signed = this.keys.some(({ publicKey }) => shares.some(({ signature }) => verifySignature(publicKey, message, signature)));
     const state = signed ? `version ${version}` : given ? 'given to your key' : 'last signed by another key';
-    const row = Object.assign(h('li', button('button.choose', [h('bdi', unicode(name)), h('small', state)], () => this.choose(name))), { title: name });
+    const known = this.#rows.get(name)?.row; // It stays in its place, and keeps the keyboard's focus.
+    const row = known ?? Object.assign(h('li', button('button.choose', [h('bdi', unicode(name)), h('small')], () => this.choose(name))), { title: name });
+    /** @type {HTMLElement} */ (row.querySelector('small')).textContent = state;
     this.#seen.add(name);
-    this.#rows.set(name, row);
-    element('found-names').append(row);
+    this.#rows.set(name, { row, given });
+    if (!known) element('found-names').append(row);
   }
 }

@@ -10,7 +10,7 @@ const AT_FIRST = 10; // versions
 const DATES_MS = 5000;
 const LIMIT_MS = 60_000; // a page may take long on a slow link
 
-/** @typedef {{name: string, version: number, prev: string, digest: string, data: Uint8Array, owner: {threshold: number, keys: string[]}}} Version */
+/** @typedef {import('../types/index.d.ts').NameRecord} Version */
 /** @typedef {import('../owner/index.js').Client & {verifier: import('../src/index.js').Verifier & {id: string}}} Registry */
 
 /** @type {(record: Version, prev?: Version) => string} */

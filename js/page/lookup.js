@@ -2,12 +2,13 @@
 
 import { nameProblem } from '../owner/index.js';
 import { checkHorizon, leavesPath, proveAbsent } from '../owner/private.js';
+import { exactText } from '../owner/references.js';
 import { canonical, newAsk } from '../src/index.js';
 import { advise, showUnchecked, showUnserved } from './advice.js';
 import { $, button, h, mark, seat, verdict } from './dom.js';
 import { showHistory } from './history.js';
 import { keys } from './keyring.js';
-import { exactText, showManager } from './manager.js';
+import { showLapsed, showManager } from './manager.js';
 import { showData, showOwner } from './record.js';
 import { gateway, signs, unbase64 } from './registry.js';
 import { standing } from './standing.js';
@@ -192,7 +193,7 @@ function facts({ registry, name, tone, found }) {
   const text = exactText(record);
   if (text) advise(registry, name, text).then((advice) => advice && unserved.append(...advice.unserved.slice(0, MOST_UNSERVED).map(showUnserved), showUnchecked(name, text, advice.unserved) || ''));
   const contents = record.owner.keys.length > 0
-    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved, tone === 'good' && showManager(registry, name, exactText(record))]
+    ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved, ...(tone === 'good' ? [showLapsed(registry, record), showManager(registry, record)] : [])]
     : h('p', `Its owner released this name in version ${record.version}.`);
   return h('div.facts', title, contents, h('h3', 'History'), history);
 }

@@ -1,9 +1,10 @@
 // The manager of a name: the owner of another name, whose records it includes. That name and its history are verified like any other.
 
+import { includeOf, mergeRecords } from '../owner/include.js';
+import { exactText, isInForce, lapsedServers, listedPin } from '../owner/references.js';
 import { advise, showUnchecked, showUnserved } from './advice.js';
 import { h } from './dom.js';
 import { versionsBefore } from './history.js';
-import { includeOf, mergeRecords } from './include.js';
 import { showOwner } from './record.js';
 import { unicode, visible } from './text.js';
 
@@ -13,41 +14,27 @@ const LIMIT_MS = 30_000;
 /** @typedef {import('./history.js').Registry} Registry */
 
 /**
- * A gateway takes a byte order mark for a part of the first line, so it is kept.
- * @type {(record: Version) => string}
- */
-export const exactText = ({ data }) => new TextDecoder('utf-8', { ignoreBOM: true }).decode(data);
-
-/**
- * Reports whether a name has had an owner from one version up to its newest. Anybody can claim a name that has been released.
- * @type {(registry: Registry, newest: Version | null, since: number) => Promise<boolean>}
- */
-async function isHeldSince(registry, newest, since) {
-  if (!newest || newest.version < since) return false;
-  const began = Date.now();
-  for (let page = [newest]; ; page = await versionsBefore(registry, page[page.length - 1], Infinity)) {
-    if (page.some(({ version, owner }) => version >= since && owner.keys.length === 0)) return false;
-    if (page[page.length - 1].version <= since) return true;
-    if (Date.now() - began > LIMIT_MS) throw new Error('its history is too long to read here');
-  }
-}
-
-/**
  * Returns what shows who would manage a name that had some text, and what would be served.
- * @type {(registry: Registry, domain: string, text: string, include: import('./include.js').Include) => Promise<HTMLElement[]>}
+ * @type {(registry: Registry, domain: string, text: string, include: import('../owner/include.js').Include & {pin: string | null}) => Promise<HTMLElement[]>}
  */
 async function describe(registry, domain, text, include) {
   const newest = await registry.lookup(include.name);
   const other = h('bdi', unicode(include.name));
-  if (!(await isHeldSince(registry, newest, include.since))) {
-    const why = newest?.version >= include.since ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
+  const began = Date.now();
+  /** @param {Version} later */
+  function before(later) {
+    if (Date.now() - began > LIMIT_MS) throw new Error('its history is too long to read here');
+    return versionsBefore(registry, later, Infinity);
+  }
+  if (!(await isInForce(include, newest, before))) {
+    const why = include.pin || newest?.version >= include.since ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
     return [h('p.warn', 'No records are included: ', other, why)];
   }
   const texts = [text, exactText(newest)];
   const advice = await Promise.all(texts.map((text) => advise(registry, domain, text)));
   const [own, included] = texts.map((text, i) => ({ text, invalid: advice[i]?.unserved.map(({ line }) => line) }));
   const { served, leftOut } = mergeRecords(domain, own, included);
-  /** @type {(record: import('./include.js').DNSRecord) => string} */
+  /** @type {(record: import('../owner/include.js').DNSRecord) => string} */
   const line = ({ host, type, value }) => visible(`${host} ${type} ${value}`);
   return [
     h('p', 'The owner of ', other, `, verified at version ${newest.version}, supplies records, and cannot transfer or release this name.`),
@@ -62,14 +49,31 @@ async function describe(registry, domain, text, include) {
 
 /**
  * Returns an element that fills itself in, or false if the text includes nothing. Nothing else on the page waits for a manager's name.
- * @type {(registry: Registry, domain: string, text: string) => HTMLElement | false}
+ * The text is that of the saved record, or an edit of it.
+ * @type {(registry: Registry, saved: Version, text?: string) => HTMLElement | false}
  */
-export function showManager(registry, domain, text) {
+export function showManager(registry, saved, text = exactText(saved)) {
+  const domain = saved.name;
   const include = includeOf(domain, text);
   if (!include) return false;
   const contents = h('div', h('p.note', 'Looking the included name up.'));
-  describe(registry, domain, text, include)
+  const isKept = JSON.stringify(include) === JSON.stringify(includeOf(domain, exactText(saved)));
+  describe(registry, domain, text, { ...include, pin: isKept ? listedPin(saved, include.name) : null })
     .catch((error) => [h('p.warn', `The included name cannot be proven, so what is served is not known: ${error.message}.`)])
     .then((children) => contents.replaceChildren(...children));
   return h('div.manager', h('h3', 'Manager'), contents);
+}
+
+/**
+ * Returns an element that fills itself in with the name servers of a record that have lapsed.
+ * @type {(registry: Registry, record: Version) => HTMLElement}
+ */
+export function showLapsed(registry, record) {
+  const contents = h('div');
+  /** @param {string} host */
+  const warning = (host) => h('p.unserved.warn', h('b', 'Not served by DNS: '), h('code', visible(host)), ' has lapsed, since the name that it lies in has been released.');
+  lapsedServers(record, null, (name) => registry.lookup(name))
+    .then((hosts) => hosts.map(warning), (error) => [h('p.warn', `Whether the name servers have lapsed is not known: ${error.message}.`)])
+    .then((children) => (children.length > 0 ? contents.replaceChildren(...children) : contents.remove()));
+  return contents;
 }

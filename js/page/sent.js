@@ -1,6 +1,8 @@
 // The edits and transfers that have left this browser and have no known outcome. Any server that has one can have it saved until another
 // record takes its version, so the owner must hear of it in every tab, and after a restart.
 
+import { requestID } from '../owner/sign.js';
+import { hex } from '../src/codec.js';
 import { h, verdict } from './dom.js';
 import { versionsBefore } from './history.js';
 import { showChanges, showOwner } from './record.js';
@@ -12,7 +14,7 @@ const MOST_VERSIONS = 1000;
 
 /** @typedef {import('./history.js').Version} Version */
 /** @typedef {{threshold: number, keys: string[]}} Owner */
-/** @typedef {{name: string, version: number, prev: string, from: Owner, owner: Owner, text: string}} Sent `from` is the owner that has signed it */
+/** @typedef {{name: string, version: number, prev: string, from: Owner, owner: Owner, text: string, request?: string}} Sent `from` is the owner that has signed it */
 
 /** @type {(record: {data: Uint8Array}) => string} */
 export const textOf = ({ data }) => new TextDecoder().decode(data);
@@ -23,6 +25,13 @@ export const sameOwner = (a, b) => a.threshold === b.threshold && a.keys.join() 
 /** @type {(sent: Sent) => string} */
 const kindOf = ({ from, owner }) => (sameOwner(from, owner) ? 'change' : 'transfer');
 
+/** @type {(sent: Sent, prev: string | null, owner: Owner, text: string) => boolean} */
+const isChange = (sent, prev, owner, text) => sent.prev === prev && sameOwner(sent.owner, owner) && sent.text === text;
+
+/** @type {(sent: Sent, record: Version) => boolean} */
+const isSavedAs = (sent, record) =>
+  sent.request ? requestID(sent.request) === record.request : isChange(sent, record.prev, record.owner, textOf(record));
+
 export class SentChanges {
   #notes;
 
@@ -32,12 +41,14 @@ export class SentChanges {
   }
 
   /**
-   * Notes what is about to be sent as the version after `base`.
-   * @type {(base: Version, owner: Owner, text: string) => Sent}
+   * Notes what is about to be sent as the version after `base`. The tries of one change are one request, if the registry's records have ids.
+   * @type {(base: Version, owner: Owner, text: string, hasID: boolean) => Sent}
    */
-  add(base, owner, text) {
+  add(base, owner, text, hasID) {
+    const earlier = this.#notes.all().find((/** @type {Sent} */ sent) => sent.request && isChange(sent, base.digest, owner, text));
+    const request = hasID ? (earlier?.request ?? hex(crypto.getRandomValues(new Uint8Array(16)))) : undefined;
     // Each try has a note of its own, since the refusal of one says nothing of the others.
-    const sent = { name: base.name, version: base.version + 1, prev: base.digest, from: base.owner, owner, text, at: Date.now() };
+    const sent = { name: base.name, version: base.version + 1, prev: base.digest, from: base.owner, owner, text, request, at: Date.now() };
     this.#notes.add(sent);
     return sent;
   }
@@ -63,7 +74,7 @@ export async function outcomeOf(registry, newest, changes) {
   if (newest.version - oldest > MOST_VERSIONS) return { words: `The name’s history shows whether your earlier change became version ${oldest}.` };
   for (let page = [newest]; ; page = await versionsBefore(registry, page[page.length - 1], Infinity)) {
     for (const saved of page) {
-      const sent = changes.find(({ prev, owner, text }) => prev === saved.prev && sameOwner(owner, saved.owner) && text === textOf(saved));
+      const sent = changes.find((change) => isSavedAs(change, saved));
       if (sent) return { saved, words: `Your earlier ${kindOf(sent)} was saved as version ${saved.version}.` };
     }
     if (page[page.length - 1].version <= oldest) return { words: `Your earlier ${kindOf(changes[0])} was not saved.` };

@@ -2,7 +2,8 @@
 // The page knows only plainly written records of the usual types, and says of any other line that it has not checked it.
 // TestThePageJudgesLinesAsTheGatewaysDo compares this with the gateways' parser.
 
-import { includeOf, mergeRecords } from './include.js';
+import { isIPv4 } from '../owner/addresses.js';
+import { includeOf, mergeRecords } from '../owner/include.js';
 
 const MAX_ENTRIES = 100;
 
@@ -26,8 +27,6 @@ const isHost = (word, domain) => isName(word, domain) && !/_|(^|\.)-|-(\.|$)/.te
 
 /** @type {Test} */
 const isHostOrRoot = (word, domain) => word === '.' || isHost(word, domain);
-
-const isIPv4 = like(/^((25[0-5]|(2[0-4]|1\d|[1-9]?)\d)(\.(?!$)|$)){4}$/);
 
 /** @type {Test} */
 const isIPv6 = (word) => /^[\da-f:]+$/i.test(word) && URL.canParse(`http://[${word}]`);

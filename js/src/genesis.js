@@ -38,7 +38,7 @@ const FILE = {
   mirrors: isListOf(isText),
 };
 const isGenesis = (value) =>
-  isObjectOf({ ...FILE, ...(value?.changes && { changes: isTexts }), ...(value?.extensions && { extensions: isExtensions }) })(value);
+  isObjectOf({ ...FILE, ...(value?.changes && { changes: isTexts }), ...(value?.extensions ? { extensions: isExtensions } : {}) })(value);
 
 const withoutStrings = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '');
 

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 
-import { includeOf, mergeRecords, withoutInclude } from '../page/include.js';
+import { includeOf, mergeRecords, withoutInclude } from '../owner/include.js';
 
 /** @type {{lines: {data: string, include: object | null, without: string}[], merges: {why: string, own: string, included: string, served: string[]}[]}} */
 const cases = JSON.parse(readFileSync(new URL('../../internal/gateway/zone/testdata/include.json', import.meta.url), 'utf8'));

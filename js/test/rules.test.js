@@ -9,13 +9,13 @@ import { buildMutants, live } from './mutate.js';
 
 // The mutants that no vector can notice, and why. An entry covers every mutant whose name starts with it.
 const EXCUSES = {
-  'it is no part of checking what was received': ['record.js canonical:', 'verifier.js newAsk:', 'verifier.js answer: skip passed(', 'verifier.js item: skip passed(', 'verifier.js evidence: never x'],
+  'it is no part of checking what was received': ['record.js canonical:', 'roster.js revision: never /', 'verifier.js newAsk:', 'verifier.js answer: skip passed(', 'verifier.js item: skip passed(', 'verifier.js evidence: never x'],
   'it is about what a verifier keeps, and not about a verdict: see remember.test.js': [
     'verifier.js recall:',
     'verifier.js follow: drop !this.forked',
   ],
   'it is about the changes of roster in a genesis file, which no vector has: see genesis.test.js': [
-    'genesis.js isGenesis: drop isObjectOf({ ...FILE, changes',
+    'genesis.js isGenesis: drop { changes',
     'verifier.js constructor: skip this.follow(',
   ],
   'it changes the work done, and never the verdict': [
@@ -29,6 +29,7 @@ const EXCUSES = {
     'codec.js int: drop scale <=', // a longer integer is too large or not minimal
     'file.js parseFile: skip decode(', // each block is decoded again when it is verified
     'layout.js record: raise', // a record's form has tighter limits than its layout
+    'codec.js extensions: raise this.bytes',
     'record.js content: raise',
     'record.js parseRecord: raise',
     'roster.js data: raise r.list(16', // a roster has as many seats as its record has keys

@@ -12,6 +12,19 @@ export interface Saved {
   record: NameRecord;
   /** The text of a file for `ark verify`, or null if the name is over 256 versions further on. */
   certificate: string | null;
+  /** The record makes the very change that was asked for, but is another call's. */
+  duplicate: boolean;
+}
+
+/** What gateways serve for a name. */
+export interface Served {
+  record: NameRecord;
+  /** The newest record of the name that it includes, if that line is in force. */
+  manager: NameRecord | null;
+  /** Hosts are absolute. A value is as it was written, and only those of A and AAAA records are checked. */
+  records: { host: string; type: string; value: string }[];
+  /** The name servers that are left out, because the name that they lie in has been released. */
+  lapsed: string[];
 }
 
 export interface Claimed {
@@ -25,6 +38,8 @@ export interface WriteOptions {
   progress?(event: { stage: string }): void;
   /** Once it aborts, the record is not sent again, and a write that has no outcome yet ends in an UnknownError. */
   signal?: AbortSignal;
+  /** A word for this request. A call is saved exactly if its version has the id of that word, whichever call or program has sent it. */
+  request?: string;
 }
 
 export interface ClaimOptions extends WriteOptions {
@@ -49,6 +64,8 @@ export class Client {
   lookup(name: string, options?: LookupOptions): Promise<NameRecord | null>;
   /** Is lookup for each of any number of names, in their order. */
   lookupAll(names: Names, options?: LookupOptions): Promise<(NameRecord | null)[]>;
+  /** Returns the records that gateways serve, with those of a manager, or null if the name has no owner. */
+  served(name: string, options?: LookupOptions): Promise<Served | null>;
   /** Reports for each name whether it has no owner, as privately as lookup. */
   available(names: Names): Promise<boolean[]>;
   claim(name: string, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;

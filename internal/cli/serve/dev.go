@@ -79,6 +79,11 @@ func (a *App) dev(ctx context.Context, o dev.Options) error {
 	err = cluster.Start(starting, func(err error) { a.Notef("%v", err) })
 	switch {
 	case err == nil:
+		if amended, err := cluster.Amend(starting); err != nil {
+			a.Notef("warning: the registry's rules could not be amended to revision %d: %v", roster.NewestRevision, err)
+		} else if amended {
+			a.Notef("amended the registry's rules to revision %d", roster.NewestRevision)
+		}
 		a.reportDev(cluster)
 	case ctx.Err() == nil: // It was not Ctrl-C that ended the start.
 		return err

@@ -15,7 +15,7 @@ const linesOf = (text) => text.match(/[^\n]*\n|[^\n]+/g) ?? [];
  * Returns each record or directive, without its comments and parentheses.
  * @type {(text: string) => Entry[]}
  */
-function entries(text) {
+export function entries(text) {
   /** @type {Entry[]} */
   const found = [];
   let [entry, depth, first] = ['', 0, 0];
@@ -32,6 +32,16 @@ function entries(text) {
     [entry, first] = ['', i + 1];
   });
   return found;
+}
+
+/**
+ * Returns an entry's type or directive, in upper case, and the words after that. The type is '' if there is none.
+ * @type {(words: string[]) => {type: string, values: string[]}}
+ */
+export function typeAndValues(words) {
+  const at = words[0].startsWith('$') ? 0 : words.findIndex((word, i) => i > 0 && !/^(\d|IN$|CLASS)/i.test(word));
+  const type = (words[at] ?? '').toUpperCase().replace(/^TYPE0*(\d+)$/, (_, number) => NUMBERED[number] ?? `TYPE${number}`);
+  return { type, values: words.slice(at + 1) };
 }
 
 /** @type {(entry: Entry) => boolean} */
@@ -66,7 +76,7 @@ export const withInclude = (text, { name, since }) => `$INCLUDE ${name} ${since}
  * Returns a host whole and in lower case, with one spelling for each escape.
  * @type {(word: string, origin: string) => string}
  */
-function absolute(word, origin) {
+export function absolute(word, origin) {
   const name = word.replace(/\\(\d{3}|.)/g, (_, escaped) => {
     const character = escaped.length === 3 ? String.fromCharCode(Number(escaped)) : escaped;
     return /[\w*-]/.test(character) ? character : `\\${String(character.charCodeAt(0)).padStart(3, '0')}`;
@@ -105,14 +115,13 @@ function read(domain, { text, invalid = [] }) {
   /** @type {DNSRecord[]} */
   const records = [];
   let [origin, host] = [`${domain}.`, `${domain}.`];
-  for (const { words: [start, ...rest], first } of entries(text).slice(0, MAX_ENTRIES)) {
-    if (start.toUpperCase() === '$ORIGIN') origin = absolute(rest.join(' '), origin);
+  for (const { words, first } of entries(text).slice(0, MAX_ENTRIES)) {
+    const [[start], { type, values }] = [words, typeAndValues(words)];
+    const value = values.join(' ');
+    if (type === '$ORIGIN') origin = absolute(value, origin);
     if (start.startsWith('$')) continue;
     if (start) host = absolute(start, origin);
-    const at = rest.findIndex((word) => !/^(\d|IN$|CLASS)/i.test(word));
-    if (at < 0 || /(?<!\\)\($/.test(rest[rest.length - 1]) || invalid.includes(first) || !within(host, `${domain}.`)) continue;
-    const type = rest[at].toUpperCase().replace(/^TYPE0*(\d+)$/, (_, number) => NUMBERED[number] ?? `TYPE${number}`);
-    const value = rest.slice(at + 1).join(' ');
+    if (!type || /(?<!\\)\($/.test(words[words.length - 1]) || invalid.includes(first) || !within(host, `${domain}.`)) continue;
     const clashes = records.some((r) => r.host === host && (r.type === 'CNAME' || type === 'CNAME' || (r.type === type && (type === 'DNAME' || r.value === value))));
     if (!clashes) records.push({ host, type, value, server: type === 'NS' ? absolute(value, origin) : undefined });
   }

@@ -1,0 +1,98 @@
+// The other names that a name's data refers to, and the pins that tie each to its holder: "References" in docs/protocol.md.
+
+import { concat, encodeBytes, hex, unhex, utf8 } from '../src/codec.js';
+import { FORMAT_1_TENURE, heldUnder, isName } from '../src/record.js';
+import { absolute, entries, typeAndValues } from './include.js';
+
+/** @typedef {import('../types/index.d.ts').NameRecord} NameRecord */
+/** @typedef {{target: string, text: string}} Reference `text` is the name server, or the whole $INCLUDE line */
+/** @typedef {(name: string) => Promise<NameRecord | null>} LookUp */
+
+const PINS = 1; // the tag of their extension
+const TENURE_BYTES = 16;
+
+/**
+ * A gateway takes a byte order mark for a part of the first line, so it is kept.
+ * @type {(record: {data: Uint8Array}) => string}
+ */
+export const exactText = ({ data }) => new TextDecoder('utf-8', { ignoreBOM: true }).decode(data);
+
+/** @type {(domain: string, text: string) => Reference[]} */
+export function references(domain, text) {
+  /** @type {Reference[]} */
+  const found = [];
+  let origin = `${domain}.`;
+  for (const { words } of entries(text.toLowerCase())) {
+    const { type, values } = typeAndValues(words);
+    if (type === '$ORIGIN') origin = absolute(values.join(' '), origin);
+    if (type === '$INCLUDE' && values.length === 2) found.push({ target: values[0], text: `$INCLUDE ${values.join(' ')}` });
+    if (type !== 'NS' || values.length !== 1) continue;
+    const host = absolute(values[0], origin);
+    found.push({ target: host.split('.').slice(-3, -1).join('.'), text: host });
+  }
+  return found.filter(({ target }) => target.endsWith('.ark') && isName(target) && target !== domain);
+}
+
+/**
+ * Returns the tenure that a record lists for a name, or null.
+ * @type {(record: NameRecord, target: string) => string | null}
+ */
+export function listedPin({ extensions }, target) {
+  let rest = extensions.find(({ tag }) => tag === PINS)?.value ?? new Uint8Array();
+  for (; rest[0] < 128 && rest.length > rest[0] + TENURE_BYTES; rest = rest.subarray(1 + rest[0] + TENURE_BYTES)) {
+    const [name, tenure] = [rest.subarray(1, 1 + rest[0]), rest.subarray(1 + rest[0], 1 + rest[0] + TENURE_BYTES)];
+    if (hex(name) === hex(utf8(target))) return tenure.some(Boolean) ? hex(tenure) : null;
+  }
+  return null;
+}
+
+/**
+ * Returns the extensions of a record that is to have some data, and follows `from`. A reference that `from` has too keeps its pin, even
+ * if that has lapsed, so an edit never hands a name to whoever has claimed its target since. It throws for a new one to a free name.
+ * @type {(wanted: {name: string, data: Uint8Array}, from: NameRecord | null, lookUp: LookUp) => Promise<NameRecord['extensions']>}
+ */
+export async function pinned(wanted, from, lookUp) {
+  const kept = from ? references(from.name, exactText(from)).map(({ text }) => text) : [];
+  const all = references(wanted.name, exactText(wanted));
+  const pins = [];
+  for (const target of [...new Set(all.map((reference) => reference.target))].sort()) {
+    const added = all.find((reference) => reference.target === target && !kept.includes(reference.text));
+    const tenure = added ? heldUnder(await lookUp(target)) : from && listedPin(from, target);
+    if (added && !tenure) throw new Error(`“${added.text}” leads to ${target}, which has no owner, and whoever claimed that could answer in its place`);
+    if (tenure) pins.push(encodeBytes(utf8(target)), unhex(tenure));
+  }
+  const others = from?.extensions.filter(({ tag }) => tag !== PINS) ?? [];
+  return pins.length > 0 ? [{ tag: PINS, value: concat(...pins) }, ...others] : others;
+}
+
+/**
+ * Returns the name servers of a record, and of the one that it includes, whose names are no longer held under their pins.
+ * @type {(own: NameRecord, manager: NameRecord | null, lookUp: LookUp) => Promise<string[]>}
+ */
+export async function lapsedServers(own, manager, lookUp) {
+  /** @type {Map<string, {target: string, pin: string | null}>} by host */
+  const ties = new Map();
+  for (const record of manager ? [own, manager] : [own]) {
+    // A name that was claimed in format 1 could list no pins, so it is tied to the names that were also claimed in format 1.
+    const unlisted = heldUnder(record) === FORMAT_1_TENURE ? FORMAT_1_TENURE : null;
+    for (const { target, text } of references(own.name, exactText(record))) {
+      const isServer = !text.startsWith('$INCLUDE ') && target !== record.name;
+      if (isServer && !ties.has(text)) ties.set(text, { target, pin: listedPin(record, target) ?? unlisted });
+    }
+  }
+  const targets = [...new Set([...ties.values()].filter(({ pin }) => pin).map(({ target }) => target))];
+  const now = await Promise.all(targets.map(async (target) => heldUnder(await lookUp(target))));
+  return [...ties].filter(([, { target, pin }]) => pin && pin !== now[targets.indexOf(target)]).map(([host]) => host);
+}
+
+/**
+ * Reports whether an $INCLUDE line counts, given the newest record of its name. `before` returns some verified versions before one.
+ * @type {(line: {since: number, pin: string | null}, newest: NameRecord | null, before: (later: NameRecord) => Promise<NameRecord[]>) => Promise<boolean>}
+ */
+export async function isInForce({ since, pin }, newest, before) {
+  if (!newest || newest.version < since || (pin && pin !== heldUnder(newest))) return false;
+  for (let page = [newest]; ; page = await before(page[page.length - 1])) {
+    if (page.some(({ version, owner }) => version >= since && owner.keys.length === 0)) return false;
+    if (page[page.length - 1].version <= since) return true;
+  }
+}
