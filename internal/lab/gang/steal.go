@@ -121,6 +121,11 @@ func (t *thief) rob(opening seal.Opening) {
 		return
 	}
 	t.entries.add(t.Rival(r.Name, r.Version, r.Prev))
+	if r.Version > 1 {
+		for _, impostor := range t.Impostors(r.Name, r.Version, r.Prev) {
+			t.entries.add(impostor)
+		}
+	}
 }
 
 // entries holds the claims that the gang wants to win, until the seat's next bundle.

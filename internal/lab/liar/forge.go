@@ -7,10 +7,31 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Rival returns the record that gives a name to the liars. It is valid as a claim, and a forgery as an update.
+// Rival returns the claim that gives a name to the liars.
 func (l *Liar) Rival(name string, version uint64, prev record.Digest) *record.Record {
-	content := record.Content{Name: name, Version: version, Prev: prev, Owner: record.Sole(l.owner.Public()), Data: []byte("; ours now")}
-	content.Format = l.verifier.Roster().Rules.RecordFormat()
+	return l.seize(record.Content{Format: l.verifier.Roster().Rules.RecordFormat(), Name: name, Version: version, Prev: prev})
+}
+
+// Impostors returns claims of a released name that would pass for a former holder's: one in format 1, and one that states a tenure.
+func (l *Liar) Impostors(name string, version uint64, release record.Digest) []*record.Record {
+	old := record.Content{Name: name, Version: version, Prev: release}
+	stated := old
+	stated.Format, stated.Tenure = record.Format2, record.Format1Tenure()
+	return []*record.Record{l.seize(old), l.seize(stated)}
+}
+
+// displace returns the liars' record for the slot of r. Only its signature is wrong, if anything is.
+func (l *Liar) displace(r *record.Record) *record.Record { return l.seize(r.Content) }
+
+// overtake is displace for the version after r.
+func (l *Liar) overtake(r *record.Record) *record.Record {
+	next := r.Next()
+	next.Request = r.Request // so that the same lie is told each time
+	return l.seize(next)
+}
+
+func (l *Liar) seize(content record.Content) *record.Record {
+	content.Owner, content.Data, content.Memo = record.Sole(l.owner.Public()), []byte("; ours now"), nil
 	r, err := content.With([]record.Share{{Signature: l.owner.Sign(content.Message(l.verifier.ID()))}})
 	if err != nil {
 		panic(err) // The name is the liars' own, or comes from a record that parsed.

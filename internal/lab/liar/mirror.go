@@ -102,10 +102,10 @@ func (l *Liar) falseAnswer(m *wire.Answer, item cert.Item, how behaviour) *wire.
 	case how == erase:
 		item.Record, item.Certificate, item.Path.End = nil, nil, nil
 	case trick == 0:
-		item.Record = l.Rival(r.Name, r.Version+1, r.Digest())
+		item.Record = l.overtake(r)
 		item.Certificate = l.counterfeit(item.Record).Certificate
 	default:
-		ours := l.Rival(r.Name, r.Version+1, r.Digest())
+		ours := l.overtake(r)
 		leaf := &cert.Leaf{Slot: ours.Slot(), Digest: ours.Digest()}
 		a.Checkpoint = l.falseCheckpoint(m.Checkpoint, leaf.Hash())
 		item = cert.Item{Position: item.Position, Path: cert.Path{End: leaf}, Record: ours}
@@ -138,7 +138,7 @@ func (c *Conn) outcome(m *wire.Outcome) {
 	case forge:
 		allowed := r.Name != record.RosterName && l.forgeries.Allow()
 		if allowed {
-			c.emit(&wire.Outcome{Slot: m.Slot, Certified: l.counterfeit(l.Rival(r.Name, r.Version, r.Prev))}, forge)
+			c.emit(&wire.Outcome{Slot: m.Slot, Certified: l.counterfeit(l.displace(r))}, forge)
 			return
 		}
 	case stale:
@@ -170,7 +170,7 @@ func (c *Conn) history(m *wire.History) {
 		l.count(censor)
 		return
 	case lies == forge:
-		h.Records = append([]*record.Record{l.Rival(newest.Name, newest.Version, newest.Prev)}, m.Records[1:]...)
+		h.Records = append([]*record.Record{l.displace(newest)}, m.Records[1:]...)
 	case lies == stale:
 		h.Records = m.Records[1:]
 	case lies == erase:

@@ -37,7 +37,7 @@ func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
 	case *wire.Bundle:
 		if l.will(forge) && len(m.Updates) > 0 && len(m.Updates) < wire.MaxBundle && m.Updates[0].Name != record.RosterName {
 			r := m.Updates[0]
-			return refill(m, nil, append([]*record.Record{l.Rival(r.Name, r.Version, r.Prev)}, m.Updates...)), forge
+			return refill(m, nil, append([]*record.Record{l.displace(r)}, m.Updates...)), forge
 		}
 	case *wire.Shares:
 		if l.will(forge) {

@@ -40,12 +40,20 @@ func (w *world) coin(shard int) string {
 	}
 }
 
+// successor starts the version after prev. Half of the names begin in format 1, as those of an upgraded registry have.
+func (w *world) successor(name string, prev *record.Record) record.Content {
+	format := w.referee.roster().Rules.RecordFormat()
+	if name == record.RosterName || prev == nil && record.HashName(name)[0]%2 == 0 {
+		format = record.Format1
+	}
+	content := record.After(name, prev, format)
+	content.Request = record.RequestID{} // A random one would keep a seed from being played again.
+	return content
+}
+
 // content makes the version after prev, with an owner drawn at random.
 func (w *world) content(name string, prev *record.Record) record.Content {
-	content := record.Content{Name: name, Version: 1}
-	if prev != nil {
-		content = prev.Next()
-	}
+	content := w.successor(name, prev)
 	content.Owner, content.Data = record.Sole(oneOf(w, w.cast.owners...).Public()), fmt.Append(nil, w.Uint64())
 	return content
 }
@@ -57,8 +65,8 @@ func (w *world) sign(name string, prev *record.Record) *record.Record {
 
 // release makes the record by which prev's owner gives the name up.
 func (w *world) release(prev *record.Record) *record.Record {
-	content := prev.Next()
-	content.Owner, content.Data = record.Owner{}, nil
+	content := w.successor(prev.Name, prev)
+	content.Give(record.Owner{})
 	return w.referee.meet(must(content.Sign(w.cast.id, prev, w.cast.owners...)), true)
 }
 
