@@ -48,7 +48,7 @@ func TestUpdatesRecoverFromAPauseBesideSilentLiars(t *testing.T) {
 				}
 				wellFrom := w.now + pause + recovery
 				for _, claim := range claims {
-					update := claim.Next()
+					update := w.successor(claim.Name, claim)
 					update.Data = make([]byte, c.data)
 					e := &entrant{claim: w.referee.meet(must(update.Sign(w.cast.id, claim, w.cast.owners...)), true)}
 					if w.hedge(e, w.Perm(5)[:w.size.OneHonest()], 250*ms); w.now >= wellFrom {

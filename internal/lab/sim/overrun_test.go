@@ -37,7 +37,7 @@ func TestAttackByShowingEachBundleToAnotherFive(t *testing.T) {
 			// Honest seats would repair the updates in their own lanes, as they would carry any client's.
 			w.drop(func(from, _ *machine, m wire.Message) bool { return !from.lies && is[*wire.Bundle](m) })
 			return func(b *wire.Bundle) *record.Record {
-				content := owned[b.Number].Next()
+				content := w.successor(owned[b.Number].Name, owned[b.Number])
 				content.Data = make([]byte, record.MaxData)
 				b.Updates = []*record.Record{w.referee.meet(must(content.Sign(w.cast.id, owned[b.Number], w.cast.owners...)), true)}
 				return b.Updates[0]

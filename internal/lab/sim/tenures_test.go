@@ -45,8 +45,12 @@ func TestAttackByPassingForTheTenureOfAReleasedName(t *testing.T) {
 		fresh := w.save(w.sign(old.Name, w.save(w.release(old))))
 		w.assume(held.Format == record.Format2 && held.HeldUnder() == record.Format1Tenure() && fresh.HeldUnder() != old.HeldUnder())
 
+		// With no tenure, a thief's update is a well-signed claim in all but that the name has an owner.
+		theft, thief := w.forge(held.Name, held).Content, w.cast.offline[0]
+		theft.Tenure = none
+		asClaim := w.referee.meet(must(theft.Sign(w.cast.id, nil, thief)), false)
 		w.liarsPush(
-			[]*record.Record{w.misshapen(released, record.Format1, none), w.misshapen(released, record.Format2, record.Format1Tenure())},
+			[]*record.Record{asClaim, w.misshapen(released, record.Format1, none), w.misshapen(released, record.Format2, record.Format1Tenure())},
 			w.misshapen(fresh, record.Format1, none), w.misshapen(fresh, record.Format2, record.Format1Tenure()), w.misshapen(held, record.Format2, none),
 		)
 		for _, prev := range []*record.Record{released, fresh, held} {
