@@ -177,6 +177,7 @@ These are in the order of their names.
 | [key-returns-within-a-minute](key-returns-within-a-minute.md) | A key that returned from a spare machine within a minute answered readers in its old epoch |
 | [key-rotation-gives-up-a-frozen-write](key-rotation-gives-up-a-frozen-write.md) | Moving all of a key's names released a stake unasked, and lost a frozen write |
 | [killed-move-in-loses-the-log](killed-move-in-loses-the-log.md) | A `move in` that was killed and run again cost the operator its log |
+| [killed-rejoin-starts-again](killed-rejoin-starts-again.md) | An operator that was killed again and again as it rejoined could take a minute to return |
 | [killed-turn-loses-the-other-log](killed-turn-loses-the-other-log.md) | When two keys took turns on one keep, a kill in the start of one cost the other its log |
 | [knot-cannot-reread-an-alpn](knot-cannot-reread-an-alpn.md) | One owner's HTTPS record kept Knot from reading the zone file that it had written |
 | [large-answer-never-comes](large-answer-never-comes.md) | `ark updates` gave no reply to a query whose answer was over 64 KiB |

@@ -17,12 +17,19 @@ func (m *model) fail(s *state, i int, to next) {
 	start := func(d disk, unused bool, object string) {
 		t := *s
 		n := &t.operators[i]
+		n.fenced = false
 		n.restored = !m.falseWord && !d.lost && (o.restored || d != o.disk)
 		n.disk, n.run = d, run{unproven: d.lost || m.keeps("start: it is unproven, whatever its disk holds"), unused: unused}
 		if !m.keeps("rejoin: each run has a nonce of its own") {
 			n.granted = o.granted
 		}
 		to(t, by(i, "starts on", object, false))
+
+		// The machine's memory may hold a request, whatever has become of the disk. A run that takes it up is fenced.
+		if m.requests && (o.unproven && !o.helped || !m.keeps("rejoin: a request leaves the machine's memory before its run votes")) {
+			n.unproven, n.unused, n.fenced, n.accepted, n.granted = true, false, true, o.accepted, o.granted
+			to(t, by(i, "takes up its request on", object, false))
+		}
 	}
 	start(o.disk, false, "its own disk")
 	if m.emptyDisks {
@@ -101,7 +108,7 @@ func (m *model) askPeers(s *state, i int, to next) {
 	vouched := !o.restored || !m.keeps("needed: something speaks for its disk") ||
 		sincere+liars == size.Operators-1 && !m.keeps("needed: the answers of all its peers do not")
 	if t := *s; vouched && (level || !m.keeps("needed: eight peers are in no later epoch")) && m.keeps("needed: it votes from its disk") {
-		t.operators[i].needed = true
+		t.operators[i].needed, t.operators[i].helped = true, m.requests
 		to(t, by(i, "votes", "from its disk", alone))
 	}
 	if t := *s; o.unused && (m.firstEpoch(o) && level || !m.keeps("prepared: eight peers are at the start of the key's first epoch")) {

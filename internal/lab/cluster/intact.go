@@ -36,7 +36,7 @@ func (f intactFile) noteProven(log *slog.Logger) func(*node.Grant) {
 	const size = 512
 	return func(grant *node.Grant) {
 		var text []byte
-		if grant != nil {
+		if grant != nil && !grant.Pending { // The file would vouch for the disk.
 			text, _ = json.Marshal(grant)
 		} else if !f.exists() {
 			return

@@ -20,7 +20,7 @@ func (c *Cluster) noteOf(fs *faultfs.Memory) *note {
 }
 
 func (n *note) keep(g *node.Grant) {
-	if n.last.Store(g); g != nil {
+	if n.last.Store(g); g != nil && !g.Pending {
 		n.intact.Store(true)
 	}
 }

@@ -45,8 +45,8 @@ func TestUpdatesNeedNoLeaderWhileALiarEndsAnEpoch(t *testing.T) {
 }
 
 // The operator's process is killed three times, each just as the log has granted its request, and before it has heard so.
+// If it needs no new request, it is killed as soon as it is back.
 func TestAKillDuringARejoinCostsNoNewOne(t *testing.T) {
-	knownbug.Expect(t, "killed-rejoin-starts-again", "the return took")
 	s := usual(4, 0)
 	s.rules = roster.DefaultRules()
 	play(t, s, func(w *world) {
@@ -57,7 +57,7 @@ func TestAKillDuringARejoinCostsNoNewOne(t *testing.T) {
 			wiped.replaceDisk(faultfs.NewMemory())
 			for range 3 {
 				epoch := w.present().Epoch
-				w.until(func() bool { return w.present().Epoch > epoch })
+				w.until(func() bool { return w.present().Epoch > epoch || wiped.answers() })
 				wiped.kill(0)
 			}
 			w.until(wiped.answers)

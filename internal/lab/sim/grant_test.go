@@ -58,7 +58,7 @@ func TestAGrantLapses(t *testing.T) {
 					}
 					return ""
 				})
-				if m.grant != nil && name == "with another nonce" {
+				if m.grant != nil && !m.grant.Pending && name == "with another nonce" {
 					w.violate("%v keeps its grant while it is unproven", m)
 				}
 				w.settle()
@@ -97,7 +97,7 @@ func TestAGrantIsKeptOnlyOnceTheLogStandsInItsEpoch(t *testing.T) {
 		m := w.at(1)
 		m.toil = 50 * ms
 		m.crash(0)
-		w.until(func() bool { return m.grant != nil })
+		w.until(func() bool { return m.grant != nil && !m.grant.Pending })
 		if frames := m.stored(); frames[len(frames)-1].Epoch == 0 {
 			w.violate("%v has a grant while its log stands in the epoch before", m)
 		}
@@ -147,5 +147,20 @@ func TestMachinesThatHaveBootedSayThatTheyAwaitAVouch(t *testing.T) {
 			w.violate("%v still awaits %d", booted[4], s.Awaits)
 		}
 		w.settle()
+	})
+}
+
+// The process is killed as soon as it has been granted, and its log is then lost. It may have voted, so it needs a new rejoin.
+func TestARequestIsNotTakenUpOnceItsRunHasBeenLetIn(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.claimed("a.ark")
+		m := w.at(1)
+		m.toil = 50 * ms
+		m.replaceDisk(faultfs.NewMemory())
+		w.until(func() bool { return m.grant != nil })
+		w.assume(m.grant.Pending)
+		if w.until(func() bool { return !m.status().Unproven }); m.grant != nil && m.grant.Pending {
+			w.violate("%v may vote, and its request is still in the machine's memory", m)
+		}
 	})
 }

@@ -51,8 +51,9 @@ const (
 
 // A Grant is a node.Grant.
 type Grant struct {
-	Roster record.Digest
-	Nonce  [16]byte
+	Roster  record.Digest
+	Nonce   [16]byte
+	Pending bool
 }
 
 // A memo is the note in memory. It has a fixed size, so that one write replaces it and no kill can leave half of it.
@@ -63,10 +64,12 @@ type memo struct {
 	earlierRun uint64
 	trust      Trust
 	grant      Grant
-	granted    uint64 // 0 if there is no grant
+	granted    uint64 // 0 if there is no grant, pending if it is only that, and otherwise any other number
 	hasRun     bool   // some log of the key's has been Intact in this boot
 	halted     bool   // the key has halted on a directory that may only have stood in for its own
 }
+
+const held, pending = 1, 2
 
 func (m *memo) Code(c *codec.Codec) {
 	m.boot.Code(c)
@@ -287,21 +290,26 @@ func (d *Dir) Trust() Trust {
 	return d.memo.trust
 }
 
-// Grant returns the grant by which a run on this very log was last proven, or nil.
+// Grant returns the grant by which a run on this very log was last proven, or its pending request, or nil.
 func (d *Dir) Grant() *Grant {
 	d.memoLock.Lock()
 	defer d.memoLock.Unlock()
 	if d.memo.granted == 0 {
 		return nil
 	}
-	return new(d.memo.grant)
+	return &Grant{d.memo.grant.Roster, d.memo.grant.Nonce, d.memo.granted == pending}
 }
 
 // NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log stays the last that it wrote.
 func (d *Dir) NoteProven(grant *Grant) error {
 	return d.changeMemo(func(m *memo) {
-		if m.granted = 0; grant != nil {
-			m.trust, m.grant, m.granted = Intact, *grant, 1
+		switch {
+		case grant == nil:
+			m.granted = 0
+		case grant.Pending:
+			m.grant, m.granted = *grant, pending
+		default:
+			m.trust, m.grant, m.granted = Intact, *grant, held
 		}
 	})
 }

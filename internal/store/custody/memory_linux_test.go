@@ -199,6 +199,20 @@ func TestAGrantEndsAndTheLogStaysIntact(t *testing.T) {
 	m.want(Intact, false)
 }
 
+func TestAPendingRequestOutlastsItsProcessAndSpeaksForNoLog(t *testing.T) {
+	m := provenMachine(t)
+	m.stop()
+	m.boot()
+	m.start()
+	request := Grant{Roster: aGrant.Roster, Nonce: [16]byte{3}, Pending: true}
+	m.check(m.dir.NoteProven(&request))
+	m.stop()
+	if m.start(); m.dir.Trust() != Doubted || m.dir.Grant() == nil || *m.dir.Grant() != request {
+		t.Errorf("the trust is %d and the grant %v", m.dir.Trust(), m.dir.Grant())
+	}
+	m.stop()
+}
+
 func TestWhoBeginsALogDeclaresIt(t *testing.T) {
 	m := withOneFrameOn(newMachineWithMemory(t), (*Dir).Prepare, (*Dir).Declare)
 	m.want(Declared, false)
