@@ -70,4 +70,11 @@ func keysNamesAreFound(t *testing.T, b *browser) {
 	b.outcome("Yours")
 	b.match("#names", "^own-00.arkversion 1Forget$")
 	b.match("#found-names", "^own-01.ark")
+
+	t.Log("a name that is given away elsewhere leaves the list, and one that is edited shows its new version")
+	newest := func(name string) *record.Record { return must(c.Lookup(t.Context(), name)).Record }
+	saved(t)(c.Transfer(t.Context(), newest("own-01.ark"), record.Sole(stranger.Public()), key))
+	saved(t)(c.Set(t.Context(), newest("own-02.ark"), []byte("; edited"), key))
+	b.eval(`dispatchEvent(new Event('visibilitychange'))`)
+	b.match("#found-names", "^own-02.arkversion 2own-03.ark")
 }
