@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from threading import RLock
@@ -17,10 +18,12 @@ from .hashes import name_hash
 from .live import Connection, addresses, connect, look_up_stale
 from .memory import open_memory
 from .private import fetch_claimed
+from .references import fetch_held_since, lapsed_servers, manager_of, served_records
 from .registry import Registry
 from .spelling import canonical, checksummed, claimable
 from .verdicts import Rejected
-from .wire import ROSTER
+from .wire import ROSTER, held_under
+from .zonetext import DNSRecord
 
 T = TypeVar("T")
 Fetch = Callable[[Registry, Connection, list[bytes]], Iterator[dict[bytes, T]]]
@@ -28,13 +31,16 @@ Fetch = Callable[[Registry, Connection, list[bytes]], Iterator[dict[bytes, T]]]
 
 @dataclass(frozen=True, slots=True)
 class Record:
-    """One version of a name. A released name has no keys."""
+    """One version of a name. A released name has no keys. The data is only the owner's own text: see Client.served."""
 
     name: str
     version: int
     threshold: int
     keys: tuple[bytes, ...]
     data: bytes
+    request: bytes | None = None  # The id of the request that made this version. Format 1 has none.
+    tenure: bytes | None = None  # The same from a claim until the name is released.
+    memo: bytes = b""
 
     @property
     def owner(self) -> list[str]:
@@ -42,8 +48,22 @@ class Record:
         return [checksummed(key) for key in self.keys]
 
 
+@dataclass(frozen=True, slots=True)
+class Served:
+    """What gateways serve for a name."""
+
+    record: Record
+    manager: Record | None  # The newest record of the name that it includes, if that line is in force.
+    records: list[DNSRecord]
+    lapsed: list[str]  # The name servers that are left out, because the name that they lie in has been released.
+
+
+def public(found: Struct) -> Record:
+    return Record(found.name.decode(), found.version, found.threshold, tuple(found.keys), found.data, found.request, held_under(found), found.memo)
+
+
 def record_of(found: Struct | None) -> Record | None:
-    return Record(found.name.decode(), found.version, found.threshold, tuple(found.keys), found.data) if found else None
+    return public(found) if found else None
 
 
 def spelled(names: Iterable[str], spell: Callable[[str], str] = canonical) -> list[str]:
@@ -83,14 +103,35 @@ class Client:
         reveal sends every hash at once, which spares up to 15 kB for each name. It is off because a server could then claim a free name first.
         Give it for names that you know to have been claimed, such as your own. See journal/private-by-default.md.
         """
-        names = spelled(names)
+        return [record_of(found) for found in self._look_up(spelled(names), reveal)]
+
+    def served(self, name: str, *, reveal: bool = False) -> Served | None:
+        """Returns a name's records with those of its manager, less any name server that has lapsed, or None if the name has no owner.
+
+        Every name that this takes is proven fresh.
+        """
+        def look_up(other: str) -> Struct | None:
+            return self._look_up([other], False)[0]
+
+        def held_since(newest: Struct, since: int) -> bool:
+            return bool(newest.keys) and (newest.version == since or self._gather([newest.name.decode()], partial(fetch_held_since, newest, since))[0])
+
+        with self._hearing():
+            [record] = self._look_up(spelled([name]), reveal)
+            if not (record and record.keys):
+                return None
+            manager = manager_of(record, look_up, held_since)
+            lapsed = lapsed_servers(record, manager, look_up)
+            return Served(public(record), record_of(manager), served_records(record, manager, lapsed), lapsed)
+
+    def _look_up(self, names: list[str], reveal: bool) -> list[Struct | None]:
         with self._hearing():
             while True:
                 shown = names if reveal else self._public(names)
                 roster = self._registry.newest
                 records = dict(zip(shown, self._gather(shown, fetch_records), strict=True))
                 if reveal or self._registry.newest is roster:  # Otherwise retired keys could have forged the absence of the others.
-                    return [record_of(records.get(name)) for name in names]
+                    return [records.get(name) for name in names]
 
     def available(self, names: Iterable[str]) -> list[bool]:
         """Reports for each name whether it has no owner. It is as fresh and as private as lookup_all."""
@@ -142,7 +183,7 @@ class Client:
                     if registry.newest is roster:
                         for some in fetch(registry, connection, [digest for digest in sought if digest not in found]):
                             found.update(some)
-                            connection.deadline, progress = time.monotonic() + self._patience, True
+                            connection.deadline, progress = time.monotonic() + self._patience, progress or bool(some)
                 self._favourites[shard] = [address]
                 return
             except (Rejected, OSError) as error:

@@ -69,6 +69,21 @@ class Live(unittest.TestCase):
         self.assertEqual((present["fresh"]["version"], present["fresh"]["data"]), (2, "@ A 192.0.2.2\n"))
         self.assertEqual(until(lambda: self.arkverify("lookup", "nobody.ark")), [{"fresh": {"name": "nobody.ark", "version": 0}}])
 
+    def test_a_name_is_served_with_its_manager_and_less_what_has_lapsed(self):
+        def served():
+            with contextlib.suppress(ConnectionError):
+                return [f"{each.type} {each.value}" for each in Client(self.genesis, memory=False).served("managed").records]
+
+        self.ark("claim", "plan", "ns A 192.0.2.9")
+        self.ark("claim", "managed", "$INCLUDE plan.ark 1", "sub NS ns.plan.ark.")
+        self.ark("set", "plan", "ns A 192.0.2.10")
+        self.ark("set", "plan", "ns A 192.0.2.11")
+        self.assertEqual(until(served), ["NS ns.plan.ark.", "A 192.0.2.11"])
+        self.ark("add", "managed", "@ A 192.0.2.1")
+        self.ark("release", "plan", "--yes")
+        self.ark("claim", "plan", "ns A 203.0.113.66")
+        self.assertEqual(until(served), ["A 192.0.2.1"])
+
     def test_a_typed_name_is_looked_up_and_its_owner_is_spelled_as_by_ark(self):
         [present] = until(lambda: self.arkverify("--memory", self.dir / "state", "lookup", self.name.removesuffix(".ark").upper()))
         self.assertEqual((present["fresh"]["name"], len(bytes.fromhex(*present["fresh"]["keys"]))), (self.name, 32))

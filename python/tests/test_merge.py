@@ -1,0 +1,24 @@
+"""The cases that the gateways and the JavaScript are tested with too."""
+
+import json
+import unittest
+from pathlib import Path
+
+from arkverify.merge import merge
+from arkverify.zonetext import include_of
+
+CASES = json.loads((Path(__file__).parents[2] / "internal/gateway/zone/testdata/include.json").read_text())
+
+
+class Merge(unittest.TestCase):
+    def test_the_line_that_counts_is_found(self) -> None:
+        for case in CASES["lines"]:
+            with self.subTest(case["data"]):
+                line = case["include"] and (case["include"]["name"], case["include"]["since"])
+                self.assertEqual(include_of("a.ark", case["data"].encode()), line)
+
+    def test_the_owners_records_win(self) -> None:
+        for case in CASES["merges"]:
+            with self.subTest(case["why"]):
+                served = merge("a.ark", case["own"].encode(), case["included"].encode())
+                self.assertEqual([f"{each.host.removesuffix('a.ark.').rstrip('.') or '@'} {each.type}" for each in served], case["served"])
