@@ -100,3 +100,22 @@ liars, found no promise broken. Each was run once.
 - `ark operator check` does not read the data directory. Only a start shows that a format is unknown.
 - Setting aside the ledger's tail needs room for a copy of it, and nothing bounds how much a failing disk sets aside.
 - A sender does not know the lower bound on size that a server sets for its clients.
+
+## Format 2, and the last break
+
+A review found nine mechanisms that guessed whether a record was a writer's own, and a new field of a record touched 35 files in four languages. The rules' revision hid in the version of Unicode, as `15.0.0+2`. One number covered every message, so a change between operators locked clients out too.
+
+Protocol 5 breaks once, and is meant to be the last to do so:
+
+- **Records and rosters end in tagged extensions.** A reader skips an odd tag, and stops at an even one. [The pins](references.md) are the first, and needed no change to any verifier.
+- **The roster has a numeric revision**, which no reader's verdict rests on. Stored rosters keep their bytes, and read as revision 1 or 2.
+- **Operators have versions of their own**, from 101. Whoever dials with a key offers those.
+
+Format 2 adds 11 bytes to a claim, and 27 to an update, by its layout.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a reader tell a claim from an update? | A claim states no tenure, and the claims of format 1 share a constant one. | Zero for both, which leaves an update of an old name looking like a claim. |
+| Where is format 1 still taken? | At version 1, and after a held version of format 1. So signed drafts and pending writes stay good. | Nowhere, which spoils drafts. Everywhere, which lets whoever claims a released name pass for its old holder. |
+| How large may a memo be? | It shares the data's 4,096 bytes, since EPP keeps a held domain's records there. | A small limit of its own. |
+| What becomes of a claim in format 2 before revision 3? | It is void, as it was for the releases that could not read it, so their logs fold again to the same checkpoints. | A refusal of its own, which would change the lot. |

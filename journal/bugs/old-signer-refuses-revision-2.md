@@ -6,4 +6,4 @@
 
 **The cause.** That release refuses a draft with rules that it does not know, as it should. The steps upgraded only the operators.
 
-**The fix.** [The steps](../../docs/operating.md#to-revision-2-of-draws-and-allowances) name the offline machines too. No code has changed, and there is no test.
+**The fix.** [The steps](../../docs/operating.md#to-a-newer-revision-of-the-rules) name the offline machines too. No code has changed, and there is no test.

@@ -694,7 +694,8 @@ components:
         claim_bytes_per_s: { type: integer }
         update_bytes_per_s: { type: integer }
         rejoin_checkpoints: { type: integer }
-        unicode: { type: string, description: "The version of the tables by which international names are judged, and then `+2` under revision 2 of draws and allowances." }
+        unicode: { type: string, description: "The version of the tables by which international names are judged. In a genesis file of revision 2, `+2` follows it." }
+        revision: { type: integer, description: The rules by which operators judge writes. A genesis file leaves it out below 3. }
         opens_at: { type: integer, description: "No claim is taken before this time, in seconds since 1970. Like the next four, it is left out if there is no such rule." }
         draw_until: { type: integer, description: Until this time a lot decides among the claims of each window. }
         draw_checkpoints: { type: integer, description: The length of a window. }
