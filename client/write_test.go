@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,9 +83,9 @@ func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
 			<-asked
 			cancel()
 		}()
-		// Only a key that always signs alike leaves a winner in need of a lookup.
-		seed := alice.Seed()
-		_, err := c.Claim(impatient, "a.ark", sole(alice), nil, must(record.NewSigner(ed25519.NewKeyFromSeed(seed[:]))))
+		// The certificate is of an identical claim, so only a lookup can show that the name is still as this one asks.
+		must(cluster.Client().Claim(ctx, "a.ark", sole(alice), nil, alice))
+		_, err := c.Claim(impatient, "a.ark", sole(alice), nil, alice)
 		if _, refused := errors.AsType[*client.RefusedError](err); refused || !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Fatal(err)
 		}

@@ -1,9 +1,6 @@
 package record
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 // This file says what a name's newest record means. Code that decides whether a name is free, whether a change is needed or who may
 // make it asks here, so that a new field of a record has to be taught to one place.
@@ -19,14 +16,13 @@ func (r *Record) Released() bool { return r != nil && r.Owner.IsNobody() }
 
 // SameState reports whether two versions leave a name with the same owner, data, memo and extensions, wherever they stand in its history.
 func (t *Content) SameState(u *Content) bool {
-	return t.Owner.Equal(u.Owner) && bytes.Equal(t.Data, u.Data) && bytes.Equal(t.Memo, u.Memo) && t.Extensions.Equal(u.Extensions)
+	return t.SameAsked(u) && t.Extensions.Equal(u.Extensions)
 }
 
 // SameContent reports whether two records are the same request for the same version. Their signatures may differ, since those who
 // share a name can each sign that change with another choice of keys.
 func (t *Content) SameContent(u *Content) bool {
-	samePlace := t.Name == u.Name && t.Version == u.Version && t.Prev == u.Prev
-	return samePlace && t.Request == u.Request && t.SameState(u)
+	return t.Request == u.Request && t.SameChange(u) && t.Extensions.Equal(u.Extensions)
 }
 
 // Signer returns the owner that must sign t, given the record before it (nil for version 1). A claim is signed by the owner that it

@@ -25,17 +25,25 @@ type Change struct {
 	Name  string       // canonical
 	Owner record.Owner // for Claim and Transfer
 	Data  []byte       // for Claim, and for a Set without Revise
-	Keys  []record.Signer
+	// Extensions replace the name's, unless they are nil. They are for a caller that has called zonetext.Pin itself, since
+	// its references are older than this call. Otherwise new references are pinned as the record is signed.
+	Extensions record.Extensions
+	// Memo replaces the name's memo, unless it is nil. Otherwise a Set keeps that, and a Transfer drops it.
+	Memo []byte
+	Keys []record.Signer
 
 	// From is the version that the change must follow, or 0 for the newest. For a claim it is the version of a release. Any number of
 	// requests with one From make one change at most, and each learns what became of the next version.
 	From uint64
 	// FromDigest is that version's digest, if the caller knows it. After a rescue a number may belong to another record.
+	// Only the first DigestCompared bytes count.
 	FromDigest record.Digest
-	// Request is a word of the caller's that makes all changes to the name which have it one request, for a caller that cannot know From.
-	// Once a record has been signed for it, a repetition gets that record's outcome, whoever has settled it and whatever has become of
-	// the name since. That lasts until Turn.ForgetRequest, and needs a Writer.Store.
+	// Request is a word that gives the change its id, and must stand for this very change. A repetition gets the outcome
+	// of the record that has the id, whoever has sent it and whatever has become of the name since. Before revision 3 of
+	// the rules no record has an id, and a repetition is known only while the request's Entry lasts.
 	Request string
+	// New says that Request has just been drawn at random, so that no history can have its id.
+	New bool
 	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
 	Current *client.Result
 	// Kept spares the read of the history. It returns the caller's copy of an earlier version, or nil, and is not trusted.
@@ -53,9 +61,7 @@ type Change struct {
 	// Resembles is for a Set whose Revise would do harm if it were applied to its own result, as an undo would. It reports whether
 	// the last of some versions, which are a name's history up to that one, could be the work of the same request.
 	Resembles func(history []*record.Record) bool
-	// Exact says that the data must be saved byte for byte, and so cannot be given the comment that tells one writer's record from another's.
-	Exact bool
-	// Always says that a Transfer with a Revise makes a version even if the name is already as it asks.
+	// Always says that the change makes a version even if the name is already as it asks.
 	Always bool
 	// Confirmed says that a person will see the version that the change is made to, and agree, so that it is no blind repetition.
 	Confirmed bool
@@ -70,54 +76,58 @@ type Change struct {
 	// the record may leave. An error stops it.
 	Hold func(ctx context.Context, store func() error) error
 
+	id      record.RequestID
 	checked bool // Writer.Check has passed the change for Current
 }
+
+// DigestCompared is how many bytes of a digest tell two records of one version apart, and few enough to be typed.
+const DigestCompared = 8
 
 // ErrInapplicable is for Change.Revise.
 var ErrInapplicable = errors.New("the change cannot be made to that version")
 
-// contentAfter returns what the change makes of a version, which is nil for a name that was never claimed. Its data must be complete.
-func (ch *Change) contentAfter(from *record.Record) (record.Content, error) {
-	switch ch.Verb {
-	case Claim:
-		return client.DraftClaim(ch.Name, from, ch.Owner, ch.Data)
-	case Set:
-		return client.DraftSet(from, ch.Data)
-	case Transfer:
-		next, err := client.DraftTransfer(from, ch.Owner)
-		if ch.Revise != nil {
-			next.Data = ch.Data
-		}
-		return next, err
+// identify gives the change its id.
+func (ch *Change) identify() {
+	if ch.id = record.NewRequestID(); ch.Request != "" {
+		ch.id = RequestID(ch.Request)
 	}
-	return client.DraftRelease(from)
 }
 
-// send has the client sign and save the version after from.
-func (ch *Change) send(ctx context.Context, r Registry, from *record.Record) (*client.Outcome, error) {
-	// Two writers of one change must be able to tell whose record has won. For a claim the client sees to that by itself.
-	keys, _ := record.Uniquely(ch.Keys...)
-	switch {
-	case ch.Verb == Claim && ch.From != 0:
-		return r.Reclaim(ctx, ch.Name, ch.From, ch.Owner, ch.Data, ch.Keys...)
-	case ch.Verb == Claim:
-		return r.Claim(ctx, ch.Name, ch.Owner, ch.Data, ch.Keys...)
-	case ch.Verb == Set:
-		return r.Set(ctx, from, ch.Data, keys...)
-	case ch.Verb == Transfer && ch.Revise != nil && from.Held() && (ch.Always || !bytes.Equal(ch.Data, from.Data)):
-		next, err := ch.contentAfter(from)
-		if err != nil {
-			return nil, err
+// mayRepeat reports whether a record with the change's id may be anywhere in the name's history.
+func (ch *Change) mayRepeat() bool { return ch.Request != "" && !ch.New && ch.From == 0 }
+
+// contentAfter returns what the change makes of a version, which is nil for a name that was never claimed. Its data must be complete.
+func (ch *Change) contentAfter(from *record.Record) (next record.Content, err error) {
+	switch ch.Verb {
+	case Claim:
+		next, err = client.DraftClaim(ch.Name, from, ch.Owner, ch.Data)
+	case Set:
+		next, err = client.DraftSet(from, ch.Data)
+	case Transfer:
+		if next, err = client.DraftTransfer(from, ch.Owner); ch.Revise != nil {
+			next.Data = ch.Data
 		}
-		signed, err := next.SignWith(r.Verifier().ID(), from, keys...)
-		if err != nil {
-			return nil, &client.RefusedError{Reason: err}
-		}
-		return r.SaveAfter(ctx, from, signed)
-	case ch.Verb == Transfer:
-		return r.Transfer(ctx, from, ch.Owner, keys...)
+	default:
+		return client.DraftRelease(from)
 	}
-	return r.Release(ctx, from, keys...)
+	if ch.Memo != nil {
+		next.Memo = ch.Memo
+	}
+	if ch.Extensions != nil {
+		next.Extensions = ch.Extensions
+	}
+	return next, err
+}
+
+// keptBefore returns the caller's copy of the version before a record, if it has the right one.
+func (ch *Change) keptBefore(later *record.Record) *record.Record {
+	if ch.Kept == nil {
+		return nil
+	}
+	if r := ch.Kept(later.Version - 1); r != nil && r.Digest() == later.Prev {
+		return r
+	}
+	return nil
 }
 
 // isNeedlessAt reports whether a version, which may be nil, is already as an edit, a transfer or a release asks.
@@ -125,13 +135,21 @@ func (ch *Change) isNeedlessAt(from *record.Record) bool {
 	if from == nil || ch.Verb == Claim || ch.Always {
 		return false
 	}
+	if ch.Verb == Release {
+		return from.Released()
+	}
 	next, err := ch.contentAfter(from)
-	return err == nil && from.SameState(&next) || ch.Verb == Release && from.Released()
+	if ch.Verb == Transfer && ch.Memo == nil { // A memo is dropped only if the name changes hands.
+		next.Memo = from.Memo
+	}
+	return err == nil && from.SameState(&next)
 }
 
 func (ch *Change) canSignFor(o record.Owner) bool { return o.CanSign(record.PublicKeys(ch.Keys)) }
 
 // isFrom reports whether r is the version that From names.
 func (ch *Change) isFrom(r *record.Record) bool {
-	return r.Version == ch.From && (ch.FromDigest.IsZero() || ch.FromDigest == r.Digest())
+	digest := r.Digest()
+	isSame := bytes.Equal(ch.FromDigest[:DigestCompared], digest[:DigestCompared])
+	return r.Version == ch.From && (isSame || ch.FromDigest.IsZero())
 }

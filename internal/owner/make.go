@@ -6,39 +6,60 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
 // maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
 const maxRedos = 100
 
-// Make carries a change out. The caller passes the Result on, and then calls Reported.
+// Make carries a change out. The caller passes the Result on, and then calls Reported or Keep.
 func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
-	if result, err := t.resume(ctx, &ch); result != nil || err != nil {
-		return result, err
-	}
+	ch.identify()
 	for redos := 0; ; redos++ {
 		if err := t.begin(ctx); err != nil {
 			return nil, err
 		}
-		if redos > 0 || t.earlier != nil {
+		if redos > 0 || t.settled != nil {
 			ch.Current, ch.checked = nil, false
 		}
+		t.entry = Entry{Name: t.name, ID: ch.id, Worded: ch.Request != "", ReplacesData: ch.ReplacesData}
 		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
-		result, err := t.attempt(ctx, ch, mayRedo)
+		result, err := t.resolve(ctx, ch)
 		if err != nil {
 			return nil, err
 		}
-		version := result.Certified.Record.Version
-		if result.Status != Lost {
-			t.forget = func() error { return t.store.forgetAll(version) }
+		if t.unreported = (&outcome{entry: t.entry, result: result}); result.Status != Lost || !mayRedo {
 			return result, nil
 		}
-		if t.forget = t.store.forget; !mayRedo {
-			return result, nil
-		}
-		t.w.notify(Redoing, t.name, version)
+		t.w.notify(Redoing, t.name, result.Certified.Record.Version)
 	}
+}
+
+// resolve gives a change one outcome: the one that its request has already, or else that of a new record.
+func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
+	if ch.Request != "" {
+		if result, err := t.recall(ctx, &ch); result != nil || err != nil {
+			return result, err
+		}
+	}
+	result, err := t.attempt(ctx, ch)
+	if err != nil || ch.Verb != Claim || !ch.mayRepeat() || result.Status == Saved {
+		return result, err
+	}
+	// A claim could not search first, since that would have given a free name away.
+	reading, cancel := t.w.limit(ctx)
+	defer cancel()
+	shown := result.Certified.Record
+	if own, err := t.search(reading, &ch, shown); own != nil {
+		return own, nil
+	} else if _, tooLong := errors.AsType[*RepeatError](err); tooLong || err == nil && !shown.Released() {
+		return result, nil
+	} else if err != nil {
+		return nil, err
+	}
+	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The client took the claim for a possible repetition.
+	return t.attempt(ctx, ch)
 }
 
 // Draft returns what Make would sign, and the version that it follows, for keys that are kept elsewhere. A claim is drafted as
@@ -60,8 +81,26 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	if err := ch.prepare(from, true); err != nil {
 		return next, nil, err
 	}
-	next, err = ch.contentAfter(from)
+	if next, err = ch.contentAfter(from); err != nil {
+		return next, nil, err
+	}
+	pinning, cancel := t.w.limit(ctx) // An editor may have been open since the lookup.
+	defer cancel()
+	err = t.complete(pinning, &next, from)
 	return next, from, err
+}
+
+// complete gives a draft the format of the registry, a random id, and pins.
+func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.Record) error {
+	blank := record.After(t.name, from, t.w.Registry.Verifier().Roster().Rules.RecordFormat())
+	next.Format, next.Request, next.Tenure = blank.Format, blank.Request, blank.Tenure
+	return zonetext.Pin(next, from, func(name string) (*record.Record, error) {
+		found, err := t.w.Lookup(ctx, name)
+		if err != nil {
+			return nil, &ReadError{Name: name, Cause: err}
+		}
+		return found.Record, nil
+	})
 }
 
 // Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many changes, and has
@@ -72,7 +111,8 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) error {
 	ctx, cancel := w.limit(ctx)
 	defer cancel()
-	reader := &Turn{w: w, name: ch.Name}
+	ch.identify()
+	reader := &Turn{w: w, name: ch.Name, store: noStore{}}
 	switch made, err := reader.examine(ctx, ch, current); {
 	case made != nil || err != nil:
 		return err
@@ -86,7 +126,7 @@ func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) 
 }
 
 // attempt makes a change to the newest version, once.
-func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, error) {
+func (t *Turn) attempt(ctx context.Context, ch Change) (*Result, error) {
 	reading, cancel := t.w.limit(ctx)
 	defer cancel()
 	current, err := t.newest(reading, &ch, false)
@@ -104,26 +144,36 @@ func (t *Turn) attempt(ctx context.Context, ch Change, mayRedo bool) (*Result, e
 			return made, err
 		}
 	}
-	ch.mark(from)
-	result, err := t.signAndSend(ctx, &ch, from)
-	if err == nil && result.Status == Lost && !mayRedo && ch.isNeedlessAt(from) {
-		if ch.checked { // Check was given no certificate to show.
-			ch.Current, ch.checked = nil, false
-			return t.attempt(ctx, ch, mayRedo)
-		}
-		// Nothing was signed that could have lost, and the name was as asked during the request.
-		if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // There has been news of a rescue, or of retired keys.
-			return nil, &ReadError{Name: t.name, Cause: err}
-		}
-		return &Result{Status: Unchanged, Certified: current.Certified(), Overtaken: true, ReplacesData: ch.ReplacesData}, nil
+	switch {
+	case ch.Verb == Claim && from.Held():
+		return &Result{Status: Lost, Certified: current.Certified()}, nil
+	case !ch.isNeedlessAt(from) || !t.hasSay(&ch, from): // A stranger goes on, to be refused for its signature.
+		return t.signAndSend(ctx, &ch, from)
+	case ch.checked: // Check was given no certificate to show.
+		ch.Current, ch.checked = nil, false
+		return t.attempt(ctx, ch)
 	}
-	return result, err
+	if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // There has been news of the roster.
+		return nil, &ReadError{Name: t.name, Cause: err}
+	}
+	return t.attribute(&ch, &Result{Certified: current.Certified(), ReplacesData: ch.ReplacesData})
+}
+
+// hasSay reports whether one of the change's keys owns a version, or has signed it.
+func (t *Turn) hasSay(ch *Change, r *record.Record) bool {
+	keys := record.PublicKeys(ch.Keys)
+	isOwner := slices.ContainsFunc(keys, func(key record.PublicKey) bool { return slices.Contains(r.Owner.Keys, key) })
+	return isOwner || r.SignedBy(t.w.Registry.Verifier().ID(), keys)
 }
 
 // examine decides whether a change may follow the newest version, and completes its data. It has a Result if the change has been made.
 func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (made *Result, err error) {
 	switch {
 	case from == nil:
+	case ch.mayRepeat() && from.Format != record.Format1:
+		if made, err = t.search(ctx, ch, from); made != nil {
+			return made, nil
+		}
 	case ch.From == 0:
 		err = t.refuseRepeat(ctx, ch, from)
 	case ch.From < from.Version:
@@ -189,60 +239,80 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 	return ch.Approve(from, &next)
 }
 
-// signAndSend stores each record that the client signs for a change before it leaves. A claim of a released name signs two.
+// signAndSend stores each record that the client signs for a change before it leaves. A claim may sign two.
 func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record) (*Result, error) {
+	next, err := ch.contentAfter(from)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
-	if t.earlier != nil {
+	if t.settled != nil {
 		ctx = client.Repeated(ctx)
-	}
-	var sent []record.Digest
-	version := ch.From + 1
-	if from != nil {
-		version = from.Version + 1
-	}
-	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
-		sent, version = append(sent, signed.Digest()), signed.Version
-		store := func() error { return t.remember(&entry{signed: signed, ReplacesData: ch.ReplacesData}, ch.Request) }
-		if ch.Hold != nil {
-			return ch.Hold(ctx, store)
+		// A claim reads nothing first. If it repeats a saved one, it must not fail for a reference that has lapsed since.
+		if earlier := t.settled.result; from == nil && earlier != nil && earlier.Certified.Record.SameAsked(&next) {
+			next.Extensions = earlier.Certified.Record.Extensions
 		}
-		return store()
+	}
+	version, hasSigned := next.Version, false
+	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
+		version, hasSigned = signed.Version, true
+		if ch.Hold != nil {
+			return ch.Hold(ctx, func() error { return t.remember(signed) })
+		}
+		return t.remember(signed)
 	})
-	result, err := resultOf(ch.send(storing, t.w.Registry, from))
-	switch {
-	case errors.Is(err, client.ErrClaimedBefore):
-		return nil, errors.Join(ErrClaimedBefore, t.store.forget())
-	case errors.Is(err, record.ErrBadSignature) && len(sent) == 0:
-		next := record.Content{Owner: ch.Owner}
+	next.Request = ch.id
+	result, err := resultOf(t.w.Registry.SignAndSave(storing, from, next, ch.Keys...))
+	if errors.Is(err, record.ErrBadSignature) && !hasSigned {
 		return nil, &NotOwnerError{ch.Name, next.Signer(from)}
-	case err != nil:
-		return nil, t.failed(version, ch.Request, err)
+	} else if err != nil {
+		return nil, t.failed(t.entry.ID, version, err)
 	}
 	result.ReplacesData = ch.ReplacesData
-	if slices.Contains(sent, result.Certified.Record.Digest()) {
-		return result, nil
+	switch won := result.Certified.Record; {
+	case result.Status == Saved:
+	case t.isOwn(ch, won): // Another call of the request has signed with other keys, or has revised the data otherwise.
+		result.Status = Saved
+	case result.Status != Lost:
+		return t.attribute(ch, result)
 	}
-	if result.Status == Lost {
-		if next, err := ch.contentAfter(from); err != nil || !ch.mayBeMarked() || !ch.isMadeBy(result.Certified.Record, next) {
-			return result, nil
+	return result, nil
+}
+
+// remember stores the request's entry as Signed.
+func (t *Turn) remember(signed *record.Record) error {
+	if id := idOf(signed); !t.entry.Worded && id != t.entry.ID {
+		if t.entry.State == Signed { // The claim's version 1, in format 1, has lost.
+			if err := t.store.Delete(t.name, t.entry.ID); err != nil {
+				return &StoreError{err}
+			}
 		}
-		result.Overtaken = len(result.Certified.Later) > 0
+		t.entry.ID = id
 	}
-	return t.attribute(ch, result)
+	t.entry.State, t.entry.Record = Signed, signed.Bytes()
+	if err := t.store.Put(&t.entry); err != nil {
+		return &StoreError{err}
+	}
+	return nil
 }
 
 // attribute gives a status to a record that holds a change, and that this request has not signed.
 func (t *Turn) attribute(ch *Change, result *Result) (*Result, error) {
 	r := result.Certified.Record
-	untold, err := t.store.read(untoldFile(r.Version))
-	switch {
-	case untold != nil && untold.signed.Digest() == r.Digest():
-		result.Status, err = Saved, t.store.markTold(r, ch.Request)
-	case ch.From != 0 && r.Version > ch.From:
+	if result.Status = Unchanged; ch.From != 0 && r.Version > ch.From {
 		result.Status = Duplicate
-	default:
-		result.Status = Unchanged
+	}
+	if ch.Request != "" {
+		return result, nil
+	}
+	earlier, err := t.store.Get(t.name, idOf(r))
+	isUntold := earlier != nil && earlier.State == Decided && !earlier.Worded && earlier.Digest == r.Digest()
+	if isUntold {
+		if t.entry.State == Signed { // This request's own record has lost to that one.
+			err = t.store.Delete(t.name, t.entry.ID)
+		}
+		result.Status, t.entry = Saved, *earlier
 	}
 	if err != nil {
 		return nil, &UnknownError{Name: t.name, Version: r.Version, Cause: err}

@@ -33,8 +33,10 @@ func start(t *testing.T) *client.Client {
 }
 
 func writerIn(dir string, r owner.Registry) *owner.Writer {
-	return &owner.Writer{Registry: r, Store: namefiles.New(dir, namefiles.Loose)}
+	return &owner.Writer{Registry: r, Store: owner.Files{Store: namefiles.New(dir, namefiles.Loose)}}
 }
+
+func filesOf(w *owner.Writer) owner.Files { return w.Store.(owner.Files) }
 
 func claimOf(name string) owner.Change {
 	return owner.Change{Verb: owner.Claim, Name: name, Owner: record.Sole(alice.Public()), Keys: []record.Signer{alice}}
@@ -59,7 +61,7 @@ func want(t *testing.T, status owner.Status, version uint64) func(*owner.Result,
 
 // crash runs a change as far as the moment at which its record is stored, and has yet to leave.
 func crash(t *testing.T, w *owner.Writer, ch owner.Change) {
-	dir := w.Store.Path(ch.Name, "")
+	dir := filesOf(w).Path(ch.Name, "")
 	var stored []byte
 	errCrash := errors.New("crash")
 	ch.Hold = func(_ context.Context, store func() error) error {
@@ -184,7 +186,7 @@ func TestARecordThatCannotBeStoredIsNotSent(t *testing.T) {
 func TestARefusedRecordThatCannotBeRemovedHasAnUnknownOutcome(t *testing.T) {
 	w, ch := writerIn(t.TempDir(), start(t)), appending("a.ark", "; refused")
 	must(w.Do(t.Context(), claimOf("a.ark")))
-	dir := w.Store.Path("a.ark", "")
+	dir := filesOf(w).Path("a.ark", "")
 	ch.Hold = func(_ context.Context, store func() error) error {
 		must(0, errors.Join(store(), os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
 		return errors.New("the sync has failed")

@@ -6,24 +6,26 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
-// A caller may die after its record has been forgotten, or retry from another machine. Nothing that it has stored then shows that a
-// request is a repetition, but the registry does: the earlier request's record is in the name's history.
+// A caller that has no word may die after its entry is gone, or retry from another machine. Its retry has a new id, so
+// the history cannot show that it is one. It can only show that somebody has made the same change.
 
 // findSuccessor ends a request whose From names an older version than current. Its change can only be the version after that one.
 func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Record) (*Result, error) {
 	unknown := func(cause error) error { return &UnknownError{Name: t.name, Version: ch.From + 1, Cause: cause} }
-	certified, err := patiently(ctx, func() (*cert.Certified, error) { return t.w.Registry.Certificate(ctx, t.name, ch.From) })
+	certified, err := t.certificate(ctx, ch.From)
 	if err != nil || len(certified.Later) == 0 { // A rescue may have given the later versions up since they were looked up.
 		return nil, unknown(cmp.Or(err, client.ErrNotCertified))
 	}
 	base, successor := certified.Record, *certified
 	successor.Record, successor.Later = certified.Later[0], certified.Later[1:]
 
+	if t.isOwn(&ch, successor.Record) {
+		return ch.oldResult(Saved, &successor), nil
+	}
 	stale := &StaleError{ch.From, current}
 	if !ch.isFrom(base) || ch.Recognises != nil && !ch.Recognises(base, successor.Record.Data) {
 		return nil, stale
@@ -38,12 +40,12 @@ func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Rec
 	}
 	next, err := ch.contentAfter(base)
 	switch {
-	case err != nil || !ch.isMadeBy(successor.Record, next):
+	case err != nil || !successor.Record.SameChange(&next):
 		return nil, stale
 	case !ch.canSignFor(next.Signer(base)): // A stranger is not told that somebody else's write could be theirs.
 		return nil, &NotOwnerError{ch.Name, next.Signer(base)}
 	}
-	return t.attribute(&ch, &Result{Certified: &successor, Overtaken: len(successor.Later) > 0, Old: true, ReplacesData: ch.ReplacesData})
+	return t.attribute(&ch, ch.oldResult(Duplicate, &successor))
 }
 
 // refuseRepeat stops a change without From that would do harm if it were made twice, unless the history shows that it has not been
@@ -63,9 +65,9 @@ func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Rec
 			continue
 		}
 		if made := history[n-1].Version; !needless || made != current.Version {
-			return &RepeatError{t.name, made, max(made, current.Version)}
+			return &RepeatError{Name: t.name, Made: made, Current: max(made, current.Version)}
 		}
-		break // Nothing has happened since, so the client finds that there is nothing to do.
+		break // Nothing has happened since, so there is nothing to do.
 	}
 	return nil
 }
@@ -73,9 +75,9 @@ func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Rec
 // history returns a name's versions. It asks no server if the caller has kept them all, since each one's successor has its digest.
 func (t *Turn) history(ctx context.Context, ch *Change, current *record.Record) ([]*record.Record, error) {
 	kept := []*record.Record{current}
-	for later := current; ch.Kept != nil; {
-		r := ch.Kept(later.Version - 1)
-		if r == nil || r.Digest() != later.Prev {
+	for later := current; ; {
+		r := ch.keptBefore(later)
+		if r == nil {
 			break
 		}
 		if kept, later = append(kept, r), r; r.Version == 1 {
@@ -98,5 +100,5 @@ func (ch *Change) couldHaveMade(history []*record.Record) bool {
 		return after.Owner.Equal(ch.Owner) && !before.Owner.Equal(ch.Owner)
 	}
 	next, err := ch.contentAfter(before)
-	return err == nil && after.SameContent(&next)
+	return err == nil && after.SameChange(&next)
 }

@@ -3,97 +3,105 @@ package owner
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
-// resume returns the outcome of the record that an earlier call has signed for the change's Request. The Result is nil if the change
-// is to be made afresh, because no record of the request is saved or ever will be.
-func (t *Turn) resume(ctx context.Context, ch *Change) (*Result, error) {
-	if ch.Request == "" {
-		return nil, nil
-	}
-	own, err := t.store.read(requestFile(ch.Request))
-	if err == nil && own == nil {
-		return nil, nil
-	}
-	if err == nil {
-		err = t.begin(ctx)
-	}
-	if err == nil && (t.earlier == nil || t.earlier.signed.Digest() != own.signed.Digest()) { // Another writer has settled it.
-		if err = t.remember(own, ""); err == nil {
-			err = t.begin(ctx)
-		}
-	}
-	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return nil, err
-	} else if err != nil {
-		return nil, &UnknownError{Name: t.name, Version: ch.From + 1, Cause: err}
-	}
-	result := t.earlier.result
-	switch _, unique := record.Uniquely(ch.Keys...); {
-	case result == nil:
-		return nil, &client.RefusedError{Reason: record.ErrWrongParent}
-	case result.Status == Lost && ch.Redo && ch.From == 0:
-		return nil, nil
-	case ch.Verb == Claim && (result.Status != Saved || own.signed.Version <= ch.From): // The name may be free again.
-		return nil, nil
-	case own.signed.Version == 1 && !unique && result.Overtaken: // That version may be from long ago.
-		return nil, ErrClaimedBefore
-	case result.Status == Saved:
-		if t.forget = func() error { return t.store.forgetAll(own.signed.Version) }; own.Told {
-			return t.attribute(ch, result)
-		}
-	}
-	return result, nil
-}
+// This file finds the outcome of a Change that has a Request. Two calls with one word either see each other's record or
+// race for one version, so they make one change, from any machine.
 
-// ForgetRequest drops the record that is kept for a Change.Request, so that the same word begins a new request. It is for a caller
-// that has stored the outcome, or has staged it in the Writer's Store. It includes Reported.
-func (t *Turn) ForgetRequest(request string) error {
-	if err := t.w.Store.Stage(t.name, requestFile(request), nil); err != nil {
-		return err
-	}
-	if err := t.Reported(); err != nil {
-		return err
-	}
-	return t.store.remove()
-}
+// maxSearched bounds the versions that are fetched in the search for an id. An owner can make a history of any length.
+const maxSearched = 256
 
-// ForgetRequestsBut drops the records of all requests but some, which are given by their names. It is for a caller that is alone in its
-// Store, has stored the outcomes of all its other requests, and has yet to take a Turn.
-func (w *Writer) ForgetRequestsBut(unfinished map[string]string) error {
-	found, err := w.Store.Scan("*.request")
+// recall returns the outcome that the Store knows of for the change's Request, or nil if it knows of none.
+func (t *Turn) recall(ctx context.Context, ch *Change) (*Result, error) {
+	if own := t.settled; own != nil && own.entry.ID == ch.id {
+		switch result := own.result; {
+		case result == nil:
+			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
+		case result.Status == Saved:
+			return result, nil
+		case ch.Verb == Claim || ch.Redo && ch.From == 0: // The name may be free again, or the change be made again.
+			return nil, nil
+		}
+		return own.result, nil
+	}
+	entry, err := t.store.Get(t.name, ch.id)
 	if err != nil {
-		return err
+		return nil, &UnknownError{Name: t.name, Version: ch.From + 1, Cause: err}
+	} else if entry == nil {
+		return nil, nil
 	}
-	for name, files := range found {
-		request, goesOn := unfinished[name]
-		if !goesOn { // Otherwise the pending record may be that request's.
-			files = append(files, pendingFile)
-		}
-		for _, file := range files {
-			if file != requestFile(request) {
-				err = errors.Join(err, w.Store.Stage(name, file, nil))
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	certified, err := t.certificate(ctx, entry.Version)
+	switch {
+	case errors.Is(err, client.ErrNotCertified) || err == nil && certified.Record.Digest() != entry.Digest:
+		return nil, t.store.Delete(t.name, ch.id) // A rescue has lost the record, so the request is not saved.
+	case err != nil:
+		return nil, &UnknownError{Name: t.name, Version: entry.Version, Cause: err}
+	}
+	return ch.oldResult(entry.Status, certified), nil
+}
+
+// search returns the outcome of the change's Request if its id is in the history up to current, and otherwise nil.
+func (t *Turn) search(ctx context.Context, ch *Change, current *record.Record) (*Result, error) {
+	own, err := t.findOwn(ctx, ch, current)
+	if own == nil {
+		return nil, err
+	}
+	certified, err := t.certificate(ctx, own.Version)
+	if err == nil && certified.Record.Digest() != own.Digest() { // There has been a rescue since current was read.
+		err = client.ErrNotCertified
+	}
+	if err != nil {
+		return nil, &UnknownError{Name: t.name, Version: own.Version, Cause: err}
+	}
+	return ch.oldResult(Saved, certified), nil
+}
+
+// findOwn walks back from current. It stops at format 1, which has no ids and never follows format 2.
+func (t *Turn) findOwn(ctx context.Context, ch *Change, current *record.Record) (*record.Record, error) {
+	for page, fetched := []*record.Record{current}, 0; ; {
+		for _, r := range page {
+			if t.isOwn(ch, r) {
+				return r, nil
 			}
 		}
+		oldest := page[len(page)-1]
+		if oldest.Version == 1 || oldest.Format == record.Format1 {
+			return nil, nil
+		}
+		if kept := ch.keptBefore(oldest); kept != nil {
+			page = []*record.Record{kept}
+			continue
+		}
+		if fetched >= maxSearched {
+			return nil, &RepeatError{Name: t.name, Current: current.Version}
+		}
+		var err error
+		page, err = patiently(ctx, func() ([]*record.Record, error) {
+			return t.w.Registry.Versions(ctx, t.name, oldest.Version-1, oldest.Prev)
+		})
+		if err != nil {
+			return nil, &UnknownError{Name: t.name, Version: current.Version, Earlier: true, Cause: err}
+		}
+		fetched += len(page)
 	}
-	return errors.Join(err, w.Store.Commit(slices.Collect(maps.Keys(found))...))
 }
 
-// HasSigned reports whether a record may be stored for a Change.Request.
-func (w *Writer) HasSigned(name, request string) bool {
-	own, err := store{w.Store, name}.read(requestFile(request))
-	return own != nil || err != nil
+// isOwn reports whether a record is the request's. Anybody can copy an id, or guess a word, so the signature counts too.
+func (t *Turn) isOwn(ch *Change, r *record.Record) bool {
+	return ch.Request != "" && r.Request == ch.id && r.SignedBy(t.w.Registry.Verifier().ID(), record.PublicKeys(ch.Keys))
 }
 
-// filesFor returns where a record is stored that is signed for a request, which may be empty.
-func filesFor(request string) []string {
-	if request == "" {
-		return []string{pendingFile}
-	}
-	return []string{requestFile(request), pendingFile}
+func (t *Turn) certificate(ctx context.Context, version uint64) (*cert.Certified, error) {
+	return patiently(ctx, func() (*cert.Certified, error) { return t.w.Registry.Certificate(ctx, t.name, version) })
+}
+
+// oldResult returns the Result for a record that was signed before this call.
+func (ch *Change) oldResult(status Status, c *cert.Certified) *Result {
+	return &Result{Status: status, Certified: c, Overtaken: len(c.Later) > 0, Old: true, ReplacesData: ch.ReplacesData}
 }

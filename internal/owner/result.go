@@ -13,8 +13,8 @@ import (
 type Status string
 
 const (
-	// Saved means that the request's own record is certified. So does a record that an earlier request left pending, if it is just
-	// what this one asks for and nobody has been told of it.
+	// Saved means that the request's own record is certified. A request with no word also takes over one with none that
+	// was left without an outcome, if that asked for just the same.
 	Saved Status = "saved"
 	// Unchanged means that the name was as asked during the request, without a record of its own.
 	Unchanged Status = "unchanged"
@@ -50,23 +50,21 @@ func resultOf(outcome *client.Outcome, err error) (*Result, error) {
 	result := &Result{Status: Saved, Certified: outcome.Certified, Overtaken: len(outcome.Certified.Later) > 0}
 	if outcome.Unchanged {
 		result.Status = Unchanged
+	} else if outcome.Duplicate {
+		result.Status = Duplicate
 	}
 	return result, nil
 }
 
-// Besides the errors below, a write can end with a *client.RefusedError, with ErrClaimedBefore, or with an error of the caller's
-// own Revise or Approve. After any error but an *UnknownError or ErrClaimedBefore, the request has changed nothing and never will.
-
-// ErrClaimedBefore means that the very record of a claim is saved and that the name has moved on, and that its keys cannot tell
-// whether this request saved it or one of long ago. Unlike the client's error, it does not invite a retry.
-var ErrClaimedBefore = errors.New("this claim, or an identical one, is saved, and the name has changed since")
+// Besides the errors below, a write can end with a *client.RefusedError, or with an error of the caller's
+// own Revise or Approve. After any error but an *UnknownError, the request has changed nothing and never will.
 
 // An UnknownError means that a version of a name may hold the change, or may yet. It matches client.ErrOutcomeUnknown. The same
 // Change with From set to the version before finds out, and makes the change once at most.
 type UnknownError struct {
 	Name    string
 	Version uint64
-	Earlier bool // it is a stored record that has no outcome, and this call has signed nothing
+	Earlier bool // it is an earlier call's record that has no outcome, and this call has signed nothing
 	Cause   error
 }
 
@@ -112,11 +110,15 @@ func (e *StaleError) Error() string {
 // A RepeatError means that a change without From was not made, because an earlier request may have made it already. A caller that
 // means to make it once more sets From to Current.
 type RepeatError struct {
-	Name          string
-	Made, Current uint64 // versions
+	Name    string
+	Made    uint64 // that request's version, or 0 if the history is too long to search for Change.Request
+	Current uint64
 }
 
 func (e *RepeatError) Error() string {
+	if e.Made == 0 {
+		return fmt.Sprintf("%s has too many versions to search them for this request", e.Name)
+	}
 	return fmt.Sprintf("version %d of %s may be this very change, and the name is at version %d", e.Made, e.Name, e.Current)
 }
 

@@ -4,134 +4,84 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"time"
 
-	"github.com/ark-registry/ark/internal/pace"
-	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
-// A store holds one name's signed records for whoever has its turn. Every change to it outlasts a power cut.
-//
-// At most one record is pending, which means that its outcome has not been reported. If another request settles it and finds it saved,
-// it becomes untold: it is kept so that the request which signed it can still be told "saved", once, when it is repeated.
-type store struct {
-	files *namefiles.Store // nil if nothing is stored
-	name  string
+// A State says how far a request has got. An entry only moves down this list, and may be deleted at any step.
+type State string
+
+const (
+	// Signed means that the request's record may have been sent, and that nobody has been given its outcome. A name has
+	// one such entry at most, and its next writer settles that first.
+	Signed State = "signed"
+	// Decided means that another request has found the record saved. The entry waits for its own to be repeated.
+	Decided State = "decided"
+	// Reported means that the request's caller has the outcome, and has asked for it to be kept. See Turn.Keep.
+	Reported State = "reported"
+)
+
+// An Entry is all that is stored about one request. It marshals as JSON.
+type Entry struct {
+	Name  string           `json:"-"`
+	ID    record.RequestID `json:"id"`
+	State State            `json:"state"`
+	// Worded is set if the id is that of a Change.Request, so that only a caller with that word repeats the request.
+	Worded       bool `json:"worded,omitempty"`
+	ReplacesData bool `json:"replaces_data,omitempty"` // as in Change
+
+	Record []byte `json:"record,omitempty"` // while Signed
+
+	// Once the request has an outcome, these are the status and the certified record of its Result.
+	Status  Status        `json:"status,omitempty"`
+	Version uint64        `json:"version,omitempty"`
+	Digest  record.Digest `json:"digest,omitzero"`
+
+	Note json.RawMessage `json:"note,omitempty"` // the caller's, once Reported
 }
 
-const pendingFile = "pending"
-
-func untoldFile(version uint64) string { return fmt.Sprintf("%d.untold", version) }
-
-// requestFile holds the last record that was signed for a Change.Request.
-func requestFile(request string) string {
-	return fmt.Sprintf("%.16x.request", sha256.Sum256([]byte(request)))
+// A Store keeps the entries of requests, for any number of goroutines and processes.
+type Store interface {
+	// Lock waits for the sole right to change a name's entries, for as long as ctx lasts. It calls waiting if somebody
+	// else has that. The death of a process ends its locks.
+	Lock(ctx context.Context, name string, waiting func()) (unlock func(), err error)
+	// Signed returns the name's entry that is in that state, or nil. An entry that cannot be read is an error.
+	Signed(name string) (*Entry, error)
+	// Get returns the entry of a request, in whichever state, or nil.
+	Get(name string, id record.RequestID) (*Entry, error)
+	// Put adds an entry, or replaces the one with its name and id. If it succeeds, that outlasts a power cut. If it
+	// fails, it may still have taken effect.
+	Put(e *Entry) error
+	// Delete is Put for an entry that is to be gone. It succeeds if there is none.
+	Delete(name string, id record.RequestID) error
 }
 
-const entryFormat = "ark/pending/1"
-
-// An entry is the file of a signed record. Files of this format may have more fields, which are ignored.
-type entry struct {
-	Format       string `json:"format"`
-	Record       []byte `json:"record"`
-	ReplacesData bool   `json:"replaces_data,omitempty"`
-	Told         bool   `json:"told,omitempty"` // another request has been told that it saved the record
-
-	signed *record.Record
-	result *Result // once it has been settled
+// RequestID returns the id of the records that are signed for a Change.Request.
+func RequestID(word string) record.RequestID {
+	sum := sha256.Sum256([]byte(word))
+	return record.RequestID(sum[:])
 }
 
-// lockInterval is how often a writer tries the lock that another process holds.
-const lockInterval = 20 * time.Millisecond
-
-func (s store) lock(ctx context.Context, waiting func()) (unlock func(), err error) {
-	if s.files == nil {
-		return func() {}, nil
+// idOf returns the id under which a record's entry is stored, if it has no word. Format 1 has only its digest.
+func idOf(r *record.Record) record.RequestID {
+	if digest := r.Digest(); r.Request.IsZero() {
+		return record.RequestID(digest[:])
 	}
-	for {
-		if unlock, err := s.files.TryLock(s.name); unlock != nil || err != nil {
-			return unlock, err
-		}
-		if waiting(); !pace.Sleep(ctx, lockInterval) {
-			return nil, ctx.Err()
-		}
-	}
+	return r.Request
 }
 
-// read returns nil if there is no such file.
-func (s store) read(file string) (*entry, error) {
-	if s.files == nil {
-		return nil, nil
-	}
-	text, err := s.files.Read(s.name, file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	e, path := new(entry), s.files.Path(s.name, file)
-	if err = json.Unmarshal(text, e); err == nil && e.Format != entryFormat {
-		return nil, fmt.Errorf("%s has the format %q, and this program knows only %q. The file has been left as it is", path, e.Format, entryFormat)
-	} else if err == nil {
-		e.signed, err = record.Parse(e.Record)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return e, nil
+// ended returns the entry in a state that has an outcome.
+func (e Entry) ended(state State, result *Result) *Entry {
+	r := result.Certified.Record
+	e.State, e.Record, e.Status, e.Version, e.Digest = state, nil, result.Status, r.Version, r.Digest()
+	return &e
 }
 
-func (s store) put(e *entry, files ...string) error {
-	e.Format, e.Record = entryFormat, e.signed.Bytes()
-	text, err := json.Marshal(e)
-	if err != nil {
-		return err
-	}
-	return s.write(append(text, '\n'), files)
-}
+// noStore stands in for a Writer.Store that is nil.
+type noStore struct{}
 
-func (s store) remove(files ...string) error { return s.write(nil, files) }
-
-func (s store) write(data []byte, files []string) error {
-	if s.files == nil {
-		return nil
-	}
-	for _, file := range files {
-		if err := s.files.Stage(s.name, file, data); err != nil {
-			return err
-		}
-	}
-	return s.files.Commit(s.name)
-}
-
-func (s store) forget() error { return s.remove(pendingFile) }
-
-// forgetAll removes the pending record, and the untold one of a version.
-func (s store) forgetAll(version uint64) error { return s.remove(untoldFile(version), pendingFile) }
-
-func (s store) keepUntold(e *entry) error {
-	if !e.Told {
-		if err := s.put(e, untoldFile(e.signed.Version)); err != nil {
-			return err
-		}
-	}
-	return s.forget()
-}
-
-// markTold notes in the entries of other requests that one request is told "saved" for an untold record, so that none of them is too.
-func (s store) markTold(r *record.Record, request string) error {
-	files, err := s.files.Files(s.name, "*.request")
-	for _, file := range files {
-		if e, unread := s.read(file); unread != nil {
-			return unread
-		} else if e != nil && e.signed.Digest() == r.Digest() && file != requestFile(request) {
-			e.Told = true
-			err = errors.Join(err, s.put(e, file))
-		}
-	}
-	return err
-}
+func (noStore) Lock(context.Context, string, func()) (func(), error) { return func() {}, nil }
+func (noStore) Signed(string) (*Entry, error)                        { return nil, nil }
+func (noStore) Get(string, record.RequestID) (*Entry, error)         { return nil, nil }
+func (noStore) Put(*Entry) error                                     { return nil }
+func (noStore) Delete(string, record.RequestID) error                { return nil }

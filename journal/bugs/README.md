@@ -16,6 +16,7 @@ These are in the order of their names.
 | [abandoned-job-ends-the-checks](abandoned-job-ends-the-checks.md) | After a killed job, later jobs no longer checked its names before they wrote |
 | [absent-seat-bills-a-repeat](absent-seat-bills-a-repeat.md) | A seat that was away at a claim's verdict billed it although another seat had |
 | [absent-seat-bills-again](absent-seat-bills-again.md) | A seat that missed a claim's verdict could still bill a repeat |
+| [agent-key-twice-saved](agent-key-twice-saved.md) | With a key in an agent, two machines that raced with one change were both told "Saved" |
 | [alias-hides-a-ds-record](alias-hides-a-ds-record.md) | With `--upstream`, a DS query through an owner's alias denied a DS record that the ledger has |
 | [anyone-takes-a-rescue-marker](anyone-takes-a-rescue-marker.md) | A stranger could take a rescue's marker, and have its records served |
 | [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
@@ -140,6 +141,7 @@ These are in the order of their names.
 | [flipped-bit-changes-a-date](flipped-bit-changes-a-date.md) | One flipped bit in a ledger gave names a false date |
 | [form-loses-a-default-ttl](form-loses-a-default-ttl.md) | Removing a set's first row in the page's form lost a TTL that came from `$TTL` |
 | [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
+| [from-crosses-a-rescue](from-crosses-a-rescue.md) | After a rescue, `--from N` could replace another version N than the one that was read in a different home |
 | [frozen-certificate-lapses](frozen-certificate-lapses.md) | A write that a rescue had frozen could not come back once five of its signers' keys had been replaced |
 | [frozen-for-good](frozen-for-good.md) | After a rescue, a name could be frozen for good |
 | [frozen-update-lost](frozen-update-lost.md) | After a rescue, an old draft could take the place of a saved update |
@@ -267,6 +269,7 @@ These are in the order of their names.
 | [renew-holds-back-a-second-claim](renew-holds-back-a-second-claim.md) | After a rescue, `ark renew` held back the claim of a released name for its server's name, and a stranger took it |
 | [renew-includes-a-lost-plan](renew-includes-a-lost-plan.md) | After a rescue, `ark renew` left an entrusted name with no records, for any stranger to manage |
 | [renew-releases-a-claimed-name](renew-releases-a-claimed-name.md) | After a rescue that left out a release, `ark claim` exited with 0, and `ark renew` then freed the name |
+| [renew-trusts-a-name-that-a-stranger-took](renew-trusts-a-name-that-a-stranger-took.md) | After a rescue, `ark renew` put back a reference to a name that a stranger had claimed meanwhile |
 | [renew-undoes-a-later-change](renew-undoes-a-later-change.md) | After a rescue, `ark renew` undid a later change that had needed no record |
 | [renew-waits-for-a-released-server](renew-waits-for-a-released-server.md) | After a rescue, `ark renew` refused a saved sale, since an earlier delegation's server was in a released name |
 | [renew-waits-in-a-ring](renew-waits-in-a-ring.md) | After a rescue, `ark renew` never put back two claims that had their name servers in each other |
@@ -302,6 +305,7 @@ These are in the order of their names.
 | [roster-submit-fails-on-a-far-link](roster-submit-fails-on-a-far-link.md) | From a far machine, a change of roster was refused for want of live operators |
 | [rot-unseen](rot-unseen.md) | Nothing checked unread pages between starts |
 | [rotten-page-hash-convicts](rotten-page-hash-convicts.md) | A blank sector in a temporary file could get an honest operator convicted |
+| [saved-claim-called-lost-on-retry](saved-claim-called-lost-on-retry.md) | With a key in an agent, a saved claim exited with 3 if the name changed before the command ended |
 | [saved-write-exits-as-usage](saved-write-exits-as-usage.md) | A saved write exited with 2, or with a bare error, if the home failed afterwards |
 | [second-move-in-loses-the-log](second-move-in-loses-the-log.md) | After an interrupted copy was moved in on a new machine, the whole copy lost its log |
 | [second-rescue-drops-a-restored-name](second-rescue-drops-a-restored-name.md) | A second rescue lost what was saved after a restored write, though its pages were sound |

@@ -1,7 +1,5 @@
 # With a key in an agent, two machines that race with one transfer, release, claim or raw `set` are both told "Saved"
 
-**It is open.**
-
 **Found by** a model that read the documents.
 
 **How it showed.** Two homes ran `ark set --raw` with the same data and `--from` at once. Both exited with 0. One version was made.
@@ -13,6 +11,6 @@
 **Why no client can cure it.** The request fixes every signed field: a release has no data, and raw or transferred data must keep its bytes. Ed25519 gives no second signature to anyone who lacks the secret.
 So a run that has a twin sends and gets what a lone run does, and must be told the same. One seat's word on who came first may be a lie. Nine seats' word would be a second vote, which each must store, and which twins can split so that neither wins.
 
-**What would cure it** is a random field in the record. That takes a second format for ever, a new version of the protocol and an upgrade of every reader, and was not tried.
+**The cure.** A record has [the id of its request](../request-ids.md), so no two runs sign the same bytes.
 
-**The test.** `TestOfTwoRunsThatSignOneRecordInAnAgentOnlyOneIsToldSaved` in internal/cli/own, which is expected to fail.
+**The test.** `TestOfTwoRunsThatSignOneRecordInAnAgentOnlyOneIsToldSaved` in internal/cli/own.

@@ -1,7 +1,5 @@
 # With a key in an agent, a saved claim exits with 3 if the name changes before the command ends
 
-**It is open.**
-
 **Found by** a model that read the documents.
 
 **How it showed.** A claim was saved, and its owner edited the name from another machine before the command had its certificate. It exited with 3, and said that this claim or an identical one is saved. With a key in a file it exits with 0. A later run is a new request, and rightly reports the name as it is.
@@ -22,4 +20,6 @@ A lost name is worse than an exit code whose message tells the truth. The read a
 **Why nothing cheaper is exact.** Once the claim has left, it can be saved and overtaken before any read reaches a server. Every answer is then the same as if all that had happened just before the command began.
 Exit code 11 would let a script take a name that was released long ago for its own, and 7 would have it retry for ever.
 
-**The test.** `TestAnAgentsClaimThatIsOvertakenInItsFirstRunIsToldSaved` in internal/cli/own, which is expected to fail.
+**The cure.** A record has [the id of its request](../request-ids.md), so a claim knows its own from one of long ago without a read.
+
+**The test.** `TestAnAgentsClaimThatIsOvertakenInItsFirstRunIsToldSaved` in internal/cli/own.

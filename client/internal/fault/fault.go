@@ -20,7 +20,6 @@ var (
 	ErrNotClaimed     = errors.New("the name has no owner")
 	ErrNotCertified   = errors.New("that version of the name is not certified")
 	ErrTaken          = errors.New("the name has an owner")
-	ErrClaimedBefore  = errors.New("this claim, or an identical one, is saved")
 	ErrReleased       = errors.New("the name has been released")
 	ErrLost           = errors.New("another record holds that version")
 	ErrClosed         = errors.New("the client is closed")

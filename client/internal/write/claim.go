@@ -1,9 +1,9 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -11,13 +11,31 @@ import (
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/read"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
 // Claim registers a name for owner, whose keys sign.
 func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
-	cl := wr.newClaim(name, owner, data, keys)
-	first, err := cl.signAfter(nil)
+	if err := zonetext.CheckAddresses(name, nil, data); err != nil {
+		return nil, &fault.RefusedError{Reason: err}
+	}
+	return wr.claimAny(ctx, record.Content{Name: name, Owner: owner, Data: data}, keys)
+}
+
+// claimAny claims a name that may never have been claimed, or may have been released.
+func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []record.Signer) (*Outcome, error) {
+	cl, err := wr.newClaim(wanted, keys)
+	if err != nil {
+		return nil, err
+	}
+	// The Client may not have heard of the amendment that brings format 2. The claim would wait for this lookup anyway.
+	if wr.Verifier.Roster().Rules.RecordFormat() == record.Format1 {
+		if _, err := wr.reader.LookupPatiently(ctx, record.RosterName); err != nil {
+			return nil, err
+		}
+	}
+	first, err := cl.signAfter(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +48,7 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 	switch {
 	case err != nil:
 		return nil, err
-	case cl.unique && shown.Record.Digest() == first.Digest() && wr.Stands(shown):
-		// Nobody had this record before the call signed it, so the name became the owner's during the call.
+	case shown.Record.SameRequest(first) && cl.isTelling(first) && wr.Stands(shown):
 		return &Outcome{Certified: shown}, nil
 	}
 	// The certificate may be of any age. Only a lookup says who has the name now.
@@ -54,7 +71,13 @@ func (wr *Writer) Reclaim(ctx context.Context, name string, released uint64, own
 	if released == 0 {
 		return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
 	}
-	cl := wr.newClaim(name, owner, data, keys)
+	if err := zonetext.CheckAddresses(name, nil, data); err != nil {
+		return nil, &fault.RefusedError{Reason: err}
+	}
+	cl, err := wr.newClaim(record.Content{Name: name, Owner: owner, Data: data}, keys)
+	if err != nil {
+		return nil, err
+	}
 	cl.released = released
 	return cl.pursue(ctx, func() (*cert.Certified, error) {
 		now, err := wr.reader.LookupPatiently(ctx, name)
@@ -73,31 +96,39 @@ func (wr *Writer) Reclaim(ctx context.Context, name string, released uint64, own
 // A claim is one call's attempt on a name.
 type claim struct {
 	*Writer
-	name     string
-	wanted   record.Content // only its owner and its data are set
+	wanted   record.Content // as for Writer.sign
 	released uint64         // the version of the only release that it may follow, or 0 if the caller has named none
 	keys     []record.Signer
-	unique   bool             // no other call can have signed the same records
 	signed   []*record.Record // by this call
 }
 
-func (wr *Writer) newClaim(name string, owner record.Owner, data []byte, keys []record.Signer) *claim {
-	cl := &claim{Writer: wr, name: name, wanted: record.Content{Owner: owner, Data: data}}
-	cl.keys, cl.unique = record.Uniquely(keys...)
-	return cl
+func (wr *Writer) newClaim(wanted record.Content, keys []record.Signer) (_ *claim, err error) {
+	wanted.Name, err = record.Canonical(wanted.Name)
+	// The check of a key costs more than a signature, and one that was made from its secret here needs none.
+	foreign := slices.DeleteFunc(slices.Clone(wanted.Owner.Keys), func(public record.PublicKey) bool {
+		return slices.ContainsFunc(keys, func(key record.Signer) bool { return isSecret(key) && key.Public() == public })
+	})
+	if err := cmp.Or(err, record.Owner{Keys: foreign}.CheckKeys()); err != nil {
+		return nil, &fault.RefusedError{Reason: err}
+	}
+	if wanted.Request.IsZero() {
+		wanted.Request = record.NewRequestID()
+	}
+	return &claim{Writer: wr, wanted: wanted, keys: keys}, nil
 }
 
 // signAfter signs the version after a release, or version 1 if release is nil.
-func (cl *claim) signAfter(release *record.Record) (*record.Record, error) {
-	next, err := DraftClaim(cl.name, release, cl.wanted.Owner, cl.wanted.Data)
-	if err != nil {
-		return nil, err
-	}
-	r, err := cl.sign(next, release, cl.keys)
+func (cl *claim) signAfter(ctx context.Context, release *record.Record) (*record.Record, error) {
+	r, err := cl.sign(ctx, cl.wanted, release, cl.keys)
 	if err == nil {
 		cl.signed = append(cl.signed, r)
 	}
 	return r, err
+}
+
+// isTelling reports whether no other request can have signed the same record as this call. See randomised.
+func (cl *claim) isTelling(own *record.Record) bool {
+	return !own.Request.IsZero() || slices.ContainsFunc(cl.keys, isSecret)
 }
 
 // pursue ends a claim by the name's newest record, and claims the next version if that is a release.
@@ -109,9 +140,9 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 			return nil, err
 		}
 		now := current.Record
-		isHeld := now.SameState(&cl.wanted)
+		isHeld := now.SameAsked(&cl.wanted)
 		if isHeld && slices.ContainsFunc(cl.signed, func(r *record.Record) bool { return r.Prev == now.Prev }) {
-			return &Outcome{Certified: current}, nil
+			return &Outcome{Certified: current, Duplicate: !slices.ContainsFunc(cl.signed, now.SameRequest)}, nil
 		}
 		overtaken, err := cl.savedBefore(ctx, current)
 		mayFollow := err == nil && overtaken == nil && now.Released() && cl.mayFollow(ctx, current)
@@ -120,23 +151,23 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 			continue
 		case err != nil:
 			return nil, fault.Undetermined("the name has moved on, and whether this claim had it first could not be read", err)
-		case isHeld:
-			return &Outcome{Certified: current, Unchanged: overtaken == nil}, nil
-		case overtaken != nil && cl.unique:
+		case overtaken != nil && cl.isTelling(overtaken.Record):
 			return &Outcome{Certified: overtaken}, nil
+		case isHeld:
+			return &Outcome{Certified: current, Unchanged: true}, nil
 		case overtaken != nil:
-			return nil, &fault.UnknownError{Reasons: []error{fmt.Errorf("%w, as version %d", fault.ErrClaimedBefore, overtaken.Record.Version)}}
+			return nil, fault.Undetermined("this claim or an older one is saved, and the name has moved on", record.ErrNeedsFormat2)
 		case !mayFollow:
 			return nil, &fault.LostError{Certified: current, Loser: cl.rivalOf(now)}
 		}
 
-		again, err := cl.signAfter(now)
+		again, err := cl.signAfter(ctx, now)
 		if err != nil {
 			return nil, err
 		}
 		// The name was free during this call, so whichever record has the next version got it during this call too. That does not
 		// follow if the roster has changed since the lookup, for retired keys may have passed an old release off as the newest version.
-		outcome, err := cl.SaveAfter(ctx, now, again)
+		outcome, err := cl.saveOwn(ctx, now, again)
 		if _, unknown := errors.AsType[*fault.UnknownError](err); unknown || cl.Reconsider() == began {
 			return outcome, err
 		}
@@ -178,13 +209,13 @@ func (cl *claim) wasMadeBefore(ctx context.Context, release *record.Record) (boo
 			return false, err
 		}
 		for _, r := range page {
-			if r.Released() && later.SameState(&cl.wanted) {
+			if r.Released() && later.SameAsked(&cl.wanted) {
 				return true, nil
 			}
 			later = r
 		}
 	}
-	return later.SameState(&cl.wanted), nil
+	return later.SameAsked(&cl.wanted), nil
 }
 
 // savedBefore returns the certificate of a record of this call's that is an earlier version than current, or nil if none is.

@@ -1,19 +1,39 @@
 package write
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
+
+// SignAndSave signs the version after from, and saves it.
+func (wr *Writer) SignAndSave(ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer) (*Outcome, error) {
+	if from == nil && next.Version == 1 {
+		return wr.claimAny(ctx, next, keys)
+	}
+	if from == nil || next.Name != from.Name || next.Prev != from.Digest() {
+		return nil, &fault.RefusedError{Reason: record.ErrWrongParent}
+	}
+	signed, err := wr.sign(ctx, next, from, keys)
+	if err != nil {
+		return nil, err
+	}
+	return wr.saveOwn(ctx, from, signed)
+}
 
 // Set replaces a name's data.
 func (wr *Writer) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*Outcome, error) {
 	next, err := DraftSet(from, data)
 	if err != nil {
 		return nil, err
+	}
+	if err := zonetext.CheckAddresses(from.Name, from.Data, data); err != nil {
+		return nil, &fault.RefusedError{Reason: err}
 	}
 	return wr.edit(ctx, next, from, keys)
 }
@@ -78,14 +98,14 @@ func DraftTransfer(from *record.Record, to record.Owner) (record.Content, error)
 		return record.Content{}, &fault.RefusedError{Reason: err}
 	}
 	next, err := successor(from)
-	next.Owner = to
+	next.Give(to)
 	return next, err
 }
 
 // DraftRelease returns what Release would sign.
 func DraftRelease(from *record.Record) (record.Content, error) {
 	next, err := successor(from)
-	next.Owner, next.Data = record.Owner{}, nil
+	next.Give(record.Owner{})
 	return next, err
 }
 
@@ -98,11 +118,12 @@ func successor(from *record.Record) (record.Content, error) {
 }
 
 func (wr *Writer) edit(ctx context.Context, next record.Content, from *record.Record, keys []record.Signer) (*Outcome, error) {
+	isNeedless := from.Owner.Equal(next.Owner) && bytes.Equal(from.Data, next.Data)
 	// A stranger is not told that somebody else's write was theirs: it goes on to be refused for its signature.
-	if from.SameState(&next) && (hasSay(from.Owner, keys) || wr.signedBy(from, keys)) {
+	if isNeedless && (hasSay(from.Owner, keys) || wr.signedBy(from, keys)) {
 		return wr.confirm(ctx, from)
 	}
-	return wr.signAndSave(ctx, next, from, keys)
+	return wr.SignAndSave(ctx, from, next, keys...)
 }
 
 // confirm ends an edit that changes nothing. The edit holds only if from is still the name's newest version.
@@ -122,22 +143,6 @@ func (wr *Writer) confirm(ctx context.Context, from *record.Record) (*Outcome, e
 	return &Outcome{Certified: now.Certified(), Unchanged: true}, nil
 }
 
-func (wr *Writer) signAndSave(ctx context.Context, next record.Content, from *record.Record, keys []record.Signer) (*Outcome, error) {
-	signed, err := wr.sign(next, from, keys)
-	if err != nil {
-		return nil, err
-	}
-	return wr.SaveAfter(ctx, from, signed)
-}
-
-func (wr *Writer) sign(next record.Content, from *record.Record, keys []record.Signer) (*record.Record, error) {
-	signed, err := next.SignWith(wr.Verifier.ID(), from, keys...)
-	if err != nil {
-		return nil, &fault.RefusedError{Reason: err}
-	}
-	return signed, nil
-}
-
 // hasSay reports whether one of keys is one of the owner's.
 func hasSay(owner record.Owner, keys []record.Signer) bool {
 	return slices.ContainsFunc(keys, func(key record.Signer) bool { return slices.Contains(owner.Keys, key.Public()) })
@@ -145,13 +150,5 @@ func hasSay(owner record.Owner, keys []record.Signer) bool {
 
 // signedBy reports whether one of keys signed r.
 func (wr *Writer) signedBy(r *record.Record, keys []record.Signer) bool {
-	message := r.Message(wr.Verifier.ID())
-	for _, key := range keys {
-		for i := range r.Shares {
-			if key.Public().Verify(message, &r.Shares[i].Signature) {
-				return true
-			}
-		}
-	}
-	return false
+	return r.SignedBy(wr.Verifier.ID(), record.PublicKeys(keys))
 }

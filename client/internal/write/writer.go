@@ -4,6 +4,7 @@ package write
 
 import (
 	"context"
+	"sync"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/conn"
@@ -22,11 +23,15 @@ type Writer struct {
 	surveyor   *survey.Surveyor
 	beforeSend func(*record.Record) error
 	lookups    []sharedLookups // by shard
+	handedIn   sync.Map        // has the doors of halted operators that have taken all the certificates
 }
 
 // NewWriter returns a Writer that shows each record to beforeSend, unless that is nil, as client.Config.BeforeSend describes.
 func NewWriter(reader *read.Reader, sender *send.Sender, surveyor *survey.Surveyor, beforeSend func(*record.Record) error) *Writer {
-	return &Writer{reader.Pool, reader, sender, surveyor, beforeSend, make([]sharedLookups, len(reader.Shards))}
+	return &Writer{
+		Pool: reader.Pool, reader: reader, sender: sender, surveyor: surveyor, beforeSend: beforeSend,
+		lookups: make([]sharedLookups, len(reader.Shards)),
+	}
 }
 
 // An Outcome shows that a write is saved. A write that is not saved has an error instead.
@@ -35,12 +40,14 @@ type Outcome struct {
 	Certified *cert.Certified
 	// Unchanged is set if the name was already as the caller asked, so that no new version was needed.
 	Unchanged bool
+	// Duplicate is set if that record makes the very change that was asked for, but is another request's.
+	Duplicate bool
 }
 
 type beforeSendKey struct{}
 
-// WithBeforeSend returns a context under which each record of a name that Claim, Reclaim, Set, Transfer, Release, Save or SaveAfter is about to
-// send is first shown to store.
+// WithBeforeSend returns a context under which each record of a name that a call is about to send is
+// first shown to store.
 func WithBeforeSend(ctx context.Context, store func(*record.Record) error) context.Context {
 	return context.WithValue(ctx, beforeSendKey{}, store)
 }

@@ -22,9 +22,9 @@ import (
 // An App is one run of a command for many names.
 type App struct {
 	*home.Home
-	job  string
-	jobs func() []string // all that the home has
-	verb owner.Verb      // of a command that writes
+	job      string
+	isNewJob bool       // its word has been drawn by this run
+	verb     owner.Verb // of a command that writes
 }
 
 // A row is one row of the file, and what has become of it.
@@ -106,7 +106,7 @@ func Command(h *home.Home) *cobra.Command {
 	return shell.Group("bulk", "Claim, change, transfer or look up all the names in a file", "Work on up to a million names at once."+fileHelp,
 		a.writeCommand(owner.Claim, layout{read: []column{dataColumn, fromColumn}}, "Register the names in a file",
 			`Register names. The column "data" has a name's zone-file lines, and "from" the version of a release to
-follow. Each claim is sealed, and no name is looked up first unless its row has a "from".`),
+follow. Each claim is sealed.`),
 		a.writeCommand(owner.Set, layout{read: []column{dataColumn, fromColumn}, required: []column{dataColumn}}, "Replace the data of the names in a file",
 			`Replace all of each name's data with the zone-file lines in the column "data". They replace the version
 in the column "from" or "version", or else the one that was last shown or written with this --home. So

@@ -6,14 +6,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -22,20 +17,18 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/own"
-	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
-// A job is the word that ties runs together. For each job, command and name, the home keeps one entry: the last row that was begun, and its
-// result once it has one. A row that asks the same is the same request, and one that asks something else takes the entry over.
+// A job is the word that ties runs together. Each row is a request of its own, whose id comes from the job and from what
+// the row asks, and whose entry in the home keeps its result.
 //
 // There is no way to resume "the last run": if a run were killed before it had stored anything, that would be an older run, and
 // its results would pass for the new one's.
 
-const jobFormat, resultFormat = "ark/job/1", "ark/row/1"
-
-var jobWord = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:+-]{0,99}$`)
+const jobFormat = "ark/job/2"
 
 func (a *App) registerJob(cmd *cobra.Command) {
 	// --resume and --job make a run part of an earlier request. They are off because each run is otherwise a new one, which does what
@@ -50,18 +43,19 @@ func (a *App) jobPath(v *cert.Verifier) string {
 }
 
 // chooseJob reports whether the job has been begun before.
-func (a *App) chooseJob(v *cert.Verifier, cmd *cobra.Command) (resumed bool, _ error) {
-	a.jobs = sync.OnceValue(func() []string { return a.readJobs(v) })
+func (a *App) chooseJob(ctx context.Context, v *cert.Verifier, cmd *cobra.Command) (resumed bool, _ error) {
 	mustResume := cmd.Flags().Changed("resume")
-	if !mustResume && !cmd.Flags().Changed("job") {
+	if a.isNewJob = !mustResume && !cmd.Flags().Changed("job"); a.isNewJob {
 		a.job = strings.ToLower(rand.Text()[:13])
 	}
-	if !jobWord.MatchString(a.job) {
-		return false, exit.Errorf(exit.Usage, "%q cannot name a job: use up to 100 letters, digits, dots and hyphens", a.job)
+	if err := own.CheckJob(a.job); err != nil {
+		return false, err
 	}
-	_, err := os.Stat(a.jobPath(v))
-	switch {
-	case !errors.Is(err, fs.ErrNotExist):
+	if word, _ := home.ReadNote(a.jobPath(v), olderJobFormat); word != "" {
+		return true, a.convertJob(ctx, v)
+	}
+	switch word, err := home.ReadNote(a.jobPath(v), jobFormat); {
+	case word != "" || err != nil:
 		return true, err
 	case mustResume:
 		return false, exit.Errorf(exit.Usage, "%s has no job %q. Give the word that the earlier run printed, with the same --home.", a.Dir, a.job)
@@ -71,109 +65,86 @@ func (a *App) chooseJob(v *cert.Verifier, cmd *cobra.Command) (resumed bool, _ e
 
 // beginJob names the job to the user before anything is signed. A run that has not got so far has nothing to resume.
 func (a *App) beginJob(v *cert.Verifier) error {
-	if err := home.WriteNote(a.jobPath(v), jobFormat, []byte(a.job+"\n")); err != nil {
+	if err := a.storeJob(v); err != nil {
 		return fmt.Errorf("nothing was written, since the job cannot be stored: %w", err)
 	}
 	a.say("If this run is cut short, run it again with --resume %s", a.job)
 	return nil
 }
 
-// request returns the owner.Change.Request of a row that has a fingerprint.
-func (a *App) request(fingerprint string) string { return a.job + " " + fingerprint }
-
-func rowFile(word string) string { return fmt.Sprintf("%.12x.row", sha256.Sum256([]byte(word))) }
-
-func (a *App) entryFile() string { return rowFile(a.job + " " + string(a.verb)) }
-
-// A storedRow is a job's entry for one name.
-type storedRow struct {
-	Format      string `json:"format"`
-	Fingerprint string `json:"fingerprint"`
-	Open        bool   `json:"open,omitempty"` // the row has no certificate yet, and so none of the fields below
-
-	Result  string        `json:"result,omitempty"`
-	Version uint64        `json:"version,omitempty"`
-	Exit    exit.Code     `json:"exit,omitempty"`
-	Message string        `json:"message,omitempty"`
-	Rescue  uint64        `json:"rescue,omitempty"` // the last that was known
-	Digest  record.Digest `json:"digest,omitzero"`  // of the version
+func (a *App) storeJob(v *cert.Verifier) error {
+	return files.Replace(a.jobPath(v), []byte(jobFormat+"\n"+a.job+"\n"), 0o644)
 }
 
-func (a *App) entryOf(v *cert.Verifier, r *row) own.Entry {
-	return own.Entry{
-		Request: a.request(r.change.Fingerprint()),
-		Begin:   func(turn *owner.Turn) (bool, error) { return a.beginRow(v, r, turn) },
-		Stage:   func(result *owner.Result, failure error) error { return a.stageResult(v, r, result, failure) },
-	}
+// A rowNote is what a row's entry keeps beside its result.
+type rowNote struct {
+	Exit    exit.Code `json:"exit,omitempty"`
+	Message string    `json:"message,omitempty"`
+	Rescue  uint64    `json:"rescue,omitempty"` // the last that was known
 }
 
-// beginRow reads the entry with the name's turn held, since another run of the job may have done the row while this one waited.
-func (a *App) beginRow(v *cert.Verifier, r *row, turn *owner.Turn) (done bool, _ error) {
-	stored, err := a.readEntry(v, r)
-	if err != nil {
-		return false, err
-	} else if a.finishes(v, stored, r) {
-		return true, r.err
-	}
-	err = a.stageEntry(v, r, storedRow{Open: true})
-	if err == nil && stored != nil && stored.Fingerprint != r.change.Fingerprint() {
-		// An older home may still have the record of an earlier row that asked the same as this one.
-		err = errors.Join(turn.ForgetRequest(a.request(r.change.Fingerprint())), turn.ForgetRequest(a.request(stored.Fingerprint)))
+func (n rowNote) marshal() json.RawMessage {
+	text, _ := json.Marshal(n) // Numbers and text cannot fail.
+	return text
+}
+
+// A rowJournal is the own.Journal of a row.
+type rowJournal struct {
+	app *App
+	v   *cert.Verifier
+	row *row
+}
+
+func (j rowJournal) Done() (bool, error) {
+	stored, err := j.app.readEntry(j.v, j.row)
+	if err == nil && j.app.finishes(j.v, stored, j.row) {
+		return true, j.row.err
 	}
 	return false, err
 }
 
-// stageResult has a row's result committed together with the removal of its signed record.
-func (a *App) stageResult(v *cert.Verifier, r *row, result *owner.Result, failure error) error {
+func (j rowJournal) Note(result *owner.Result, failure error) json.RawMessage {
 	if result.Status != owner.Lost {
-		r.result, r.version = string(result.Status), result.Certified.Record.Version
+		j.row.result, j.row.version = string(result.Status), result.Certified.Record.Version
 	}
-	stored := storedRow{Result: r.result, Version: r.version, Rescue: v.LastRescue(), Digest: result.Certified.Record.Digest()}
+	note := rowNote{Rescue: j.v.LastRescue()}
 	if failure != nil {
-		stored.Exit, stored.Message = exit.Of(failure), failure.Error()
+		note.Exit, note.Message = exit.Of(failure), failure.Error()
 	}
-	return a.stageEntry(v, r, stored)
+	return note.marshal()
 }
 
-func (a *App) stageEntry(v *cert.Verifier, r *row, stored storedRow) error {
-	stored.Format, stored.Fingerprint = resultFormat, r.change.Fingerprint()
-	text, err := json.Marshal(stored)
-	if err != nil {
-		return err
-	}
-	return a.Files(v).Stage(r.name, a.entryFile(), text)
+// A storedRow is the entry of a row's request.
+type storedRow struct {
+	*owner.Entry
+	rowNote
 }
 
-// readEntry returns nil if the job has no entry for the row's name.
+// readEntry returns nil if the row's request has no entry.
 func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
-	if stored, err := a.readRowFile(v, r, a.entryFile()); stored != nil || err != nil {
-		return stored, err
-	}
-	return a.olderEntry(v, r)
-}
-
-func (a *App) readRowFile(v *cert.Verifier, r *row, file string) (*storedRow, error) {
-	stored := &storedRow{Fingerprint: r.change.Fingerprint()}
-	text, err := a.Files(v).Read(r.name, file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(text, stored)
-	}
-	if err == nil {
-		err = shell.CheckFormat("it", stored.Format, resultFormat)
+	id := owner.RequestID(own.RequestOf(a.job, r.change.Fingerprint()))
+	entry, err := owner.Files{Store: a.Files(v)}.Get(r.name, id)
+	stored := &storedRow{Entry: entry}
+	if entry != nil && entry.State == owner.Reported {
+		err = json.Unmarshal(entry.Note, &stored.rowNote)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the earlier result of row %d cannot be read: %w", r.number, err)
+	} else if entry == nil {
+		return nil, nil
 	}
 	return stored, nil
 }
 
-// finishes gives a row the entry's result, if it has one for that row. The entry may be nil.
+// finishes gives a row the entry's result, if it has one. The entry may be nil.
 func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
-	if stored == nil || stored.Open || stored.Fingerprint != r.change.Fingerprint() {
+	if stored == nil || stored.State != owner.Reported {
 		return false
+	}
+	if stored.Digest.IsZero() { // Release 691265f4 noted none, and the certificate of the version may be a rival's by now.
+		if kept, _ := a.KeptRecord(v, r.name, stored.Version); kept != nil && r.change.IsHeldBy(kept) {
+			stored.Digest = kept.Digest()
+		}
 	}
 	if stored.give(r); stored.Rescue != v.LastRescue() && !a.isRenewed(v, r.name, stored.Version, stored.Digest) {
 		r.result, r.err = "", errRescued
@@ -181,10 +152,13 @@ func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	return true
 }
 
-var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have given the write up. \"ark renew\" finds out.")
+var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have lost the write. \"ark renew\" finds out.")
 
 func (stored *storedRow) give(r *row) {
-	if r.result, r.version, r.err = stored.Result, stored.Version, nil; stored.Exit != exit.OK {
+	if r.result, r.version, r.err = "", 0, nil; stored.Status != owner.Lost {
+		r.result, r.version = string(stored.Status), stored.Version
+	}
+	if stored.Exit != exit.OK {
 		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
 	}
 }
@@ -212,7 +186,7 @@ func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
 	})
 	a.each(ctx, v, "Confirmed", old, func(r *row) error {
 		stored, err := a.readEntry(v, r)
-		if err != nil || stored == nil || stored.Fingerprint != r.change.Fingerprint() || stored.Open {
+		if err != nil || !a.finishes(v, stored, r) {
 			return cmp.Or(err, errRescued)
 		}
 		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
@@ -233,14 +207,11 @@ func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
 
 // withoutResult gives rows the results that other runs of the job have stored, and returns the rest.
 func (a *App) withoutResult(v *cert.Verifier, rows []*row) (open []*row, _ error) {
-	signed := &owner.Writer{Store: a.Files(v)}
 	for _, r := range rows {
-		// In this order, a row that another run finishes meanwhile is found by one of the two.
-		hasSigned := signed.HasSigned(r.name, a.request(r.change.Fingerprint()))
 		if stored, err := a.readEntry(v, r); err != nil {
 			return nil, err
 		} else if !a.finishes(v, stored, r) {
-			if open = append(open, r); hasSigned { // The name may hold the row's own record, so no check applies.
+			if open = append(open, r); stored != nil { // The name may hold the row's own record, so no check applies.
 				r.inDoubt, r.err = true, nil
 			}
 		}

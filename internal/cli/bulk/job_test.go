@@ -22,17 +22,31 @@ func TestARowThatAnOverlappingRunHasDoneIsNotWrittenAgain(t *testing.T) {
 	u.WantVersion(u.Cluster.Client(), 3)
 }
 
-func TestARowThatIsCorrectedBackIsWritten(t *testing.T) {
+func TestOneJobWithTwoFilesMakesEachChangeOnce(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
-	set := func(data string) []string { return command(u, "set", "name,data\nshop,"+data, "--job", "j") }
-	for i, data := range []string{"; a", "; b", "; a"} {
-		wantText(t, u.Want(exit.OK, set(data)...), fmt.Sprint("shop.ark,saved,", 2+i))
+	set := func(u *clitest.User, data string) []string {
+		return command(u, "set", "name,data\nshop,"+data, "--job", "j", "--force")
 	}
-	// So it is if either row has been left without an outcome.
-	u.LeavePending(set("; b")...)
-	wantText(t, u.Want(exit.OK, set("; a")...), "shop.ark,saved,6")
-	wantText(t, u.Want(exit.OK, set("; b")...), "shop.ark,saved,7")
+	u.LeavePending(set(u, "; a")...)
+	wantText(t, u.Want(exit.OK, set(u, "; b")...), "shop.ark,saved,3")
+	for _, home := range []*clitest.User{u, u, u.Elsewhere()} {
+		for i, data := range []string{"; a", "; b"} {
+			wantText(t, home.Want(exit.OK, set(home, data)...), fmt.Sprint("shop.ark,saved,", 2+i))
+		}
+	}
+	u.WantVersion(u.Cluster.Client(), 3)
+}
+
+func TestAJobThatIsRunOnAnotherMachineRepeatsNoClaimOrTransfer(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("bob.key"))
+	for _, home := range []*clitest.User{u, u.Elsewhere()} {
+		wantText(t, run(home, exit.OK, "claim", "shop\n", "--job", "j"), "shop.ark,saved,1")
+		wantText(t, run(home, exit.OK, "transfer", "shop\n", "--to", u.File("bob.pub"), "--yes", "--job", "j"), "shop.ark,saved,2")
+		u.Want(exit.OK, "transfer", "shop", "--to", u.File("owner.pub"), "--key", u.File("bob.key"), "--yes")
+	}
+	u.WantVersion(u.Cluster.Client(), 3)
 }
 
 func TestTwoCommandsOfOneJobKeepTheirOwnResults(t *testing.T) {
@@ -50,8 +64,9 @@ func TestOfAJobAndACommandThatFollowOneVersionOnlyOneIsToldSaved(t *testing.T) {
 		from := fmt.Sprint(first + 1)
 		runs := [][]string{{"set", "shop", "; " + from, "--from", from}, command(u, "set", "name,from,data\nshop,"+from+",; "+from, "--job", from)}
 		u.LeavePending(runs[1]...)
-		u.Want(exit.OK, runs[first]...)
-		u.Want(exit.Duplicate, runs[1-first]...)
+		for _, i := range []int{first, 1 - first} { // The record has the job's id, whichever of them sends it.
+			u.Want([]exit.Code{exit.Duplicate, exit.OK}[i], runs[i]...)
+		}
 	}
 }
 

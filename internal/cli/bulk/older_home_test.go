@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
@@ -32,8 +33,8 @@ func TestAnOlderHomesUnfinishedJobAndPendingWritesAreSettled(t *testing.T) {
 	}
 	h := &home.Home{Dir: u.Dir, Form: namefiles.Packed}
 	store := h.Files(c.Verifier())
-	leave := func(r *record.Record, files ...string) {
-		for _, file := range files {
+	leave := func(r *record.Record, names ...string) {
+		for _, file := range names {
 			text := fmt.Appendf(nil, `{"format":"ark/pending/1","record":%q,"replaces_data":true}`, base64.StdEncoding.EncodeToString(r.Bytes()))
 			clitest.Must(0, store.Write(r.Name, file, text))
 		}
@@ -54,7 +55,7 @@ func TestAnOlderHomesUnfinishedJobAndPendingWritesAreSettled(t *testing.T) {
 }
 
 // Release 691265f4 has run the row "; a" in job j, and then a row that has saved "; b".
-func TestARowThatIsCorrectedBackInAnOlderHomesJobIsNotCalledSaved(t *testing.T) {
+func TestNoRowOfAnOlderHomesJobIsWrittenAgain(t *testing.T) {
 	u := clitest.NewUser(t)
 	ctx, c, key := t.Context(), u.Cluster.Client(), clitest.Must(keyfile.Read(u.File("owner.key")))
 	h := &home.Home{Dir: u.Dir}
@@ -69,25 +70,23 @@ func TestARowThatIsCorrectedBackInAnOlderHomesJobIsNotCalledSaved(t *testing.T) 
 			clitest.Must(h.KeepCertificate(c.Verifier(), saved))
 		}
 		clitest.Must(0, h.Files(c.Verifier()).Write(from.Name, file, []byte(text)))
-		clitest.Must(0, home.WriteNote(h.RegistryPath(c.Verifier(), "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(job)))), "ark/job/1", []byte(job+"\n")))
+		clitest.Must(0, files.Replace(h.RegistryPath(c.Verifier(), "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(job)))), []byte("ark/job/1\n"+job+"\n"), 0o644))
 		return saved.Record
 	}
 	for name, test := range map[string]struct {
 		job, cell string // of the second row
 		killed    int    // which row has no result
-		code      exit.Code
-		want      string
 	}{
-		"same-job":      {"j", "; b", 0, exit.OK, "saved,4"},
-		"first-killed":  {"j", "; b", 1, exit.OK, "saved,4"},
-		"second-killed": {"j", "; b", 2, exit.OK, "saved,4"},
-		"another-job":   {"k", "; b", 0, exit.OK, "saved,2"},
-		"mended-cell":   {"j", "; b\r\n", 0, exit.Lost, "give it a new job"},
+		"same-job":      {"j", "; b", 0},
+		"first-killed":  {"j", "; b", 1},
+		"second-killed": {"j", "; b", 2},
+		"another-job":   {"k", "; b", 0},
+		"mended-cell":   {"j", "; b\r\n", 0},
 	} {
 		claimed := clitest.Must(c.Claim(ctx, name, record.Sole(key.Public()), nil, key)).Certified.Record
 		runOlder(runOlder(claimed, "j", "; a", "; a\n", test.killed == 1), test.job, test.cell, "; b\n", test.killed == 2)
 		for range 2 {
-			wantText(t, run(u, test.code, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), test.want)
+			wantText(t, run(u, exit.OK, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), "saved,2")
 		}
 	}
 }

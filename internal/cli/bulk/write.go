@@ -32,9 +32,9 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 		return err
 	}
 	return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-		batch.Connect(c)
 		open, err := a.openRows(ctx, c, cmd, s.distinct())
 		if err == nil {
+			batch.Connect(c, a.job, a.isNewJob)
 			err = a.check(ctx, c, open, s.distinct())
 		}
 		// Another run of the job may have done a row since it was found open, so that the name no longer suits it.
@@ -71,7 +71,7 @@ func (a *App) prepareChanges(s *sheet, batch *own.Batch) {
 
 // openRows returns the rows that have no result from an earlier run of the job.
 func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command, rows []*row) ([]*row, error) {
-	if resumed, err := a.chooseJob(c.Verifier(), cmd); err != nil || !resumed {
+	if resumed, err := a.chooseJob(ctx, c.Verifier(), cmd); err != nil || !resumed {
 		return rows, err
 	}
 	brief, cancel := context.WithTimeout(ctx, a.Timeout)
@@ -91,7 +91,7 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 // check leaves an error in each row that would be refused. It never looks up a name that is to be claimed.
 // Beside those rows, all has the ones that are done.
 func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) error {
-	pending, err := (&owner.Writer{Store: a.Files(c.Verifier())}).Pending()
+	pending, err := owner.Files{Store: a.Files(c.Verifier())}.Pending()
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 		return err
 	}
 	a.each(ctx, c.Verifier(), "Done", rows, func(r *row) error {
-		err := r.change.Write(ctx, a.entryOf(c.Verifier(), r))
+		err := r.change.Write(ctx, rowJournal{a, c.Verifier(), r})
 		r.inDoubt = r.inDoubt || err != nil && exit.Of(err) == exit.Unknown
 		return err
 	})

@@ -3,6 +3,7 @@ package home
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -54,6 +55,9 @@ func (h *Home) connected(ctx context.Context, use func(context.Context, *client.
 	defer h.Files(v).Close()
 	defer h.KeepRemembering(c.Verifier())()
 	err = use(ctx, c)
+	if code := exit.Of(err); !isInterrupted(ctx) && (code == exit.Unavailable || code == exit.Unknown) {
+		h.handIn(context.WithoutCancel(ctx), c) // The command's own time may be up.
+	}
 	// What a write has sent may yet be saved, and its exit code must go on saying so.
 	if c.Verifier().Forked() != nil && exit.Of(err) != exit.Unknown {
 		return h.explainFork()
@@ -89,3 +93,5 @@ func NewestRoster(ctx context.Context, c *client.Client) (*roster.Roster, error)
 	}
 	return roster.Parse(result.Record)
 }
+
+func isInterrupted(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }

@@ -14,10 +14,8 @@
 //	ID/NAME/seen          the version and digest of the record last shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/wanted        release 691265f4 has drafted or sent a claim here, so the name is one of "ark list"
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
-//	ID/NAME/N.untold      the signed record of version N, which another command has found saved, until a run with --from is told so
-//	ID/NAME/pending       a signed record whose outcome is not known yet
-//	ID/NAME/X.request     the signed record of a row of "ark bulk", until the row has a result
-//	ID/NAME/X.row         a job's last row for the name, and its result
+//	ID/NAME/pending       the entry of a request whose signed record has no outcome yet; see package owner
+//	ID/NAME/X.entry       the entry of a request that another command has found saved, or of a finished row of "ark bulk"
 //	ID/bulk/X             the word that ties the runs of "ark bulk" with one input together
 //	ID/packed/            the files of ID/NAME that commands for many names have written; see package namefiles
 //	ID/locks/             empty files, through which commands take turns at a name

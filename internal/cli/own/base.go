@@ -1,13 +1,14 @@
 package own
 
 import (
-	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -22,41 +23,36 @@ Name the version yourself with --from, or replace whatever is there with --force
 
 // baseFlags say which version of a name a change was made from.
 type baseFlags struct {
-	version uint64 // 0 if none was named
-	force   bool
+	home.Sighting // with no version if none was named, and no digest unless it was by a token
+	force         bool
 }
 
 // register gives --from to a command whose RunE is set.
 func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
 	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
-	// Give it in scripts, whose own lookups renew that memory. No gain was measured; journal/cli.md has the reasoning.
-	cmd.Flags().Var((*versionFlag)(&f.version), "from", "write only if the name is still at this `version`")
+	// Give it in scripts, whose own lookups renew that memory. See journal/cli.md.
+	cmd.Flags().Var((*versionFlag)(&f.Sighting), "from", "write only if the name is still at this `version`, or token of \"ark lookup\"")
 	// With --from, an exit code speaks for all the runs that name the version, and Unavailable would say that none has changed anything.
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
-		if f.version != 0 && !cmd.Flags().Changed("propose") && exit.Of(err) == exit.Unavailable {
-			return exit.Errorf(exit.Unknown, "outcome unknown: another run may have made this change, as version %d.\n(In this run, %v)", f.version+1, err)
+		if f.Version != 0 && !cmd.Flags().Changed("propose") && exit.Of(err) == exit.Unavailable {
+			return exit.Errorf(exit.Unknown, "outcome unknown: another run may have made this change, as version %d.\n(In this run, %v)", f.Version+1, err)
 		}
 		return err
 	}
 }
 
-// A versionFlag refuses 0. A script may give that for a version which it has failed to read, and it would switch the check off.
-type versionFlag uint64
+type versionFlag home.Sighting
 
 func (v *versionFlag) Type() string { return "version" }
 
-func (v *versionFlag) String() string { return strconv.FormatUint(uint64(*v), 10) }
+func (v *versionFlag) String() string { return strconv.FormatUint(v.Version, 10) }
 
-func (v *versionFlag) Set(text string) error {
-	version, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || version == 0 {
-		return errors.New("a version is a whole number, from 1 up")
-	}
-	*v = versionFlag(version)
-	return nil
+func (v *versionFlag) Set(text string) (err error) {
+	v.Version, v.Digest, err = shell.ParseToken(text)
+	return err
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {
@@ -69,7 +65,7 @@ func (f *baseFlags) registerForce(cmd *cobra.Command) {
 
 // checkSeen fails if a set would replace data that has not been seen here. Package owner checks a version that --from names.
 func (w *writer) checkSeen(ch change, current *record.Record) error {
-	if f := w.flags.base; ch.Verb != set || ch.revise != nil || f.force || f.version != 0 {
+	if f := w.flags.base; ch.Verb != set || ch.revise != nil || f.force || f.Version != 0 {
 		return nil
 	}
 	switch seen := w.LastSeen(w.client.Verifier(), ch.Name); {
@@ -95,19 +91,39 @@ func stale(from uint64, current *record.Record) error {
 		"Read it with \"ark lookup %[2]s\", and make your change to that.", from, current.Name, current.Version)
 }
 
-// namedBase returns the version that --from names. After a rescue that number may belong to another record than the one that was read,
-// so it has a digest too if it is the version that was last seen here.
+// namedBase returns the version that --from names. A bare number has a digest too if it is the version last seen here.
 func (w *writer) namedBase() home.Sighting {
-	if seen, _ := w.LastSeenEver(w.client.Verifier(), w.target); seen.Version == w.flags.base.version {
+	named := w.flags.base.Sighting
+	if seen, _ := w.LastSeenEver(w.client.Verifier(), w.target); named.Digest.IsZero() && seen.Version == named.Version {
 		return seen
 	}
-	return home.Sighting{Version: w.flags.base.version}
+	return named
+}
+
+// checkBase fails if --from cannot keep its promise for a change that is about to be signed.
+func (w *writer) checkBase(base home.Sighting, from *record.Record, keys []record.Signer) error {
+	v := w.client.Verifier()
+	isInFile := func(key record.Signer) bool { _, is := key.(record.PrivateKey); return is }
+	hasNoID := v.Roster().Rules.RecordFormat() == record.Format1
+	isKept := func() bool {
+		kept, _ := w.KeptRecord(v, w.target, from.Version)
+		return kept != nil && kept.Digest() == from.Digest()
+	}
+	isBare := base.Version != 0 && base.Digest.IsZero()
+	switch {
+	case isBare && v.LastRescue() != 0 && !isKept():
+		return exit.Errorf(exit.Lost, "nothing was written: the registry has been rescued, so version %d of %s may be another record than you read.\n"+
+			"Read it with \"ark lookup %[2]s\", and give --from the token that it shows.", base.Version, w.target)
+	case hasNoID && w.flags.has("from") && w.flags.propose == "" && !slices.ContainsFunc(keys, isInFile):
+		return exit.Errorf(exit.Refused, "nothing was written: a key in an agent signs alike in every run, so --from needs an id: %w", record.ErrNeedsFormat2)
+	}
+	return nil
 }
 
 // outdatesSighting reports whether r, which is saved, was made with --from and has the number of the version that was last seen here.
 // A rescue may have given that one up. Unless r is noted in its place, --from would refuse a change from the home's own write.
 func (w *writer) outdatesSighting(r *record.Record) bool {
 	seen, _ := w.LastSeenEver(w.client.Verifier(), r.Name)
-	from := w.flags.base.version
+	from := w.flags.base.Version
 	return from > 0 && r.Version == from+1 && r.Version == seen.Version
 }

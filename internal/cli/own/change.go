@@ -1,7 +1,6 @@
 package own
 
 import (
-	"context"
 	"errors"
 	"os"
 
@@ -21,6 +20,7 @@ type change struct {
 	Name  string
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
+	given []byte       // what a file has given, before it was mended into Data
 
 	revise     func(from *record.Record) ([]byte, error)   // gives the Data of a set that works from the name's data
 	resembles  func(history []*record.Record) bool         // as in owner.Change
@@ -28,7 +28,6 @@ type change struct {
 	check      func(from *record.Record) error             // may object to replacing a version
 	showsData  bool                                        // revise shows the owner all of the data, in an editor
 	redoable   bool                                        // as Redo in owner.Change
-	exact      bool                                        // as Exact in owner.Change
 	requested  bool                                        // the new owner has signed a request
 	unproven   bool                                        // nothing shows that the new owner can sign
 
@@ -44,10 +43,15 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
 		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
-		Redo: ch.redoable, Exact: ch.exact, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
+		Redo: ch.redoable, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
-		Approve:      func(from *record.Record, next *record.Content) error { return w.approve(ch, from, next) },
-		Hold:         func(ctx context.Context, store func() error) error { return w.hold(ctx, ch, store) },
+		Approve: func(from *record.Record, next *record.Content) error {
+			if err := w.checkBase(base, from, keys); err != nil {
+				return err
+			}
+			return w.approve(ch, from, next)
+		},
+		Hold: w.hold,
 	}
 	// A person sees in the editor what an earlier run has done. A script's editor may be sed, which would make its change twice.
 	if ch.showsData && (!w.Attended() || w.settledOne) {
@@ -88,7 +92,7 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 		if ch.revise != nil {
 			before = from.Data
 		}
-		if err := w.checkServers(w.ctx, w.flags, ch.Name, before, next.Data); err != nil {
+		if err := w.checkServers(w.ctx, ch.Name, before, next.Data); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -131,24 +130,17 @@ func explainRecords(err error) error {
 	return exit.Errorf(exit.Usage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", shell.Printable(err.Error()))
 }
 
-// draftPatience bounds a draft's wait in checkServers, since it may be written on a machine that is offline.
-const draftPatience = 5 * time.Second
-
 // checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
-// this one. It does not give such a name away. Only a draft goes on without an answer. An included name is checked likewise.
-func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
-	if err := a.checkInclude(ctx, f, name, before, data); err != nil {
+// this one. It does not give such a name away. An included name is checked likewise.
+func (a *App) checkServers(ctx context.Context, name string, before, data []byte) error {
+	if err := a.checkInclude(ctx, name, before, data); err != nil {
 		return err
 	}
 	hosts := zone.NewServers(name, before, data)
 	if len(hosts) == 0 {
 		return nil
 	}
-	patience := a.Timeout
-	if f.propose != "" {
-		patience = min(patience, draftPatience)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		warnings, err := zone.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}, hosts)
@@ -159,10 +151,6 @@ func (a *App) checkServers(ctx context.Context, f *writeFlags, name string, befo
 	})
 	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
 		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect the server's name, or claim its name first.", unowned)
-	}
-	if err != nil && f.propose != "" {
-		a.Notef("warning: could not check that %s is in a name that has an owner; whoever claims that name answers for %s", strings.Join(hosts, ", "), name)
-		return nil
 	}
 	return err
 }

@@ -89,14 +89,14 @@ func TestAFileWhoseRecordsAllNeedMendingIsNotTakenForAnEmptyOne(t *testing.T) {
 	}
 }
 
-func TestOnlyADraftGoesOnIfItsNameServersOwnerCannotBeLookedUp(t *testing.T) {
+func TestNotEvenADraftGoesOnIfItsNameServersOwnerCannotBeLookedUp(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Cluster.Stop(0, 1, 2, 3)
 	claim := []string{"claim", "shop", "@ NS ns.host.ark.", "--timeout", "100ms"}
 	if output := u.Want(exit.Unavailable, claim...); !strings.Contains(output, "host.ark") {
 		t.Error(output)
 	}
-	if output := u.Want(exit.OK, append(claim, "--key", u.File("owner.key"), "--propose", u.File("draft.json"))...); !strings.Contains(output, "could not check") {
-		t.Error(output)
-	}
+	draft := []string{"--key", u.File("owner.key"), "--propose", u.File("draft.json")}
+	u.Want(exit.Unavailable, append(claim, draft...)...) // It could not be pinned.
+	u.Want(exit.OK, append([]string{"claim", "shop", "@ NS ns.example.net."}, draft...)...)
 }

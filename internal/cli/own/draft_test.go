@@ -75,8 +75,9 @@ func TestASavedDraftIsStillItsOwnWhenALateKeyHasSignedIt(t *testing.T) {
 func TestASavedDraftIsItsOwnBesideACopyThatTheSameKeyHasSignedAgain(t *testing.T) {
 	u := clitest.NewUser(t)
 	saved, again := u.File("saved.json"), u.File("again.json")
-	for _, path := range []string{saved, again} {
-		u.Want(exit.OK, "claim", "shop", "--key", u.File("owner.key"), "--propose", path)
+	u.Want(exit.OK, "claim", "shop", "--owner", u.File("owner.pub"), "--propose", saved)
+	for _, path := range []string{writeText(again, textOf(saved)), saved} {
+		u.Want(exit.OK, "sign", path, "--yes")
 	}
 	u.Want(exit.OK, "submit", saved)
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")

@@ -1,9 +1,11 @@
 package own
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
@@ -12,15 +14,20 @@ import (
 
 // A directory with something in it can be neither replaced nor removed.
 func TestAWriteIsCalledSavedThoughTheHomeFailsAfterwards(t *testing.T) {
-	for _, file := range []string{"2.cert", "2.untold"} {
-		t.Run(file, func(t *testing.T) {
-			u := clitest.NewUser(t)
-			u.Want(exit.OK, "claim", "shop")
-			clitest.Must(0, os.MkdirAll(filepath.Join(clitest.Must(filepath.Glob(u.File("*/shop.ark")))[0], file, "inner"), 0o700))
-			if output := u.Want(exit.Error, "add", "shop", "www A 192.0.2.1"); !strings.Contains(output, "the write was saved") {
-				t.Errorf("the error does not say what became of the write:\n%s", output)
-			}
-			u.WantVersion(u.Cluster.Client(), 2)
-		})
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	id := func() string { return pendingRecord(u).Request.String() }
+	for i, file := range []func() string{func() string { return "2.cert" }, func() string { return id() + ".entry" }} {
+		var obstacle string
+		u.Dropping.Store(new(sync.OnceValue(func() bool {
+			obstacle = filepath.Join(clitest.Must(filepath.Glob(u.File("*/shop.ark")))[0], file())
+			clitest.Must(0, os.MkdirAll(filepath.Join(obstacle, "inner"), 0o700))
+			return false
+		})))
+		if output := u.Want(exit.Error, "add", "shop", fmt.Sprint("www A 192.0.2.", i)); !strings.Contains(output, "the write was saved") {
+			t.Errorf("the error does not say what became of the write:\n%s", output)
+		}
+		u.WantVersion(u.Cluster.Client(), uint64(2+i))
+		clitest.Must(0, os.RemoveAll(obstacle))
 	}
 }

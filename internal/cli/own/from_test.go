@@ -139,14 +139,14 @@ func TestAChangeFromAVersionThatWasGivenUpIsNotFoundAfterAnotherOfThatNumber(t *
 	u.Want(exit.Lost, "set", "shop", "@ A 192.0.2.3", "--from", "2")
 }
 
-// The other write comes between the command's lookup and the one with which the client confirms that there is nothing to do.
+// The other write comes after the command's lookup.
 func TestACommandThatHasNothingToDoIsNotCalledLostIfAnotherWritesMeanwhile(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	u.Want(exit.OK, "set", "shop", "@ A 192.0.2.2")
 	output := &clitest.TriggeredOutput{Text: "bringing back", Act: func() { u.SetElsewhere("") }}
 	err := u.Run(t.Context(), output, "revert", "shop", "2")
-	if said := output.String(); err != nil || !strings.Contains(said, "already as you asked, at version 2") || !strings.Contains(said, "have written") {
+	if said := output.String(); err != nil || !strings.Contains(said, "already as you asked, at version 2") {
 		t.Errorf("it says:\n%s%v", output, err)
 	}
 	u.WantVersion(u.Cluster.Client(), 3)

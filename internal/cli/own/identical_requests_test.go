@@ -5,11 +5,9 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 func TestOfTwoRunsThatSignOneRecordInAnAgentOnlyOneIsToldSaved(t *testing.T) {
-	knownbug.Expect(t, "agent-key-twice-saved", "both runs are told")
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
 	rival, lock := u.Elsewhere(), []string{"set", "shop", "--raw", "locked", "--from", "1"}
@@ -22,7 +20,6 @@ func TestOfTwoRunsThatSignOneRecordInAnAgentOnlyOneIsToldSaved(t *testing.T) {
 }
 
 func TestAnAgentsClaimThatIsOvertakenInItsFirstRunIsToldSaved(t *testing.T) {
-	knownbug.Expect(t, "saved-claim-called-lost-on-retry", "exit code 3, want 0")
 	u := clitest.NewUser(t)
 	keepKeyInAgent(u)
 	overtakeClaim(u, overtakings["edited"].change)
@@ -30,7 +27,6 @@ func TestAnAgentsClaimThatIsOvertakenInItsFirstRunIsToldSaved(t *testing.T) {
 }
 
 func TestAVersionThatWasReadInAnotherHomeBeforeARescueIsNotMistakenForItsSuccessor(t *testing.T) {
-	knownbug.Expect(t, "from-crosses-a-rescue", "exit code 0, want 3")
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,7 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 			// The line names the other name's newest version, which may have moved on since an earlier run.
 			recognises := func(from *record.Record, data []byte) bool {
 				include, _ := zone.IncludeOf(name, data)
-				return include.Name == other && bytes.Equal(owner.Unmarked(data), owner.Unmarked(zone.WithInclude(from.Data, include)))
+				return include.Name == other && bytes.Equal(data, zone.WithInclude(from.Data, include))
 			}
 			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise, recognises: recognises})
 		},
@@ -64,10 +65,6 @@ func (a *App) appoint(ctx context.Context, from *record.Record, other string) (d
 		data = zone.WithInclude(from.Data, zone.Include{Name: other, Since: included.Version})
 		if err := a.checkData(from.Name, from.Data, data); err != nil {
 			return err
-		}
-		// A rescue may leave this version out, and only its certificate then tells the manager from whoever takes its number.
-		if _, err := a.KeepCertificate(c.Verifier(), found.Certified()); err != nil {
-			return exit.Errorf(exit.Error, "nothing was written, since the certificate of %s cannot be stored: %w", other, err)
 		}
 		shell.PrintField(a.Stderr, "manager", shell.DescribeOwner(&included.Owner))
 		a.warnOfLeftOut(from.Name, nil, data, included.Data)
@@ -141,17 +138,20 @@ func (w *writer) dismissOnTransfer(ch *change) {
 	}
 }
 
+// warningPatience bounds a lookup that can only lead to a warning.
+const warningPatience = 5 * time.Second
+
 // checkInclude fails if data has a new $INCLUDE line that is not in force. If that names a version which does not exist yet, whoever came
-// to write it would be the manager. A line that the data before has too never stops a write, and nor does a failed lookup stop a draft.
-func (a *App) checkInclude(ctx context.Context, f *writeFlags, name string, before, data []byte) error {
+// to write it would be the manager. A line that the data before has too never stops a write.
+func (a *App) checkInclude(ctx context.Context, name string, before, data []byte) error {
 	include, ok := zone.IncludeOf(name, data)
 	if !ok {
 		return nil
 	}
 	old, _ := zone.IncludeOf(name, before)
-	mayGoOn, patience := old == include || f.propose != "", a.Timeout
+	mayGoOn, patience := old == include, a.Timeout
 	if mayGoOn {
-		patience = min(patience, draftPatience)
+		patience = min(patience, warningPatience)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

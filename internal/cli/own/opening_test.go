@@ -74,7 +74,7 @@ func TestAWaitingClaimWarnsOnce(t *testing.T) {
 	}
 }
 
-func TestAClaimThatHasWaitedChecksItsServersAgain(t *testing.T) {
+func TestAClaimThatHasWaitedDelegatesToNoNameThatWasReleasedMeanwhile(t *testing.T) {
 	for _, how := range []string{"wait", "bulk", "at"} {
 		t.Run(how, func(t *testing.T) {
 			const line = "@ NS ns.hoster.ark."
@@ -105,6 +105,12 @@ func TestAClaimThatHasWaitedChecksItsServersAgain(t *testing.T) {
 				}
 			}}
 			err := u.Run(t.Context(), output, command...)
+			if how == "at" { // It was signed, and so pinned, before the release.
+				if shown := u.Want(exit.OK, "lookup", "shop"); err != nil || !strings.Contains(shown, "has lapsed") {
+					t.Errorf("the claim ends with %v, and the name is:\n%s", err, shown)
+				}
+				return
+			}
 			if said := fmt.Sprint(output, err); exit.Of(err) != exit.Usage || !strings.Contains(said, "hoster.ark") {
 				t.Errorf("exit code %d: %s", exit.Of(err), said)
 			}

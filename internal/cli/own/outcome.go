@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,7 +24,7 @@ func (w *writer) explain(err error) error {
 	}
 	if e, ok := errors.AsType[*owner.UnknownError](err); ok {
 		again := "Run the same command again. That is safe."
-		if e.Version > 1 && !e.Earlier && w.takesFrom && w.flags.base.version == 0 {
+		if e.Version > 1 && !e.Earlier && w.takesFrom && w.flags.base.Version == 0 && !w.flags.has("job") {
 			again = fmt.Sprintf("To finish this very write, run the command again with --from %d. Without that, it is a new request.", e.Version-1)
 		}
 		return exit.Errorf(exit.Unknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n%s", e.Name, e.Version, e.Cause, again)
@@ -31,9 +32,15 @@ func (w *writer) explain(err error) error {
 	if e, ok := errors.AsType[*owner.StaleError](err); ok {
 		return stale(e.From, e.Current)
 	}
-	if e, ok := errors.AsType[*owner.RepeatError](err); ok {
+	if e, ok := errors.AsType[*owner.RepeatError](err); ok && e.Made == 0 {
+		return exit.Errorf(exit.Lost, "nothing was written, since %w.\n"+
+			"See \"ark history %s\". To make the change to the name as it is now, add --from %d.", e, e.Name, e.Current)
+	} else if ok {
 		return exit.Errorf(exit.Lost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
 			"See \"ark history %s\". To make it to the name as it is now, add --from %d.", e.Made, e.Name, e.Current)
+	}
+	if e, ok := errors.AsType[*zonetext.UnownedError](err); ok {
+		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect that name, or claim it first.", e)
 	}
 	if e, ok := errors.AsType[*owner.NotOwnerError](err); ok {
 		return notOwner(e.Name, e.Signer)
@@ -50,9 +57,6 @@ func (w *writer) explain(err error) error {
 	}
 	refused, _ := errors.AsType[*client.RefusedError](err)
 	switch {
-	case errors.Is(err, owner.ErrClaimedBefore):
-		return exit.Errorf(exit.Lost, "this claim, or an identical one, is saved as version 1 of %s, and the name has changed since.\n"+
-			"See \"ark history %[1]s\". If it has been released, name that version with --from to claim it again.", w.target)
 	case refused == nil:
 		return err
 	case errors.Is(err, client.ErrNotClaimed):
@@ -149,7 +153,7 @@ func failureOf(ch change, result *owner.Result) error {
 
 // afterMending says how to get the outcome of a write that could not be stored or printed.
 func (w *writer) afterMending(result *owner.Result) string {
-	if version := result.Certified.Record.Version; result.Status == owner.Saved && version > 1 && w.takesFrom {
+	if version := result.Certified.Record.Version; result.Status == owner.Saved && version > 1 && w.takesFrom && !w.flags.has("job") {
 		return fmt.Sprintf("Mend that, and run the command again with --from %d", version-1)
 	}
 	return "Mend that, and run the same command again"

@@ -30,42 +30,29 @@ var overtakings = map[string]struct {
 // The claim's record is saved, and the owner writes from another machine, before the command hears anything.
 func TestASlowClaimIsNeitherMadeTwiceNorCalledLost(t *testing.T) {
 	for name, test := range overtakings {
-		t.Run(name, func(t *testing.T) {
-			u := clitest.NewUser(t)
-			c := overtakeClaim(u, test.change)
-			if output := u.Want(exit.OK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
-				t.Errorf("it does not say what became of its record:\n%s", output)
-			}
-			u.Want(test.newClaim, "claim", "shop")
-			u.WantVersion(c, 2)
-		})
-		t.Run(name+", in a run that has ended", func(t *testing.T) {
-			u := clitest.NewUser(t)
-			u.LeavePending("claim", "shop")
-			c := overtakeClaim(u, test.change)
-			if output := u.Want(test.newClaim, "claim", "shop"); !strings.Contains(output, "that write was saved") {
-				t.Errorf("it does not say what became of the first run's record:\n%s", output)
-			}
-			u.WantVersion(c, 2)
-		})
-	}
-}
-
-// Such a key signs a slow claim just as it signed an identical one long ago.
-func TestASlowClaimWithAKeyInAnAgentIsNotMadeTwice(t *testing.T) {
-	for name, test := range overtakings {
-		for _, run := range []string{"in its first run", "when it is run again"} {
-			t.Run(name+" "+run, func(t *testing.T) {
+		for _, place := range []string{"", ", with a key in an agent"} {
+			newUser := func(t *testing.T) *clitest.User {
 				u := clitest.NewUser(t)
-				keepKeyInAgent(u)
-				if run == "when it is run again" {
-					u.LeavePending("claim", "shop")
+				if place != "" {
+					keepKeyInAgent(u)
 				}
+				return u
+			}
+			t.Run(name+place, func(t *testing.T) {
+				u := newUser(t)
 				c := overtakeClaim(u, test.change)
-				for range 3 {
-					if output := u.Want(exit.Lost, "claim", "shop"); !strings.Contains(output, "is saved as version 1") {
-						t.Errorf("it does not say what became of its record:\n%s", output)
-					}
+				if output := u.Want(exit.OK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
+					t.Errorf("it does not say what became of its record:\n%s", output)
+				}
+				u.Want(test.newClaim, "claim", "shop")
+				u.WantVersion(c, 2)
+			})
+			t.Run(name+place+", in a run that has ended", func(t *testing.T) {
+				u := newUser(t)
+				u.LeavePending("claim", "shop")
+				c := overtakeClaim(u, test.change)
+				if output := u.Want(test.newClaim, "claim", "shop"); !strings.Contains(output, "that write was saved") {
+					t.Errorf("it does not say what became of the first run's record:\n%s", output)
 				}
 				u.WantVersion(c, 2)
 			})

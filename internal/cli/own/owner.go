@@ -93,6 +93,7 @@ func (a *App) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	if err != nil {
 		return ch, err
 	}
+	ch.given = f.inFile
 	signers, err := a.signers(&f.writeFlags)
 	if err != nil {
 		return ch, err
@@ -111,6 +112,7 @@ const rerunHelp = `
 The write is saved once 9 operators have certified it, and the certificate is kept in --home.
 Each run is a new request, which first finishes any write that an earlier run has left pending. With
 --from, any number of runs, from anywhere, make one change at most, and only one is told "Saved".
+With --job, all runs of this command that have that word are one request, and are told its outcome.
 If the keys needed are on several machines, use --propose.`
 
 func (a *App) ClaimCommand() *cobra.Command {
@@ -134,7 +136,7 @@ func (a *App) ClaimCommand() *cobra.Command {
 			if f.released && f.propose == "" {
 				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
-			if ch.objection = a.checkServers(cmd.Context(), &f.writeFlags, ch.Name, nil, ch.Data); ch.objection != nil && !a.isPending(ch.Name) {
+			if ch.objection = a.checkServers(cmd.Context(), ch.Name, nil, ch.Data); ch.objection != nil && !a.isPending(ch.Name) {
 				return ch.objection
 			}
 			if at != "" {
@@ -158,7 +160,7 @@ func (a *App) ClaimCommand() *cobra.Command {
 	// --from takes back a released name with a claim that has been made before, which a blind retry must not do. It is off because its
 	// lookup shows the name to servers before the claim is sealed. Give it when the command asks for it. No gain was measured;
 	// journal/bugs/repeated-or-new.md has the reasoning.
-	cmd.Flags().Var((*versionFlag)(&f.base.version), "from", "claim a name whose newest `version` is a release")
+	cmd.Flags().Var((*versionFlag)(&f.base.Sighting), "from", "claim a name whose newest `version` is a release")
 	f.registerWait(cmd)
 	cmd.MarkFlagsMutuallyExclusive("at", "wait", "propose")
 	f.register(cmd)
@@ -179,7 +181,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if len(args) == 1 && data.file == "" && data.imported == "" && !empty {
 				return exit.Errorf(exit.Usage, "give the new data as lines, or with --file. To remove it all, use --empty.")
 			}
-			ch := change{Verb: set, exact: data.raw, checksServers: true}
+			ch := change{Verb: set, checksServers: true}
 			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err
@@ -188,7 +190,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !empty && data.file != os.DevNull { // Nobody names that file by accident.
+			if ch.given = data.inFile; !empty && data.file != os.DevNull { // Nobody names that file by accident.
 				ch.check = func(from *record.Record) error { return checkNotErased(from, ch.Data, &data) }
 			}
 			return a.write(cmd.Context(), &f, ch)

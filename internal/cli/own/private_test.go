@@ -82,13 +82,13 @@ func TestOfTwoWritersWithOneKeyInAnAgentOnlyOneIsToldSaved(t *testing.T) {
 	rival.Want(exit.Duplicate, lock...)
 	rival.Want(exit.Lost, "set", "shop", "; another change", "--from", "3")
 
-	// Marks do not pile up, are no change by themselves, and are kept out of raw data.
+	// The data is saved just as it is given.
 	c := u.Cluster.Client()
 	data := func() string { return string(clitest.Must(c.Lookup(t.Context(), "shop")).Record.Data) }
 	u.Want(exit.OK, "set", "shop", "; locked again", "--from", "4")
 	u.WantVersion(c, 4)
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1", "--from", "4")
-	if strings.Count(data(), "; write ") != 1 {
+	if strings.Contains(data(), "; write ") {
 		t.Errorf("the data is %q", data())
 	}
 	if u.Want(exit.OK, "set", "shop", "--raw", "bytes", "--from", "5"); data() != "bytes\n" {
@@ -102,8 +102,7 @@ func TestOfTwoWritersWithOneKeyInAnAgentOnlyOneIsToldSaved(t *testing.T) {
 	}
 }
 
-// Only zone data can hold a mark. Two runs that race with any other change sign the same bytes, so what each is told is true of its own record.
-func TestRacingRunsThatSignOneRecordMakeOneVersion(t *testing.T) {
+func TestRacingRunsOfOneRawChangeMakeOneVersion(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
 	rival, seed := u.Elsewhere(), clitest.Must(keyfile.Read(u.File("owner.key"))).Seed()
@@ -112,7 +111,7 @@ func TestRacingRunsThatSignOneRecordMakeOneVersion(t *testing.T) {
 	}
 	change := []string{"set", "shop", "--raw", "bytes", "--from", "1"}
 	output := &clitest.TriggeredOutput{Text: "+ bytes", Act: func() { rival.Want(exit.OK, change...) }}
-	if err := u.Run(t.Context(), output, change...); err != nil || !strings.Contains(output.String(), "+ bytes") {
+	if err := u.Run(t.Context(), output, change...); exit.Of(err) != exit.Duplicate || !strings.Contains(output.String(), "+ bytes") {
 		t.Errorf("the second run ends with %v:\n%s", err, output)
 	}
 	u.WantVersion(u.Cluster.Client(), 2)

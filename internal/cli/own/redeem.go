@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -96,7 +97,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 	default: // The registrar has chosen any manager, and could otherwise go on deciding what the name resolves to.
 		taking.revise = w.absorb
 	}
-	w.flags.base.version = current.Version
+	w.flags.base.Sighting = home.Sighting{Version: current.Version, Digest: current.Digest()}
 	return w.carryOut(taking, []record.Signer{key, codeKey})
 }
 
@@ -156,8 +157,8 @@ func (w *writer) entrust(registrar record.PublicKey, keys []record.Signer) error
 	if err != nil {
 		return err
 	}
-	w.flags.base.version = current.Version
-	return w.carryOut(change{Verb: set, Name: w.target, Data: data, exact: true}, keys)
+	w.flags.base.Sighting = home.Sighting{Version: current.Version, Digest: current.Digest()}
+	return w.carryOut(change{Verb: set, Name: w.target, Data: data}, keys)
 }
 
 // heldRecord returns a name's newest record, or an error if the name has no owner.
@@ -188,10 +189,16 @@ func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]
 		return current.Data, nil
 	}
 	name, key := handover.NewPlan(current.Name), record.GenerateKey()
+	plan := record.After(name, nil, w.client.Verifier().Roster().Rules.RecordFormat())
+	plan.Data = current.Data
+	// The references move with their pins, even lapsed ones.
+	if err := zonetext.Pin(&plan, current, w.heldRecord); err != nil {
+		return nil, err
+	}
 	writes, keys := &owner.Writer{Registry: w.client, Limit: w.limit}, []record.Signer{key}
 	for _, step := range []owner.Change{
-		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data, Keys: keys},
-		{Verb: transfer, Name: name, Owner: record.Sole(registrar), From: 1, Keys: keys},
+		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data, Extensions: plan.Extensions, Keys: keys},
+		{Verb: transfer, Name: name, Owner: record.Sole(registrar), Memo: current.Memo, From: 1, Keys: keys},
 	} {
 		result, err := writes.Do(w.ctx, step)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
@@ -35,7 +36,8 @@ func TestARedeemedNameKeepsNoIncludeThatDoesNotCountYet(t *testing.T) {
 	holders := record.Sole(registrar.Public())
 	holders.Keys = append(holders.Keys, clitest.Must(handover.CodeKey(u.Cluster.Genesis.ID(), "shop.ark", code)).Public())
 	counted := "@ TXT own\n" + strings.Repeat("$TTL 300\n", 99)
-	clitest.Must(u.Cluster.Client().Claim(t.Context(), "shop", holders, []byte(counted+"$INCLUDE backdoor.ark 1\n"), registrar))
+	unpinned := clitest.Must(client.DraftClaim("shop", nil, holders, []byte(counted+"$INCLUDE backdoor.ark 1\n")))
+	clitest.Must(u.Cluster.Client().Save(t.Context(), clitest.Must(unpinned.Sign(u.Cluster.Genesis.ID(), nil, registrar))))
 	clitest.Must(0, os.WriteFile(u.File("code"), []byte(code), 0o600))
 	u.Want(exit.OK, "redeem", "shop", u.File("code"))
 	if data := dataOf(u, "shop.ark"); data != counted {

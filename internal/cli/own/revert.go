@@ -47,7 +47,7 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 	if err != nil {
 		return err
 	}
-	ch := change{Verb: set, Name: name, exact: true, checksServers: true}
+	ch := change{Verb: set, Name: name, checksServers: true}
 	if version == 0 {
 		ch.resembles = endsInUndo
 	}

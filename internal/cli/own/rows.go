@@ -3,6 +3,7 @@ package own
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -36,6 +37,8 @@ type Batch struct {
 	recipients sync.Map     // of func() (change, error), by the text of a cell
 	asking     sync.Mutex   // held while a passphrase may be asked for
 
+	job    string
+	isNew  bool // the job's word has just been drawn
 	client *client.Client
 	writes *owner.Writer
 	others otherNames
@@ -113,7 +116,7 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 	}
 	a.others, r.writer = &b.others, writer{App: a, target: ch.Name, flags: &r.flags}
 	if cells.From != "" || cells.HasFrom && b.Verb != claim {
-		if bad := (*versionFlag)(&r.flags.base.version).Set(cells.From); bad != nil {
+		if bad := (*versionFlag)(&r.flags.base.Sighting).Set(cells.From); bad != nil {
 			err = exit.Errorf(exit.Usage, "%q is no version: %w.", cells.From, bad)
 		}
 	}
@@ -128,8 +131,7 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 			return checkNotErased(from, ch.Data, &dataFlags{file: "a cell", inFile: ch.Data})
 		}
 	}
-	// The cell stands for the data, since another release may mend it otherwise, and must still know the row when it resumes a job.
-	r.fingerprint = fingerprint(b.Verb, ch.Name, r.flags.base.version, ch.Owner, cells.Data)
+	r.fingerprint = fingerprint(*ch, r.flags.base.Sighting, cells.Data)
 	return r, errors.Join(err, cellErr)
 }
 
@@ -165,12 +167,13 @@ func (r *Row) Fingerprint() string { return r.fingerprint }
 
 // IsHeldBy reports whether a version of the row's name is as the row asks.
 func (r *Row) IsHeldBy(version *record.Record) bool {
-	hasOwner, hasData := version.Owner.Equal(r.change.Owner), bytes.Equal(owner.Unmarked(version.Data), owner.Unmarked(r.change.Data))
+	hasOwner, hasData := version.Owner.Equal(r.change.Owner), bytes.Equal(version.Data, r.change.Data)
 	return version.Held() && (hasOwner || r.change.Verb == set) && (hasData || r.change.Verb == transfer)
 }
 
-// Connect gives the rows their registry.
-func (b *Batch) Connect(c *client.Client) {
+// Connect gives the rows their registry and their job. isNew is as New in owner.Change.
+func (b *Batch) Connect(c *client.Client, job string, isNew bool) {
+	b.job, b.isNew = job, isNew
 	b.others.histories = zone.NewHistories(c)
 	b.client, b.writes = c, b.app.newWriter(c)
 	var once sync.Once
@@ -205,14 +208,14 @@ func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, er
 // CheckOtherNames fails if the row's data depends on a name that has no owner. It shows the row's own name to nobody.
 func (r *Row) CheckOtherNames(ctx context.Context) error {
 	r.writer.Client = r.batch.client
-	return r.writer.checkServers(ctx, &r.flags, r.change.Name, nil, r.change.Data)
+	return r.writer.checkServers(ctx, r.change.Name, nil, r.change.Data)
 }
 
 func (r *Row) asked() *owner.Change {
 	if r.request == nil {
 		r.writer.client = r.batch.client
 		r.request = new(r.writer.request(r.change, r.batch.keys))
-		r.request.Kept = r.kept
+		r.request.Request, r.request.New, r.request.Kept = RequestOf(r.batch.job, r.fingerprint), r.batch.isNew, r.kept
 	}
 	return r.request
 }
@@ -249,17 +252,16 @@ func (b *Batch) ConfirmAll(rows []*Row) error {
 	return b.app.Confirm("Only the new owners will be able to change them, or give them back.")
 }
 
-// An Entry is where a caller keeps the outcome of a row. Its functions are called with the name's turn held.
-type Entry struct {
-	Request string // as in owner.Change
-	// Begin ends the row with its error if that is not nil, or if another run has done the row.
-	Begin func(*owner.Turn) (done bool, _ error)
-	// Stage is given a result and the row's error. What it puts into the home is committed as the request is forgotten.
-	Stage func(*owner.Result, error) error
+// A Journal is how a caller keeps the outcome of a row in its owner.Entry. Its methods are called with the name's turn held.
+type Journal interface {
+	// Done reports whether another run has done the row. The row then ends with the error, as it does if that is not nil.
+	Done() (bool, error)
+	// Note returns what the entry is to keep beside a result. The error is the one with which the row ends.
+	Note(*owner.Result, error) json.RawMessage
 }
 
 // Write makes the change, and returns the error with which a single command would end.
-func (r *Row) Write(ctx context.Context, entry Entry) (err error) {
+func (r *Row) Write(ctx context.Context, journal Journal) (err error) {
 	w, asked := &r.writer, r.asked()
 	if w.turn, err = r.batch.writes.Take(ctx, w.target); errors.Is(err, context.Canceled) {
 		return exit.Errorf(exit.Unavailable, "nothing was written: %w", shell.ErrInterrupted)
@@ -267,16 +269,16 @@ func (r *Row) Write(ctx context.Context, entry Entry) (err error) {
 		return err
 	}
 	defer w.turn.Close()
-	if done, err := entry.Begin(w.turn); done || err != nil {
+	if done, err := journal.Done(); done || err != nil {
 		return err
 	}
-	w.ctx, asked.Request = ctx, entry.Request
+	w.ctx = ctx
 	if err := w.settle(); err != nil {
 		return err
 	}
 	result, err := w.turn.Make(w.sending(asked.Verb), *asked)
 	if w.noteAttempt(r.change, r.batch.keys, result, err); err != nil {
-		return errors.Join(w.explain(err), r.batch.writes.Store.Commit(w.target))
+		return errors.Join(w.explain(err), w.Files(w.client.Verifier()).Commit(w.target))
 	}
 	failure := failureOf(r.change, result)
 	draw, err := w.keepDraw(result)
@@ -287,10 +289,7 @@ func (r *Row) Write(ctx context.Context, entry Entry) (err error) {
 		_, err = w.keep(result)
 	}
 	if err == nil {
-		err = entry.Stage(result, failure)
-	}
-	if err == nil {
-		err = w.turn.ForgetRequest(entry.Request)
+		err = w.turn.Keep(journal.Note(result, failure))
 	}
 	if err != nil {
 		return exit.Errorf(exit.Error, "the write was %s, but that cannot be stored: %w\nMend that, and resume the job.", result.Status, err)

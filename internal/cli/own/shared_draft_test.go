@@ -30,10 +30,10 @@ func TestAnAgentsDraftThatEqualsAnOldClaimIsNotCalledSaved(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop", "--key", u.File("owner.key"), "--propose", u.File("draft.json"))
 	u.Want(exit.OK, "submit", u.File("draft.json")) // The name is as it asks.
 	u.Want(exit.OK, "release", "shop", "--yes")
-	u.Want(exit.Duplicate, "submit", u.File("draft.json"))
+	u.Want(exit.Lost, "submit", u.File("draft.json"))
 }
 
-func TestADraftThatDelegatesToAFreeNameIsNotSubmitted(t *testing.T) {
+func TestADraftDelegatesToNobodyWhoHasClaimedItsServersNameSince(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.1")
 	for _, name := range []string{"early", "late"} {
@@ -41,7 +41,12 @@ func TestADraftThatDelegatesToAFreeNameIsNotSubmitted(t *testing.T) {
 	}
 	u.Want(exit.OK, "submit", u.File("early"))
 	u.Want(exit.OK, "release", "host", "--yes")
-	u.Want(exit.Usage, "submit", u.File("late"))
+	u.Want(exit.Usage, "claim", "never", "@ NS ns.host.ark.", "--key", u.File("owner.key"), "--propose", u.File("never"))
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.66")
+	u.Want(exit.OK, "submit", u.File("late"))
+	if shown := u.Want(exit.OK, "lookup", "late"); !strings.Contains(shown, "has lapsed") {
+		t.Errorf("the server is served:\n%s", shown)
+	}
 	u.Want(exit.OK, "submit", u.File("early")) // It is saved, and must not be told that nothing was written.
 }
 

@@ -1,7 +1,6 @@
 package own
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -11,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
-	"github.com/ark-registry/ark/record"
 )
 
 func (a *App) SubmitCommand() *cobra.Command {
@@ -56,9 +54,6 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	}
 	f.wait = f.wait && d.previous.Free() // Only a claim has anything to wait for.
 	return a.writing(ctx, signed.Name, f, func(w *writer) error {
-		if err := w.checkDraft(d); err != nil {
-			return err
-		}
 		if kept, _ := w.KeptRecord(w.client.Verifier(), w.target, 1); kept != nil && kept.Digest() == signed.Digest() {
 			w.ctx = client.Repeated(w.ctx) // The claim need not be paid for again.
 		}
@@ -73,40 +68,25 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	})
 }
 
-// checkDraft fails if a draft would leave its name in the hands of whoever claims another. That may not have been readable when the draft
-// was made, or may have been released since. A draft whose version is decided can do no more harm, and is told its outcome.
-func (w *writer) checkDraft(d *draft) error {
-	if w.target == record.RosterName {
-		return nil
-	}
-	err := w.checkServers(w.ctx, w.flags, w.target, cmp.Or(d.previous, new(record.Record)).Data, d.next.Data)
-	if exit.Of(err) == exit.Usage {
-		ctx, cancel := w.limit(w.ctx)
-		defer cancel()
-		if now, _ := w.lookUpQuietly(ctx, w.client, w.target); now != nil && now.Version >= d.next.Version {
-			return nil
-		}
-	}
-	return err
-}
-
-// finishFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state. A draft is made without a
-// lookup, so the name may have been claimed long ago with the same owner and data, and have changed since. Only the signatures tell
-// such a record from the draft's own.
+// finishFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state. A draft is made
+// without a lookup, so the same claim may have been saved long ago. That counts only if the name is still as it asks.
 func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	const again = "Run the same command again. That is safe."
-	mayBeOlder := result.Status != owner.Lost && !d.hasSignaturesOf(result.Certified.Record)
-	mayBeTwin := result.Status != owner.Lost && d.isRepeatable(result.Certified.Record)
+	isTwin := result.Status == owner.Duplicate
+	mayBeTwin := result.Status == owner.Saved && d.next.Request.IsZero() // Format 1 has no id.
+	if isTwin {
+		result.Status = owner.Unchanged
+	}
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
 	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since version 1 is certified.
-	if err != nil && (mayBeOlder || mayBeTwin) {
+	if err != nil && (isTwin || mayBeTwin) {
 		return exit.Errorf(exit.Unknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
 	}
 	if err := w.client.Verifier().Certified(result.Certified); err != nil { // The lookup has brought news of a rescue, or of retired keys.
 		return exit.Errorf(exit.Unknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\n%s", err, again)
 	}
-	if err == nil && current.Record != nil && !current.Record.SameState(&d.next.Content) {
+	if err == nil && current.Record != nil && !current.Record.SameAsked(&d.next.Content) {
 		switch now := current.Record; {
 		case now.Released():
 			w.Notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
@@ -116,7 +96,7 @@ func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 		default:
 			w.Notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
 		}
-		if mayBeOlder {
+		if isTwin {
 			result.Status = owner.Lost
 		} else if mayBeTwin {
 			result.Status = owner.Duplicate

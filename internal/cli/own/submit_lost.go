@@ -3,11 +3,14 @@ package own
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -43,6 +46,14 @@ func (a *App) submitAgain(ctx context.Context, paths []string, f *writeFlags) er
 func (w *writer) sendAgain(old *cert.Certified) error {
 	r := old.Record
 	result, err := w.turn.Send(client.Repeated(w.ctx), nil, r)
+	// An older release's rescue may have kept the version for whoever has its certificate.
+	thawing, cancel := w.limit(w.ctx)
+	defer cancel()
+	for isFrozen(err) && thawing.Err() == nil {
+		w.client.HandIn(thawing, old)
+		pace.Sleep(thawing, time.Second)
+		result, err = w.turn.Send(client.Repeated(w.ctx), nil, r)
+	}
 	switch {
 	case errors.Is(err, client.ErrFutureVersion):
 		return exit.Errorf(exit.Refused, "nothing was written: version %d of %s has to be submitted first.", r.Version-1, r.Name)
@@ -54,3 +65,5 @@ func (w *writer) sendAgain(old *cert.Certified) error {
 	}
 	return w.finish(result)
 }
+
+func isFrozen(err error) bool { return errors.Is(err, wire.Frozen.Err()) }

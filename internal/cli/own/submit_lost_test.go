@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/zone"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -76,7 +75,6 @@ func TestASavedLookupServesAsTheCertificateOfALostWrite(t *testing.T) {
 }
 
 func TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger(t *testing.T) {
-	knownbug.Expect(t, "renew-trusts-a-name-that-a-stranger-took", "is delegated to the stranger")
 	u := losing(t, func(u *clitest.User) {
 		u.Elsewhere().Want(exit.OK, "claim", "servers", "ns A 192.0.2.1")
 		u.Want(exit.OK, "set", "shop", "@ NS ns.servers.ark.")

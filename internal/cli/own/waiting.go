@@ -52,30 +52,8 @@ const connectAhead = 20 * time.Second
 // have to wait for a lookup.
 const proveAhead = 4 * time.Second
 
-// recheckPatience bounds checkAgain, so that the claim is still in time for its stroke or its draw.
-const recheckPatience = 2 * time.Second
-
-// checkAgain repeats checkServers for a claim that may have waited for days. That has passed once, so a registry that is too busy to
-// answer does not cost the claimant the name.
-func (w *writer) checkAgain(ctx context.Context, ch change) error {
-	ctx, cancel := context.WithTimeout(ctx, recheckPatience)
-	defer cancel()
-	w.Client, w.hasWarned = w.client, true
-	err := w.checkServers(ctx, w.flags, ch.Name, nil, ch.Data)
-	if exit.Of(err) == exit.Unavailable {
-		w.Notef("warning: could not check that the names on which %s depends still have their owners", ch.Name)
-		return nil
-	}
-	return err
-}
-
 // hold keeps a signed record back until the time of --at, and has it stored shortly before.
-func (w *writer) hold(ctx context.Context, ch change, store func() error) error {
-	if w.flags.wait {
-		if err := w.checkAgain(ctx, ch); err != nil {
-			return err
-		}
-	}
+func (w *writer) hold(ctx context.Context, store func() error) error {
 	if !time.Now().Before(w.claimAt) {
 		return store()
 	}
@@ -86,10 +64,7 @@ func (w *writer) hold(ctx context.Context, ch change, store func() error) error 
 		}
 		connecting, stop := context.WithDeadline(ctx, w.claimAt.Add(-storeAhead))
 		w.client.Connect(connecting) // If that fails, the claim makes its own connections.
-		err := w.checkAgain(connecting, ch)
-		if stop(); err != nil {
-			return err
-		}
+		stop()
 	}
 	if err := sleepUntil(ctx, w.claimAt.Add(-storeAhead), time.Now); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +22,8 @@ import (
 type writeFlags struct {
 	keyFiles     []string
 	out, propose string
+	job          string
+	command      *cobra.Command // nil for a row, and for a command that has no --job
 	base         baseFlags
 	yes          bool
 	released     bool // a claim that is drafted is of a name that has been released
@@ -35,6 +36,7 @@ func (f *writeFlags) register(cmd *cobra.Command) {
 	// --out only makes another copy of what the home keeps anyway. Give it to hand the certificate to somebody.
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "also write the certificate to this `file`")
 	cmd.MarkFlagsMutuallyExclusive("out", "propose")
+	f.registerJob(cmd)
 }
 
 func (f *writeFlags) registerSigning(cmd *cobra.Command) {
@@ -82,8 +84,8 @@ func (a *App) isPending(name string) bool {
 	if err != nil {
 		return false
 	}
-	names, _ := (&owner.Writer{Store: a.Files(v)}).Pending()
-	return slices.Contains(names, name)
+	pending, _ := owner.Files{Store: a.Files(v)}.Signed(name)
+	return pending != nil
 }
 
 // limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
@@ -97,7 +99,7 @@ func (a *App) newWriter(c *client.Client) *owner.Writer {
 		a.Notef("warning: a claim that has to be sent again will be billed again: %v", err)
 	}
 	v := c.Verifier()
-	return &owner.Writer{Registry: c, Store: a.Files(v), Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
+	return &owner.Writer{Registry: c, Store: owner.Files{Store: a.Files(v)}, Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
 }
 
 // writing waits for a name's turn, settles whatever is pending for it, and then runs write.
@@ -124,8 +126,12 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		if err := w.settle(); err != nil {
 			return err
 		}
-		if err = w.explain(write(w)); w.settledOne && exit.Of(err) == exit.Unavailable { // That code says that nothing has changed.
+		switch err = w.explain(write(w)); {
+		case exit.Of(err) != exit.Unavailable: // That code says that nothing has changed.
+		case w.settledOne:
 			return exit.Errorf(exit.Unknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
+		case f.has("job"):
+			return exit.Errorf(exit.Unknown, "outcome unknown: another run of the job may have made this change.\n(In this run, %v)", err)
 		}
 		return err
 	})
@@ -178,12 +184,15 @@ func (w *writer) settle() error {
 }
 
 // carryOut makes a change, or drafts it.
-func (w *writer) carryOut(ch change, keys []record.Signer) error {
+func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 	if ch.objection != nil && !bytes.Equal(w.settledData, ch.Data) {
 		return ch.objection
 	}
 	w.takesFrom = true
 	v, request := w.client.Verifier(), w.request(ch, keys)
+	if request.Request, err = w.requestOfJob(ch); err != nil {
+		return err
+	}
 	if w.flags.propose != "" {
 		next, from, err := w.turn.Draft(w.ctx, request, w.flags.released)
 		if err != nil {
@@ -192,7 +201,7 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
 	result, err := w.turn.Make(w.sending(ch.Verb), request)
-	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && ch.Verb == set && canAsk() {
+	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && repeat.Made != 0 && ch.Verb == set && canAsk() {
 		w.Notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
 		if err := w.Confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
 			return err

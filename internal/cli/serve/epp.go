@@ -161,6 +161,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		if err != nil {
 			return err
 		}
+		defer a.HandInOnHalt(ctx, c)()
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,

@@ -99,6 +99,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 		if cfg.Keep, err = a.certificateKeeper(c.Verifier()); err != nil {
 			return err
 		}
+		defer a.HandInOnHalt(ctx, c)()
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			cfg.Registry, cfg.Dir, cfg.Log, cfg.Metrics = c, dir, s.log, s.metrics
 			return a.serveUpdates(s, f, cfg)

@@ -18,7 +18,8 @@ type RecordView struct {
 	Name      string            `json:"name"`
 	Version   uint64            `json:"version"`
 	Digest    record.Digest     `json:"digest,omitzero"`
-	Owner     *OwnerView        `json:"owner"` // null once released
+	Token     string            `json:"token,omitempty"` // for --from
+	Owner     *OwnerView        `json:"owner"`           // null once released
 	Data      string            `json:"data"`
 	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
 	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
@@ -59,7 +60,7 @@ func (o *OwnerView) UnmarshalJSON(data []byte) error {
 
 // ViewRecord returns the view of a record.
 func ViewRecord(r *record.Record) *RecordView {
-	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
+	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest(), Token: Token(r)}
 	if !r.Owner.IsNobody() {
 		view.Owner = &OwnerView{r.Owner}
 	}
@@ -85,6 +86,9 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 	sh.Field("data", r.Data)
 	if r.Binary != nil {
 		sh.Field("data", fmt.Sprintf("%q", r.Binary))
+	}
+	if r.Operators == nil {
+		sh.Field("token", r.Token)
 	}
 	if r.Rules != nil {
 		sh.Field("rules", DescribeRules(*r.Rules))

@@ -28,14 +28,6 @@ func (s *Server) resumeWrites() error {
 	if err != nil {
 		return err
 	}
-	requests := map[string]string{}
-	for _, w := range unfinished {
-		requests[w.Change.Name] = w.ID.Server
-	}
-	// A kill between the storing of an outcome and ForgetRequest leaves a record that no write will ask for again.
-	if err := s.writer.ForgetRequestsBut(requests); err != nil {
-		return err
-	}
 	for _, w := range unfinished {
 		turn, err := s.writer.Take(s.life, w.Name)
 		if err != nil {
@@ -112,7 +104,7 @@ func (s *Server) attempt(turn *owner.Turn, w *write, outcome chan<- *reply) (err
 		return err
 	}
 	outcome <- r
-	if err := turn.ForgetRequest(w.ID.Server); err != nil {
+	if err := turn.Reported(); err != nil {
 		s.cfg.Log.Warn("a record that has its outcome stays on the disk", "name", w.Change.Name, "err", err)
 	}
 	return nil
@@ -142,7 +134,7 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 	stored := w.Change
 	ch := owner.Change{
 		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
-		Request: w.ID.Server, Current: stored.current, Keys: []record.Signer{s.cfg.Key}, Exact: true,
+		Request: w.ID.Server, New: true, Current: stored.current, Keys: []record.Signer{s.cfg.Key},
 	}
 	stored.current = nil
 	if stored.CodeSeed != nil {
@@ -166,9 +158,6 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 	switch notOpen, isEarly := errors.AsType[*client.NotOpenError](err); {
 	case isEarly:
 		return nil, refuse(againstPolicy, "%v", notOpen)
-	case errors.Is(err, owner.ErrClaimedBefore): // The empty receipt matches no command, and has viewToWrite look the name up.
-		err := s.store.do(func(t *tx) error { t.put(receipts+domains.of(w.Name), receipt{}); return nil })
-		return nil, cmp.Or(err, refuse(failed, "%s has been created just like this, and has changed since: to create it anew, send the command again", w.Name))
 	case err != nil && !isStale:
 		return nil, err
 	case ch.Verb == owner.Claim && (isStale || result.Status != owner.Saved):

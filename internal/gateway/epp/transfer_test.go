@@ -104,7 +104,10 @@ func TestATransferRemovesAnIncludeThatDoesNotCountYet(t *testing.T) {
 	loser := newRegistrar(t)
 	loser.want(1000, domain("create", "shop.ark", withCode))
 	counted := "@ NS a.example.net.\n" + strings.Repeat("$TTL 300\n", 99)
-	must(loser.reader.Set(t.Context(), loser.record("shop.ark"), []byte(counted+"$INCLUDE backdoor.ark 1\n"), loser.cfg.Key))
+	from := loser.record("shop.ark")
+	unpinned := from.Next()
+	unpinned.Data = []byte(counted + "$INCLUDE backdoor.ark 1\n")
+	must(loser.reader.Save(t.Context(), must(unpinned.SignWith(loser.reader.Verifier().ID(), from, loser.cfg.Key))))
 	join(t, loser.cluster, "zenith").want(1000, domain(request, "shop.ark", withCode))
 	if data := string(loser.record("shop.ark").Data); data != counted {
 		t.Errorf("the data is %q", data)

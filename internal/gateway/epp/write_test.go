@@ -20,7 +20,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
-	"github.com/ark-registry/ark/internal/store/namefiles"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -88,9 +87,8 @@ func TestAKeyThatIsKeptElsewhereCreatesADeletedDomainAgain(t *testing.T) {
 	r.stop()
 	r.loseDisk()
 	r.start()
-	r.want(2400, create) // The gateway cannot tell whether the release came before this command or during it.
-	r.wantVersion("shop.ark", 4)
 	r.want(1000, create)
+	r.wantVersion("shop.ark", 5)
 	r.wantServed("shop.ark", "shop.ark. NS a.example.net.")
 }
 
@@ -226,20 +224,6 @@ func TestACodeStaysWithdrawnByAGatewayThatNeverKnewIt(t *testing.T) {
 	r.start()
 	r.want(1000, domain("update", "shop.ark", rem(status("clientTransferProhibited"))))
 	join(t, r.cluster, "thief").want(2202, domain(request, "shop.ark", withCode))
-}
-
-func TestARestartSweepsTheRecordsOfFinishedWrites(t *testing.T) {
-	r := newRegistrar(t)
-	r.stop()
-	records := namefiles.New(filepath.Join(r.Dir, "records"), namefiles.Packed)
-	defer records.Close()
-	for _, file := range []string{"0123.request", "pending"} { // A kill just after an outcome leaves these.
-		must(0, records.Write("shop.ark", file, []byte("{}")))
-	}
-	r.start()
-	if left := must(records.Scan("*")); len(left) > 0 {
-		t.Errorf("%v is left", left)
-	}
 }
 
 func TestAGatewayStopsWhenItsHomeIsFull(t *testing.T) {

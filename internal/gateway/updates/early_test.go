@@ -16,7 +16,6 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/record"
 )
 
 // An offlineServer is handed its requests directly, so that it can run on a simulated clock. Its registry has no names, so an update that
@@ -45,10 +44,6 @@ func startOfflineWith(dir disk.FS, secrets string) *offlineServer {
 
 func (o *offlineServer) Lookup(context.Context, string) (*client.Result, error) {
 	return new(client.Result), nil
-}
-
-func (o *offlineServer) Set(context.Context, *record.Record, []byte, ...record.Signer) (*client.Outcome, error) {
-	return nil, &client.RefusedError{Reason: client.ErrNotClaimed}
 }
 
 func (o *offlineServer) RemoteAddr() net.Addr { return new(net.TCPAddr) }

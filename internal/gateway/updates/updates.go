@@ -46,7 +46,6 @@ const (
 type Registry interface {
 	owner.Registry
 	LookupAll(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
-	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
 }
 
 // Config describes a server.

@@ -311,9 +311,9 @@ type hooked struct {
 	beforeSet func()
 }
 
-func (h hooked) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*client.Outcome, error) {
+func (h hooked) SignAndSave(ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer) (*client.Outcome, error) {
 	h.beforeSet()
-	return h.Client.Set(ctx, from, data, keys...)
+	return h.Client.SignAndSave(ctx, from, next, keys...)
 }
 
 func TestAnUpdateIsAppliedOnce(t *testing.T) {

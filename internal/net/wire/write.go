@@ -80,7 +80,7 @@ const (
 	Unsealed    // a claim came without an envelope
 	Void        // an envelope held no claim of this shard
 	Frozen      // a rescue keeps the slot for a certificate from before it
-	NotFrozen   // it keeps none for the certificate in a Restore
+	_           // was for a message that protocol 5 does not have
 	NoIndex     // the mirror keeps no index of keys
 	Closed      // the roster's opening time has not come
 	NoAllowance // the seat can pay for no more claims for now, or for no more of this client's
@@ -102,8 +102,7 @@ var reasons = [...]error{
 	BadRoster:     roster.ErrBadRoster,
 	Unsealed:      errors.New("a claim must be sealed"),
 	Void:          errors.New("the envelope holds no claim of this shard"),
-	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; if you hold that record's certificate, renew it; if nobody does, release the stakes that the rescue's plan lists for it"),
-	NotFrozen:     errors.New("no rescue has frozen this version for that certificate"),
+	Frozen:        errors.New("a rescue has frozen this version, since a record of it may have been saved; whoever holds that record's certificate gives it to \"ark submit\""),
 	NoIndex:       errors.New("the mirror keeps no index of keys"),
 	Closed:        errors.New("the registry has not opened for claims"),
 	NoAllowance:   errors.New("the seat has used up its allowance of claims"),
@@ -113,7 +112,7 @@ var reasons = [...]error{
 // Reasons is how many this release knows.
 const Reasons = len(reasons)
 
-func (r Reason) known() bool { return int(r) < len(reasons) }
+func (r Reason) known() bool { return int(r) < len(reasons) && reasons[r] != nil }
 
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
 // temporary, so that it is never taken for a verdict on a record.

@@ -1,0 +1,156 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// A rescue loses a saved write only if all of its signers lie or have lost their disks. Its owner's certificate is then
+// the last proof. So an operator that halts for a rescue listens for a while, and takes certificates from anybody.
+
+const (
+	// handInPatience bounds the wait for a connection, and for each reply.
+	handInPatience = 2 * time.Second
+	// maxHandedIn bounds what a halted operator is sent for a shard. Only the last seconds' writes can be missing.
+	maxHandedIn = 16 << 10
+)
+
+// A door is where one seat listens for one shard.
+type door struct{ shard, seat int }
+
+// HandIn gives a certificate to every operator that can be reached.
+func (wr *Writer) HandIn(ctx context.Context, certified *cert.Certified) {
+	wr.atEachDoor(func(d door) {
+		if d.shard != wr.ShardOf(certified.Record.Slot().Name).Number {
+			return
+		}
+		if link := wr.knock(ctx, d); link != nil {
+			defer link.Close()
+			exchange(ctx, link, certified)
+		}
+	})
+}
+
+// HandInToHalted gives the newest of some certificates to each operator that has halted since the last call, and returns
+// how many of those have taken them all. It calls kept only if there is one.
+func (wr *Writer) HandInToHalted(ctx context.Context, kept func() []*cert.Certified) int {
+	byShard := sync.OnceValue(func() [][]*cert.Certified { return wr.newestByShard(kept()) })
+	var served sync.Map
+	wr.atEachDoor(func(d door) {
+		link := wr.knock(ctx, d)
+		if link == nil {
+			wr.handedIn.Delete(d)
+			return
+		}
+		defer link.Close()
+		// A halted operator says so first, and then answers each message in turn.
+		if _, isHalted := exchange(ctx, link).(*wire.Halted); !isHalted {
+			wr.handedIn.Delete(d)
+			return
+		}
+		if _, isDone := wr.handedIn.Load(d); isDone || receive(ctx, link) == nil {
+			return
+		}
+		for some := range slices.Chunk(byShard()[d.shard], wire.MaxHandIn) {
+			if _, isTaken := exchange(ctx, link, some...).(*wire.HandedIn); !isTaken {
+				return
+			}
+			served.Store(d.seat, true)
+		}
+		wr.handedIn.Store(d, true)
+	})
+	seats := 0
+	for range served.Range {
+		seats++
+	}
+	return seats
+}
+
+func (wr *Writer) atEachDoor(visit func(door)) {
+	var all sync.WaitGroup
+	for shard := range wr.Shards {
+		for seat := range int(wr.Verifier.Size()) {
+			all.Go(func() { visit(door{shard, seat}) })
+		}
+	}
+	all.Wait()
+}
+
+// knock returns a connection of its own, or nil. The Client's others would take a halted operator for a broken one.
+func (wr *Writer) knock(ctx context.Context, d door) transport.Conn {
+	ctx, cancel := context.WithTimeout(ctx, handInPatience)
+	defer cancel()
+	o := wr.Verifier.Roster().Operators[d.seat]
+	dialer := transport.Dialer{Registry: wr.Verifier.ID(), TCP: wr.DialTCP, Rosters: wr.Verifier}
+	link, err := dialer.Dial(ctx, o.Addrs[d.shard], d.shard, o.Key)
+	if err != nil {
+		return nil
+	}
+	return link
+}
+
+// exchange hands some certificates in, perhaps none, and returns the next reply.
+func exchange(ctx context.Context, link transport.Conn, certificates ...*cert.Certified) wire.Message {
+	return within(ctx, link, func() wire.Message {
+		link.Send(&wire.HandIn{Certificates: certificates})
+		return nextReply(link)
+	})
+}
+
+func receive(ctx context.Context, link transport.Conn) wire.Message {
+	return within(ctx, link, func() wire.Message { return nextReply(link) })
+}
+
+// within closes a link whose use takes too long.
+func within(ctx context.Context, link transport.Conn, use func() wire.Message) wire.Message {
+	ctx, cancel := context.WithTimeout(ctx, handInPatience)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { link.Close() })()
+	return use()
+}
+
+// nextReply passes over a running operator's greetings. It returns nil if the link has failed.
+func nextReply(link transport.Conn) wire.Message {
+	for {
+		m, err := link.Recv()
+		if err != nil {
+			return nil
+		}
+		switch m.(type) {
+		case *wire.Halted, *wire.HandedIn:
+			return m
+		}
+	}
+}
+
+// newestByShard orders certificates by when they were signed, as far as their headers show that.
+func (wr *Writer) newestByShard(all []*cert.Certified) [][]*cert.Certified {
+	signed := func(c *cert.Certified) *cert.Header {
+		q := c.Certificate
+		if q == nil && c.Checkpoint != nil {
+			q = c.Checkpoint.Certificate
+		}
+		if q == nil || len(q.Members) == 0 {
+			return new(cert.Header)
+		}
+		// An operator numbers its batches from 1 in each epoch, and all sign at much the same rate.
+		return slices.MaxFunc(q.Members, func(m, n cert.Member) int { return cmp.Compare(m.Header.Number, n.Header.Number) }).Header
+	}
+	byShard := make([][]*cert.Certified, len(wr.Shards))
+	for _, c := range slices.SortedFunc(slices.Values(all), func(a, b *cert.Certified) int {
+		x, y := signed(a), signed(b)
+		return cmp.Or(cmp.Compare(y.Roster, x.Roster), cmp.Compare(y.Epoch, x.Epoch), cmp.Compare(y.Number, x.Number))
+	}) {
+		if shard := wr.ShardOf(c.Record.Slot().Name).Number; len(byShard[shard]) < maxHandedIn {
+			byShard[shard] = append(byShard[shard], c)
+		}
+	}
+	return byShard
+}

@@ -1,0 +1,72 @@
+package own
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/record"
+)
+
+// A job is a word that ties runs together. A request's id comes from the job and from what is asked, so one job can have
+// any number of changes, and no change passes for another.
+
+var jobWord = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:+-]{0,99}$`)
+
+// CheckJob fails unless a word can name a job.
+func CheckJob(word string) error {
+	if !jobWord.MatchString(word) {
+		return exit.Errorf(exit.Usage, "%q cannot name a job: use up to 100 letters, digits, dots and hyphens", word)
+	}
+	return nil
+}
+
+// RequestOf returns the owner.Change.Request of a job's change.
+func RequestOf(job, fingerprint string) string { return job + " " + fingerprint }
+
+// fingerprint is the same for two changes just if they ask the same. Ids in the registry and in homes rest on it, so it
+// must stay as it is. The text is what the user has given, since another release may mend that into other data.
+func fingerprint(ch change, from home.Sighting, text string) string {
+	asked := fmt.Appendln(nil, ch.Verb, ch.Name, from.Version, ch.Owner.Threshold, ch.Owner.Keys, text)
+	if !from.Digest.IsZero() {
+		asked = fmt.Appendln(asked, from.Digest)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(asked))
+}
+
+func (f *writeFlags) registerJob(cmd *cobra.Command) {
+	// --job makes a retry safe for a script that cannot know the version. It is off because a command that is typed twice
+	// is usually meant twice. See journal/request-ids.md.
+	cmd.Flags().StringVar(&f.job, "job", "", "make this change only once, however many runs give this `word`")
+	cmd.MarkFlagsMutuallyExclusive("job", "propose")
+	f.command = cmd
+}
+
+func (f *writeFlags) has(flag string) bool {
+	return f.command != nil && f.command.Flags().Changed(flag)
+}
+
+// requestOfJob returns the owner.Change.Request that --job gives a change, or "" without that flag.
+func (w *writer) requestOfJob(ch change) (string, error) {
+	if !w.flags.has("job") {
+		return "", nil
+	} else if err := CheckJob(w.flags.job); err != nil {
+		return "", err
+	}
+	if rules := w.client.Verifier().Roster().Rules; rules.RecordFormat() == record.Format1 {
+		ctx, cancel := w.limit(w.ctx)
+		defer cancel()
+		if newest, err := home.NewestRoster(ctx, w.client); err != nil {
+			return "", err
+		} else if newest.Rules.RecordFormat() == record.Format1 {
+			return "", exit.Errorf(exit.Refused, "nothing was written, since --job gives the record an id: %w", record.ErrNeedsFormat2)
+		}
+	}
+	cmd := w.flags.command
+	text := fmt.Sprintf("%s %q %q", cmd.Name(), cmd.Flags().Args()[1:], ch.given)
+	return RequestOf(w.flags.job, fingerprint(ch, w.flags.base.Sighting, text)), nil
+}

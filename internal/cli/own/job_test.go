@@ -1,0 +1,54 @@
+package own
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+)
+
+func TestEachCommandOfAJobIsMadeOnceOnAnyMachine(t *testing.T) {
+	u := clitest.NewUser(t)
+	script := []string{
+		"claim shop", "add shop www A 192.0.2.1", "add shop mail A 192.0.2.2", "remove shop www", "revert shop",
+		"set shop ;text --force", "release shop --yes", "claim shop ;again",
+	}
+	for _, home := range []*clitest.User{u, u, u.Elsewhere()} {
+		for i, command := range script {
+			said := home.Want(exit.OK, strings.Fields(command+" --job nightly")...)
+			if !strings.Contains(said, fmt.Sprintf("Saved: shop.ark version %d.", i+1)) {
+				t.Errorf("%s says:\n%s", command, said)
+			}
+		}
+	}
+	u.WantVersion(u.Cluster.Client(), uint64(len(script)))
+	u.Want(exit.Usage, "add", "shop", "www A 192.0.2.1", "--job", "") // A script has failed to set its variable.
+}
+
+func TestATokenNamesOneRecordAcrossARescue(t *testing.T) {
+	token := func(u *clitest.User) string {
+		var shown struct{ Record struct{ Token string } }
+		said := u.Elsewhere().Want(exit.OK, "lookup", "shop", "--json")
+		clitest.Must(0, json.Unmarshal([]byte(said[strings.Index(said, "{"):]), &shown))
+		return shown.Record.Token
+	}
+	var lost string
+	u := losing(t, func(u *clitest.User) {
+		u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+		lost = token(u)
+	})
+	u.SetElsewhere("mail A 192.0.2.2\n")
+	present, other := token(u), u.Elsewhere()
+	for _, malformed := range []string{"2-", "2-abc", present + "00", "2-0000000000000000"} {
+		if code, said := other.Ark("set", "shop", "; new", "--from", malformed); code == exit.OK || !strings.Contains(said, "token") {
+			t.Errorf("--from %s exits with %d:\n%s", malformed, code, said)
+		}
+	}
+	other.Want(exit.Lost, "set", "shop", "; new", "--from", lost)
+	other.Want(exit.OK, "set", "shop", "; new", "--from", present)
+	other.Want(exit.Duplicate, "set", "shop", "; new", "--from", present)
+	other.Want(exit.Lost, "set", "shop", "; new", "--from", lost)
+}

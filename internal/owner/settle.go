@@ -1,0 +1,142 @@
+package owner
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"syscall"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file moves entries from state to state.
+
+// Reported says that the caller has stored or passed on the last Result. Until then a crash leaves its entry as it is,
+// and the next writer finds the outcome out again.
+func (t *Turn) Reported() (err error) {
+	switch last := t.unreported; {
+	case last == nil:
+	case last.isEarlier && last.result.Status == Saved:
+		err = t.store.Put(last.entry.ended(Decided, last.result))
+	default:
+		err = t.store.Delete(t.name, last.entry.ID)
+	}
+	if err == nil {
+		t.unreported = nil
+	}
+	return err
+}
+
+// Keep is Reported for a Result of Make whose Change has a Request. The entry stays, with a note of the caller's, who can
+// then tell from the Store alone what became of the request. That covers those which left no id in the history, because
+// they were lost or needless.
+func (t *Turn) Keep(note json.RawMessage) error {
+	kept := t.unreported.entry.ended(Reported, t.unreported.result)
+	kept.Note = note
+	if err := t.store.Put(kept); err != nil {
+		return err
+	}
+	t.unreported = nil
+	return nil
+}
+
+// An outcome ties a Result to the entry of its request, which need not have been stored.
+type outcome struct {
+	entry     Entry
+	result    *Result
+	isEarlier bool // the caller is not that request's, or does not know it yet
+}
+
+// Settle returns the outcome of the name's Signed entry, which the caller passes on before it calls Reported. It reads
+// the name, and sends the record again only if that shows no outcome. The Result is nil if there is no such entry, or if
+// its record can never be saved. Make, Draft and Send settle by themselves.
+func (t *Turn) Settle(ctx context.Context) (*Result, error) {
+	earlier, err := t.store.Signed(t.name)
+	if err != nil || earlier == nil {
+		return nil, err
+	}
+	signed, err := record.Parse(earlier.Record)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	t.settled = &outcome{entry: *earlier, isEarlier: true}
+	t.w.notify(Settling, t.name, signed.Version)
+	result, err := t.sendAgain(ctx, signed)
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !refused.Temporary() {
+		t.w.notify(Dropped, t.name, signed.Version)
+		return nil, t.store.Delete(t.name, earlier.ID)
+	} else if err != nil { // Even a refusal says nothing of the earlier attempt.
+		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
+	}
+	if won := result.Certified.Record; !won.SameRequest(signed) && won.SameChange(&signed.Content) {
+		result.Status = Duplicate
+	}
+	result.Old, result.ReplacesData = true, earlier.ReplacesData
+	t.settled.result, t.unreported = result, t.settled
+	return result, nil
+}
+
+// sendAgain refuses a record if a fresh lookup shows that the version before it does not exist. A rescue may have lost
+// that, or the author of a draft may have invented it. No outcome will come then, and the next version is free.
+func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, error) {
+	if signed.Version != 1 { // A lookup would give away the name that is being claimed.
+		now, err := t.w.Registry.Lookup(ctx, signed.Name)
+		if err == nil && (now.Record == nil || now.Record.Version < signed.Version-1) {
+			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
+		}
+	}
+	return resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
+}
+
+// begin makes sure that no Signed entry is replaced before its outcome is known.
+func (t *Turn) begin(ctx context.Context) error {
+	if t.unreported == nil {
+		if _, err := t.Settle(ctx); err != nil {
+			return err
+		}
+	}
+	return t.Reported()
+}
+
+// Send saves a record that has been signed elsewhere. The record before it may be nil; otherwise it spares a lookup. The
+// status is Saved if that version has the record's content and id, whichever of the owner's keys have signed it. It is
+// Duplicate if only the id differs.
+func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, error) {
+	if err := t.begin(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	entry := Entry{Name: t.name, ID: idOf(signed), State: Signed, Record: signed.Bytes()}
+	if err := t.store.Put(&entry); err != nil {
+		return nil, t.failed(entry.ID, signed.Version, &client.RefusedError{Reason: &StoreError{err}})
+	}
+	result, err := resultOf(t.w.Registry.SaveAfter(ctx, prev, signed))
+	if err != nil {
+		return nil, t.failed(entry.ID, signed.Version, err)
+	}
+	if result.Status == Lost && result.Certified.Record.SameChange(&signed.Content) {
+		result.Status = Duplicate
+	}
+	t.unreported = &outcome{entry: entry, result: result}
+	return result, nil
+}
+
+// failed returns the error for a write that has no certificate. The next writer sends whatever is Signed, so a refused
+// record counts as unwritten only once its entry is gone. Even a store that has failed may have put it in place.
+func (t *Turn) failed(id record.RequestID, version uint64, err error) error {
+	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
+		stored, unread := t.store.Signed(t.name)
+		if stored == nil && (unread == nil || errors.Is(unread, syscall.EISDIR)) {
+			return err
+		}
+		undeleted := t.store.Delete(t.name, id)
+		if err = errors.Join(err, undeleted); undeleted == nil {
+			return err
+		}
+	}
+	return &UnknownError{Name: t.name, Version: version, Cause: err}
+}

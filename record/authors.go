@@ -1,0 +1,31 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+)
+
+// SignedBy reports whether one of keys is among those that have signed r.
+func (r *Record) SignedBy(registry Digest, keys []PublicKey) bool {
+	message := r.Message(registry)
+	return slices.ContainsFunc(keys, func(key PublicKey) bool {
+		return slices.ContainsFunc(r.Shares, func(s Share) bool { return key.Verify(message, &s.Signature) })
+	})
+}
+
+// SameAsked reports whether two versions leave a name with the same owner, data and memo. Unlike SameState it passes over
+// the extensions, which a writer works out as it signs.
+func (t *Content) SameAsked(u *Content) bool {
+	return t.Owner.Equal(u.Owner) && bytes.Equal(t.Data, u.Data) && bytes.Equal(t.Memo, u.Memo)
+}
+
+// SameChange reports whether two records ask the same of one version, whichever requests they are of.
+func (t *Content) SameChange(u *Content) bool {
+	return t.Name == u.Name && t.Version == u.Version && t.Prev == u.Prev && t.SameAsked(u)
+}
+
+// SameRequest reports whether two records are one request's for one version. Format 1 has no id, so there only the
+// signatures can tell two requests apart.
+func (r *Record) SameRequest(other *Record) bool {
+	return r.digest == other.digest || !r.Request.IsZero() && r.SameContent(&other.Content)
+}
