@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/ark-registry/ark/client/internal/holdings"
 	"github.com/ark-registry/ark/record"
 )
 
 // A Listing is what has been found of a key's names. Each record is proven fresh, and its owner includes the key. Nothing proves that no
-// name is missing: mirrors can leave one out, and they learn of a write a second or two after it is saved.
+// name is missing, unless it is from ScanNames: mirrors can leave one out, and they learn of a write a second or two late.
 //
 //	Signed    []*record.Record // the names that the key has signed a version of since it last became an owner, in order
 //	Given     []*record.Record // the others, in order; anybody can give a name to any key
@@ -22,6 +23,22 @@ type Listing = holdings.Listing
 // With an error it still returns what it has proven. The error wraps ErrNoIndex if there is no mirror to ask.
 func (c *Client) NamesOf(ctx context.Context, key record.PublicKey, maxGiven int) (*Listing, error) {
 	return c.finder.NamesOf(ctx, key, maxGiven)
+}
+
+// A Scan is how far the ledger has been searched for some keys' names. Set its first two fields, and leave the others
+// to ScanNames. It can be stored as JSON, so that a later call reads only what is new.
+//
+//	Keys     []record.PublicKey
+//	MaxGiven int // the most names to keep that were merely given to those keys
+type Scan = holdings.Scan
+
+// ScanNames is NamesOf for a caller that must miss no name, such as one that is about to destroy a key. It reads all
+// the changes since the Scan's last call, at about 250 bytes for each write in the registry, so no server can leave a
+// name out. It takes at least two seconds, which a transfer that has just been saved needs to reach the ledger.
+//
+// Each request may take as long as patience. After each, step is told how many records it brought, and may store the Scan.
+func (c *Client) ScanNames(ctx context.Context, s *Scan, patience time.Duration, step func(records int)) (*Listing, error) {
+	return c.finder.ScanNames(ctx, s, patience, step)
 }
 
 // PageOfNames is NamesOf for a caller that shows a few names at a time. It takes up to limit names that come after a name, from one of the

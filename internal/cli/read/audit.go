@@ -30,7 +30,11 @@ and the checkpoint's certificate.
 Without an argument, it downloads every shard of the running registry, and 5 operators must answer.
 With one, it reads the data directory of a stopped operator, or one shard's directory of a
 mirror or an import. If that is of a later roster and the registry is down, it follows the
-changes of roster in the directory.`,
+changes of roster in the directory.
+
+The home directory keeps the checkpoint that was audited, and the next audit must extend it. If that
+finds a second history, it exits with 8 and saves both checkpoints, for "ark verify". A rescue is
+reported as one, and is no failure.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			v, err := a.Locate(cmd.Context())
@@ -38,24 +42,28 @@ changes of roster in the directory.`,
 				return err
 			}
 			defer a.KeepRemembering(v)()
+			before, err := a.lastAudited(v)
+			if err != nil {
+				return err
+			}
 			if len(args) == 1 {
-				return a.auditDirectory(cmd.Context(), v, args[0])
+				return a.auditDirectory(cmd.Context(), v, before, args[0])
 			}
 			reports := make([]audit.Report, v.Shards())
 			_, err = audit.EachShard(v, func(shard int) (_ *cert.CertifiedCheckpoint, err error) {
-				reports[shard], err = audit.Registry(cmd.Context(), v, shard, nil, a.Progress())
+				reports[shard], err = before.Registry(cmd.Context(), v, shard, nil, a.Progress())
 				return reports[shard].Checkpoint, err
 			})
 			if err != nil {
-				return shell.AuditError(err)
+				return a.auditError(v, err)
 			}
-			a.reportAudit("", reports...)
+			a.reportAudit(a.remember(v, reports...), reports...)
 			return nil
 		},
 	}
 }
 
-func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, path string) error {
+func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, before audit.Memory, path string) error {
 	if _, err := os.Stat(path); err != nil {
 		return err
 	}
@@ -64,19 +72,33 @@ func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, path string)
 		return exit.Errorf(exit.Error, "%w\nStop that process, or audit the running registry with \"ark audit\".", err)
 	}
 	defer dir.Close()
-	report, err := audit.Directory(ctx, dir, v, a.Progress())
+	report, err := audit.Directory(ctx, dir, v, before, a.Progress())
 	var warning string
 	if errors.Is(err, cert.ErrUnknownRoster) {
 		if v, warning, err = a.learnRosters(ctx, dir); err != nil {
 			return err
 		}
-		report, err = audit.Directory(ctx, dir, v, a.Progress())
+		report, err = audit.Directory(ctx, dir, v, before, a.Progress())
 	}
 	if err != nil {
-		return shell.AuditError(err)
+		return a.auditError(v, err)
+	}
+	if warning == "" { // Otherwise the checkpoint may be forged, and the true registry would then pass for a fork.
+		warning = a.remember(v, report)
 	}
 	a.reportAudit(warning, report)
 	return nil
+}
+
+// remember keeps the checkpoints of some reports. It returns a warning if it cannot, since the audit stands anyway.
+func (a *App) remember(v *cert.Verifier, reports ...audit.Report) (warning string) {
+	for _, r := range reports {
+		if err := a.rememberAudit(v, r); err != nil {
+			warning = fmt.Sprintf("the next audit cannot be compared with this one: %v", err)
+			a.Notef("warning: %s", warning)
+		}
+	}
+	return warning
 }
 
 // learnRosters returns a Verifier for a directory that is of a later roster than is known here. It asks the operators first, since retired
@@ -113,10 +135,12 @@ func (a *App) reportAudit(warning string, reports ...audit.Report) {
 		Records    uint64        `json:"records"`
 		Signatures uint64        `json:"signatures"`
 		Withheld   uint64        `json:"withheld,omitempty"`
+		Sequel     *audit.Sequel `json:"since_last_audit,omitempty"`
 	}
 	var shards []view
 	for _, r := range reports {
-		shards = append(shards, view{r.Checkpoint.Shard, r.Checkpoint.Number, r.Checkpoint.Root, r.Checkpoint.Names, r.Records, r.Signatures, r.Withheld})
+		k := r.Checkpoint
+		shards = append(shards, view{k.Shard, k.Number, k.Root, k.Names, r.Records, r.Signatures, r.Withheld, r.Sequel})
 	}
 	result := map[string]any{"valid": true, "shards": shards}
 	if warning != "" {
@@ -126,6 +150,7 @@ func (a *App) reportAudit(warning string, reports ...audit.Report) {
 		for _, s := range shards {
 			a.Printf("Shard %d is sound at checkpoint %d: %d names, %d records, %d signatures, root %.12s.",
 				s.Shard, s.Checkpoint, s.Names, s.Records, s.Signatures, s.Root)
+			a.printSequel(s.Sequel)
 			if s.Withheld > 0 {
 				a.Printf("Its checkpoint %d has not been audited: a few operators show it, and none serves its pages.", s.Withheld)
 			}

@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/roster"
@@ -33,6 +34,7 @@ func (a *App) newWatcher(c *client.Client, names []string) (*watcher, error) {
 		if err != nil {
 			return nil, err
 		}
+		begun.isAsked = true
 		w.byName[name], w.list = begun, append(w.list, begun)
 	}
 	return w, nil
@@ -48,11 +50,19 @@ func (w *watcher) look(ctx context.Context) {
 		w.cursor, _ = w.client.CursorNow(brief) // Without one, the next look is by lookups too.
 		w.under = w.client.Verifier().Roster()
 	}
+	due := slices.DeleteFunc(slices.Clone(w.list), func(each *watched) bool { return followed && !each.unreadable })
+	w.lookUp(ctx, due)
+	// A manager's record may in turn bring name servers. The feed has every change that comes after these lookups.
+	for added := w.followTrusted(); len(added) > 0 && ctx.Err() == nil; added = w.followTrusted() {
+		w.lookUp(ctx, added)
+	}
+}
+
+// lookUp reports what has changed of some names.
+func (w *watcher) lookUp(ctx context.Context, some []*watched) {
 	var names []string
-	for _, each := range w.list {
-		if !followed || each.unreadable {
-			names = append(names, each.name)
-		}
+	for _, each := range some {
+		names = append(names, each.name)
 	}
 	records, errs := w.lookupQuietly(ctx, w.client, names, func(name string) bool { return w.byName[name].version > 0 })
 	for i, name := range names {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -74,9 +75,14 @@ type holding struct {
 	Comment string            `json:"comment,omitempty"`
 }
 
+type listFlags struct {
+	maxGiven            int
+	hasChosenMax, quick bool
+}
+
 func (a *App) ListCommand() *cobra.Command {
 	var extra []string
-	var maxGiven int
+	var f listFlags
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "Show your names as they are now",
@@ -84,13 +90,16 @@ func (a *App) ListCommand() *cobra.Command {
 is yours. A name that was given to your default key elsewhere is listed once you have run "ark lookup"
 on it here.
 
-With --key, also find that key's names in the indexes of up to three mirrors, which learn the key.
-Each name is proven by a fresh lookup, so a mirror can leave one out but cannot invent one. Anybody can
-give a name to any key: those that your key has not signed for come last, as "given".`,
+With --key, also find that key's names in the ledger, from which no server can leave one out. The first
+run downloads about 250 bytes for each write in the registry, and later runs only what is new. Anybody
+can give a name to any key: those that your key has not signed for come last, as "given".
+
+With --quick, it asks up to three mirrors for them instead, which learn the key. A mirror cannot invent
+a name, but can leave one out, so never destroy a key on the strength of that list.`,
 		Example: "  ark list\n  ark list --key ~/.ark/owner.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if maxGiven < 0 {
+			if f.hasChosenMax = cmd.Flags().Changed("max-given"); f.maxGiven < 0 {
 				return exit.Errorf(exit.Usage, "--max-given cannot be negative")
 			}
 			var keys []record.PublicKey
@@ -101,17 +110,20 @@ give a name to any key: those that your key has not signed for come last, as "gi
 				}
 				keys = append(keys, key)
 			}
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.list(ctx, c, keys, maxGiven) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.list(ctx, c, keys, f) })
 		},
 	}
-	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, whose names to find through mirrors")
-	cmd.Flags().IntVar(&maxGiven, "max-given", defaultMaxGiven, "the greatest `number` of names to show that were merely given to a --key")
+	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, whose names to find")
+	// --quick takes a time that follows the key's names, and not the registry's size. It is off because a mirror can then
+	// hide a name. Give it to look a large registry over. See journal/whole-lists.md.
+	cmd.Flags().BoolVar(&f.quick, "quick", false, "find a --key's names through mirrors, which can leave one out")
+	cmd.Flags().IntVar(&f.maxGiven, "max-given", defaultMaxGiven, "the greatest `number` of names to show that were merely given to a --key")
 	return cmd
 }
 
-func (a *App) list(ctx context.Context, c *client.Client, sought []record.PublicKey, maxGiven int) error {
+func (a *App) list(ctx context.Context, c *client.Client, sought []record.PublicKey, f listFlags) error {
 	headroom.Tune()
-	found, failure := searchIndexes(ctx, c, sought, maxGiven)
+	found, failure := a.findNames(ctx, c, sought, f)
 	v, keys := c.Verifier(), keySet{}
 	keys.add(sought)
 	names := a.MyNames(v)
@@ -152,15 +164,23 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 	if len(holdings) > 0 || failure == nil {
 		a.Report(report, func() { a.printHoldings(holdings, len(sought) > 0) })
 	}
-	if len(sought) > 0 {
-		if err := a.explain(found, failure, len(names), maxGiven); err != nil {
-			return err
-		}
+	if err := cmp.Or(failure, a.checkGiven(found, f)); err != nil { // A list that may lack names must not pass for whole.
+		return err
 	}
 	if unread > 0 {
 		return exit.Errorf(exit.Unavailable, "%d of %d names cannot be read. See \"ark status\".", unread, len(holdings))
 	}
 	return nil
+}
+
+func (a *App) findNames(ctx context.Context, c *client.Client, keys []record.PublicKey, f listFlags) (search, error) {
+	switch {
+	case len(keys) == 0:
+		return search{}, nil
+	case f.quick:
+		return a.searchIndexes(ctx, c, keys, f.maxGiven)
+	}
+	return a.scanLedger(ctx, c, keys, f.maxGiven)
 }
 
 // compareHoldings puts the names that were merely given last, so that junk does not bury the others.

@@ -34,7 +34,9 @@ lookup began. That a name has no owner is proven in the same way.
 
 A server could guess a name from its hash, and claim it before you do. So no server is shown the hash
 of a name that has never been claimed, unless you give --proof, or give --allow-stale and there is
-no fresh answer.`,
+no fresh answer.
+
+It exits with 8 if the answer contradicts the newest certificate of the name in the home directory.`,
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -80,11 +82,15 @@ func (a *App) isPublic(c *client.Client, name string) bool {
 
 // show looks a name up, saves what the flags ask for, and reports the result.
 func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupFlags) (err error) {
+	held := a.newestHeld(c.Verifier(), name)
 	var result *client.Result
 	if f.proof != "" {
 		result, err = a.prove(ctx, c, name, f.challenge, f.proof)
 	} else {
 		result, err = a.lookup(ctx, c, name, f)
+	}
+	if err == nil {
+		err = a.checkAgainst(ctx, c, held, result)
 	}
 	if err != nil {
 		return err

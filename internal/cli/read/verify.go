@@ -44,6 +44,9 @@ give the other party a text that they could not have foreseen, for their --chall
 			if draw {
 				return a.verifyDraw(args)
 			}
+			if len(args) == 1 && challenge == "" && isForkFile(args[0]) {
+				return a.verifyFork(args[0])
+			}
 			if offline || challenge != "" {
 				return a.verify(args, challenge)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ func (a *App) WatchCommand() *cobra.Command {
 		Long: `Report every new version of some names, or else of those that "ark list" shows when this starts. It begins
 after the version that was last seen or written with this --home, so a change made meanwhile is not missed.
 It looks the names up once, and then reads the feed of all changes, from which no server can leave one out.
-A name that cannot be read is reported too: silence means no change.`,
+It also watches each name's manager, from its appointment on, and the .ark names of its name servers, since
+their owners can change what DNS serves. A name that cannot be read is reported too: silence means no change.`,
 		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if every <= 0 {
@@ -59,6 +61,10 @@ type watched struct {
 	rescue     uint64         // the last rescue before that version was seen, if it has not been read
 	unreadable bool
 	beforeGap  *watched // what had been reported when the history could first not be read, until it can
+
+	isAsked   bool     // by the user; any other is watched only while it serves one that is
+	serves    []string // the names whose manager it is, or whose name servers it has
+	appointed uint64   // for a manager, the version to start from unless a later one has been seen here
 }
 
 // isLast reports whether nothing tells r from the version that was last reported.
@@ -91,6 +97,7 @@ type watchEvent struct {
 	Time   time.Time         `json:"time"` // of this machine, since the registry has no clock
 	Name   string            `json:"name"`
 	Event  string            `json:"event"`
+	Serves []string          `json:"serves,omitempty"` // the watched names that rely on this one
 	Record *shell.RecordView `json:"record,omitempty"`
 	Diff   string            `json:"diff,omitempty"`
 	Error  string            `json:"error,omitempty"`
@@ -129,6 +136,11 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, every
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
+	if w.last == nil && w.appointed > w.version && newest != nil { // A record may name a version that is yet to come.
+		w.version, w.digest, w.rescue = min(w.appointed, newest.Version), record.Digest{}, c.Verifier().LastRescue()
+		w.started = true
+	}
+	w.appointed = 0
 	switch {
 	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Its number may be another's now.
 		a.reportGivenUp(w, "may have been given up in a rescue")
@@ -178,7 +190,7 @@ func (a *App) reportIfAbsent(w *watched, history []*record.Record) {
 func (a *App) reportLater(w *watched, versions ...*record.Record) {
 	for _, r := range versions {
 		if r.Version > w.version {
-			a.reportVersion(w.last, r)
+			a.reportVersion(w, r)
 			w.version = r.Version
 		}
 		w.last = r
@@ -189,7 +201,7 @@ const givenUp = "given up in a rescue, or forged by retired keys"
 
 // reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
 func (a *App) reportGivenUp(w *watched, event string) {
-	s := watchEvent{Time: time.Now(), Name: w.name, Event: event}
+	s := watchEvent{Time: time.Now(), Name: w.name, Event: event, Serves: w.serves}
 	if w.last != nil {
 		s.Record = shell.ViewRecord(w.last)
 	}
@@ -197,9 +209,10 @@ func (a *App) reportGivenUp(w *watched, event string) {
 	w.version, w.last, w.beforeGap = 0, nil, nil
 }
 
-// reportVersion reports r, given the newest earlier version that is known, or nil.
-func (a *App) reportVersion(previous, r *record.Record) {
+// reportVersion reports r, by how it differs from the last version that has been read.
+func (a *App) reportVersion(w *watched, r *record.Record) {
 	var before record.Content
+	previous := w.last
 	if previous != nil {
 		before = previous.Content
 	}
@@ -207,12 +220,14 @@ func (a *App) reportVersion(previous, r *record.Record) {
 	if previous == nil && r.Version > 1 {
 		s.Event = "changed"
 	}
+	s.Serves = w.serves
 	a.Report(s, func() {
 		a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
 		if !r.Owner.Equal(before.Owner) {
 			a.Field("owner", shell.DescribeOwner(&r.Owner))
 		}
 		a.Field("data", s.Diff)
+		a.Field("serves", strings.Join(s.Serves, ", "))
 	})
 }
 
@@ -222,7 +237,7 @@ func (a *App) reportReadability(w *watched, err error) {
 		return
 	}
 	w.unreadable = err != nil
-	s := watchEvent{Time: time.Now(), Name: w.name, Event: "readable again"}
+	s := watchEvent{Time: time.Now(), Name: w.name, Event: "readable again", Serves: w.serves}
 	if err != nil {
 		s.Event, s.Error = "unreadable", err.Error()
 	}

@@ -23,15 +23,15 @@ func TestDirectory(t *testing.T) {
 	change, err := first.Next().Sign(g.ID(), first, g.OfflineKeys...)
 	g.Must(err)
 	k, steps, pages := g.Commit(l, g.Next(claims[0]), change), fs.Steps(), uint64(0)
-	report, err := Directory(t.Context(), fs, g.Verifier, func(_ Stage, done, _ uint64) { pages = done })
+	report, err := Directory(t.Context(), fs, g.Verifier, nil, func(_ Stage, done, _ uint64) { pages = done })
 	if err != nil || report.Checkpoint.Checkpoint != k.Checkpoint || report.Records != 302 || report.Signatures != 304 || pages != k.Pages {
 		t.Errorf("%+v after %d pages: %v", report, pages, err)
 	}
 	fs.Flip("ledger-pages", 300_000)
-	if _, err := Directory(t.Context(), fs, g.Verifier, nil); !errors.Is(err, ledger.ErrCorrupt) || fs.Steps() != steps {
+	if _, err := Directory(t.Context(), fs, g.Verifier, nil, nil); !errors.Is(err, ledger.ErrCorrupt) || fs.Steps() != steps {
 		t.Errorf("%v, after %d writes", err, fs.Steps()-steps)
 	}
-	if _, err := Directory(t.Context(), faultfs.NewMemory(), g.Verifier, nil); !errors.Is(err, ledger.ErrNoCheckpoint) {
+	if _, err := Directory(t.Context(), faultfs.NewMemory(), g.Verifier, nil, nil); !errors.Is(err, ledger.ErrNoCheckpoint) {
 		t.Error(err)
 	}
 }
@@ -42,7 +42,7 @@ func TestFindsWhatAQuorumLetThrough(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g, fs := ledgertest.New(t, shards), faultfs.NewMemory()
 			misdeed(g, g.Open(fs))
-			if _, err := Directory(t.Context(), fs, g.Verifier, nil); !errors.Is(err, want) {
+			if _, err := Directory(t.Context(), fs, g.Verifier, nil, nil); !errors.Is(err, want) {
 				t.Errorf("got %v, want %v", err, want)
 			}
 		})
@@ -115,7 +115,7 @@ func (*server) Remote() transport.Remote { return transport.Remote{} }
 func TestRunning(t *testing.T) {
 	g := ledgertest.New(t, 1)
 	audit := func(ledgers ...*ledger.Ledger) (Report, error) {
-		return running(t.Context(), g.Verifier, 0, nil, func(ctx context.Context, seat int) (transport.Conn, error) {
+		return Memory(nil).running(t.Context(), g.Verifier, 0, nil, func(ctx context.Context, seat int) (transport.Conn, error) {
 			if seat >= len(ledgers) {
 				return nil, net.ErrClosed
 			}
@@ -163,11 +163,11 @@ func TestOnlyClaimsMayBeSignedForTheEnrolmentID(t *testing.T) {
 	g.Verifier = cert.NewVerifier(&roster.Genesis{Roster: g.Roster(), Imported: []record.Digest{start.Digest()}})
 	l := g.Open(fs)
 	g.Commit(l, append(g.Claims(3, 5, 1), g.Next(claims[0]))...)
-	if _, err := Directory(t.Context(), fs, g.Verifier, nil); err != nil {
+	if _, err := Directory(t.Context(), fs, g.Verifier, nil, nil); err != nil {
 		t.Fatal(err)
 	}
 	g.Commit(l, early)
-	if _, err := Directory(t.Context(), fs, g.Verifier, nil); !errors.Is(err, record.ErrBadSignature) {
+	if _, err := Directory(t.Context(), fs, g.Verifier, nil, nil); !errors.Is(err, record.ErrBadSignature) {
 		t.Errorf("an update that was signed for the enrolment id: %v", err)
 	}
 }

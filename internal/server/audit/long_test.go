@@ -17,7 +17,7 @@ func TestAChainIsFollowedAcrossBatchesOfPages(t *testing.T) {
 		newest = g.Next(next)
 		g.Commit(l, next, newest)
 	}
-	if report, err := Directory(t.Context(), fs, g.Verifier, nil); err != nil || report.Records != 301 || report.Checkpoint.Pages < 151 {
+	if report, err := Directory(t.Context(), fs, g.Verifier, nil, nil); err != nil || report.Records != 301 || report.Checkpoint.Pages < 151 {
 		t.Errorf("%+v, %v", report, err)
 	}
 }

@@ -46,6 +46,6 @@ func auditBadName(t *testing.T, unicode string, owner, signer record.PrivateKey)
 	claim, err := content.With([]record.Share{{Signature: signer.Sign(content.Message(g.ID()))}})
 	g.Must(err)
 	g.Commit(l, claim)
-	_, err = Directory(t.Context(), fs, g.Verifier, nil)
+	_, err = Directory(t.Context(), fs, g.Verifier, nil, nil)
 	return err
 }

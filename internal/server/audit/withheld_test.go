@@ -32,7 +32,7 @@ func TestALiarWhoWithholdsTheNewestPagesCannotStopAnAudit(t *testing.T) {
 		g.Must(ledgertest.Copy(honest, ahead, served))
 		withheld := g.Commit(ahead, g.Claims(50, 60, 100)...)
 		audit := func(ledgers ...*ledger.Ledger) (Report, error) {
-			return running(t.Context(), g.Verifier, 0, nil, func(ctx context.Context, seat int) (transport.Conn, error) {
+			return Memory(nil).running(t.Context(), g.Verifier, 0, nil, func(ctx context.Context, seat int) (transport.Conn, error) {
 				if seat >= len(ledgers) {
 					return nil, net.ErrClosed
 				}

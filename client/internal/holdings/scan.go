@@ -1,0 +1,102 @@
+package holdings
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/client/internal/read"
+	"github.com/ark-registry/ark/record"
+)
+
+// filingTime is about how long a saved update takes to reach the ledger. A claim needs none, since the feed waits for it.
+const filingTime = 2 * time.Second
+
+// A Scan is how far the feed of all changes has been searched for some keys' names. It can be stored as JSON.
+type Scan struct {
+	Keys     []record.PublicKey `json:"keys"`
+	MaxGiven int                `json:"max_given"`
+
+	Cursor    read.Cursor     `json:"cursor"`
+	Signed    map[string]bool `json:"signed"`
+	Given     map[string]bool `json:"given"`
+	MoreGiven bool            `json:"more_given"`
+}
+
+// ScanNames takes a Scan to the end of the ledger, and looks its names up. It calls step with each part's records, once
+// the Scan has taken them in. Each request has so much time.
+func (fd *Finder) ScanNames(ctx context.Context, s *Scan, patience time.Duration, step func(records int)) (*Listing, error) {
+	var judges []*judge
+	for _, key := range s.Keys {
+		judges = append(judges, fd.newJudge(key))
+	}
+	filed := time.Now().Add(filingTime)
+	for isLast := false; !isLast; {
+		isLast = time.Now().After(filed)
+		request, cancel := context.WithTimeout(ctx, patience)
+		records, next, err := fd.reader.Changes(request, s.Cursor)
+		cancel()
+		if errors.Is(err, fault.ErrCursorLost) && s.Cursor != "" { // A rescue has given pages up.
+			s.Cursor, isLast = "", false
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if s.Cursor == "" || s.Signed == nil || s.Given == nil {
+			s.Signed, s.Given, s.MoreGiven = map[string]bool{}, map[string]bool{}, false
+		}
+		for _, r := range records {
+			s.take(r, judges)
+		}
+		s.Cursor, isLast = next, isLast && next.CaughtUp()
+		step(len(records))
+		if next.CaughtUp() {
+			_ = fd.reader.Shards[0].Sleep(ctx, time.Until(filed)) // The next request fails in the same way.
+		}
+	}
+	return s.prove(ctx, fd.reader, judges, patience)
+}
+
+func (s *Scan) take(r *record.Record, judges []*judge) {
+	switch f := findFor(r, judges); {
+	case f.record == nil:
+		delete(s.Signed, r.Name)
+		delete(s.Given, r.Name)
+	case f.signed || s.Signed[r.Name]:
+		s.Signed[r.Name] = true
+		delete(s.Given, r.Name)
+	case s.Given[r.Name] || len(s.Given) < s.MaxGiven:
+		s.Given[r.Name] = true
+	default:
+		s.MoreGiven = true
+	}
+}
+
+// findFor says how one record stands to any of some keys.
+func findFor(r *record.Record, judges []*judge) (f finding) {
+	for _, j := range judges {
+		if j.holds(r) {
+			f = finding{r, f.signed || j.hasSigned(r)}
+		}
+	}
+	return f
+}
+
+func (s *Scan) prove(ctx context.Context, reader *read.Reader, judges []*judge, patience time.Duration) (*Listing, error) {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Signed)), maps.Keys(s.Given))
+	slices.Sort(names)
+	records, errs := reader.LookupAll(ctx, names, patience)
+	listing := &Listing{MoreGiven: s.MoreGiven}
+	for i, r := range records {
+		if errs[i] != nil {
+			return nil, errs[i]
+		}
+		if isHeld := slices.ContainsFunc(judges, func(j *judge) bool { return j.holds(r) }); isHeld {
+			listing.add(finding{r, s.Signed[r.Name] || findFor(r, judges).signed})
+		}
+	}
+	return listing, nil
+}

@@ -1,0 +1,78 @@
+package read
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/zonetext"
+	"github.com/ark-registry/ark/record"
+)
+
+// Whoever takes a name's manager, or the .ark name of one of its name servers, changes what DNS serves for it without
+// a new version of that name. So a watcher follows those names too, for as long as a record refers to them.
+
+// A trust is the names that rely on one other name.
+type trust struct {
+	by []string
+	// since is the version at which a manager was first appointed by one of them, or 0 if it only has name servers.
+	since uint64
+}
+
+// trusted returns the names that have a say in those which the user has asked for, by their last records.
+func (w *watcher) trusted() map[string]*trust {
+	all := map[string]*trust{}
+	add := func(target, by string) *trust {
+		if all[target] == nil {
+			all[target] = new(trust)
+		}
+		t := all[target]
+		if !slices.Contains(t.by[max(0, len(t.by)-1):], by) && target != by {
+			t.by = append(t.by, by)
+		}
+		return t
+	}
+	for _, each := range w.list {
+		if !each.isAsked || each.last.Free() {
+			continue
+		}
+		references := zonetext.References(each.name, each.last.Data)
+		if include, found := zone.IncludeIn(each.last); found {
+			t := add(include.Name, each.name)
+			if t.since == 0 || include.Since < t.since {
+				t.since = include.Since
+			}
+			if manager := w.byName[include.Name]; manager != nil && manager.last.Held() {
+				references = append(references, zonetext.References(each.name, manager.last.Data)...)
+			}
+		}
+		for _, r := range references {
+			add(r.Target, each.name)
+		}
+	}
+	delete(all, record.RosterName)
+	return all
+}
+
+// followTrusted makes the list those names and the user's own. It returns the ones that it has added.
+func (w *watcher) followTrusted() (added []*watched) {
+	trusted := w.trusted()
+	w.list = slices.DeleteFunc(w.list, func(each *watched) bool {
+		isNeedless := !each.isAsked && trusted[each.name] == nil
+		if each.serves = nil; isNeedless {
+			delete(w.byName, each.name)
+		}
+		return isNeedless
+	})
+	for name, t := range trusted {
+		if w.byName[name] == nil {
+			begun, err := w.beginWatch(w.client.Verifier(), name)
+			if err != nil { // To start from the appointment passes over nothing.
+				begun = &watched{name: name}
+			}
+			begun.appointed = t.since
+			w.byName[name], w.list, added = begun, append(w.list, begun), append(added, begun)
+		}
+		w.byName[name].serves = t.by
+	}
+	return added
+}
