@@ -25,7 +25,7 @@ import (
 const auditedFormat, forkBlock = "ark/audited/1", "ARK FORK V1"
 
 func (a *App) auditedPath(v *cert.Verifier, shard int) string {
-	return a.RegistryPath(v, fmt.Sprint("audited-", shard))
+	return a.RegistryPath(v, fmt.Sprint("last-audit-", shard))
 }
 
 // lastAudited returns what was last audited here. It fails if that cannot be read,

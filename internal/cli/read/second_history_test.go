@@ -129,7 +129,7 @@ func TestALongerHistoryMustBeginWithTheOneThatWasAudited(t *testing.T) {
 
 	history(d, r[:6]...)
 	want(exit.OK, `"after": 3`, "audit", "data", "--json")
-	note := clitest.Must(filepath.Glob("home/*/audited-0"))[0]
+	note := clitest.Must(filepath.Glob("home/*/last-audit-0"))[0]
 	text := clitest.Must(os.ReadFile(note))
 	text[40] ^= 1
 	clitest.Must(0, os.WriteFile(note, text, 0o600))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/headerlines"
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
@@ -88,13 +89,13 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("GET "+dohPath, s.serveRequest)
 	mux.HandleFunc("POST "+dohPath, s.serveRequest)
 	server := &http.Server{
-		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.Current},
+		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.Current, NextProtos: []string{"h2", "http/1.1"}},
 		ReadTimeout: tcpPatience, WriteTimeout: tcpPatience + s.Timeout + resolveTimeout, IdleTimeout: 3 * tcpPatience,
 		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: leastPipelined},
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), ConnContext: withBacklog,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	server.ServeTLS(s.newGate(encryptedLimits).Listen(ctx, listener), "", "")
+	headerlines.Serve(server, s.newGate(encryptedLimits).Listen(ctx, listener))
 }
 
 type backlogKey struct{}

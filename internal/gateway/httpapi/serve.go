@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/headerlines"
 )
 
 // Serve runs handler until ctx ends, and then lets the requests in hand finish. A slow or greedy caller is held to
@@ -23,23 +24,17 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	gate := admit.NewGate(limits)
 	gate.Lobby = true
 	queue := gate.Listen(gated, listener)
-	if config != nil {
-		queue = tls.NewListener(queue, config)
-	}
 
 	server := &http.Server{
-		Handler:           metered(newBuffers(limits.BufferBytes).bound(handler)),
+		Handler: metered(newBuffers(limits.BufferBytes).bound(handler)), TLSConfig: config,
 		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: writeTimeout, IdleTimeout: 30 * time.Second,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			if encrypted, ok := c.(*tls.Conn); ok {
-				c = encrypted.NetConn()
-			}
 			return context.WithValue(ctx, connKey{}, c)
 		},
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(queue) }()
+	go func() { failed <- headerlines.Serve(server, queue) }()
 	select {
 	case err := <-failed:
 		return err
