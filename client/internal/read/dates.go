@@ -1,9 +1,10 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -150,19 +151,18 @@ func (c calendar) prove(ctx context.Context, newest uint64, count int) ([]datedR
 		if err != nil {
 			return nil, err
 		}
-		if len(m.Pages) != count {
-			return nil, fmt.Errorf("the server dates %d versions of %d", len(m.Pages), count)
+		newestFirst := func(a, b uint64) int { return cmp.Compare(b, a) }
+		if len(m.Pages) != count || !slices.IsSortedFunc(m.Pages, newestFirst) {
+			return nil, fmt.Errorf("the server does not give the pages of %d versions, in order", count)
 		}
-		dated, fetches := make([]datedRecord, count), map[uint64]func() (*wire.Pages, error){}
+		dated := make([]datedRecord, count)
 		var proving errgroup.Group
-		for i, page := range m.Pages {
-			if fetches[page] == nil { // A page may hold several versions.
-				fetches[page] = sync.OnceValues(func() (*wire.Pages, error) { return c.fetchPage(ctx, s, page) })
-			}
-			fetch, slot := fetches[page], record.Slot{Name: c.name, Version: newest - uint64(i)}
+		for _, page := range slices.Compact(slices.Clone(m.Pages)) { // A page may hold several versions.
+			first := slices.Index(m.Pages, page)
 			proving.Go(func() error {
-				reply, err := fetch()
-				if err == nil {
+				reply, err := c.fetchPage(ctx, s, page)
+				for i := first; i < count && m.Pages[i] == page && err == nil; i++ {
+					slot := record.Slot{Name: c.name, Version: newest - uint64(i)}
 					dated[i].Record, dated[i].at, err = ledger.ReadDate(c.checkpoint, page, reply, slot)
 				}
 				return err
