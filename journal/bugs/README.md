@@ -317,6 +317,7 @@ These are in the order of their names.
 | [sign-overwrites-a-changed-draft](sign-overwrites-a-changed-draft.md) | `ark sign` overwrote a draft that had changed while it was shown |
 | [signing-bind-misses-an-edition](signing-bind-misses-an-edition.md) | A BIND that signs the zone can stay one edition behind until the next |
 | [simulated-connections-count-as-files](simulated-connections-count-as-files.md) | Simulated tests failed at random on a machine with many cores |
+| [small-headers-exhaust-a-mirror](small-headers-exhaust-a-mirror.md) | Unfinished HTTP requests with many short header lines took a mirror to 2.5 GB |
 | [small-mobs](small-mobs.md) | A few dozen addresses could make an operator refuse everybody's histories |
 | [small-mobs-stop-gateways](small-mobs-stop-gateways.md) | A few callers of a gateway could have everybody else's claims refused |
 | [sound-disk-called-restored](sound-disk-called-restored.md) | A clock that was set back, or a new key that started early, made a sound directory count as lost |
@@ -362,6 +363,7 @@ These are in the order of their names.
 | [verifiers-differ](verifiers-differ.md) | Go was said to refuse saved lookups that JavaScript and Python accept |
 | [vouch-takes-a-lost-disk](vouch-takes-a-lost-disk.md) | `ark operator vouch` reported success for an emptied or copied directory |
 | [waiting-claim-misses-a-released-server](waiting-claim-misses-a-released-server.md) | A claim that had waited could delegate to a server in a name that anybody could claim |
+| [watch-misses-a-manager](watch-misses-a-manager.md) | `ark watch` was silent while a thief took a name's manager |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |

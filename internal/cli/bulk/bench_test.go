@@ -130,7 +130,7 @@ func timeReads(p portfolio) {
 		})
 		p.time("lookup-elsewhere"+run, "ark", "bulk", "lookup", "names", "--home", p.TempDir())
 		p.time("list"+run, "ark", "list")
-		p.time("list-key"+run, "ark", "list", "--key", "owner.pub", "--mirror", os.Getenv("OWN_MIRROR"), "--home", p.TempDir())
+		p.time("list-key"+run, "ark", "list", "--quick", "--key", "owner.pub", "--mirror", os.Getenv("OWN_MIRROR"), "--home", p.TempDir())
 		p.time("available"+run, "ark", "available", "--file", "free")
 	}
 	timeFeed(p)

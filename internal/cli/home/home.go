@@ -10,6 +10,9 @@
 //	ID/heard-X.rosters    the certified changes to that registry's roster, as far as they have been seen; see package heard
 //	ID/signed             the drafts of rosters that offline keys have signed here
 //	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
+//	ID/last-audit-N       the checkpoint of shard N that "ark audit" last found sound, which the next must extend
+//	ID/fork-*, rival-*    evidence of a second history, from "ark audit" and "ark lookup"
+//	ID/scan-X             how far "ark list --key" has searched the ledger for some keys' names
 //	ID/NAME/N.cert        the certificate of version N of a name; N.X.cert is that of a record X which had that version before a rescue
 //	ID/NAME/seen          the version and digest of the record last shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/wanted        release 691265f4 has drafted or sent a claim here, so the name is one of "ark list"

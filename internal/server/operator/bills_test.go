@@ -260,7 +260,7 @@ func TestEveryOperatorHasEachHoursBillThoughTheSeatHasLostBothDirectories(t *tes
 			t.Error("a restart has not mended the copy")
 		}
 		m.Stop(2)
-		if _, err := audit.Directory(t.Context(), m.Disks[2][0], cert.NewVerifier(m.Genesis), nil); err != nil {
+		if _, err := audit.Directory(t.Context(), m.Disks[2][0], cert.NewVerifier(m.Genesis), nil, nil); err != nil {
 			t.Errorf("a ledger with bills fails its audit: %v", err)
 		}
 	})
