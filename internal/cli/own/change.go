@@ -99,6 +99,9 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 	if err := w.checkSeen(ch, from); err != nil {
 		return err
 	}
+	if ch.Verb == release && !w.flags.unshown {
+		w.warnOfDependants(ch.Name)
+	}
 	switch {
 	case w.flags.unshown:
 	case ch.Verb == set:
