@@ -35,3 +35,9 @@ late, it is saved ahead of the next update, which loses to it and is judged agai
 
 **Resolving.** We expected `Domains=~ark` to keep other names from a global server of systemd-resolved 252. It does not: the gateway's counters showed that it was asked about them too,
 until a link claimed `~.`. A dummy link for the gateway should avoid that, but the kernel at hand has none, so it is not among the recipes.
+
+## Updates that arrive together
+
+Terraform sends ten updates at a time, and gives up after two seconds. With one version each, a tester, a model, saw 26 of 30 reported as refused although all were saved. So the updates that wait for a name are judged in order, and saved as one version. Two that change the same host still get a version each, so that the history shows every update that was confirmed. That became possible when [the memo replaced each update's stamp](bugs/update-replayed.md).
+
+A server refuses all that was signed before its start. It takes that moment from the monotonic clock, since one that started with its clock an hour ahead refused every update for an hour after the clock was put right.

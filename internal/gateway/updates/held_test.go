@@ -38,9 +38,7 @@ func TestAnUpdateThatIsHeldBackNeedsAPlace(t *testing.T) {
 			if got := int(held.Load()); got != want {
 				t.Errorf("%d updates of %s are held, want %d", got, host, want)
 			}
-			began := time.Now()
-			must(s.writer.Take(ctx, "a.ark")).Close()
-			if time.Since(began) > 0 || !s.waiting[secrets["all."]].TryAcquire(maxWaiting) {
+			if s.queues["a.ark"].hasWorker || !s.waiting[secrets["all."]].TryAcquire(maxWaiting) {
 				t.Error("they keep other secrets' updates from the name")
 			}
 			cancel()

@@ -19,10 +19,11 @@ var timesFormat = disk.Format{Kind: "update-times", Version: 1}
 // The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it has
 // forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before its time of
 // signing has come, and the guard refuses all that were signed before it was opened. The clock may have been set back meanwhile, so
-// the newest time of signing is also on disk before an update is let through. If the disk is lost as well, the stamps remain.
+// the newest time of signing is also on disk before an update is let through. If the disk is lost as well, the memo has that of the
+// saved ones: see holding.
 type replayGuard struct {
 	dir    disk.FS
-	opened uint64 // in seconds since 1970
+	opened time.Time
 
 	mu        sync.Mutex
 	newest    signingTimes          // as on disk
@@ -54,7 +55,7 @@ type arrival struct {
 }
 
 func openReplayGuard(dir disk.FS, now time.Time) (*replayGuard, error) {
-	g := &replayGuard{dir: dir, opened: uint64(now.Unix()), newest: signingTimes{}, recent: map[string][]*arrival{}}
+	g := &replayGuard{dir: dir, opened: now, newest: signingTimes{}, recent: map[string][]*arrival{}}
 	_, err := timesFormat.Read(dir, g.newest)
 	g.forgotten = maps.Clone(g.newest)
 	return g, err
@@ -69,7 +70,7 @@ func (g *replayGuard) admit(secret string, a *arrival) (first *arrival, _ error)
 	if i := slices.IndexFunc(recent, func(earlier *arrival) bool { return earlier.mac == a.mac }); i >= 0 {
 		return recent[i], nil
 	}
-	if a.signed <= max(g.opened, g.forgotten[secret]) {
+	if a.signed <= max(secondOf(g.opened), g.forgotten[secret]) {
 		return nil, nil
 	}
 	if len(recent) == rememberedUpdates {

@@ -19,6 +19,7 @@ type target struct {
 	own      *record.Record
 	included *record.Record // nil unless an $INCLUDE line is in force
 	managed  bool           // the server edits included, and not own
+	data     []byte         // of the edited record, with the updates that have been judged since the lookups
 }
 
 // edited returns the record whose text the server changes.
@@ -42,13 +43,13 @@ func (t target) recordsWith(data []byte) (zone.Records, error) {
 }
 
 func (t target) records() zone.Records {
-	records, _ := t.recordsWith(t.edited().Data)
+	records, _ := t.recordsWith(t.data)
 	return records
 }
 
 // written returns the records of the edited text alone, under the served name.
 func (t target) written() zone.Records {
-	records, _ := zone.Parse(t.own.Name, t.edited().Data)
+	records, _ := zone.Parse(t.own.Name, t.data)
 	return records
 }
 
@@ -84,30 +85,7 @@ func (s *Server) find(ctx context.Context, name string) (target, error) {
 	if err != nil {
 		return target{}, fmt.Errorf("%s cannot be read: %w", name, err)
 	}
-	return s.targetOf(ctx, name, found.Record)
-}
-
-// findAgain is find for a writer that has its turn, and the newest record of the name that it means to edit. The owner may have changed
-// the records, or the manager, during the wait.
-func (s *Server) findAgain(ctx context.Context, name string, edited *record.Record) (t target, err error) {
-	if edited.Name == name {
-		t, err = s.targetOf(ctx, name, edited)
-	} else {
-		t, err = s.find(ctx, name)
-	}
-	switch {
-	case err != nil:
-		return t, err
-	case t.edited().Name != edited.Name:
-		return t, fmt.Errorf("%s has just been given another manager", name)
-	case t.managed:
-		t.included = edited
-		return t, s.checkUnshared(ctx, t)
-	}
-	return t, nil
-}
-
-func (s *Server) targetOf(ctx context.Context, name string, own *record.Record) (target, error) {
+	own := found.Record
 	if own.Free() {
 		return target{}, authority.Refuse(dns.RcodeNotAuth, "%s has no owner", name)
 	}
@@ -125,6 +103,7 @@ func (s *Server) targetOf(ctx context.Context, name string, own *record.Record) 
 	if !t.edited().Owner.CanSign(keys) {
 		return t, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s, or for a name that it includes", name)
 	}
+	t.data = t.edited().Data
 	return t, nil
 }
 

@@ -39,7 +39,7 @@ func FuzzGrants(f *testing.F) {
 		if err != nil || u.name != "a.ark" {
 			return
 		}
-		after, _, err := u.apply(target{own: &record.Record{Content: record.Content{Name: u.name, Data: []byte(data)}}})
+		after, _, err := u.apply(target{own: &record.Record{Content: record.Content{Name: u.name, Data: []byte(data)}}, data: []byte(data)})
 		if err == nil && !slices.Equal(forbidden([]byte(data)), forbidden(after)) {
 			t.Errorf("%q became %q", data, after)
 		}

@@ -4,10 +4,9 @@
 package updates
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -66,19 +65,21 @@ type Config struct {
 	Timeout  time.Duration // how long a request may wait for the registry
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+
+	idle time.Duration // is defaultIdle, except in tests
 }
 
 // A Server is safe for concurrent use.
 type Server struct {
-	cfg     Config
-	replays *replayGuard
-	early   *earlyUpdates
-	waiting map[*secret]*semaphore.Weighted // under nil for unsigned queries
-	writer  owner.Writer
-	reader  *zone.Reader
-	names   map[string]bool
-	// stamps has, for each name that has been edited, its stampsRead.
-	stamps   sync.Map
+	cfg      Config
+	replays  *replayGuard
+	early    *earlyUpdates
+	waiting  map[*secret]*semaphore.Weighted // under nil for unsigned queries
+	writer   owner.Writer
+	reader   *zone.Reader
+	id       identity
+	queues   map[string]*queue // by name
+	workers  sync.WaitGroup
 	answered *prometheus.CounterVec
 	clashes  prometheus.Counter
 	// strangers limits what is logged of requests that anyone could have sent.
@@ -95,12 +96,17 @@ func New(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	id, err := openIdentity(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	cfg.idle = cmp.Or(cfg.idle, defaultIdle)
 	s := &Server{
 		writer: owner.Writer{Registry: cfg.Registry},
 		reader: zone.NewReader(cfg.Registry),
 		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
-		names:   map[string]bool{},
+		queues:  map[string]*queue{}, id: id,
 		answered: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "ark_updates_total", Help: "Dynamic updates that have been answered, by the code of the reply.",
 		}, []string{"outcome"}),
@@ -112,7 +118,7 @@ func New(cfg Config) (*Server, error) {
 		s.waiting[secret] = semaphore.NewWeighted(maxWaiting)
 	}
 	for _, name := range cfg.Names {
-		s.names[name] = true
+		s.queues[name] = &queue{floors: floors{}}
 	}
 	return s, errors.Join(cfg.Metrics.Register(s.answered), cfg.Metrics.Register(s.clashes))
 }
@@ -131,7 +137,9 @@ func (s *Server) Check(ctx context.Context) error {
 
 // Serve answers over UDP and TCP until ctx ends. It calls listening with the address, once both are open.
 func (s *Server) Serve(ctx context.Context, addr string, listening func(addr string)) error {
-	if awaitSecond(ctx, s.replays.opened+1) != nil { // Until then, every update would be taken for a replay.
+	defer s.workers.Wait()
+	s.takeOver(ctx)
+	if awaitSecond(ctx, uint64(time.Now().Unix())+1) != nil { // Until then, every update would be taken for a replay.
 		return nil
 	}
 	limits := admit.Limits{Connections: 1024, ConnectionsPerSource: 2 * maxWaiting, Requests: 10_000}
@@ -249,72 +257,10 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 	if err != nil {
 		return err
 	}
-	if !s.names[u.name] {
+	if s.queues[u.name] == nil {
 		return authority.Refuse(dns.RcodeNotAuth, "%s is not one of this server's names", u.name)
 	}
 	return s.save(ctx, u)
-}
-
-// errNoChange ends an update that has nothing to write. The lookup that it was judged by is fresh, so it needs no other.
-var errNoChange = errors.New("the update changes nothing")
-
-// save applies an update to the newest version of its name. If another writer is first, the prerequisites may have ceased to hold, so the
-// update is judged again from the start.
-func (s *Server) save(ctx context.Context, u *update) error {
-	first, err := s.find(ctx, u.name)
-	if err != nil {
-		return err
-	}
-	var clashing []dns.RR
-	edited := first.edited().Name
-	revise := func(from *record.Record) (data []byte, err error) {
-		t, err := s.findAgain(ctx, u.name, from)
-		if err != nil {
-			return nil, err
-		}
-		if err := s.checkStamps(ctx, u, from); err != nil {
-			return nil, err
-		}
-		if data, clashing, err = u.apply(t); err != nil {
-			return nil, err
-		} else if bytes.Equal(data, from.Data) {
-			return nil, errNoChange
-		}
-		return data, s.checkServers(ctx, zone.NewServers(u.name, from.Data, data))
-	}
-	switch result, err := s.writer.Do(ctx, owner.Change{Verb: owner.Set, Name: edited, Keys: s.cfg.Keys, Revise: revise, Redo: true, OnRead: s.cfg.KeepRead}); {
-	case errors.Is(err, errNoChange):
-	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
-		return authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", edited, err)
-	case err != nil:
-		return err
-	case result.Status == owner.Lost:
-		return fmt.Errorf("other writers of %s were first every time", edited)
-	default:
-		s.cfg.Log.Info("saved", "name", edited, "version", result.Certified.Record.Version, "secret", u.signer.Name)
-		if s.cfg.Keep != nil {
-			if err := s.cfg.Keep(result.Certified); err != nil {
-				return fmt.Errorf("it is saved, but its certificate cannot be kept: %w", err)
-			}
-		}
-	}
-	for _, rr := range clashing {
-		s.clashes.Inc()
-		s.cfg.Log.Warn("a record is left out, since a CNAME cannot stand beside another record", "record", rr.String(), "secret", u.signer.Name)
-	}
-	return nil
-}
-
-// checkServers refuses a delegation to a server in a .ark name that anybody could claim.
-func (s *Server) checkServers(ctx context.Context, hosts []string) error {
-	warnings, err := zone.CheckServerOwners(ctx, s.cfg.Registry, hosts)
-	for _, warning := range warnings {
-		s.cfg.Log.Warn("a delegation may not work", "why", warning)
-	}
-	if errors.As(err, new(*zone.UnownedError)) {
-		return authority.Refuse(dns.RcodeRefused, "%w", err)
-	}
-	return err
 }
 
 var errBusy = errors.New("too many requests are waiting")

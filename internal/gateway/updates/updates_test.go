@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,8 @@ func keyOf(secret string) string {
 	return fmt.Sprintf("key %q {\n\talgorithm hmac-sha256;\n\tsecret %q;\n};\n", secret, valueOf(secret))
 }
 
-var testSecrets = keyOf("all") + keyOf("acme") + keyOf("a") + `
+var testSecrets = keyOf("all") + keyOf("acme") + keyOf("a") + keyOf("other") + `
+grant other subdomain a.ark TXT;
 grant a subdomain a.ark NS;
 grant all subdomain ark ANY;
 grant acme name _acme-challenge.a.ark TXT; # and its machines:
@@ -73,8 +75,7 @@ func (w *world) newest() *record.Record { return must(w.client.Lookup(w.Context(
 
 func (w *world) set(data string) { must(w.client.Set(w.Context(), w.newest(), []byte(data), w.owner)) }
 
-// data returns what a.ark holds besides the stamp.
-func (w *world) data() string { return string(stampLine.ReplaceAll(w.newest().Data, nil)) }
+func (w *world) data() string { return string(w.newest().Data) }
 
 func (w *world) expectData(want string) {
 	w.Helper()
@@ -381,7 +382,7 @@ func TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack(t *testing.T
 		t.Fatal("the update is refused the first time")
 	}
 	g := must(New(Config{Dir: dir, Metrics: prometheus.NewRegistry()})).replays
-	g.opened = uint64(began.Unix())
+	g.opened = began
 	if isNew(g, "all.", 4*time.Minute) {
 		t.Error("the update is let through again")
 	}
@@ -489,6 +490,11 @@ func TestQueriesAndTransfers(t *testing.T) {
 // Tools race through two servers to replace one value, each on condition that it is still what they saw, while operators lose power: one at a time, and then so many
 // that nothing can be saved. The name's history must agree with every reply.
 func TestRepliesMatchTheHistoryWhileOperatorsFail(t *testing.T) {
+	t.Run("one secret", func(t *testing.T) { raceThroughTwoServers(t, "all", "all") })
+	t.Run("a secret each", func(t *testing.T) { raceThroughTwoServers(t, "all", "other") })
+}
+
+func raceThroughTwoServers(t *testing.T, secrets ...string) {
 	w := newWorld(t)
 	w.set("n TXT 0\n")
 	first, _ := w.serve(Config{Timeout: 2 * time.Second})
@@ -516,7 +522,7 @@ func TestRepliesMatchTheHistoryWhileOperatorsFail(t *testing.T) {
 				m.Used(txt(from))
 				m.RemoveRRset(txt(from))
 				m.Insert(txt(to))
-				reply := exchange(conn, signed(m, "all"))
+				reply := exchange(conn, signed(m, secrets[tool%2]))
 				replies.Store(to[0], reply)
 				switch reply {
 				case "NOERROR":
@@ -553,9 +559,14 @@ func TestRepliesMatchTheHistoryWhileOperatorsFail(t *testing.T) {
 	}
 	finish()
 
-	last, found := "0", int64(0)
+	last, found, previous, noted := "0", int64(0), []string{"0"}, []byte(nil)
 	for _, r := range must(w.client.History(t.Context(), "a"))[2:] {
 		value := valueIn(r)
+		if slices.Equal(value, previous) && !bytes.Equal(r.Memo, noted) {
+			noted = r.Memo // The version only gives a secret to a server.
+			continue
+		}
+		noted, previous = r.Memo, value
 		if reply, _ := replies.Load(value[0]); reply == "NOERROR" {
 			found++
 		} else if reply != "SERVFAIL" {
@@ -715,13 +726,15 @@ func TestAnUpdateIsNotAppliedAgainThoughTheDirectoryIsLostAndTheClockSetBack(t *
 	older, wire := w.newest().Data, signedAt(adding("x.a.ark. 5 TXT hi"), "all", at.Add(time.Second))
 	w.expect(dial(t, "tcp", addr), wire, "NOERROR")
 	stop()
-	if data := string(w.newest().Data); strings.Count(data, "; dynamic update") != 1 || strings.Contains(data, "all") {
-		t.Errorf("there should be one stamp, which does not name the secret:\n%s", data)
+	if noted := string(w.newest().Memo); strings.Contains(noted, "all") {
+		t.Errorf("the memo names the secret: %s", noted)
 	}
 	setBack := func() *offlineServer {
 		o := startOffline(faultfs.NewMemory())
 		o.server.writer.Registry, o.server.cfg.AsOwner = w.client, true
-		o.server.cfg.Registry, o.server.cfg.Keys, o.server.replays.opened = w.client, []record.Signer{w.owner}, 0
+		o.server.cfg.Registry, o.server.cfg.Keys, o.server.replays.opened = w.client, []record.Signer{w.owner}, time.Time{}
+		o.server.takeOver(t.Context())
+		o.server.queues["a.ark"].floors = floors{} // as if it had taken over by a clock that is far behind
 		return o
 	}
 	for _, since := range []string{"; replaced\n", string(older)} {

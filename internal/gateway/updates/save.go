@@ -1,0 +1,251 @@
+package updates
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/authority"
+	"github.com/ark-registry/ark/internal/gateway/memo"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
+)
+
+// A name gains one version at a time, and tools such as Terraform send many updates at once. So the updates that wait
+// for a name are judged in order, each with its own prerequisites and reply, and saved as one version.
+
+const (
+	// maxAttempts bounds how often updates are judged again because another writer came first.
+	maxAttempts = 100
+	// startPatience is how long a start waits to take its secrets over. After that, its first update does so.
+	startPatience = 5 * time.Second
+)
+
+// A job is an update that waits for its reply.
+type job struct {
+	*update
+	ctx      context.Context
+	verdict  error
+	isSaved  bool // if its version is
+	clashing []dns.RR
+	done     chan error
+}
+
+// A queue holds a name's jobs.
+type queue struct {
+	floors floors // for the worker alone
+
+	mu        sync.Mutex
+	jobs      []*job
+	hasWorker bool
+}
+
+// add reports whether the caller must start a worker.
+func (q *queue) add(j *job) (needsWorker bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	needsWorker, q.hasWorker, q.jobs = !q.hasWorker, true, append(q.jobs, j)
+	return needsWorker
+}
+
+// next returns the jobs for one version. Those that change the same host get a version each, so that the history shows
+// every update that was saved. If there are none, the worker must end.
+func (q *queue) next() (jobs []*job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	changed := map[string]bool{}
+	q.jobs = slices.DeleteFunc(q.jobs, func(j *job) bool {
+		if j.ctx.Err() != nil {
+			return true
+		}
+		isLater := slices.ContainsFunc(j.changes, func(rr dns.RR) bool { return changed[rr.Header().Name] })
+		for _, rr := range j.changes {
+			changed[rr.Header().Name] = true
+		}
+		if !isLater {
+			jobs = append(jobs, j)
+		}
+		return !isLater
+	})
+	q.hasWorker = len(jobs) > 0
+	return jobs
+}
+
+// save returns nil once an update is saved, or has been found to change nothing.
+func (s *Server) save(ctx context.Context, u *update) error {
+	j, q := &job{update: u, ctx: ctx, done: make(chan error, 1)}, s.queues[u.name]
+	if q.add(j) {
+		s.workers.Go(func() {
+			for jobs := q.next(); len(jobs) > 0; jobs = q.next() {
+				s.answer(u.name, jobs)
+			}
+		})
+	}
+	select {
+	case err := <-j.done:
+		if err == errOthersSecret { // The server may have taken over, and the tool's next try must be signed after that.
+			awaitSecond(ctx, uint64(time.Now().Unix())+1)
+		}
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Server) answer(name string, jobs []*job) {
+	ctx := jobs[len(jobs)-1].ctx // It has the longest to wait.
+	err := s.edit(ctx, name, func(t target, hs holders) []byte {
+		for _, j := range jobs {
+			t = s.judge(ctx, j, t, hs)
+		}
+		return t.data
+	})
+	for _, j := range jobs {
+		if err != nil {
+			j.done <- err
+			continue
+		}
+		for _, rr := range j.clashing {
+			s.clashes.Inc()
+			s.cfg.Log.Warn("a record is left out, since a CNAME cannot stand beside another record",
+				"record", rr.String(), "secret", j.signer.Name)
+		}
+		if j.isSaved {
+			s.cfg.Log.Info("saved", "name", name, "secret", j.signer.Name)
+		}
+		j.done <- j.verdict
+	}
+}
+
+// judge gives a job its verdict, and returns the target as the job leaves it.
+func (s *Server) judge(ctx context.Context, j *job, t target, hs holders) target {
+	if j.isSaved, j.clashing, j.verdict = false, nil, s.admit(j.update, hs, s.queues[j.name].floors); j.verdict != nil {
+		return t
+	}
+	data, clashing, err := j.apply(t)
+	if j.verdict = err; err != nil {
+		return t
+	} else if !bytes.Equal(data, t.data) {
+		after := maps.Clone(hs)
+		own := after[s.id]
+		own.Signed = max(own.Signed, j.signed)
+		after[s.id] = own
+		if j.verdict = s.checkRoom(t, data, after); j.verdict != nil {
+			return t
+		} else if j.verdict = s.checkServers(ctx, zone.NewServers(j.name, t.data, data)); j.verdict != nil {
+			return t
+		}
+		hs[s.id], j.isSaved = own, true
+	}
+	j.clashing, t.data = clashing, data
+	return t
+}
+
+func (s *Server) checkRoom(t target, data []byte, hs holders) error {
+	noted, err := s.memoWith(t.edited(), hs)
+	if size := len(data) + len(noted); size > record.MaxData {
+		return authority.Refuse(dns.RcodeRefused, "a name has room for %d bytes, and this would take %d", record.MaxData, size)
+	}
+	return err
+}
+
+// memoWith returns a record's memo with other holders. A registry that has yet to take format 2 has no memos.
+func (s *Server) memoWith(r *record.Record, hs holders) ([]byte, error) {
+	if len(hs) == 0 || s.cfg.Registry.Verifier().Roster().Rules.RecordFormat() == record.Format1 {
+		return r.Memo, nil
+	}
+	return memo.With(r.Memo, memoMember, hs)
+}
+
+// edit saves the data that revise returns for the newest version of a name, and the holders as revise leaves them. If
+// another writer is first, prerequisites may have ceased to hold, so it begins again.
+func (s *Server) edit(ctx context.Context, name string, revise func(target, holders) []byte) error {
+	fs := s.queues[name].floors
+	for range maxAttempts {
+		t, err := s.find(ctx, name)
+		if err == nil && t.managed {
+			err = s.checkUnshared(ctx, t)
+		}
+		if err != nil {
+			return err
+		}
+		from, hs := t.edited(), holdersIn(t.edited())
+		fs.look(hs, s.id, s.cfg.Secrets)
+		data := revise(t, hs)
+		noted, err := s.memoWith(from, hs)
+		if err != nil || bytes.Equal(data, from.Data) && bytes.Equal(noted, from.Memo) {
+			return err // The lookup is fresh, so what changes nothing needs no other.
+		}
+		if saved, err := s.write(ctx, from, data, noted); err != nil {
+			return err
+		} else if saved != nil {
+			fs.look(holdersIn(saved), s.id, s.cfg.Secrets)
+			return nil
+		}
+	}
+	return fmt.Errorf("other writers of %s were first every time", name)
+}
+
+// write returns the version after from, or nil if that is another request's.
+func (s *Server) write(ctx context.Context, from *record.Record, data, noted []byte) (*record.Record, error) {
+	result, err := s.writer.Do(ctx, owner.Change{
+		Verb: owner.Set, Name: from.Name, Data: data, Memo: noted, Keys: s.cfg.Keys,
+		From: from.Version, FromDigest: from.Digest(), OnRead: s.cfg.KeepRead,
+	})
+	switch {
+	case errors.As(err, new(*owner.StaleError)):
+		return nil, nil
+	case errors.Is(err, client.ErrNotClaimed) || errors.As(err, new(*owner.NotOwnerError)):
+		return nil, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s: %w", from.Name, err)
+	case err != nil || result.Status != owner.Saved:
+		return nil, err
+	}
+	if s.cfg.Keep != nil {
+		if err := s.cfg.Keep(result.Certified); err != nil {
+			return nil, fmt.Errorf("it is saved, but its certificate cannot be kept: %w", err)
+		}
+	}
+	return result.Certified.Record, nil
+}
+
+// takeOver makes a server that starts the holder of those of its secrets that another holds, such as its own self with a
+// directory that has been lost. It must end before any update is taken.
+func (s *Server) takeOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	var names sync.WaitGroup
+	for name, q := range s.queues {
+		names.Go(func() {
+			s.edit(ctx, name, func(t target, hs holders) []byte { // Check tells of a name that cannot be read.
+				for tag, f := range q.floors {
+					if f.isOthers {
+						hs.give(tag, s.id)
+					}
+				}
+				return t.data
+			})
+		})
+	}
+	names.Wait()
+}
+
+// checkServers refuses a delegation to a server in a .ark name that anybody could claim.
+func (s *Server) checkServers(ctx context.Context, hosts []string) error {
+	warnings, err := zone.CheckServerOwners(ctx, s.cfg.Registry, hosts)
+	for _, warning := range warnings {
+		s.cfg.Log.Warn("a delegation may not work", "why", warning)
+	}
+	if errors.As(err, new(*zone.UnownedError)) {
+		return authority.Refuse(dns.RcodeRefused, "%w", err)
+	}
+	return err
+}
