@@ -34,9 +34,9 @@ A gateway that returned with an old or empty disk [deleted locked names](bugs/ep
 | Option | Verdict |
 |---|---|
 | Refuse what a store may have forgotten | It cannot tell a lost store from a name that came by `ark bulk`, and a lock that makes no version leaves a backup looking current. |
-| Replicate the store | Every registrar would need a second machine. |
+| Replicate the store | Every registrar would need a second machine. Contacts, which cannot be public, do have [a second disk](bugs/epp-contacts-only-on-one-disk.md). |
 | An encrypted comment in the name's data | A key in an agent cannot decrypt, and a secret in the directory is lost with it. |
-| **A plain comment in the name's data** | Chosen. Other registries publish statuses and held servers too. |
+| **A plain note in the name's record** | Chosen. Other registries publish statuses and held servers too. |
 
 The gateway writes a note unasked when the ledger lacks it, or locks that were set before the upgrade would stay on one disk.
 
@@ -47,12 +47,26 @@ The gateway writes a note unasked when the ledger lacks it, or locks that were s
 | The newest version | `ark set` would unlock a name. |
 | The store | A backup would bring old holds back. |
 | Whichever has the note with the higher serial | Built, and replaced. A version with no note may have lost it or be a new domain, and an empty store has nothing to compare. A tester found [a lost lock](bugs/epp-new-store-mends-no-note.md) and [a revived hold](bugs/epp-restore-revives-a-deleted-domains-hold.md). |
-| **The name's history** | Chosen. The store is the history as of one version, and catches up by replaying the rest. A note names the record before its own, so a copy of it counts for nothing. |
+| The name's history | Chosen while the note was a comment. The store is the history as of one version, and catches up by replaying the rest. A note names the record before its own, so a copy of it counts for nothing. |
 
 A domain begins anew at a release, or when a transfer code is used. To begin anew at every key that the store did not know as the registrar's was tried first: the seeded test then lost a lock when a note was removed, the key changed and the disk lost in turn.
 So plain transfers end a domain only if [the name returns to a key that had it](bugs/epp-returned-name-regains-its-hold.md), from an owner who has changed its data.
 
-The history is fetched only if the store is two or more versions behind, or lacks a domain whose newest version has no note of its own. A walk ends after 1,000 versions, and takes the copy of the note that it finds there.
+### From a comment to the memo
+
+A comment is lost whenever another program replaces the data, so the gateway replayed every version since its store's, and wrote the note again. Record format 2 has a memo, which edits keep. The newest record is now the truth about locks, and the store is a cache.
+
+| Option | Verdict |
+|---|---|
+| Read only the newest record, and let an empty memo begin a new domain | The least code. But a transfer drops the memo, so a change of the registrar's key would unlock every domain of a gateway with an empty store. And a hold that another program had ended, by publishing servers, would return when it removed them. |
+| Refuse locks until the registry is amended | A registrar could then not unlock a name for its customer, and has no say in the amendment. The comment is still written there, in one branch. |
+| **The newest note, and one walk back for what it cannot say** | Chosen. The walk finds a note that a transfer has dropped, the end of a hold, and whether the stored contacts are still this domain's. It applies no version but the newest. |
+
+The seeded test runs on both kinds of registry. A walk ends after 1,000 versions, and takes the copy of the note that it finds there.
+
+A held server keeps the tenure that it was pinned to, in the note. Otherwise the end of a hold would pin it to whoever had claimed its name meanwhile.
+
+A record's request id is made of the command's fingerprint and the version that it follows, so a gateway with no receipts still knows a repetition. A create of a name that it has not looked up has a random id, since its own earlier self, of a domain deleted since, would have the same. Receipts stay for commands that change only the store.
 
 ## Transfer codes
 

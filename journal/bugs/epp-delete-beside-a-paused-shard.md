@@ -1,6 +1,4 @@
-# An EPP delete misses a name server that another program has set in a shard which then stops answering
-
-**It is open.**
+# An EPP delete missed a name server that another program has set in a shard which then stops answering
 
 **Found by** a tester, a model.
 
@@ -8,6 +6,6 @@
 
 **The cause.** A shard that answers no lookup [is taken to have no more writes](epp-dead-shard-stops-deletes.md) than the gateway has read.
 
-**Why it stays.** To the gateway, a silent shard with such an update looks the same as one without. The only sure cure is to refuse every delete while any shard is silent, which brings back the bug of that page. That was not tried.
+**The cure.** To the gateway, a silent shard with such an update looks the same as one without, so no wait can be sure. The harm was that whoever claimed the deleted name could answer for the other. A server is now [pinned to the tenure of its name](../references.md), and lapses with the release. The refusal stays as a courtesy, and the waits of four to twelve seconds before each delete are gone.
 
-**The test.** `TestADeleteSeesAnUpdateInAShardThatNoLongerAnswers` in internal/gateway/epp, which is expected to fail.
+**The test.** `TestADeleteThatMissesAUserInASilentShardGivesItToNoStranger` in internal/gateway/epp.

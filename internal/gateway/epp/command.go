@@ -15,13 +15,9 @@ import (
 type command struct {
 	*session
 	*document
-	ctx    context.Context
-	cancel context.CancelFunc
-	now    time.Time
-	id     transaction
-	passes []*pass // by shard, the last when the command came
-	// hasAwaitedFeeds is set once the feeds have shown what came before the command, which serves all its hosts.
-	hasAwaitedFeeds bool
+	ctx context.Context
+	now time.Time
+	id  transaction
 	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.
 	fingerprint record.Digest
 

@@ -66,7 +66,7 @@ func (d *domain) learn(records zone.Records) {
 	}
 }
 
-// learnDelegation is learn for the records of a past version. It makes no host, since that may have been deleted since.
+// learnDelegation is the part of learn that makes no host. Name servers that are published displace a hold.
 func (d *domain) learnDelegation(records zone.Records) {
 	switch servers := records.Set(d.Name+".", dns.TypeNS); {
 	case len(servers) > 0:

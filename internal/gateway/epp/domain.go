@@ -24,16 +24,26 @@ type domain struct {
 	DS      []ds            `json:"ds,omitempty"`
 	Hosts   map[string]host `json:"hosts,omitempty"` // those that lie in the domain
 
+	// Tenures are those to which the servers in other .ark names are pinned, by those names. A hold must not forget them, or
+	// its end would hand the domain to whoever has claimed such a name meanwhile.
+	Tenures map[string]record.Tenure `json:"tenures,omitempty"`
+
 	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.
 	Code *record.PublicKey `json:"code,omitempty"`
 	// MayBeSpare is set if the store has no memory of setting Code. That key may then be one that was added by hand, for recovery.
 	MayBeSpare bool `json:"may_be_spare,omitempty"`
+
+	// HasOldNote is set while the ledger's note may be older than these facts: there was no room for a newer one,
+	// another program has ended a hold, or the domain has left a plan.
+	HasOldNote bool `json:"has_old_note,omitempty"`
 
 	// Owned is set if the name is the registrar's to give away, and not only to manage.
 	Owned bool `json:"owned,omitempty"`
 	// Version and Digest are those of the name's newest record that the gateway has taken account of.
 	Version uint64        `json:"version"`
 	Digest  record.Digest `json:"digest"`
+	// IsDated is set if that record is of a command on the domain, so that its dates need not be proven by the ledger.
+	IsDated bool `json:"is_dated,omitempty"`
 	// Plan is the name that holds the domain's records, if that is another, and PlanDigest is its Digest.
 	Plan       string        `json:"plan,omitempty"`
 	PlanDigest record.Digest `json:"plan_digest,omitzero"`

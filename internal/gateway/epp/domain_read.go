@@ -103,14 +103,14 @@ func (c *command) showDomain() (*reply, error) {
 		}
 	}
 	certified := undated
-	if d := v.domain; d == nil || d.Created.IsZero() || d.Version > 1 {
+	if d := v.domain; d == nil || d.Created.IsZero() || d.Version > 1 && !d.IsDated {
 		certified, _ = c.cfg.Client.Dates(c.ctx, v.record().Slot()) // The reply is of use without them.
 	}
 	if v.domain == nil {
 		records, err := c.includes.Records(c.ctx, v.record())
 		public := (&domain{Name: name}).clone()
 		// A gaining registrar looks for a lock before it asks for a transfer, and "ok" would say that there is none.
-		if n := noteOf(v.record().Data, v.record().Owner.Keys[0], ""); n != nil && !n.isOtherKeys && pending == nil {
+		if n := noteOf(v.record(), v.record().Owner.Keys[0], ""); n != nil && pending == nil {
 			public.setStatuses(n.Statuses)
 		}
 		if public.learn(records); err == nil {

@@ -160,10 +160,10 @@ func (c *command) createDomain() (*reply, error) {
 		}
 		admit := c.references(d, added)
 		data, err := c.dataFor(d, &domain{Name: name}, nil)
-		if err == nil {
-			data, err = c.withNote(new(domain), d, nil, data)
-		}
 		claim := &change{Verb: owner.Claim, Name: name, Owner: c.ownerFor(d), Data: data, From: d.Version}
+		if err == nil {
+			err = c.addNote(claim, new(domain), d, nil)
+		}
 		return &write{Change: claim, After: d, Reply: r, admit: admit}, err
 	})
 }
@@ -283,7 +283,7 @@ func (c *command) deleteDomain() (*reply, error) {
 		if err := v.domain.unless(clientDeleteProhibited); err != nil {
 			return nil, err
 		}
-		// Whoever claimed the name next could answer for every domain that has a name server in it, even one that no command has named.
+		// Every domain that has a name server in it would lose that for good, even one that no command has named.
 		if user, err := c.sightedUser(name); err != nil || user != "" {
 			return nil, cmp.Or(err, errServesAnother(name, user))
 		}

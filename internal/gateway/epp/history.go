@@ -2,17 +2,20 @@ package epp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+
+	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
-// One rule says which of the store and the ledger is right: the ledger's history is. A domain is what the versions of its name have made
-// it during its stay with the registrar. The store has that as of one version, and catches up by replaying the later ones. So it makes no
-// difference whether the gateway was running, stopped or restored meanwhile.
+// A domain's records and its note are in the ledger's newest record, and the store only caches them. The history is read
+// only after other programs have written. It says whether the stored contacts and dates are still this domain's, and whether
+// a hold has been ended. And it has the note if the newest record has none, as after a transfer to the registrar's next key.
 
 // endsStay reports whether a version and the next belong to different domains: the name was free, or has changed hands by a transfer code.
 // A transfer by the owner's first key ends nothing by itself, since a gateway with an old or empty disk cannot tell it from a change of its own key.
@@ -24,25 +27,23 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 
-// sinceReturn is given some versions, newest first. If the oldest one's key gave the name away, and got it back from an owner who had
-// changed its data, it returns how many versions are since then. Otherwise it returns 0: a name that comes back as it left may have been
-// part of a change of key that was called off, and a key that has written one of the registrar's notes is the registrar's.
-func (s *Server) sinceReturn(walked []*record.Record, isAway func(*record.Record) bool) int {
+// hasReturned is given some versions, newest first. It reports whether the oldest one's key gave the name away, and got it
+// back from an owner who had changed its data. A name that comes back as it left may have been part of a change of key that
+// was called off, and a key that has written one of the registrar's notes is the registrar's.
+func (s *Server) hasReturned(walked []*record.Record, isAway func(*record.Record) bool) bool {
 	left := len(walked) - 1
 	for i, r := range slices.Backward(walked[:left]) {
 		if away := walked[i+1 : left]; slices.Contains(r.Owner.Keys, walked[left].Owner.Keys[0]) {
 			wasUsed := slices.ContainsFunc(away, func(r *record.Record) bool { return !bytes.Equal(r.Data, away[0].Data) })
-			if wasUsed && !slices.ContainsFunc(away, func(r *record.Record) bool { return !isAway(r) || s.noteIn(r.Data).isOf(r) }) {
-				return i + 1
-			}
-			break
+			wasOurs := slices.ContainsFunc(away, func(r *record.Record) bool { return !isAway(r) || s.noteIn(r).holdsIn(r) })
+			return wasUsed && !wasOurs
 		}
 	}
-	return 0
+	return false
 }
 
-// maxReplayed bounds a walk through a history, which a customer can make as long as she likes.
-const maxReplayed = 1000
+// maxWalked bounds a walk through a history, which a customer can make as long as she likes.
+const maxWalked = 1000
 
 // A walk goes back through a name's history, which it fetches a page at a time.
 type walk struct {
@@ -63,118 +64,103 @@ func (w *walk) back(ctx context.Context) (err error) {
 	return nil
 }
 
-// A gap is the versions of a name, within its stay, that a stored domain has yet to take account of.
-type gap struct {
-	// versions are oldest first. None is before the newest that has a note of its own, since that note replaces all that they say.
-	versions []*record.Record
-	// isJoined is set if the store has all that came before, and beginsStay if what came before was another domain. A gap that is too
-	// long has neither. One that begins with a change of hands has both, so that no copy of the former domain's note counts.
+// A past is what the versions of a name say since the one that the store knows, within the domain's stay.
+type past struct {
+	note     *note  // the newest, or nil
+	endsHold bool   // name servers have been published since that note was written
+	plan     string // one that the name has included since that note was written, and that may have a newer one
+	// isJoined is set if the store's version was reached, and beginsStay if what came before was another domain. A history
+	// that is too long has neither.
 	isJoined, beginsStay bool
+	isCutBack            bool // a rescue has left out the store's version, but it is the same domain
 }
 
-// gapTo walks back from a name's newest record to the one that the store knows. Its digest is zero if there is none. Its version counts
-// only after a rescue, which may have taken the record out of the history.
-func (s *Server) gapTo(ctx context.Context, r *record.Record, known record.Digest, version uint64, isOurs func(*record.Record) bool) (g gap, err error) {
+// A mark is the version of a name that the store has taken account of. It is zero if there is none.
+type mark struct {
+	digest  record.Digest
+	version uint64
+}
+
+// pastOf walks back from a name's newest record to the one that the store knows.
+func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOurs func(*record.Record) bool) (p past, err error) {
 	isManaged := !s.signsFor(r)
 	isAway := func(r *record.Record) bool { _, hasPlan := planLine(r); return !hasPlan && !isOurs(r) }
-	for w, walked, isWhole := (walk{s: s, at: r}), []*record.Record{r}, false; ; r = w.at {
-		if g.isJoined = r.Digest() == known || r.Version < version; g.isJoined {
-			break
-		} else if !isWhole && (!isManaged || s.signsFor(r)) { // A customer must not be able to write a note.
-			g.versions, isWhole = append(g.versions, r), s.noteIn(r.Data).isOf(r)
+	isNoteSettled := false
+	for w, walked := (walk{s: s, at: r}), []*record.Record{r}; ; r = w.at {
+		var n *note
+		counts := !isManaged || s.signsFor(r) // A customer must not be able to write a note.
+		if counts {
+			n = s.noteIn(r)
 		}
-		g.beginsStay, g.isJoined = r.Version == 1, r.Version > 1 && r.Prev == known && (isManaged || !isAway(r))
-		if g.beginsStay || g.isJoined || isWhole && known.IsZero() || w.steps == maxReplayed {
-			break
+		line, hasPlan := planLine(r)
+		if hasPlan && p.plan == "" && (p.note == nil || sameJSON(p.note, n)) {
+			p.plan = line.Name
+		}
+		if p.isJoined = r.Digest() == known.digest; p.isJoined {
+			if sameJSON(p.note, n) { // It has only been carried along since.
+				p.note = nil
+			}
+			return p, nil
+		}
+		p.isCutBack = p.isCutBack || r.Version < known.version
+		isLast := r.Version == 1 || w.steps == maxWalked
+		if p.note == nil && (n.holdsIn(r) || isLast) { // A copy has to do if the versions before it are out of reach.
+			p.note = n
+		}
+		if !isNoteSettled && counts && !hasPlan {
+			p.endsHold = p.endsHold || publishesServers(r)
+			isNoteSettled = p.note != nil && (p.note.isOf(r) || !slices.Contains(p.note.Statuses, clientHold))
+		}
+		if p.beginsStay = r.Version == 1; isLast || isNoteSettled && (known == mark{} || p.isCutBack) {
+			return p, nil
 		}
 		if err := w.back(ctx); err != nil {
-			return gap{}, err
-		} else if g.beginsStay = endsStay(w.at, r, isOurs) || isManaged && !isOurs(w.at); g.beginsStay {
-			g.isJoined = w.at.Held()
-			break
+			return past{}, err
+		} else if w.at.Free() { // The comment in a claim has no stamp.
+			p.note = cmp.Or(p.note, n)
 		}
 		walked = append(walked, w.at)
-		if n := s.sinceReturn(walked, isAway); n > 0 {
-			g = gap{versions: g.versions[:min(n, len(g.versions))], isJoined: true, beginsStay: true}
-			break
-		}
-	}
-	slices.Reverse(g.versions)
-	return g, nil
-}
-
-// replay takes a domain through the gap of its name or its plan.
-//
-// Other programs copy a note from version to version, remove it, or bring an old one back, and none of that may lock or unlock anything.
-// So a note counts only in the version for which it was written. A copy has to do where the versions before it are out of reach.
-func (s *Server) replay(d *domain, g gap) {
-	for i, r := range g.versions {
-		if n := s.noteIn(r.Data); n != nil && (n.isOf(r) || i == 0 && !g.isJoined) {
-			d.learnNote(n)
-		}
-		if r.Name == d.Name {
-			d.learnOwner(r, r.Owner.Keys[0])
-		}
-		if _, hasPlan := planLine(r); !hasPlan {
-			records, _ := zone.Parse(d.Name, r.Data)
-			d.learnDelegation(records)
+		if p.beginsStay = endsStay(w.at, r, isOurs) || isManaged && !isOurs(w.at) || s.hasReturned(walked, isAway); p.beginsStay {
+			return p, nil
 		}
 	}
 }
 
-// replayWithPlans is replay for the gap of a name, whose plan is now current, or nil. While a domain has a plan its notes are written
-// there, so a plan that the name has left is replayed too, before the versions that lack it.
-func (s *Server) replayWithPlans(ctx context.Context, d *domain, g gap, current *client.Result, isFirstFormat bool) error {
-	replayPlan := func(plan *client.Result, err error) error {
-		if plan == nil || err != nil {
-			return err
-		}
-		ofPlan, err := s.gapTo(ctx, plan.Record, d.PlanDigest, 0, s.signsFor)
-		// A store of the first format does not say how much of the plan it has taken account of. But it is newer than any version
-		// from before there were notes, and those would take away a hold, or bring back old addresses.
-		if past := ofPlan.versions; isFirstFormat && len(past) > 0 && !s.noteIn(past[0].Data).isOf(past[0]) {
-			ofPlan = gap{versions: past[len(past)-1:], isJoined: true}
-		}
-		s.replay(d, ofPlan)
-		d.Plan, d.PlanDigest = plan.Name, plan.Record.Digest()
-		return err
-	}
-	if d.Plan != "" && current == nil {
-		if plan, err := s.cfg.Client.Lookup(ctx, d.Plan); err != nil || plan.Record != nil { // A rescue may have given it up.
-			if err := replayPlan(plan, err); err != nil {
-				return err
-			}
+func publishesServers(r *record.Record) bool {
+	records, _ := zone.Parse(r.Name, r.Data)
+	return len(records.Set(r.Name+".", dns.TypeNS)) > 0
+}
+
+// withPlan returns a name's past with the note of its plan. While a domain has a plan, its notes are written there.
+func (s *Server) withPlan(ctx context.Context, p past, current *client.Result, known record.Digest) (_ past, err error) {
+	plan := current
+	if plan == nil && p.plan != "" {
+		if plan, err = s.cfg.Client.Lookup(ctx, p.plan); err != nil {
+			return p, err
 		}
 	}
-	for i, r := range slices.Backward(g.versions) {
-		if _, hasPlan := planLine(r); hasPlan && current == nil {
-			s.replay(d, gap{versions: g.versions[:i+1], isJoined: g.isJoined})
-			if err := replayPlan(s.planOf(ctx, r, s.signsFor)); err != nil {
-				return err
-			}
-			g = gap{versions: g.versions[i+1:], isJoined: true}
-			break
-		}
+	if plan == nil || plan.Record == nil {
+		return p, nil
 	}
-	if s.replay(d, g); current == nil {
-		d.Plan, d.PlanDigest = "", record.Digest{}
+	ofPlan, err := s.pastOf(ctx, plan.Record, mark{digest: known}, s.signsFor)
+	if ofPlan.note != nil || ofPlan.isJoined {
+		p.note, p.endsHold = ofPlan.note, p.endsHold && current == nil
 	}
-	return replayPlan(current, nil)
+	p.endsHold = p.endsHold || ofPlan.endsHold
+	return p, err
 }
 
 // catchUp returns the domain of a name that is the registrar's, given the one that the store has, which may be nil.
 func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain, error) {
-	var last domain
-	if stored != nil {
-		last = *stored
-	}
-	ofName, err := s.gapTo(ctx, v.record(), last.Digest, last.Version, func(r *record.Record) bool {
+	last := *cmp.Or(stored, new(domain))
+	ofName, err := s.pastOf(ctx, v.record(), mark{last.Digest, last.Version}, func(r *record.Record) bool {
 		include, hasPlan := planLine(r)
 		return s.signsFor(r) || isHeldBy(last.Key, r) || hasPlan && (include.Name == last.Plan || include.Name == v.target().Name)
 	})
 	if err != nil {
 		return nil, err
-	} else if ofName.beginsStay {
+	}
+	if ofName.beginsStay && !ofName.isCutBack {
 		stored = nil
 	}
 	records, _ := zone.Parse(v.name, v.target().Record.Data)
@@ -185,10 +171,27 @@ func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.replayWithPlans(ctx, d, ofName, v.plan, stored != nil && stored.lacksKey()); err != nil {
+	p, err := s.withPlan(ctx, ofName, v.plan, d.PlanDigest)
+	if err != nil {
 		return nil, err
+	} else if p.note != nil || p.isCutBack {
+		d.learnNote(cmp.Or(p.note, new(note)))
+		d.HasOldNote = false
 	}
+	if stored != nil && stored.lacksKey() && p.note == nil {
+		p.endsHold = ofName.endsHold // A store of the first format does not say how much of the plan it has seen.
+	}
+	if p.endsHold && d.has(clientHold) {
+		delete(d.Statuses, clientHold)
+		d.Servers, d.DS, d.HasOldNote = nil, nil, true
+	}
+	if d.Plan, d.PlanDigest = "", (record.Digest{}); v.plan != nil {
+		d.Plan, d.PlanDigest = v.plan.Name, v.plan.Record.Digest()
+	}
+	_, hasPlanLine := planLine(v.record())
+	d.HasOldNote = d.HasOldNote || v.plan == nil && ofName.plan != "" && !hasPlanLine
 	d.learnOwner(v.record(), s.label.Key)
 	d.learn(records)
+	d.learnTenures(v.record(), v.target().Record)
 	return d, nil
 }

@@ -51,13 +51,15 @@ func TestANewKeyWithAnEmptyDiskKeepsTheOldKeysLocks(t *testing.T) {
 }
 
 func TestAnEmptyDiskFindsANoteThatHasBeenRemoved(t *testing.T) {
-	r := newRegistrar(t)
+	t.Parallel()
+	r := join(t, unamended(t), "acme")
 	r.want(1000, domain("create", "hoster.ark", ""))
 	r.want(1000, domain("create", "shop.ark", servers("ns.hoster.ark")))
 	r.want(1000, domain("update", "shop.ark", add(status("clientHold")+status("clientDeleteProhibited"))))
 	r.restart(func() {
 		r.loseDisk()
 		must(r.reader.Set(t.Context(), r.record("shop.ark"), nil, r.cfg.Key))
+		r.awaitFeed("shop.ark")
 	})
 	r.want(2305, domain("delete", "hoster.ark", ""))
 	r.want(2304, domain("delete", "shop.ark", ""))
@@ -97,8 +99,10 @@ func TestTheLocksOfManyHostsFitANote(t *testing.T) {
 	r.want(1000, host("info", "ns89.shop.ark", ""), "status@s=clientDeleteProhibited clientUpdateProhibited", "addr=192.0.2.89")
 }
 
+// Only a note that is a comment can lose its room to another program.
 func TestADomainWhoseNoteHasNoRoomCanStillBeUnlocked(t *testing.T) {
-	r := newRegistrar(t)
+	t.Parallel()
+	r := join(t, unamended(t), "acme")
 	r.want(1000, domain("create", "shop.ark", withCode))
 	r.want(1000, domain("update", "shop.ark", add(status("clientDeleteProhibited")+status("clientRenewProhibited"))))
 	must(r.reader.Set(t.Context(), r.record("shop.ark"), []byte(strings.Repeat(";", record.MaxData-80)+"\n"), r.cfg.Key))

@@ -19,8 +19,6 @@ import (
 type host struct {
 	object
 	Addresses []netip.Addr `json:"addresses,omitempty"`
-
-	isFromNote bool // the store lacks the host, and only a note that is being replayed has shown it
 }
 
 // maxHosts bounds the hosts that lie in one domain.

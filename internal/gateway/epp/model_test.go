@@ -47,7 +47,12 @@ type trial struct {
 
 func TestWhatWasConfirmedOutlivesKeysDisksAndOtherPrograms(t *testing.T) {
 	t.Parallel()
-	cluster := inproc.Start(t, inproc.Options{})
+	t.Run("memos", func(t *testing.T) { runTrials(t, inproc.Start(t, inproc.Options{})) })
+	t.Run("comments", func(t *testing.T) { runTrials(t, unamended(t)) })
+}
+
+func runTrials(t *testing.T, cluster *inproc.Cluster) {
+	t.Parallel()
 	for run := range 2 * *modelSeeds {
 		seed, redeems := run/2, run%2 == 1
 		t.Run(fmt.Sprintf("seed=%d,redeems=%t", seed, redeems), func(t *testing.T) {
@@ -121,6 +126,9 @@ func (tr *trial) step(number int, name string) {
 	case "back up":
 		tr.restore = tr.backUp()
 	case "lose the disk", "restore":
+		if user := tr.domains[tr.names[1]]; user != nil && slices.Contains(user.servers, "ns."+tr.names[0]) {
+			tr.awaitFeed(cmp.Or(user.plan, tr.names[1]))
+		}
 		if action == "restore" {
 			tr.restore()
 		} else {
@@ -190,8 +198,11 @@ func (tr *trial) redeem(name string) {
 	tr.command(1000, domain("update", name, chg(withCode)))
 	d.plan = handover.NewPlan(name)
 	last, code := tr.record(name), must(handover.CodeKey(tr.cluster.Genesis.ID(), name, strongCode))
-	must(tr.reader.Claim(tr.Context(), d.plan, record.Sole(tr.cfg.Key.Public()), last.Data, tr.cfg.Key))
-	must((&owner.Writer{Registry: tr.reader}).Do(tr.Context(), owner.Change{
+	writer := &owner.Writer{Registry: tr.reader}
+	must(writer.Do(tr.Context(), owner.Change{
+		Verb: owner.Claim, Name: d.plan, Owner: record.Sole(tr.cfg.Key.Public()), Data: last.Data, Memo: last.Memo, Keys: []record.Signer{tr.cfg.Key},
+	}))
+	must(writer.Do(tr.Context(), owner.Change{
 		Verb: owner.Transfer, Name: name, Owner: record.Sole(tr.customer.Public()), From: last.Version, Keys: []record.Signer{code},
 		Revise: func(*record.Record) ([]byte, error) {
 			return zone.WithInclude(nil, zone.Include{Name: d.plan, Since: 1}), nil

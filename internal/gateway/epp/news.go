@@ -39,8 +39,8 @@ func (s *Server) readNews(sh *shard) {
 	for s.rest() {
 		var reads sync.WaitGroup
 		warn(s.inBatches(sh.in(unread), func(t *tx, k key) {
-			if mark := get[string](t, k); mark != nil && !t.has(writes.of(k.lastWord())) {
-				reads.Go(func() { warn(s.readAgain(k, *mark)) })
+			if word := get[string](t, k); word != nil && !t.has(writes.of(k.lastWord())) {
+				reads.Go(func() { warn(s.readAgain(k, *word)) })
 			}
 		}, reads.Wait))
 		reads.Wait()
@@ -48,22 +48,21 @@ func (s *Server) readNews(sh *shard) {
 }
 
 // readAgain refreshes the domain of a key in the table unread. It removes the key, unless the domain has been marked again meanwhile.
-func (s *Server) readAgain(k key, mark string) error {
+func (s *Server) readAgain(k key, word string) error {
 	ctx, cancel := s.limit(s.life)
 	defer cancel()
 	if err := s.refreshAndMend(ctx, k.lastWord()); err != nil {
 		return err
 	}
 	return s.store.do(func(t *tx) error {
-		if last := get[string](t, k); last != nil && *last == mark {
+		if last := get[string](t, k); last != nil && *last == word {
 			t.remove(k)
 		}
 		return nil
 	})
 }
 
-// refreshAndMend refreshes a name, and writes its note if the ledger lacks that. Another program may have replaced the data, or the
-// domain may have been locked in a store of the first format.
+// refreshAndMend refreshes a name, and writes its note if the ledger lacks that.
 func (s *Server) refreshAndMend(ctx context.Context, name string) error {
 	turn, err := s.take(ctx, name)
 	if err != nil {
@@ -88,15 +87,15 @@ func (s *Server) refreshAndMend(ctx context.Context, name string) error {
 // beginMending stores the write that mends a domain's note. It returns nil if there is nothing to do.
 func (s *Server) beginMending(ctx context.Context, name string) (*write, error) {
 	v, err := s.refresh(ctx, name)
-	if err != nil || v.domain == nil || s.isNoted(v.domain, v.target().Record.Data) {
+	if err != nil || v.domain == nil || !s.lacksNote(v.domain, v.target().Record) {
 		return nil, err
 	}
 	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
-	data, err := s.withNote(v.domain, w.After, v.target().Record, v.target().Record.Data)
-	if err != nil || !s.isNoted(w.After, data) {
-		s.cfg.Log.Warn("a domain's data has no room for its note, so its statuses may be only on this disk", "name", name)
-		return nil, err
+	last := v.target().Record
+	w.Change = changeAfter(v.target(), owner.Set, record.Owner{}, last.Data)
+	if err := s.addNote(w.Change, v.domain, w.After, last); err != nil || w.After.HasOldNote {
+		s.cfg.Log.Warn("a domain has no room for its note, so its statuses may be only in the store", "name", name, "err", err)
+		return nil, nil
 	}
-	w.Change = changeAfter(v.target(), owner.Set, record.Owner{}, data)
 	return w, s.enter(w, v)
 }

@@ -11,35 +11,42 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/gateway/memo"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
-// A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty disk must still know. Without it, such a
-// gateway would delete a locked name, or publish outdated servers when a hold ends. So it is kept in the ledger, as a comment beside the
-// domain's records. It is public, and so has no contact and none of the reasons that a client gives for a status.
+// memoMember is the gateway's part of a memo.
+const memoMember = "epp"
+
+// A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty store must still know.
+// Without it, such a gateway would delete a locked name, or publish outdated servers when a hold ends. So it is in the
+// record's memo, which other programs carry from version to version. It is public, and so has no contact and none of the
+// reasons that a client gives for a status.
 type note struct {
-	// By is the registrar's id, by which a gateway with a new key and an empty disk knows the old key's notes.
+	// By is the registrar's id, by which a gateway with a new key and an empty store knows the old key's notes.
 	By string `json:"by"`
 	// After is the stamp of the record before the one for which the note was written. It tells a note from its copies.
 	After string `json:"after,omitempty"`
 	facts
 
-	isOtherKeys bool
+	isComment bool // see comment.go
 }
 
 // facts are what a note says of a domain. To save room, a host's name lacks the domain's.
 type facts struct {
-	Statuses []string                `json:"statuses,omitempty"`
-	Servers  []string                `json:"servers,omitempty"`
-	DS       []ds                    `json:"ds,omitempty"`
-	Locked   map[string][]string     `json:"locked,omitempty"` // the hosts that have each status
-	Glue     map[string][]netip.Addr `json:"glue,omitempty"`   // of hosts that a hold keeps back, or that are locked and not published
+	Statuses []string                 `json:"statuses,omitempty"`
+	Servers  []string                 `json:"servers,omitempty"`
+	DS       []ds                     `json:"ds,omitempty"`
+	Tenures  map[string]record.Tenure `json:"tenures,omitempty"` // but for that of format 1
+	Locked   map[string][]string      `json:"locked,omitempty"`  // the hosts that have each status
+	Glue     map[string][]netip.Addr  `json:"glue,omitempty"`    // of hosts that a hold keeps back, or that are locked and not published
 }
 
 func (d *domain) facts() facts {
 	f := facts{Statuses: slices.Sorted(maps.Keys(d.Statuses)), Locked: map[string][]string{}, Glue: map[string][]netip.Addr{}}
 	if d.has(clientHold) || len(d.Servers) == 0 {
-		f.Servers, f.DS = d.Servers, d.DS
+		f.Servers, f.DS, f.Tenures = d.Servers, d.DS, d.Tenures
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.Hosts)) {
 		h, short := d.Hosts[name], strings.TrimSuffix(name, d.Name)
@@ -69,27 +76,30 @@ func (f facts) list() []string {
 
 func stampOf(digest record.Digest) string { return hex.EncodeToString(digest[:8]) }
 
-// isOf reports whether a note, which may be nil, was written for the record that has it.
-func (n *note) isOf(r *record.Record) bool { return n != nil && n.After == stampOf(r.Prev) }
-
-// noteIn returns the registrar's note in some data, or nil.
-func (s *Server) noteIn(data []byte) *note { return noteOf(data, s.label.Key, s.account.ID) }
-
-// noteOf returns the note of a key in some data, or else one that has a registrar's id, or nil.
-func noteOf(data []byte, key record.PublicKey, id string) (found *note) {
-	for text, isOfKey := range handover.Notes(data, key) {
-		if n := (&note{isOtherKeys: !isOfKey}); json.Unmarshal(text, n) != nil || !n.isValid() {
-			continue
-		} else if isOfKey {
-			return n
-		} else if n.By == id {
-			found = cmp.Or(found, n)
-		}
-	}
-	return found
+// holdsIn reports whether a note, which may be nil, is the truth about the record that has it. Other programs remove a
+// comment, or bring an old one back, so that holds only in the record for which it was written.
+func (n *note) holdsIn(r *record.Record) bool {
+	return n != nil && (!n.isComment || n.isOf(r))
 }
 
-// isValid reports whether commands could have set all the facts. Anybody can write a comment, and then give the name to the registrar.
+// isOf reports whether a note was written for a record, and not carried into it.
+func (n *note) isOf(r *record.Record) bool { return n.After == stampOf(r.Prev) }
+
+// noteIn returns the registrar's note in a record, or nil.
+func (s *Server) noteIn(r *record.Record) *note { return noteOf(r, s.label.Key, s.account.ID) }
+
+// noteOf returns the note of a key in a record, or else one that has a registrar's id, or nil.
+func noteOf(r *record.Record, key record.PublicKey, id string) *note {
+	n := new(note)
+	if !memo.Get(r.Memo, memoMember, n) {
+		return commentOf(r.Data, key, id)
+	} else if n.isValid() && (n.By == id || isHeldBy(key, r)) {
+		return n
+	}
+	return nil
+}
+
+// isValid reports whether commands could have set all the facts. Anybody can write a note, and then give the name to the registrar.
 func (f facts) isValid() bool {
 	isBadAddress := func(a netip.Addr) bool { return !a.IsValid() || a.Zone() != "" || a.Is4In6() }
 	return len(without(f.Statuses, domainStatuses)) == 0 && len(without(slices.Collect(maps.Keys(f.Locked)), hostStatuses)) == 0 &&
@@ -103,13 +113,11 @@ func isBadHost(name string) bool {
 
 // learnNote takes over a note. The caller then has the domain learn what is published.
 func (d *domain) learnNote(n *note) {
-	d.Servers, d.DS = n.Servers, n.DS
+	d.Servers, d.DS, d.Tenures = n.Servers, n.DS, n.Tenures
 	d.setStatuses(n.Statuses)
-	maps.DeleteFunc(d.Hosts, func(_ string, h host) bool { return h.isFromNote })
 	for _, short := range slices.AppendSeq(slices.Concat(slices.Collect(maps.Values(n.Locked))...), maps.Keys(n.Glue)) {
 		if name := short + d.Name; !isBadHost(name) && parentOf(name) == d.Name {
-			h, isKnown := d.Hosts[name]
-			h.isFromNote = h.isFromNote || !isKnown
+			h := d.Hosts[name]
 			h.Created, h.Addresses = cmp.Or(h.Created, time.Now()), n.Glue[short]
 			d.Hosts[name] = h
 		}
@@ -121,35 +129,61 @@ func (d *domain) learnNote(n *note) {
 	}
 }
 
-// isNoted reports whether some data has all of a domain's facts and no others, under the gateway's key.
-func (s *Server) isNoted(d *domain, data []byte) bool {
-	found := cmp.Or(s.noteIn(data), new(note))
-	return !found.isOtherKeys && sameJSON(found.facts, d.facts())
+// hasMemos reports whether the registry takes records with a memo.
+func (s *Server) hasMemos() bool {
+	return s.cfg.Client.Verifier().Roster().Rules.RecordFormat() >= record.Format2
 }
 
-// withNote returns the data for the version that makes a domain from before into after. It follows the record last, or nil for a claim.
-// A domain that leaves its plan gets a note in any case, since nobody will replay the plan's history again.
-func (s *Server) withNote(before, after *domain, last *record.Record, data []byte) ([]byte, error) {
-	noted := data
-	if n := (note{By: s.account.ID, facts: after.facts()}); !sameJSON(n.facts, before.facts()) || !s.isNoted(after, data) || before.Plan != after.Plan {
-		if last != nil {
-			n.After = stampOf(last.Digest())
-		}
-		text, err := json.Marshal(n)
-		if err != nil {
-			return nil, err
-		} else if after.Owned {
-			noted = handover.WithoutNotes(noted)
-		}
-		noted = handover.WithNote(noted, s.label.Key, text)
+// lacksNote reports whether a domain's facts are not in the newest record of its name or plan, which is r. A transfer to
+// the registrar's next key drops the memo, for example.
+func (s *Server) lacksNote(d *domain, r *record.Record) bool {
+	n := s.noteIn(r)
+	switch {
+	case d.HasOldNote:
+		return true
+	case n == nil:
+		return !sameJSON(d.facts(), facts{})
 	}
-	if len(noted) <= record.MaxData {
-		return noted, nil
+	return n.isComment && (s.hasMemos() || !sameJSON(n.facts, d.facts()))
+}
+
+// addNote gives a change the note that makes a domain from before into after. The change follows the record last, or
+// nil for a claim, and has the memo that it would have otherwise.
+func (s *Server) addNote(ch *change, before, after *domain, last *record.Record) error {
+	n, found := note{By: s.account.ID, facts: after.facts()}, new(note)
+	if last != nil {
+		n.After, found = stampOf(last.Digest()), cmp.Or(s.noteIn(last), found)
 	}
-	// Another program may have taken the note's room, and a store of the first format may have more facts than fit. It must still be
+	isMissing := last != nil && s.lacksNote(before, last)
+	isNeeded := isMissing || !sameJSON(n.facts, before.facts()) || !sameJSON(n.facts, found.facts)
+	data, noted, err := ch.Data, ch.Memo, error(nil)
+	if isNeeded || ch.Verb == owner.Transfer && found.By != "" {
+		if data, noted, err = s.withNote(data, noted, n); err != nil {
+			return refuse(againstPolicy, "%v", err)
+		}
+	}
+	size := len(data) + len(noted)
+	// Another program may have taken the note's room, and an older store may have more facts than fit. It must still be
 	// possible to withdraw such a domain's code, and to remove facts until the rest fit.
-	if last != nil && !s.isNoted(before, last.Data) && len(data) <= record.MaxData && len(without(after.facts().list(), before.facts().list())) == 0 {
-		return data, nil
+	addsFacts := len(without(n.list(), before.facts().list())) > 0
+	switch {
+	case size <= record.MaxData:
+		ch.Data, ch.Memo, after.HasOldNote = data, noted, false
+	case isMissing && !addsFacts && len(ch.Data)+len(ch.Memo) <= record.MaxData:
+		after.HasOldNote = true
+	default:
+		return refuse(againstPolicy, "the records and statuses of %s would take %d bytes, and a name has room for %d",
+			after.Name, size, record.MaxData)
 	}
-	return nil, refuse(againstPolicy, "the records and statuses of %s would take %d bytes, and a name has room for %d", after.Name, len(noted), record.MaxData)
+	return nil
+}
+
+// withNote returns a record's data and memo with a note in place of any other.
+func (s *Server) withNote(data, old []byte, n note) (_, noted []byte, err error) {
+	if data = handover.WithoutNotes(data); !s.hasMemos() {
+		text, err := json.Marshal(n)
+		return handover.WithNote(data, s.label.Key, text), old, err
+	}
+	noted, err = memo.With(old, memoMember, n)
+	return data, noted, err
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
+	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // backUp copies the gateway's store, and returns a function that restarts the gateway with that copy.
@@ -21,7 +23,7 @@ func (r *registrar) backUp() (restore func()) {
 
 func (r *registrar) awaitNote(name string) {
 	r.Helper()
-	dnstest.Eventually(r.TB.(*testing.T), "the ledger has the note", func() bool { return bytes.Contains(r.record(name).Data, []byte("clientHold")) })
+	dnstest.Eventually(r.TB.(*testing.T), "the ledger has the note", func() bool { return bytes.Contains(r.record(name).Memo, []byte("clientHold")) })
 }
 
 func TestLocksAndHoldsOutliveTheGatewaysDisk(t *testing.T) {
@@ -32,7 +34,7 @@ func TestLocksAndHoldsOutliveTheGatewaysDisk(t *testing.T) {
 	r.want(1000, domain("create", "wiki.ark", servers("a.example.net")))
 	r.want(1000, host("create", "ns.wiki.ark", "<addr>192.0.2.2</addr>"))
 	r.want(1000, host("update", "ns.wiki.ark", add(`<status s="clientDeleteProhibited">Unpaid</status>`)))
-	if data := r.record("wiki.ark").Data; bytes.Contains(data, []byte("Unpaid")) {
+	if data := r.record("wiki.ark").Bytes(); bytes.Contains(data, []byte("Unpaid")) {
 		t.Errorf("the ledger has the reason: %s", data)
 	}
 
@@ -63,16 +65,54 @@ func TestABackupBringsBackNoOldLocksOrHeldServers(t *testing.T) {
 	r.want(1000, domain("info", "blog.ark", ""), "status@s=inactive")
 }
 
-func TestANoteThatAnotherProgramHasRemovedIsWrittenAgain(t *testing.T) {
+func TestAnotherProgramsEditKeepsTheNote(t *testing.T) {
 	r := newRegistrar(t)
 	r.holdShop()
-	must(r.reader.Set(t.Context(), r.record("shop.ark"), nil, r.cfg.Key))
-	r.awaitNote("shop.ark")
+	must(r.reader.Set(t.Context(), r.record("shop.ark"), []byte("; edited\n"), r.cfg.Key))
 	r.wantHeldShop()
 	r.wantMessage("shop.ark has been changed outside", "msgQ@count=1")
 	r.restart(r.loseDisk)
 	r.wantHeldShop()
+	r.wantVersion("shop.ark", 3)
+}
+
+func TestANoteThatATransferHasDroppedIsWrittenAgain(t *testing.T) {
+	r := newRegistrar(t)
+	r.holdShop()
+	r.changeKey("shop.ark")
+	r.start()
+	r.awaitNote("shop.ark")
+	r.wantHeldShop()
 	r.wantVersion("shop.ark", 4)
+}
+
+// unamended starts a registry whose records have no memos.
+func unamended(t *testing.T) *inproc.Cluster {
+	rules := roster.DefaultRules()
+	rules.Revision = roster.Revision1
+	return inproc.Start(t, inproc.Options{Rules: &rules})
+}
+
+func TestNotesMoveFromCommentsToMemosWhenTheRegistryIsAmended(t *testing.T) {
+	t.Parallel()
+	r := join(t, unamended(t), "acme")
+	r.holdShop()
+	r.want(1000, domain("create", "plain.ark", servers("a.example.net")))
+	if data := r.record("shop.ark").Data; !bytes.HasPrefix(data, []byte("; epp ")) {
+		t.Fatalf("the data is %q", data)
+	}
+	first := r.cluster.Genesis.Roster
+	rules := first.Rules
+	rules.Revision = roster.Revision3
+	must(r.reader.Submit(t.Context(), must(must(first.Amend(rules)).Sign(r.cluster.Genesis.ID(), first.Record, r.cluster.OfflineKeys...))))
+	r.awaitNote("shop.ark")
+	r.wantHeldShop("registrant=ada")
+	r.restart(r.loseDisk)
+	r.wantHeldShop()
+	r.wantVersion("plain.ark", 1)
+	if newest := r.record("shop.ark"); len(newest.Data) > 0 || newest.Version != 3 {
+		t.Errorf("version %d has the data %q", newest.Version, newest.Data)
+	}
 }
 
 func TestTheLocksInAStoreOfTheFirstFormatReachTheLedger(t *testing.T) {
@@ -90,8 +130,8 @@ func TestANoteBindsNoOtherRegistrar(t *testing.T) {
 		loser.want(1000, domain("create", name, withCode))
 		loser.want(1000, domain("update", name, add(status("clientDeleteProhibited"))))
 	}
-	if r.want(1000, domain(request, "shop.ark", withCode)); len(r.record("shop.ark").Data) > 0 {
-		t.Errorf("the data is %q", r.record("shop.ark").Data)
+	if r.want(1000, domain(request, "shop.ark", withCode)); len(r.record("shop.ark").Memo) > 0 {
+		t.Errorf("the memo is %q", r.record("shop.ark").Memo)
 	}
 	must(r.reader.Transfer(t.Context(), r.record("gift.ark"), record.Sole(r.cfg.Key.Public()), loser.cfg.Key))
 	r.want(1000, domain("delete", "gift.ark", ""))

@@ -134,7 +134,9 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 	stored := w.Change
 	ch := owner.Change{
 		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
-		Request: w.ID.Server, New: true, Current: stored.current, Keys: []record.Signer{s.cfg.Key},
+		Memo: stored.Memo, Extensions: stored.Extensions,
+		Request: cmp.Or(w.Request, w.ID.Server), New: !w.resumed || !s.hasMemos(),
+		Current: stored.current, Keys: []record.Signer{s.cfg.Key},
 	}
 	stored.current = nil
 	if stored.CodeSeed != nil {
@@ -179,6 +181,7 @@ func (s *Server) finish(w *write, saved *cert.Certified, r *reply) error {
 	case saved == nil || w.After == nil:
 	case saved.Record.Name == w.Name:
 		w.After.Version, w.After.Digest = saved.Record.Version, saved.Record.Digest()
+		w.After.IsDated = w.Host == "" && w.Transfer == nil && !w.Unasked
 		if w.isClaim() {
 			w.After.ROID = claimsROID(w.Name, w.After.Version)
 		}

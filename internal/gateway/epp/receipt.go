@@ -2,7 +2,9 @@ package epp
 
 import (
 	"cmp"
+	"fmt"
 
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -30,6 +32,56 @@ func (c *command) repeatedOn(t *tx, to subject) *reply {
 		return c.repeated(t, to.key())
 	}
 	return c.repeated(t, domains.of(to.Name))
+}
+
+// requestWord returns what the id of the command's record is made from, given the version that it follows. The record then
+// shows a repetition even to a gateway that has lost its receipts. The version tells a command that is meant anew from its
+// earlier self. So a create that has not looked its name up has no word, like a command with no clTRID.
+func (c *command) requestWord(from uint64) string {
+	if c.fingerprint.IsZero() || from == 0 {
+		return ""
+	}
+	return fmt.Sprint("epp ", c.fingerprint, " ", from)
+}
+
+// hasMade reports whether a record, which may be nil, has the command's id.
+func (c *command) hasMade(r *record.Record) bool {
+	if r == nil {
+		return false
+	}
+	word := c.requestWord(r.Version - 1)
+	return word != "" && r.Request == owner.RequestID(word)
+}
+
+// earlierReply returns the reply for a command that has been carried out already, or nil. The view is fresh.
+func (c *command) earlierReply(to subject, v *view) (earlier *reply, err error) {
+	var last *receipt
+	err = c.store.do(func(t *tx) error {
+		earlier, last = c.repeatedOn(t, to), get[receipt](t, receipts+to.key())
+		return nil
+	})
+	isForgotten := err == nil && earlier == nil && (last == nil || last.Reply == nil)
+	if isForgotten && c.hasMade(v.target().Record) && (v.domain != nil || v.record().Free()) {
+		return c.replyAgain(to, v.record())
+	}
+	return earlier, err
+}
+
+// replyAgain makes up the reply to a command that has written a record. Its dates are those of the repetition.
+func (c *command) replyAgain(to subject, r *record.Record) (*reply, error) {
+	switch verb := c.verb.name.Local; {
+	case verb == "create" && to.Host != "":
+		return done(element("host:creData", leaf("name", to.Host), date("crDate", c.now))), nil
+	case verb == "create":
+		return done(element("domain:creData", leaf("name", to.Name), date("crDate", c.now))), nil
+	case verb == "transfer":
+		before := walk{s: c.Server, at: r}
+		if err := before.back(c.ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", errNoReply, err)
+		}
+		return done(transfer{Name: to.Name, From: idOf(before.at.Owner), To: c.account.ID, At: c.now}.node()), nil
+	}
+	return done(nil), nil
 }
 
 // voidHostReceipts forgets the last command on each host that differs between two states of a domain. Either may be nil.

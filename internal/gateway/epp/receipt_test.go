@@ -59,3 +59,17 @@ func TestAHostsOldDeleteIsNoRepeatOnceItsDomainHasComeAndGone(t *testing.T) {
 	other.want(1000, domain(request, "shop.ark", withCode))
 	r.want(2305, deletion)
 }
+
+func TestTheLedgerShowsARepeatedCommandToAGatewayWithNoReceipts(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, domain("create", "shop.ark", servers("a.example.net")))
+	for i, frame := range []string{
+		domain("update", "shop.ark", rem(servers("a.example.net"))), host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"),
+		domain("delete", "shop.ark", ""),
+	} {
+		r.want(1000, frame)
+		r.restart(r.loseDisk)
+		r.want(1000, frame)
+		r.wantVersion("shop.ark", uint64(2+i))
+	}
+}

@@ -44,7 +44,7 @@ func (s *Server) refresh(ctx context.Context, name string) (*view, error) {
 		if v.domain == nil {
 			t.put(departures.of(name), v.departure())
 		}
-		if v.domain != nil && !s.isNoted(v.domain, v.target().Record.Data) {
+		if v.domain != nil && s.lacksNote(v.domain, v.target().Record) {
 			s.markUnread(t, name)
 		}
 		if v.stored == nil || v.domain == nil || v.stored.Digest != v.domain.Digest || v.hasOtherRecords() {
@@ -95,10 +95,7 @@ func isHeldBy(key record.PublicKey, r *record.Record) bool {
 
 // planLine returns the $INCLUDE line of a record, which may be nil, if that names a plan of the record's name.
 func planLine(r *record.Record) (_ zone.Include, found bool) {
-	if r.Free() {
-		return zone.Include{}, false
-	}
-	include, found := zone.IncludeOf(r.Name, r.Data)
+	include, found := zone.IncludeIn(r)
 	return include, found && handover.IsPlanOf(include.Name, r.Name)
 }
 

@@ -28,7 +28,7 @@ func claimsROID(name string, version uint64) string {
 
 // findROID returns claimsROID for the claim that a record goes back to. One that is too far back counts as the first.
 func (s *Server) findROID(ctx context.Context, r *record.Record) (string, error) {
-	for w := (walk{s: s, at: r}); w.at.Version > 2 && w.steps < maxReplayed; { // Version 1 is no release.
+	for w := (walk{s: s, at: r}); w.at.Version > 2 && w.steps < maxWalked; { // Version 1 is no release.
 		if err := w.back(ctx); err != nil {
 			return "", err
 		} else if w.at.Free() {

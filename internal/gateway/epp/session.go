@@ -91,9 +91,9 @@ var errNoReply = errors.New("the outcome is unknown")
 
 // answer carries out the command in a frame, unless the frame has been refused already. The body is nil if there is to be no reply.
 func (s *session) answer(frame []byte, refused error) (body *node, isLast bool) {
-	c := &command{session: s, now: time.Now(), passes: s.lastPasses(), id: transaction{Server: rand.Text()}}
-	c.ctx, c.cancel = s.limit(s.life)
-	defer func() { c.cancel() }()
+	ctx, cancel := s.limit(s.life)
+	defer cancel()
+	c := &command{session: s, ctx: ctx, now: time.Now(), id: transaction{Server: rand.Text()}}
 	r, err := (*reply)(nil), refused
 	if err == nil {
 		r, err = c.run(frame)

@@ -8,19 +8,18 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/miekg/dns"
-
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
 // The store has only the domains that some command has named. The registrar's key may hold others, from "ark bulk" or from before the
-// store was lost, and a delete must not give their name servers away. So the follower stores each server in another .ark name that it sees
-// one of the key's names use. Such a sighting may be out of date, and is checked when it matters.
+// store was lost, and a delete should not take their name servers away. So the follower stores each server in another .ark name that it sees
+// one of the key's names use. Such a sighting may be out of date, and is checked when it matters. One that is missed
+// hands nothing to a stranger, since a server is pinned to the tenure of its name.
 
 func (s *Server) addSightings(t *tx, r *record.Record) {
-	servers := cmp.Or(s.noteIn(r.Data), new(note)).Servers // The record may be a former key's.
+	servers := cmp.Or(s.noteIn(r), new(note)).Servers // The record may be a former key's.
 	if s.signsFor(r) {
 		servers = append(servers, publishedServers(r)...)
 	}
@@ -41,19 +40,17 @@ func (s *Server) hasServer(ctx context.Context, r *record.Record, server string)
 		return false, nil
 	} else if slices.Contains(publishedServers(r), server) {
 		return true, nil
-	} else if records, _ := zone.Parse(r.Name, r.Data); len(records.Set(r.Name+".", dns.TypeNS)) > 0 {
+	} else if publishesServers(r) {
 		return false, nil
 	}
-	g, err := s.gapTo(ctx, r, record.Digest{}, 0, s.signsFor)
-	d := (&domain{Name: r.Name}).clone()
-	s.replay(d, g)
-	return slices.Contains(d.Servers, server), err
+	p, err := s.pastOf(ctx, r, mark{}, s.signsFor)
+	return p.note != nil && !p.endsHold && slices.Contains(p.note.Servers, server), err
 }
 
 // sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feeds show none. The words are the domain,
 // and perhaps one host in it.
 func (c *command) sightedUser(words ...string) (user string, _ error) {
-	if err := c.awaitFeeds(c.shardOf(words[0])); err != nil {
+	if err := c.awaitFeeds(); err != nil {
 		return "", err
 	}
 	for count := 1; user == ""; count = followedAtOnce { // The first will usually do.

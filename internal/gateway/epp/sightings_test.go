@@ -6,13 +6,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp"
-	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -20,11 +17,25 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
+// awaitFeed returns once the first shard's feed has a name's newest version. A gateway that starts later reads that before
+// it deletes anything.
+func (r *registrar) awaitFeed(name string) {
+	newest, cursor := r.record(name).Digest(), client.Cursor("")
+	dnstest.Eventually(r.TB.(*testing.T), "the feed has "+name, func() bool {
+		records, next, err := r.reader.ChangesIn(r.Context(), 0, cursor)
+		if err == nil {
+			cursor = next
+		}
+		return slices.ContainsFunc(records, func(r *record.Record) bool { return r.Digest() == newest })
+	})
+}
+
 func TestADeleteFindsAUserThatNoCommandHasNamed(t *testing.T) {
 	r := newRegistrar(t)
 	r.want(1000, domain("create", "shop.ark", ""))
 	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"))
 	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
+	r.restart(func() { r.awaitFeed("bulk.ark") })
 	r.want(2305, domain("delete", "shop.ark", ""))
 	r.want(2305, host("delete", "ns.shop.ark", ""))
 	r.restart(r.loseDisk)
@@ -86,6 +97,7 @@ func TestARestoredGatewayJudgesADeleteByTheNewestServers(t *testing.T) {
 	r.want(1000, domain("update", "shop.ark", rem(servers("ns.old.ark"))))
 	r.want(1000, domain("create", "blog.ark", ""))
 	r.want(1000, domain("update", "blog.ark", add(servers("ns.new.ark"))))
+	r.awaitFeed("blog.ark")
 	restore()
 	r.want(2303, host("delete", "ns.old.ark", ""))
 	r.want(2305, domain("delete", "new.ark", ""))
@@ -108,9 +120,8 @@ func besideASecondShard(t *testing.T, deaf *atomic.Bool) *registrar {
 	})
 }
 
-func TestADeleteSeesAnUpdateInAShardThatNoLongerAnswers(t *testing.T) {
+func TestADeleteThatMissesAUserInASilentShardGivesItToNoStranger(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "epp-delete-beside-a-paused-shard", "the delete is taken")
 	var deaf atomic.Bool
 	defer deaf.Store(false)
 	r := besideASecondShard(t, &deaf)
@@ -120,9 +131,10 @@ func TestADeleteSeesAnUpdateInAShardThatNoLongerAnswers(t *testing.T) {
 	r.want(1000, domain("delete", "blog.ark", "")) // The gateway has now read both feeds.
 	deaf.Store(true)
 	must(r.reader.Set(t.Context(), r.record(cutOff), []byte("@ NS ns."+healthy+".\n"), r.cfg.Key))
-	if reply := must(r.session.Send(domain("delete", healthy, ""))); reply.Code < 2000 {
-		t.Errorf("the delete is taken, with %d", reply.Code)
-	}
+	r.want(1000, domain("delete", healthy, ""))
+	stranger := record.GenerateKey()
+	must(r.reader.Claim(t.Context(), healthy, record.Sole(stranger.Public()), []byte("ns A 192.0.2.66\n"), stranger))
+	r.wantServed(cutOff)
 }
 
 func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
@@ -135,11 +147,6 @@ func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
 	r.want(1000, domain("delete", cutOff, ""))
 	deaf.Store(true)
 	r.want(1000, domain("delete", healthy, ""))
-
-	// A gateway that has not read that shard since it started may have forgotten a name server that it has confirmed.
-	r.want(1000, domain("create", healthy, ""))
-	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
-	r.want(2400, domain("delete", healthy, ""))
 }
 
 func TestARestoredGatewayDeletesNoHostOfANewerDomain(t *testing.T) {
@@ -149,97 +156,25 @@ func TestARestoredGatewayDeletesNoHostOfANewerDomain(t *testing.T) {
 	r.want(1000, host("create", "ns.shop.ark", "<addr>192.0.2.1</addr>"))
 	restore := r.backUp()
 	r.want(1000, domain("update", "blog.ark", add(hostObjects("ns.shop.ark"))))
+	r.awaitFeed("blog.ark")
 	restore()
 	r.want(2305, host("delete", "ns.shop.ark", ""))
 }
 
-// A pageDropper keeps a server from giving out pages of the ledger while it is told to.
-type pageDropper struct {
-	transport.Conn
-	drops *atomic.Bool
-}
-
-func (c pageDropper) Recv() (wire.Message, error) {
-	for {
-		m, err := c.Conn.Recv()
-		if _, ok := m.(*wire.GetPages); !ok || !c.drops.Load() {
-			return m, err
-		}
+func TestTheEndOfAHoldGivesADomainToNoStranger(t *testing.T) {
+	r, hoster, stranger := newRegistrar(t), record.GenerateKey(), record.GenerateKey()
+	for _, name := range []string{"gone.ark", "stays.ark"} {
+		must(r.reader.Claim(t.Context(), name, record.Sole(hoster.Public()), nil, hoster))
 	}
-}
+	r.want(1000, domain("create", "shop.ark", servers("ns.gone.ark", "ns.stays.ark")))
+	r.want(1000, domain("update", "shop.ark", add(status("clientHold"))))
+	must(r.reader.Release(t.Context(), r.record("gone.ark"), hoster))
+	must(r.reader.Claim(t.Context(), "gone.ark", record.Sole(stranger.Public()), nil, stranger))
+	r.restart(r.loseDisk)
+	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
+	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.")
 
-func TestADeleteNeedsTheFeedOfItsOwnShard(t *testing.T) {
-	t.Parallel()
-	var drops atomic.Bool
-	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn { return pageDropper{conn, &drops} }
-	}}), "acme")
-	r.want(1000, domain("create", "shop.ark", ""))
-	r.want(1000, domain("create", "blog.ark", ""))
-	r.want(1000, domain("delete", "blog.ark", "")) // This waits for the feed.
-	drops.Store(true)
-	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
-	r.want(2400, domain("delete", "shop.ark", ""))
-}
-
-func TestADeleteSeesAnUpdateThatWasSavedJustBeforeIt(t *testing.T) {
-	r := newRegistrar(t)
-	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
-	r.want(1000, domain("create", "shop.ark", ""))
-	r.want(1000, domain("create", "blog.ark", ""))
-	r.want(1000, domain("delete", "blog.ark", "")) // The gateway is no longer one that has just started.
-	must(r.reader.Set(t.Context(), r.record("bulk.ark"), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
-	r.want(2305, domain("delete", "shop.ark", ""))
-}
-
-// A proposalDropper stops the log while it is told to.
-type proposalDropper struct {
-	transport.Conn
-	drops *atomic.Bool
-}
-
-func (c proposalDropper) Recv() (wire.Message, error) {
-	for {
-		m, err := c.Conn.Recv()
-		if _, ok := m.(*wire.Proposal); !ok || !c.drops.Load() {
-			return m, err
-		}
-	}
-}
-
-func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
-	t.Parallel()
-	var drops atomic.Bool
-	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn { return proposalDropper{conn, &drops} }
-	}}), "acme")
-	must(r.reader.Claim(t.Context(), "bulk.ark", record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
-	r.want(1000, domain("create", "shop.ark", ""))
-	r.want(1000, domain("create", "blog.ark", ""))
-	r.want(1000, domain("delete", "blog.ark", "")) // The feed cannot be read in a standstill unless it has all the claims.
-	r.restart(func() { r.cfg.Timeout = 15 * time.Second })
-	drops.Store(true)
-	must(r.reader.Set(t.Context(), r.record("bulk.ark"), []byte("@ NS ns.shop.ark.\n"), r.cfg.Key))
-	if reply := must(r.session.Send(domain("delete", "shop.ark", ""))); reply.Code < 2000 {
-		t.Errorf("the delete is taken, with %d", reply.Code)
-	}
-	drops.Store(false)
-	dnstest.Eventually(t, "the delete is judged", func() bool {
-		code := must(r.session.Send(domain("delete", "shop.ark", ""))).Code
-		if code < 2000 {
-			t.Fatalf("the delete is taken as the log goes on, with %d", code)
-		}
-		return code == 2305
-	})
-}
-
-func TestAnUpdateWaitsForTheFeedOnceHoweverManyServersItRemoves(t *testing.T) {
-	r := newRegistrar(t)
-	var names []string
-	for _, letter := range "abcdefghijklm" {
-		names = append(names, string(letter)+".shop.ark")
-	}
-	r.want(1000, domain("create", "shop.ark", "<ns>"+epptest.Each("<hostAttr><hostName>%s</hostName><hostAddr>192.0.2.1</hostAddr></hostAttr>", names...)+"</ns>"))
-	r.restart(func() { r.cfg.Timeout = 11 * time.Second })
-	r.want(1000, domain("update", "shop.ark", rem(servers(names...))))
+	r.want(1000, domain("update", "shop.ark", rem(servers("ns.gone.ark"))))
+	r.want(1000, domain("update", "shop.ark", add(servers("ns.gone.ark"))))
+	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.", "shop.ark. NS ns.gone.ark.")
 }

@@ -21,23 +21,24 @@ func (k key) of(words ...string) key { return k + key(strings.Join(words, "\x00"
 
 // The tables, with the words of their keys and the types of their values.
 const (
-	domains     key = "domain\x00"      // name: domain
-	hosts       key = "host\x00"        // the host's domain, name: host, unless it lies in a domain of the gateway's, which then holds it
-	contacts    key = "contact\x00"     // id: contact
-	hostUses    key = "host-use\x00"    // the host's domain, the host, a domain that it serves: since when
-	contactUses key = "contact-use\x00" // id, a domain that names it: since when
-	planUses    key = "plan-use\x00"    // a plan, the domain that includes it: since when
-	sightings   key = "sighting\x00"    // the host's domain, the host, a name of the registrar's that the feed has shown it to serve: in which version
-	transfers   key = "transfer\x00"    // name: its last transfer
-	departures  key = "departure\x00"   // name: departure
-	deletions   key = "deletion\x00"    // name: the transaction that last deleted it
-	releases    key = "release\x00"     // a name of anybody's that the feed has shown to be released: in which version
-	writes      key = "write\x00"       // name: its unfinished write
-	receipts    key = "receipt\x00"     // the key of an object: receipt
-	messages    key = "message\x00"     // number: message
-	cursors     key = "cursor\x00"      // shard: how far its feed of changes has been read
-	unread      key = "unread\x00"      // shard, a domain that has to be read again: a random word, which differs each time it is marked
-	runs        key = "run\x00"         // a run of the gateway: how many transactions it has committed
+	domains       key = "domain\x00"         // name: domain
+	hosts         key = "host\x00"           // the host's domain, name: host, unless it lies in a domain of the gateway's, which then holds it
+	contacts      key = "contact\x00"        // id: contact
+	hostUses      key = "host-use\x00"       // the host's domain, the host, a domain that it serves: since when
+	contactUses   key = "contact-use\x00"    // id, a domain that names it: since when
+	planUses      key = "plan-use\x00"       // a plan, the domain that includes it: since when
+	sightings     key = "sighting\x00"       // the host's domain, the host, a name of the registrar's that the feed has shown it to serve: in which version
+	transfers     key = "transfer\x00"       // name: its last transfer
+	departures    key = "departure\x00"      // name: departure
+	deletions     key = "deletion\x00"       // name: the transaction that last deleted it
+	releases      key = "release\x00"        // a name of anybody's that the feed has shown to be released: in which version
+	writes        key = "write\x00"          // name: its unfinished write
+	receipts      key = "receipt\x00"        // the key of an object: receipt
+	messages      key = "message\x00"        // number: message
+	cursors       key = "cursor\x00"         // shard: how far its feed of changes has been read
+	unread        key = "unread\x00"         // shard, a domain that has to be read again: a random word, which differs each time it is marked
+	commentsMoved key = "comments-moved\x00" // shard: true, once its domains have been marked to get memos
+	runs          key = "run\x00"            // a run of the gateway: how many transactions it has committed
 
 	lastRunKey key = "last-run"
 	labelKey   key = "label"

@@ -1,7 +1,6 @@
 package epp
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
@@ -122,10 +121,11 @@ func (c *command) gain(v *view, code string) (*write, error) {
 		return nil, err
 	}
 	// The losing registrar must keep no say in the name, so the records that it includes become the name's own.
-	records, err := c.includes.Records(c.ctx, v.record())
+	served, err := c.includes.Serve(c.ctx, v.record())
 	if err != nil {
 		return nil, err
 	}
+	records := served.Records
 	data, err := zone.Absorbed(v.name, v.record().Data, records)
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
@@ -140,11 +140,12 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	d.Owned, d.Transferred, d.Plan, d.PlanDigest = true, c.now, "", record.Digest{}
 	d.Version, d.Code, d.MayBeSpare = v.record().Version, nil, false
 	d.learn(records)
-	if data, err = c.withNote(cmp.Or(v.kept(), new(domain)), d, v.record(), handover.WithoutNotes(data)); err != nil {
+	d.learnTenures(v.record(), served.Inclusion.Manager())
+	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), handover.WithoutNotes(data))
+	change.Memo, change.CodeSeed = nil, new(key.Seed())
+	if err := c.addNote(change, &domain{HasOldNote: v.plan != nil}, d, v.record()); err != nil {
 		return nil, err
 	}
-	change := changeAfter(v.found, owner.Transfer, c.ownerFor(d), data)
-	change.CodeSeed = new(key.Seed())
 	gained := &transfer{Name: v.name, From: idOf(v.record().Owner), To: c.account.ID, At: c.now}
 	return &write{Change: change, After: d, Transfer: gained, Reply: done(gained.node())}, nil
 }

@@ -3,7 +3,6 @@ package epp
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"net/netip"
 
 	"github.com/ark-registry/ark/client"
@@ -88,7 +87,7 @@ func (s *Server) ownerFor(d *domain) record.Owner {
 func (d *domain) learnOwner(r *record.Record, registrar record.PublicKey) {
 	keys := r.Owner.Keys
 	isAsLeft := d.Digest == r.Digest()
-	d.Version, d.Digest = r.Version, r.Digest()
+	d.Version, d.Digest, d.IsDated = r.Version, r.Digest(), d.IsDated && isAsLeft
 	switch d.Owned = r.Owner.Threshold == 1 && len(keys) <= 2 && keys[0] == registrar; {
 	case d.Owned && len(keys) == 2:
 		d.MayBeSpare = d.MayBeSpare || d.Code == nil || *d.Code != keys[1]
@@ -136,15 +135,16 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 	if changesOwner && v.plan != nil {
 		return changeAfter(v.found, owner.Transfer, newOwner, v.record().Data), nil
 	}
-	switch data, err := c.withNote(v.domain, after, target.Record, data); {
-	case err != nil:
-		return nil, err
-	case changesOwner:
-		return changeAfter(v.found, owner.Transfer, newOwner, data), nil
-	case !bytes.Equal(data, target.Record.Data):
-		return changeAfter(target, owner.Set, record.Owner{}, data), nil
+	ch := changeAfter(target, owner.Set, record.Owner{}, data)
+	if changesOwner {
+		ch.Verb, ch.Owner = owner.Transfer, newOwner
 	}
-	return nil, nil
+	if err := c.addNote(ch, v.domain, after, target.Record); err != nil {
+		return nil, err
+	} else if !changesOwner && bytes.Equal(ch.Data, target.Record.Data) && bytes.Equal(ch.Memo, target.Record.Memo) {
+		return nil, nil
+	}
+	return ch, nil
 }
 
 // dataFor is domain.rewrite, and also refuses a new server that could never be reached, or whose name anybody could claim.
@@ -152,17 +152,12 @@ func (c *command) dataFor(after, before *domain, data []byte) ([]byte, error) {
 	if len(after.Hosts) > max(maxHosts, len(before.Hosts)) { // A domain may have come with more.
 		return nil, refuse(againstPolicy, "at most %d hosts can lie in one domain", maxHosts)
 	}
-	var inOtherNames []string
 	for _, server := range without(after.Servers, before.Servers) {
-		if isOwn := parentOf(server) == after.Name; isOwn && len(after.Hosts[server].Addresses) == 0 {
+		if parentOf(server) == after.Name && len(after.Hosts[server].Addresses) == 0 {
 			return nil, refuse(missingParameter, "%s lies in the domain that it is to serve, so it needs an address", server)
-		} else if !isOwn && isInArk(server) {
-			inOtherNames = append(inOtherNames, server+".")
 		}
 	}
-	if _, err := zone.CheckServerOwners(c.ctx, c.Server, inOtherNames); errors.As(err, new(*zone.UnownedError)) {
-		return nil, refuse(againstPolicy, "%v", err)
-	} else if err != nil {
+	if err := c.findTenures(after, without(after.Servers, before.Servers)); err != nil {
 		return nil, err
 	}
 	return after.rewrite(data, before)

@@ -10,8 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A write is a command's change to one domain, in the ledger and in the gateway's store. It is stored before anything is signed. Its
-// transaction's id is its owner.Change.Request, so package owner makes it once, however many runs of the gateway ask. One transaction of
+// A write is a command's change to one domain, in the ledger and in the gateway's store. It is stored before anything is signed. It
+// has an owner.Change.Request, so package owner makes it once, however many runs of the gateway ask. One transaction of
 // the store then applies the outcome and removes the write.
 //
 // A write has its name's turn from before it is stored until after it is removed, so a name has one at most.
@@ -24,7 +24,8 @@ type write struct {
 
 	ID          transaction   `json:"id"`
 	Fingerprint record.Digest `json:"fingerprint"`
-	Reply       *reply        `json:"reply"` // if it succeeds
+	Request     string        `json:"request,omitempty"` // see requestWord; if it is empty, the transaction's id serves
+	Reply       *reply        `json:"reply"`             // if it succeeds
 
 	// admit may refuse the write. It runs in the transaction that stores the write, so what it has checked still holds then.
 	admit func(*tx) error
@@ -64,12 +65,14 @@ func (s subject) key() key {
 
 // A change is the part of an owner.Change that has to outlast the process.
 type change struct {
-	Verb       owner.Verb    `json:"verb"`
-	Name       string        `json:"name"` // of the domain, or of its plan
-	Owner      record.Owner  `json:"owner,omitzero"`
-	Data       []byte        `json:"data,omitempty"`
-	From       uint64        `json:"from,omitempty"`
-	FromDigest record.Digest `json:"from_digest,omitzero"`
+	Verb       owner.Verb        `json:"verb"`
+	Name       string            `json:"name"` // of the domain, or of its plan
+	Owner      record.Owner      `json:"owner,omitzero"`
+	Data       []byte            `json:"data,omitempty"`
+	Memo       []byte            `json:"memo,omitempty"` // is always the whole memo, also for a transfer
+	From       uint64            `json:"from,omitempty"`
+	FromDigest record.Digest     `json:"from_digest,omitzero"`
+	Extensions record.Extensions `json:"extensions,omitempty"` // with the pins of its references
 	// CodeSeed is the key of a transfer code, which signs in place of the registrar's. It is worthless once the transfer is saved.
 	CodeSeed *[32]byte `json:"code_seed,omitempty"`
 
@@ -78,7 +81,10 @@ type change struct {
 
 func changeAfter(current *client.Result, verb owner.Verb, newOwner record.Owner, data []byte) *change {
 	r := current.Record
-	return &change{Verb: verb, Name: r.Name, Owner: newOwner, Data: data, From: r.Version, FromDigest: r.Digest(), current: current}
+	return &change{
+		Verb: verb, Name: r.Name, Owner: newOwner, Data: data, Memo: r.Memo,
+		From: r.Version, FromDigest: r.Digest(), current: current,
+	}
 }
 
 // take waits for a name's turn.
@@ -156,7 +162,7 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 		earlier, err := c.answerFromStore(to, err)
 		return &write{Reply: earlier}, err
 	}
-	if earlier, err := consult(c.store, func(t *tx) *reply { return c.repeatedOn(t, to) }); err != nil || earlier != nil {
+	if earlier, err := c.earlierReply(to, v); err != nil || earlier != nil {
 		return &write{Reply: earlier}, err
 	}
 	w, err := decide(v)
@@ -164,6 +170,14 @@ func (c *command) begin(to subject, decide func(*view) (*write, error)) (*write,
 		return nil, err
 	}
 	w.subject, w.ID, w.Fingerprint = to, c.id, c.fingerprint
+	if w.Change != nil {
+		w.Request = c.requestWord(w.Change.From)
+	}
+	if w.Change != nil && w.After != nil {
+		if err := c.pin(w.Change, w.After); err != nil {
+			return nil, err
+		}
+	}
 	return w, c.enter(w, v)
 }
 
@@ -195,8 +209,8 @@ func (s *Server) enter(w *write, v *view) error {
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
 // would only delay it.
 //
-// A name that has a receipt or a release is looked up too, so that the claim follows that. Otherwise version 1 would be sent and billed in vain,
-// and a key in an SSH agent, which always makes the same signature, could sign the very record of the first create.
+// A name that has a receipt or a release is looked up too, so that the claim follows that.
+// Otherwise version 1 would be sent and billed in vain.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
 		isKnown, err := consult(c.store, func(t *tx) bool {

@@ -1,0 +1,94 @@
+package epp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/zonetext"
+	"github.com/ark-registry/ark/record"
+)
+
+// A server in another .ark name is pinned to the tenure that the name had when a command added it, however much later
+// the record is signed or a hold ends. Notes from before there were tenures name none, so the tenure of format 1 is the
+// one that goes without saying.
+
+// serverNames returns the other .ark names in which some of a domain's servers lie.
+func (d *domain) serverNames(servers []string) []string {
+	names := slices.DeleteFunc(each(servers, parentOf), func(name string) bool { return name == d.Name || !isInArk(name) })
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// setTenures gives the domain a tenure for each name that it has a server in.
+func (d *domain) setTenures(tenureOf func(name string) record.Tenure) {
+	tenures := map[string]record.Tenure{}
+	for _, name := range d.serverNames(d.Servers) {
+		if tenure := tenureOf(name); tenure != record.Format1Tenure() {
+			tenures[name] = tenure
+		}
+	}
+	d.Tenures = tenures
+}
+
+func (d *domain) tenureOf(name string) record.Tenure {
+	if tenure, isListed := d.Tenures[name]; isListed {
+		return tenure
+	}
+	return record.Format1Tenure()
+}
+
+// learnTenures is for a domain that has learnt what its record publishes, with one that it includes, which may be nil.
+func (d *domain) learnTenures(own, included *record.Record) {
+	if d.has(clientHold) {
+		return
+	}
+	pinned := map[string]record.Tenure{}
+	for _, tie := range zonetext.Ties(own, included) {
+		pinned[tie.Target] = cmp.Or(pinned[tie.Target], tie.Tenure)
+	}
+	d.setTenures(func(name string) record.Tenure { return pinned[name] })
+}
+
+// pin gives a change the pins of a domain's servers.
+func (c *command) pin(ch *change, d *domain) error {
+	var from *record.Record
+	if ch.current != nil {
+		from = ch.current.Record
+	}
+	next := record.After(ch.Name, from, c.cfg.Client.Verifier().Roster().Rules.RecordFormat())
+	next.Data = ch.Data
+	err := zonetext.Pin(&next, from, func(name string) (*record.Record, error) {
+		if slices.Contains(d.serverNames(d.Servers), name) {
+			asItWas := record.Content{Format: record.Format2, Owner: record.Sole(c.label.Key), Tenure: d.tenureOf(name)}
+			return &record.Record{Content: asItWas}, nil
+		}
+		found, err := c.Lookup(c.ctx, name) // A transfer brings a manager's other references along.
+		if err != nil {
+			return nil, err
+		}
+		return found.Record, nil
+	})
+	if errors.As(err, new(*zonetext.UnownedError)) || errors.Is(err, record.ErrTooLarge) {
+		return refuse(againstPolicy, "%v", err)
+	}
+	ch.Extensions = next.Extensions
+	return err
+}
+
+// findTenures looks up the names of a domain's new servers, and refuses one whose name anybody could claim.
+func (c *command) findTenures(d *domain, added []string) error {
+	names := d.serverNames(added)
+	records, err := c.lookUpPrivately(c.ctx, names)
+	if err != nil {
+		return fmt.Errorf("the names of the servers cannot be read: %w", err)
+	}
+	found := map[string]record.Tenure{}
+	for i, name := range names {
+		if found[name] = records[i].HeldUnder(); records[i].Free() {
+			return refuse(againstPolicy, "a name server lies in %s, which has no owner, and whoever claimed that could answer for %s", name, d.Name)
+		}
+	}
+	d.setTenures(func(name string) record.Tenure { return cmp.Or(found[name], d.tenureOf(name)) })
+	return nil
+}
