@@ -40,20 +40,15 @@ func (r Rules) RecordFormat() record.Format {
 // ErrOldClaim is the error for a claim of a released name in format 1, once a registry has format 2.
 var ErrOldClaim = errors.New("a released name can no longer be claimed in format 1; make the claim again with this release")
 
-// Takes returns an error unless operators take a record in the format of t, after prev.
+// TakesClaim returns an error unless operators take a claim in the format of t.
 //
 // Format 1 stays good, so that drafts which were signed in it do. But all its claims share one tenure, so whoever claimed a
 // released name in it would pass for the former holder, and get the names that are delegated into it.
-func (r Rules) Takes(t *record.Content, prev *record.Record) error { return r.takes(t, prev.Free()) }
-
-// TakesClaim is Takes for a claim, whatever it follows.
-func (r Rules) TakesClaim(t *record.Content) error { return r.takes(t, true) }
-
-func (r Rules) takes(t *record.Content, isClaim bool) error {
+func (r Rules) TakesClaim(t *record.Content) error {
 	switch {
 	case t.Format > r.RecordFormat():
 		return record.ErrNeedsFormat2
-	case t.Format < r.RecordFormat() && isClaim && t.Version > 1:
+	case t.Format < r.RecordFormat() && t.Version > 1:
 		return ErrOldClaim
 	}
 	return nil

@@ -29,7 +29,7 @@ func TestTheRevisionSaysWhichFormatsOfClaimAreVoid(t *testing.T) {
 		claim := must(content.Sign(before.id, c.prev, ownerKey(1)))
 		for w, want := range map[*world]bool{before: c.opensBefore, after: c.opensAfter} {
 			opens := w.openers[shardOf(claim)][0].admits(claim, w.sealer.Seal(claim))
-			if taken := w.roster.Rules.Takes(&content, c.prev) == nil; opens != want || taken != want {
+			if taken := w.roster.Rules.TakesClaim(&content) == nil; opens != want || taken != want {
 				t.Errorf("revision %d, version %d in format %d: it opens: %v, and writers think so: %v",
 					w.roster.Rules.Revision, claim.Version, c.format.Number(), opens, taken)
 			}

@@ -96,3 +96,18 @@ func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*r
 	next.Extensions = next.Extensions.With(pinsTag, value)
 	return nil
 }
+
+// Repinned returns the names that next refers to as from did, but under another pin. The text does not show that, so those who sign a
+// draft must be told.
+func Repinned(from, next *record.Record) (targets []string) {
+	if from.Free() {
+		return nil
+	}
+	kept := References(from.Name, from.Data)
+	for _, r := range References(next.Name, next.Data) {
+		if slices.Contains(kept, r) && ServerPin(from, r.Target) != ServerPin(next, r.Target) && !slices.Contains(targets, r.Target) {
+			targets = append(targets, r.Target)
+		}
+	}
+	return targets
+}

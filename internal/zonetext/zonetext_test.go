@@ -100,3 +100,17 @@ func TestWhatCannotBePinnedIsRefused(t *testing.T) {
 		t.Errorf("fifty names give %v", err)
 	}
 }
+
+func TestADraftCannotChangeAPinUnseen(t *testing.T) {
+	g := registry{}
+	g.write(t, record.Format2, "host.ark", "; first")
+	from := g.write(t, record.Format2, "shop.ark", "@ NS ns.host.ark.")
+	if got := Repinned(from, g.write(t, record.Format2, "shop.ark", "@ NS ns.host.ark. ; edited")); got != nil {
+		t.Errorf("an edit repins %v", got)
+	}
+	unpinned := from.Next()
+	unpinned.Extensions = nil
+	if next, _ := unpinned.With(nil); !slices.Equal(Repinned(from, next), []string{"host.ark"}) {
+		t.Error("the loss of a pin is not noticed")
+	}
+}

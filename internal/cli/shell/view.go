@@ -19,7 +19,10 @@ type RecordView struct {
 	Version   uint64            `json:"version"`
 	Digest    record.Digest     `json:"digest,omitzero"`
 	Token     string            `json:"token,omitempty"` // for --from
-	Owner     *OwnerView        `json:"owner"`           // null once released
+	Request   record.RequestID  `json:"request,omitzero"`
+	Tenure    record.Tenure     `json:"tenure,omitzero"` // the one that it is held under
+	Memo      string            `json:"memo,omitempty"`
+	Owner     *OwnerView        `json:"owner"` // null once released
 	Data      string            `json:"data"`
 	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
 	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
@@ -60,7 +63,10 @@ func (o *OwnerView) UnmarshalJSON(data []byte) error {
 
 // ViewRecord returns the view of a record.
 func ViewRecord(r *record.Record) *RecordView {
-	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest(), Token: Token(r)}
+	view := &RecordView{Name: r.Name, Version: r.Version, Digest: r.Digest(), Token: Token(r), Request: r.Request, Memo: strings.ToValidUTF8(string(r.Memo), "\uFFFD")}
+	if r.Name != record.RosterName && len(r.Shares) > 0 { // The tenure of a claim depends on its signatures.
+		view.Tenure = r.HeldUnder()
+	}
 	if !r.Owner.IsNobody() {
 		view.Owner = &OwnerView{r.Owner}
 	}
@@ -87,6 +93,7 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 	if r.Binary != nil {
 		sh.Field("data", fmt.Sprintf("%q", r.Binary))
 	}
+	sh.Field("memo", r.Memo)
 	if r.Operators == nil {
 		sh.Field("token", r.Token)
 	}

@@ -496,6 +496,9 @@ components:
             threshold: { type: integer }
             keys: { type: array, items: { $ref: "#/components/schemas/Key" } }
         data: { type: string, description: By convention zone-file text. Bytes that are not UTF-8 are replaced. }
+        request: { type: string, description: "The id of the request that made this version, in 16 hexadecimal digits. Format 1 has none." }
+        tenure: { type: string, description: "32 hexadecimal digits, which stay the same from a claim until the name is released." }
+        memo: { type: string, description: "What the program that keeps the name has noted, such as a registrar's locks." }
     Lookup:
       type: object
       additionalProperties: false
