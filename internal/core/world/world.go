@@ -50,7 +50,7 @@ type World struct {
 	// Now is when the current turn began.
 	Now      time.Duration
 	Counters Counters
-	// Cause is when the oldest of the votes and blocks that have been received since the last Tick was read from its socket, or 0.
+	// Cause is when the oldest of the votes and blocks that the log has yet to act on was read from its socket, or 0 if there are none.
 	Cause time.Duration
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set

@@ -61,6 +61,7 @@ func (w *world) drawSetting(seed uint64) setting {
 			tighten()
 		}
 	}
+	s.hurried = roster.Set(seed/2) & size.All()
 	if seed%7 == 3 {
 		s.rules.Opening = w.drawOpening()
 	}
