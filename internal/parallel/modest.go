@@ -7,11 +7,15 @@ import (
 	"sync"
 )
 
-// ModestCores returns how many of a machine's cores all callers of Modestly and InTurn share. The rest are left for the operator's
-// loop, its connections and the garbage collector.
-func ModestCores(cores int) int { return max(1, cores*5/8) }
+// ModestCores returns how many of a machine's cores all callers of Modestly and InTurn share, unless UseEveryCore has given them all.
+// The rest are left for the operator's loop, its connections and the garbage collector.
+func ModestCores(cores int) int { return (3*cores + 2) / 4 }
 
+// modest admits the calls of Modestly and InTurn.
 var modest = turnstile{free: ModestCores(runtime.GOMAXPROCS(0))}
+
+// Soon is Modestly for one piece of work.
+func Soon(work func()) { Modestly(1, false, func(int) { work() }) }
 
 // Modestly is For on some of the cores, for jobs that more urgent ones must not wait for. It goes before any caller of InTurn.
 func Modestly(n int, large bool, do func(i int)) { InTurn(0, n, large, do) }
@@ -21,10 +25,14 @@ func Modestly(n int, large bool, do func(i int)) { InTurn(0, n, large, do) }
 //
 // A job must wait for nothing while it has a core, and so must not read a ledger. That may wait for a writer, who is waiting for a core.
 func InTurn(rank uint64, n int, large bool, do func(i int)) {
-	spread(ModestCores(runtime.GOMAXPROCS(0)), n, large, func(i int) {
+	cores, run := ModestCores(Cores()), func(work func()) { work() }
+	if threads := background.Load(); threads != nil {
+		cores, run = threads.count, threads.run
+	}
+	spread(cores, n, large, func(i int) {
 		modest.enter(rank)
 		defer modest.leave()
-		do(i)
+		run(func() { do(i) })
 	})
 }
 

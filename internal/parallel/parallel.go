@@ -2,14 +2,13 @@
 package parallel
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
 // For calls do(0) to do(n-1), and returns when all have returned. Unless the job is large enough to be worth it, no
 // goroutine is started.
-func For(n int, large bool, do func(i int)) { spread(runtime.GOMAXPROCS(0), n, large, do) }
+func For(n int, large bool, do func(i int)) { spread(Cores(), n, large, do) }
 
 func spread(cores, n int, large bool, do func(i int)) {
 	var next atomic.Int64

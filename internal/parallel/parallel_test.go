@@ -9,7 +9,7 @@ import (
 )
 
 func TestModestCallersShareTheirPartOfTheCores(t *testing.T) {
-	most := max(1, runtime.GOMAXPROCS(0)*5/8)
+	most := ModestCores(runtime.GOMAXPROCS(0))
 	var running, excess atomic.Int64
 	var callers sync.WaitGroup
 	for range 8 {

@@ -274,6 +274,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 	}
 	defer listener.Close()
 	headroom.Tune()
+	operator.PutVotesFirst()
 	return a.serve(ctx, setup.Log, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.Registry.ID(), "key", setup.PrivateKey.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()

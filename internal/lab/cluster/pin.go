@@ -2,8 +2,9 @@ package cluster
 
 import (
 	"fmt"
-	"os"
+	"os/exec"
 	"runtime"
+	"strings"
 )
 
 // shareCores sets Config.Pin cores apart for each honest operator, and confines this process to the rest. The liars, the mirrors and the
@@ -27,7 +28,7 @@ func (c *Cluster) shareCores() error {
 	}
 	runtime.GOMAXPROCS(len(cores))
 	c.Procs = max(c.Procs, len(cores)/2)
-	return confine(os.Getpid(), cores)
+	return confine(cores)
 }
 
 // coresOf returns those that a process has to itself, if any. An operator's shards share them.
@@ -36,4 +37,13 @@ func (c *Cluster) coresOf(p *process) []int {
 		return nil
 	}
 	return c.cores[p.Server.Seat]
+}
+
+// onCores has a command run on some cores, unless there are none. The runtime counts its cores as it starts, so they cannot be set later.
+func onCores(cmd *exec.Cmd, cores []int) *exec.Cmd {
+	if len(cores) == 0 {
+		return cmd
+	}
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
+	return exec.Command("taskset", append([]string{"--cpu-list", list, cmd.Path}, cmd.Args[1:]...)...)
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strconv"
 
@@ -21,9 +20,9 @@ func allowedCores() (cores []int, err error) {
 	return cores, err
 }
 
-// confine keeps a process, and those that it starts, to some cores. Linux has that setting for each thread, and a new thread takes
+// confine keeps this process, and those that it starts, to some cores. Linux has that setting for each thread, and a new thread takes
 // its parent's. So confine goes over the threads until no new one has appeared.
-func confine(pid int, cores []int) error {
+func confine(cores []int) error {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
@@ -31,7 +30,7 @@ func confine(pid int, cores []int) error {
 	done := map[int]bool{}
 	for known := -1; known < len(done); {
 		known = len(done)
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
 		}

@@ -8,4 +8,4 @@ var errNoPinning = errors.New("pinning cores needs Linux")
 
 func allowedCores() ([]int, error) { return nil, errNoPinning }
 
-func confine(int, []int) error { return errNoPinning }
+func confine([]int) error { return errNoPinning }

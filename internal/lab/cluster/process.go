@@ -65,7 +65,7 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 	if c.Packets {
 		args = append(args, "--network", "packets")
 	}
-	cmd := child.Self(args...)
+	cmd := onCores(child.Self(args...), c.coresOf(p))
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(len(c.coresOf(p)), c.Procs)))
 	return cmd
 }
@@ -97,8 +97,6 @@ func (c *Cluster) start(p *process) error {
 		err := p.Start(cmd, c.logPath(p.name), func(life *child.Process) { c.watch(p, life, events) })
 		if err != nil {
 			c.order(p, func(*Orders) { p.input = nil })
-		} else if cores := c.coresOf(p); cores != nil {
-			err = confine(cmd.Process.Pid, cores)
 		}
 		return err
 	})

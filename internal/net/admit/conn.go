@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/ark-registry/ark/internal/parallel"
 )
 
 // A Conn is a connection that a gate has let in. Every byte read from it is paid for from its source's budget.
@@ -43,6 +45,7 @@ const (
 // padding of any kind costs its sender what a request does.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.giveWay(n)
 	if delay := c.Source.Bytes.owe(n); delay > 0 {
 		select {
 		case <-time.After(delay):
@@ -51,6 +54,18 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// giveWay lets more urgent work go before that of a stranger's connection, which is about to deal with so many bytes.
+func (c *Conn) giveWay(bytes int) {
+	const smallMessage = 2048
+	if c.isStranger() {
+		parallel.GiveWay(1 + bytes/smallMessage)
+	}
+}
+
+// isStranger is false for trusted addresses, for exempt parties, and for the addresses that those have called from, where their next
+// handshakes begin.
+func (c *Conn) isStranger() bool { return c.from != nil && !c.favoured && !c.exempt.Load() }
 
 // NetConn returns the socket, for those who set its options.
 func (c *Conn) NetConn() net.Conn { return c.Conn }

@@ -2,8 +2,9 @@ package admit
 
 import (
 	"context"
-	"runtime"
 	"time"
+
+	"github.com/ark-registry/ark/internal/parallel"
 )
 
 const (
@@ -20,7 +21,7 @@ func newHandshakes(l Limits, share float64) Budget {
 	if l.Handshakes <= 0 {
 		return Budget{}
 	}
-	perSecond := share * l.Handshakes * float64(runtime.GOMAXPROCS(0))
+	perSecond := share * l.Handshakes * float64(parallel.Cores())
 	return NewBudgetWithBurst(perSecond, perSecond*handshakeBurst)
 }
 

@@ -10,12 +10,11 @@ const turnBytes = 4 << 10
 
 // Write pauses while strangers together have been sent more than Gate.Replies allows. It counts the bytes as they go to the socket, so
 // it bounds replies of every kind. Sources then take turns, however many connections each has, and so one that draws little hardly waits.
-//
-// Trusted addresses do not wait. Nor do exempt parties, or the addresses that they have called from, where their next handshakes begin.
 func (c *Conn) Write(p []byte) (written int, _ error) {
-	if c.from == nil || c.favoured || c.exempt.Load() {
+	if !c.isStranger() {
 		return c.Conn.Write(p)
 	}
+	c.giveWay(0)
 	for written < len(p) {
 		part := p[written:]
 		paid := c.gate.Replies.Take(len(part))

@@ -11,7 +11,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -128,7 +128,7 @@ func NewService(cfg ServiceConfig) *Service {
 		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cmp.Or(cfg.StrangersCatchUpBytes, cfg.CatchUpBytes)),
 		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity), uplink: newCapacity(0),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
-		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
+		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*parallel.Cores())),
 	}
 	for _, p := range []*pages{s.pages, s.strangersPages} {
 		p.histories = newPagesQueue(min(cfg.Capacity, maxHistoryLookups) * lookupBytes)
