@@ -30,12 +30,11 @@ const (
 // All envelopes of a Sealer carry the same point, which spares it and every operator a key exchange for each claim. It also
 // shows that they have one sender. A claimant who minds that can make a Sealer for each claim.
 type Sealer struct {
-	registry  record.Digest
-	roster    *roster.Roster
-	random    io.Reader
-	randomFor func(*record.Record) io.Reader // if it is set, it stands in for random in each envelope
-	point     x25519.Key
-	secrets   []x25519.Key // what the point shares with each seat
+	registry record.Digest
+	roster   *roster.Roster
+	random   io.Reader
+	point    x25519.Key
+	secrets  []x25519.Key // what the point shares with each seat
 }
 
 // NewSealer draws a point, and works out what it shares with each operator.
@@ -58,13 +57,8 @@ func NewSealerWithRand(registry record.Digest, r *roster.Roster, random io.Reade
 	return s
 }
 
-// Seal returns a new envelope each time, unless the Sealer is repeatable. It does not judge the claim: operators do that once they have
-// opened it.
+// Seal returns a new envelope each time. It does not judge the claim: operators do that once they have opened it.
 func (s *Sealer) Seal(claim *record.Record) Envelope {
-	if s.randomFor != nil {
-		s = new(*s)
-		s.random = s.randomFor(claim)
-	}
 	shard := claim.Slot().Name.Shard(s.roster.Shards())
 	return s.enclose(shard, s.drawShares(), paddedBody(claim, s.roster.Size()))
 }

@@ -18,19 +18,10 @@ func (sn *Sender) sealer() (*seal.Sealer, *roster.Roster) {
 	s := &sn.sealing
 	s.Lock()
 	defer s.Unlock()
-	if newest := sn.Verifier.Roster(); s.roster != newest && s.secret != nil {
-		s.sealer, s.roster = seal.NewRepeatableSealer(sn.Verifier.ID(), newest, *s.secret), newest
-	} else if s.roster != newest {
+	if newest := sn.Verifier.Roster(); s.roster != newest {
 		s.sealer, s.roster = seal.NewSealer(sn.Verifier.ID(), newest), newest
 	}
 	return s.sealer, s.roster
-}
-
-// SealRepeatably has all later claims sealed by seal.NewRepeatableSealer.
-func (sn *Sender) SealRepeatably(secret [32]byte) {
-	sn.sealing.Lock()
-	defer sn.sealing.Unlock()
-	sn.sealing.secret, sn.sealing.roster = &secret, nil
 }
 
 // encode makes what the seats are sent. Every seat gets the same envelope, so that they can tell when a peer has bundled it.

@@ -56,7 +56,6 @@ type User struct {
 	Dropping    atomic.Pointer[func() bool] // a connection that is made while this is set asks it, of each write, whether that is lost
 	Withholding atomic.Pointer[func()]      // while this is set, it is called in place of answering a request for history
 	Asked       sync.Map                    // the hashes of the names that any server has been asked for
-	Envelopes   sync.Map                    // the digests of the sealed claims that any server has been sent
 }
 
 // NewUser starts a registry for a test, which then runs in parallel with others.
@@ -154,9 +153,6 @@ func (c usersConn) Recv() (wire.Message, error) {
 				continue
 			}
 		case *wire.Submit:
-			for _, envelope := range m.Envelopes {
-				c.user.Envelopes.Store(record.Sum(envelope), true)
-			}
 			if c.drops != nil && (*c.drops)() {
 				continue
 			}

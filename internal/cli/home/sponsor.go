@@ -1,17 +1,10 @@
 package home
 
 import (
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io/fs"
-	"regexp"
-
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
-	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -24,28 +17,6 @@ func (h *Home) RegisterSponsor(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().IntSliceVar(&h.sponsorSeats, "sponsor-seats", nil, "the `numbers` of the seats that list that key, such as 3,7")
 	return cmd
 }
-
-// SealRepeatably makes a sponsor's claim travel in the same envelope when a later run sends it again, since a seat would bill a new one.
-// Other claimants go without: they pay nothing, and one secret would let seats link all their runs.
-func (h *Home) SealRepeatably(c *client.Client) error {
-	if h.sponsorKey == "" {
-		return nil
-	}
-	path, secret := h.RegistryPath(c.Verifier(), "sealing"), fmt.Appendf(nil, "ark/sealing/1\n%x\n", record.GenerateKey().Seed())
-	if err := files.Create(path, secret, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	kept, err := files.Read(path, files.MaxSmall)
-	if err != nil {
-		return err
-	} else if !sealingText.Match(kept) { // Anybody could guess a secret that a crash has emptied.
-		return fmt.Errorf("%s is damaged; delete it", path)
-	}
-	c.SealRepeatably(sha256.Sum256(kept))
-	return nil
-}
-
-var sealingText = regexp.MustCompile(`^ark/sealing/1\n[0-9a-f]{64}\n$`)
 
 // sponsor returns what those flags say, or nil if they were not given.
 func (h *Home) sponsor(size roster.Size) (*client.Sponsor, error) {

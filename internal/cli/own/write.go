@@ -95,9 +95,6 @@ func (a *App) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 func (a *App) newWriter(c *client.Client) *owner.Writer {
-	if err := a.SealRepeatably(c); err != nil {
-		a.Notef("warning: a claim that has to be sent again will be billed again: %v", err)
-	}
 	v := c.Verifier()
 	return &owner.Writer{Registry: c, Store: owner.Files{Store: a.Files(v)}, Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
 }

@@ -15,13 +15,6 @@ import (
 
 // This file takes a stored write to its outcome.
 
-// sealRepeatably makes a claim that is sent again, even by a later run, travel in the same envelope. A seat would bill a new one.
-func (s *Server) sealRepeatably(t *tx) {
-	secret := cmp.Or(get[[32]byte](t, secretKey), new(record.GenerateKey().Seed()))
-	t.put(secretKey, secret)
-	s.cfg.Client.SealRepeatably(*secret)
-}
-
 // resumeWrites starts the writes that are in the store. Nobody waits for them, so their outcomes go to the queue of messages.
 func (s *Server) resumeWrites() error {
 	unfinished, err := consult(s.store, func(t *tx) []*write { return getAll[write](t, t.under(writes)) })

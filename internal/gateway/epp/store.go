@@ -43,7 +43,6 @@ const (
 	lastRunKey key = "last-run"
 	labelKey   key = "label"
 	queueKey   key = "queue"
-	secretKey  key = "sealing-secret"
 )
 
 // A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with
