@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
@@ -78,5 +80,33 @@ func TestPollTellsOfACreateThatARescueLeavesOutAndThatComesBack(t *testing.T) {
 	wantMessage("shop.ark is this registrar's again")
 	if reply := await(1000, epptest.Domain("info", "shop.ark", "")); reply.Get("registrant") != "ada" {
 		t.Errorf("the domain has not come back whole: %s", reply.XML)
+	}
+}
+
+// Every operator that has heard of the update loses its disk, so only the gateway can prove it.
+func TestARunningGatewayLosesNothingWhenAllTheSignersAreGone(t *testing.T) {
+	cluster, session := startLeavingOut(t)
+	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+epptest.Servers("a.example.net")+"</add>")))
+	clitest.Must(session.Want(1000, epptest.Domain("create", "late.ark", "")))
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	handedIn := 0
+	dnstest.Eventually(t, "the gateway hands both certificates in", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		handedIn += cluster.Halt(ctx, 0, 0).Added
+		return handedIn >= 2
+	})
+	cluster.Rescue(0, 1, 2, 3)
+	for name, server := range map[string]string{"shop.ark": "a.example.net", "late.ark": ""} {
+		var reply *epptest.Reply
+		dnstest.Eventually(t, "the registry answers", func() bool {
+			reply = clitest.Must(session.Send(epptest.Domain("info", name, "")))
+			return reply.Code != 2400
+		})
+		if reply.Code != 1000 || reply.Get("hostObj") != server {
+			t.Errorf("%s has lost a write: %s", name, reply.XML)
+		}
 	}
 }

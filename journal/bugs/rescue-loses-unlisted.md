@@ -8,4 +8,4 @@ A model that read the documents found it. It is a limit, and [no protocol cures 
 
 **What was tried.** [A patch](../../experiments/recovery/reserve-every-slot.patch) kept every version for a certificate that might exist. The rescued registry then saved no claim in ten simulated minutes.
 
-**The test.** `TestAHaltedOperatorPutsTheCertificatesThatItIsHandedIntoItsSurvey`, in internal/server/rescue.
+**The tests.** `TestARunningGatewayLosesNothingWhenAllTheSignersAreGone`, in cmd/ark, and `TestAHaltedOperatorPutsTheCertificatesThatItIsHandedIntoItsSurvey`, in internal/server/rescue.
