@@ -47,6 +47,12 @@ func (l *Log) noteWhoIsHeard() {
 	}
 }
 
+// HeldUp reports whether a report has waited for so long that peers will soon need to hear this operator.
+func (l *Log) HeldUp() bool {
+	oldest := l.OldestHeard()
+	return oldest != world.Never && l.term.Reached(oldest+l.term.Patience/4)
+}
+
 // complaintDue returns when the operator is to complain, unless the leader loses the race sooner, or world.Never.
 func (l *Log) complaintDue() time.Duration {
 	t, patience, waiting := l.term, l.Patience(), l.oldestOwed()

@@ -30,6 +30,7 @@ func TestAttackByRestartingIntoAnEarlierEra(t *testing.T) {
 		w.assume(victim.status().Height == last.Height && w.at(1).status().Height < last.Height)
 		victim.crash(0)
 		mend()
+		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Passed](m) }) // The block would be decided after all.
 		w.settle()
 	})
 }
@@ -367,7 +368,7 @@ func TestAttackByDeletingTheNewestFilesOfALog(t *testing.T) {
 	s.rules.RejoinCheckpoints = 1000 // The log is trimmed at checkpoints, so the fold must not come to rest.
 	play(t, s, func(w *world) {
 		w.claimed("a.ark")
-		for range 3000 {
+		for range 9000 {
 			frames := w.at(1).stored()
 			for len(frames) > 0 && frames[len(frames)-1].Batch == nil {
 				frames = frames[:len(frames)-1]

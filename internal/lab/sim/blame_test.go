@@ -41,6 +41,26 @@ func TestADeadLeaderAndItsDeadSuccessorCostOneWait(t *testing.T) {
 	})
 }
 
+// Operators that are at rest pulse seldom, which must not pass for a network that no leader could help.
+func TestALeaderThatStallsARegistryAtRestFallsAsSoon(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 250 * ms {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := usual(7, setOf(5, 6))
+			s.rules.RejoinCheckpoints = 2
+			play(t, s, func(w *world) {
+				w.adversary.silence()
+				w.await(w.absent)
+				w.pass(8*time.Second + delay)
+				w.drop(func(from, _ *machine, m wire.Message) bool { return from.seat == 0 && is[*wire.Proposal](m) })
+				w.submit(w.sign("a.ark", nil), setOf(1))
+				w.inTime(2*time.Second, "the change of view", func() {
+					w.until(func() bool { return w.at(1).status().View > 0 })
+				})
+			})
+		})
+	}
+}
+
 // The leader gives two operators a false chain, and the liars cast no other vote. The other seven
 // are shown everything in good time, and would decide nothing by themselves.
 func TestAttackByDeceivingTwoOperators(t *testing.T) {

@@ -38,15 +38,17 @@ func feign(t *testing.T, liars roster.Set, within time.Duration, deposed ...int)
 		(&podium{world: w}).pulse(1)
 		w.pass(time.Second)
 		w.inTime(within, "a claim", func() { w.mustWin(w.insistAt(w.sign("a.ark", nil), w.honest(slow))) })
+		t.Logf("the claim was won at %v, in view %d", w.now, w.at(0).status().View)
 	})
 }
 
 // The liars lead views 5, 10, 15 and 20.
 func TestAttackByFeigningAQuickNetwork(t *testing.T) { feign(t, setOf(5, 10, 2, 7), patience) }
 
-// They lead every other view from the sixth on, so the honest leader before them must be given enough time.
+// They lead every other view from the sixth on, so the honest leader before them must be given enough time. They
+// help to depose the leader of view 2, which could get the claim through.
 func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) {
-	feign(t, setOf(6, 8, 10, 12), 22*time.Second)
+	feign(t, setOf(6, 8, 10, 12), 22*time.Second, 2)
 }
 
 // They help to depose the one leader that has twice the plain patience, and then lead the first four views that have enough.
