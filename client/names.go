@@ -9,7 +9,7 @@ import (
 )
 
 // A Listing is what has been found of a key's names. Each record is proven fresh, and its owner includes the key. Nothing proves that no
-// name is missing, unless it is from ScanNames: mirrors can leave one out, and they learn of a write a second or two late.
+// name is missing, unless it is from ScanNames: mirrors can leave one out, and lag by a second or two.
 //
 //	Signed    []*record.Record // the names that the key has signed a version of since it last became an owner, in order
 //	Given     []*record.Record // the others, in order; anybody can give a name to any key
@@ -36,8 +36,11 @@ type Scan = holdings.Scan
 // the changes since the Scan's last call, at about 250 bytes for each write in the registry, so no server can leave a
 // name out. It takes at least two seconds, which a transfer that has just been saved needs to reach the ledger.
 //
-// Each request may take as long as patience. After each, step is told how many records it brought, and may store the Scan.
-func (c *Client) ScanNames(ctx context.Context, s *Scan, patience time.Duration, step func(records int)) (*Listing, error) {
+// Each request may take as long as patience. After each, step is told how many records it brought, and may
+// store the Scan.
+func (c *Client) ScanNames(
+	ctx context.Context, s *Scan, patience time.Duration, step func(records int),
+) (*Listing, error) {
 	return c.finder.ScanNames(ctx, s, patience, step)
 }
 

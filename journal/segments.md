@@ -11,7 +11,7 @@
 ## Segments
 
 A segment is 16,384 pages, so it is a complete subtree of the log's Merkle tree, with one root. It has a file of pages, which never changes once the next begins, and a *table* of its pages' offsets and hashes. The table's name holds the segment's number, end and root.
-A start lists the directory, reads the headers of the open segment, and compares the root of it all with its checkpoint's. If those differ it believes no table, and reads every header as before.
+A start lists the directory, reads the headers of the open segment, and compares the root of it all with its checkpoint's. If those differ, and no damage after the tables' pages explains that, it believes no table, and reads every header as before.
 
 | Choice | Others, weighed on paper |
 |---|---|
@@ -47,6 +47,6 @@ Each row has the place of the version before, and that is hashed into its page.
 
 ## What is left
 
-- **A start that finds damage** still reads every page. So does the daily check, which has no budget in bytes.
+- **The daily check** reads every page, and has no budget in bytes. A start that finds damage in an old segment reads all the pages after it.
 - **A second directory** for old segments needs only `segments.go` and the tables' shelf to look there. Nothing else opens those files.
 - **A base** of live records must give a newcomer each record's place, which the tree's root does not cover. Places are the same at every honest operator, so five can vouch for a base's digest. Or a later revision writes 0, which no client reads. The index needs only the sealed segments' ends and roots, so it can stand without their files.

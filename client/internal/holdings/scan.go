@@ -12,7 +12,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// filingTime is about how long a saved update takes to reach the ledger. A claim needs none, since the feed waits for it.
+// filingTime is about how long a saved update takes to reach the ledger. The feed itself waits for a claim.
 const filingTime = 2 * time.Second
 
 // A Scan is how far the feed of all changes has been searched for some keys' names. It can be stored as JSON.
@@ -28,7 +28,9 @@ type Scan struct {
 
 // ScanNames takes a Scan to the end of the ledger, and looks its names up. It calls step with each part's records, once
 // the Scan has taken them in. Each request has so much time.
-func (fd *Finder) ScanNames(ctx context.Context, s *Scan, patience time.Duration, step func(records int)) (*Listing, error) {
+func (fd *Finder) ScanNames(
+	ctx context.Context, s *Scan, patience time.Duration, step func(records int),
+) (*Listing, error) {
 	var judges []*judge
 	for _, key := range s.Keys {
 		judges = append(judges, fd.newJudge(key))
@@ -85,7 +87,9 @@ func findFor(r *record.Record, judges []*judge) (f finding) {
 	return f
 }
 
-func (s *Scan) prove(ctx context.Context, reader *read.Reader, judges []*judge, patience time.Duration) (*Listing, error) {
+func (s *Scan) prove(
+	ctx context.Context, reader *read.Reader, judges []*judge, patience time.Duration,
+) (*Listing, error) {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Signed)), maps.Keys(s.Given))
 	slices.Sort(names)
 	records, errs := reader.LookupAll(ctx, names, patience)

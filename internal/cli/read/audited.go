@@ -137,9 +137,10 @@ func (a *App) verifyFork(path string) error {
 		return exit.Errorf(exit.Invalid, "%s is no proof of a fork: %w", path, err)
 	}
 	numbers := []uint64{fork.Audited.Number, fork.Shown.Number}
-	a.Report(map[string]any{"valid": true, "fork": map[string]any{"shard": fork.Shown.Shard, "checkpoints": numbers}}, func() {
-		a.Printf("Valid: shard %d has two histories. Checkpoints %d and %d are both certified, and contradict each other.",
-			fork.Shown.Shard, numbers[0], numbers[1])
+	view := map[string]any{"shard": fork.Shown.Shard, "checkpoints": numbers}
+	a.Report(map[string]any{"valid": true, "fork": view}, func() {
+		a.Printf("Valid: shard %d has two histories. Checkpoints %d and %d are both certified, "+
+			"and contradict each other.", fork.Shown.Shard, numbers[0], numbers[1])
 	})
 	return nil
 }
@@ -148,11 +149,13 @@ func (a *App) printSequel(s *audit.Sequel) {
 	switch {
 	case s == nil:
 	case s.Older:
-		a.Printf("That is older than checkpoint %d, which was audited here before and is still the one to extend.", s.After)
+		a.Printf("That is older than checkpoint %d, which was audited here before and is still the one to extend.",
+			s.After)
 	case len(s.Rescues) == 0:
 		a.Printf("It extends checkpoint %d, which was audited here before.", s.After)
 	default:
-		a.Printf("There has been a RESCUE, to roster %d, since checkpoint %d was audited here.", s.Rescues[len(s.Rescues)-1], s.After)
+		a.Printf("There has been a RESCUE, to roster %d, since checkpoint %d was audited here.",
+			s.Rescues[len(s.Rescues)-1], s.After)
 		if s.GivenUp == 0 {
 			a.Printf("It has kept every page of that checkpoint.")
 		} else {

@@ -43,7 +43,9 @@ func (s *search) add(listing *client.Listing) {
 }
 
 // searchIndexes finds the names of some keys. After an error it still returns those that it has proven.
-func (a *App) searchIndexes(ctx context.Context, c *client.Client, keys []record.PublicKey, maxGiven int) (search, error) {
+func (a *App) searchIndexes(
+	ctx context.Context, c *client.Client, keys []record.PublicKey, maxGiven int,
+) (search, error) {
 	s := newSearch()
 	for i, key := range keys {
 		listing, err := c.NamesOf(ctx, key, maxGiven)

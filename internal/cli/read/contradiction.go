@@ -62,7 +62,7 @@ func (a *App) checkAgainst(ctx context.Context, c *client.Client, held heldProof
 	if rival != nil {
 		path := a.RegistryPath(v, fmt.Sprintf("rival-%.16s.cert", rival.Record.Digest()))
 		if certfile.WriteCertificate(v, path, rival) == nil {
-			finding += ".\nThe other record's certificate is in " + path + ", and \"ark verify\" checks the two together"
+			finding += ".\nThe other record's certificate is in " + path + ", for \"ark verify\""
 		}
 	}
 	return exit.Errorf(exit.Invalid, "CONTRADICTION: %s.\n%s", finding, certfile.BrokenRegistry(v))
@@ -70,7 +70,9 @@ func (a *App) checkAgainst(ctx context.Context, c *client.Client, held heldProof
 
 // findRival reports whether a lookup contradicts the home's certificate. It also returns the certificate of the record
 // that the registry has for that version, if it has one.
-func (a *App) findRival(ctx context.Context, c *client.Client, held heldProof, result *client.Result) (*cert.Certified, bool) {
+func (a *App) findRival(
+	ctx context.Context, c *client.Client, held heldProof, result *client.Result,
+) (*cert.Certified, bool) {
 	mine, now := held.Record, result.Record
 	if now == nil || now.Version < mine.Version {
 		return nil, result.Fresh

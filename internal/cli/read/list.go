@@ -110,14 +110,17 @@ a name, but can leave one out, so never destroy a key on the strength of that li
 				}
 				keys = append(keys, key)
 			}
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.list(ctx, c, keys, f) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				return a.list(ctx, c, keys, f)
+			})
 		},
 	}
 	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, whose names to find")
-	// --quick takes a time that follows the key's names, and not the registry's size. It is off because a mirror can then
-	// hide a name. Give it to look a large registry over. See journal/whole-lists.md.
+	// --quick takes a time that follows the key's names, and not the registry's size. It is off because a mirror
+	// can then hide a name. Give it to look a large registry over. See journal/whole-lists.md.
 	cmd.Flags().BoolVar(&f.quick, "quick", false, "find a --key's names through mirrors, which can leave one out")
-	cmd.Flags().IntVar(&f.maxGiven, "max-given", defaultMaxGiven, "the greatest `number` of names to show that were merely given to a --key")
+	cmd.Flags().IntVar(&f.maxGiven, "max-given", defaultMaxGiven,
+		"the greatest `number` of names to show that were merely given to a --key")
 	return cmd
 }
 
@@ -164,7 +167,8 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 	if len(holdings) > 0 || failure == nil {
 		a.Report(report, func() { a.printHoldings(holdings, len(sought) > 0) })
 	}
-	if err := cmp.Or(failure, a.checkGiven(found, f)); err != nil { // A list that may lack names must not pass for whole.
+	// A list that may lack names must not pass for whole.
+	if err := cmp.Or(failure, a.checkGiven(found, f)); err != nil {
 		return err
 	}
 	if unread > 0 {

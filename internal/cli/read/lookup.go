@@ -204,8 +204,9 @@ func (a *App) HistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show every version of a name",
-		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked. Each date is proven by the ledger's page.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\n" +
+			"one before, and its owner's signature is checked. Each date is proven by the ledger's page.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.NameToRead(args[0])
 			if err != nil {

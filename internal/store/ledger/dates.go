@@ -21,7 +21,9 @@ func (l *Ledger) PagesOf(from record.Slot, limit int) (pages []uint64, _ error) 
 
 // ReadDate is Verify for the page that is said to hold a version. It returns that record, and the agreed time of the
 // checkpoint that listed it, to the second. The time is zero if that checkpoint had none.
-func ReadDate(k *cert.Checkpoint, page uint64, reply *wire.Pages, of record.Slot) (_ *record.Record, at time.Time, _ error) {
+func ReadDate(
+	k *cert.Checkpoint, page uint64, reply *wire.Pages, of record.Slot,
+) (_ *record.Record, at time.Time, _ error) {
 	verified, err := Verify(k, page, reply)
 	if err != nil {
 		return nil, at, err

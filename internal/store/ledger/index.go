@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
@@ -199,8 +200,24 @@ func (g *log) skipSegment(tables map[uint64]*sealed) bool {
 	if length <= 0 || length > MaxPage<<segmentBits || position(s.end, lastPage) > g.file.Size() {
 		return false
 	}
+	if g.skipped == g.pages() {
+		g.skipped = lastPage + 1
+	}
 	g.seal(s)
 	return true
+}
+
+// doubtsTables reports whether the tables of the first pages may be why the log does not hold k. They are, unless some
+// later page is damaged or missing. And a table with the wrong end makes all the later ones look so.
+func (g *log) doubtsTables(k *cert.Checkpoint, skipped uint64) bool {
+	if g.holds(k) {
+		return false
+	}
+	if g.lacks(skipped) >= k.Pages {
+		return true
+	}
+	_, err := g.readPage(nil, skipped-1)
+	return err != nil
 }
 
 // keepPages has the index forget all but the first pages. The caller holds mu for writing.

@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// ProvePrefix returns the proof of what root the first pages of a checkpoint in fs have, which must be some but not all.
-// It is the roots of the largest subtrees to either side of their end, from left to right.
+// ProvePrefix returns the proof of what root the first pages of a checkpoint in fs have, which must be some but not
+// all. It is the roots of the largest subtrees to either side of their end, from left to right.
 func ProvePrefix(fs disk.FS, k *cert.Checkpoint, pages uint64) ([]record.Digest, error) {
 	g, err := openLog(fs, nil)
 	if err != nil {
@@ -29,5 +29,5 @@ func PrefixRoot(k *cert.Checkpoint, pages uint64, proof []record.Digest) (record
 			return rootBefore(pages, proof), nil
 		}
 	}
-	return record.Digest{}, fmt.Errorf("%w: no proof of the first %d pages of checkpoint %d", cert.ErrInvalid, pages, k.Number)
+	return record.Digest{}, fmt.Errorf("%w: no proof of the first %d pages", cert.ErrInvalid, pages)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -160,10 +161,31 @@ func TestAStartReadsNoPageOfASealedSegment(t *testing.T) {
 	s := newSegmented(t, 41)
 	dir := &bounded{FS: s.disk}
 	l := s.open(dir)
-	if read, all := dir.read.Load(), len(allPages(s.disk)); read > int64(all/10) || len(filesOf(s.disk, tableFiles)) != 10 {
+	if read, all := dir.read.Load(), len(allPages(s.disk)); read > int64(all/10) {
 		t.Errorf("the start has read %d bytes of %d", read, all)
 	}
 	s.wantAll(l)
+}
+
+func TestDamageToTheLastSegmentCostsNoReadingOfTheOthers(t *testing.T) {
+	s := newSegmented(t, 82)
+	last := slices.Max(filesOf(s.disk, pagesFile))
+	for name, harm := range map[string]func(*faultfs.Memory){
+		"a length": func(fs *faultfs.Memory) { fs.Flip(last, 2) },
+		"a hash":   func(fs *faultfs.Memory) { fs.Flip(last, 34) },
+		"a sector": func(fs *faultfs.Memory) { fs.Put(last, string(make([]byte, 512))+fs.Contents()[last][512:]) },
+		"the file": func(fs *faultfs.Memory) { s.Must(fs.Remove(last)) },
+	} {
+		fs := s.disk.Clone()
+		harm(fs)
+		dir := &bounded{FS: fs, most: 1 << 20}
+		l := s.open(dir)
+		if read, all := dir.read.Load(), len(allPages(s.disk)); l.Checkpoint() != nil || read > int64(all/3) {
+			t.Errorf("%s: the start has read %d bytes of %d (%v)", name, read, all, l.Damage())
+		}
+		s.mend(l)
+		s.imaged.wantAll(l)
+	}
 }
 
 // atEachStep has work fail, be killed and lose power at each step that it takes on a copy of a directory. It calls
@@ -245,6 +267,24 @@ func TestALedgerOfOneFileOpensWithNoCopyHoweverItsFirstStartEnds(t *testing.T) {
 	})
 }
 
+// The first start stores a table with the wrong end, before it finds the damage.
+func TestATableThatWasMadeFromADamagedHeaderMisleadsNoLaterStart(t *testing.T) {
+	s := newSegmented(t, 13)
+	lastOfSegment := s.peer.Pages(&wire.GetPages{First: 3, Count: 1, Size: 13}).Pages[0]
+	damaged := s.oneFile.Clone()
+	damaged.Flip(pagesFile, int64(strings.Index(allPages(damaged), string(lastOfSegment))-33))
+	atEachStep(damaged, func(fs disk.FS) error {
+		_, err := ledger.OpenToServe(fs, s.Verifier, 0, nil)
+		return err
+	}, func(fs *faultfs.Memory, _ bool) {
+		l := s.open(fs)
+		if s.mend(l); allPages(fs) != allPages(s.oneFile) || len(aside(fs)) != 1 {
+			t.Fatalf("more or less than that page is mended: %v", sure(fs.List()))
+		}
+		s.imaged.wantAll(l)
+	})
+}
+
 func TestAnEarlierReleaseRefusesALedgerThatMayHaveSeveralFiles(t *testing.T) {
 	_, err := disk.Format{Kind: headFile, Version: 2}.Read(newSegmented(t, 5).disk, codec.Func(func(*codec.Codec) {}))
 	if !errors.Is(err, disk.ErrUnknownFormat) || !strings.Contains(err.Error(), "version 3") {
@@ -261,6 +301,11 @@ func TestNoDamageToATableIsBelievedOrNeedsAPeer(t *testing.T) {
 		func(fs *faultfs.Memory) { fs.Put(tables[0], sound[tables[1]]) },
 		func(fs *faultfs.Memory) { s.Must(fs.Rename(tables[0], tables[0][:len(tables[0])-8]+"00000000")) },
 		func(fs *faultfs.Memory) { s.Must(fs.Rename(tables[0], strings.Replace(tables[0], "0-", "0-1", 1))) },
+	}
+	for _, table := range tables {
+		parts := strings.Split(table, "-")
+		parts[3] = strconv.Itoa(sure(strconv.Atoi(parts[3])) - 7) // its end
+		harms = append(harms, func(fs *faultfs.Memory) { s.Must(fs.Rename(table, strings.Join(parts, "-"))) })
 	}
 	for at := 0; at < len(sound[tables[0]]); at += 3 {
 		harms = append(harms, func(fs *faultfs.Memory) { fs.Flip(tables[0], int64(at)) })

@@ -69,7 +69,9 @@ type sealed struct {
 }
 
 func newSealed(number uint64, end int64, root record.Digest) *sealed {
-	return &sealed{number: number, end: end, root: root, file: fmt.Sprintf(tableName, number, end, root[:])}
+	name := fmt.Appendf(nil, tableName, number, end, root[:])
+	name = fmt.Appendf(name, "-%08x", crc32.Checksum(name, tableSums)) // No root covers the end.
+	return &sealed{number: number, end: end, root: root, file: string(name)}
 }
 
 // sealedIn returns the segments whose tables are among some files, by number.
