@@ -10,7 +10,7 @@
 
 ## Segments
 
-A segment is 16,384 pages, so it is a complete subtree of the log's Merkle tree, with one root. It has a file of pages, which never changes once the next begins, and a *table* of its pages' offsets and hashes. The table's name holds the segment's number, end and root.
+A segment is 16,384 pages, so it is a complete subtree of the log's Merkle tree, with one root. It has a file of pages, which never changes once the next begins, and a *table* of its pages' offsets and hashes. The table's name holds the segment's number, offsets and root.
 A start lists the directory, reads the headers of the open segment, and compares the root of it all with its checkpoint's. If those differ, and no damage after the tables' pages explains that, it believes no table, and reads every header as before.
 
 | Choice | Others, weighed on paper |

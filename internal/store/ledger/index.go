@@ -146,7 +146,7 @@ func (g *log) add(length int, hash record.Digest) {
 		g.mu.Unlock()
 		return
 	}
-	s := newSealed(uint64(len(g.sealed)), full.end(), full.subtree(segmentBits, 0))
+	s := newSealed(uint64(len(g.sealed)), full.start(0), full.end(), full.subtree(segmentBits, 0))
 	s.held.Store(&full)
 	g.seal(s)
 	g.mu.Unlock()
@@ -193,10 +193,10 @@ func (g *log) skipSegment(tables map[uint64]*sealed) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := tables[uint64(len(g.sealed))]
-	if s == nil || g.open.pages() > 0 {
+	if s == nil || g.open.pages() > 0 || s.first != g.open.end() {
 		return false
 	}
-	length, lastPage := s.end-g.open.end(), (s.number+1)<<segmentBits-1
+	length, lastPage := s.end-s.first, (s.number+1)<<segmentBits-1
 	if length <= 0 || length > MaxPage<<segmentBits || position(s.end, lastPage) > g.file.Size() {
 		return false
 	}

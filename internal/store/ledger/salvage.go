@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -14,14 +15,38 @@ import (
 // holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn. What it finds there may
 // be a record's data, which its owner has made to look like a page.
 func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
-	file, err := segmentsIn(other)
+	files, err := segmentsIn(other)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	from := min(position(l.log.start(l.indexed), l.indexed)-headerSize, file.Size())
-	ahead := bufio.NewReaderSize(disk.Salvage(file, from, file.Size()), 4*MaxPage)
-	for {
+	defer files.Close()
+	from := position(l.log.start(l.indexed), l.indexed) - headerSize
+	for _, p := range files.pieces { // No page spans two, and a liar's names can put any gap between them.
+		file, err := other.Open(p.name)
+		if err != nil {
+			return err
+		}
+		skip := min(max(0, from-p.start), file.Size())
+		err = errors.Join(salvage(disk.Salvage(file, skip, file.Size()), visit), file.Close())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// salvage gives visit the sound pages among some bytes. It gives up after more zeros than a segment has bytes, since a
+// liar's sparse file can have terabytes of them.
+func salvage(contents io.Reader, visit func([]*record.Record)) error {
+	const blankRun = 64 << 10
+	ahead := bufio.NewReaderSize(contents, 4*MaxPage)
+	for blanks := int64(0); blanks <= (headerSize+MaxPage)<<segmentBits; {
+		run, _ := ahead.Peek(blankRun) // The next Peek meets any error again.
+		if zeros := len(run) - len(bytes.TrimLeft(run, "\x00")); zeros > headerSize {
+			skipped, _ := ahead.Discard(zeros - headerSize) // A header begins with zeros.
+			blanks += int64(skipped)
+			continue
+		}
 		header, err := ahead.Peek(headerSize)
 		if err != nil {
 			return unlessEOF(err)
@@ -40,6 +65,7 @@ func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // SharesClaim reports whether another copy of the ledger has the first record of a name just where this one has it. A record that cannot be

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -304,7 +306,7 @@ func TestNoDamageToATableIsBelievedOrNeedsAPeer(t *testing.T) {
 	}
 	for _, table := range tables {
 		parts := strings.Split(table, "-")
-		parts[3] = strconv.Itoa(sure(strconv.Atoi(parts[3])) - 7) // its end
+		parts[4] = strconv.Itoa(sure(strconv.Atoi(parts[4])) - 7) // its end
 		harms = append(harms, func(fs *faultfs.Memory) { s.Must(fs.Rename(table, strings.Join(parts, "-"))) })
 	}
 	for at := 0; at < len(sound[tables[0]]); at += 3 {
@@ -453,4 +455,19 @@ func TestVersionsOnEitherSideOfTheFarOffsetAreRead(t *testing.T) {
 		s.versions = append(s.versions, r)
 	}
 	s.wantAll(l)
+}
+
+func TestASalvageFindsThePagesOfEveryFileAndSkipsWhatALiarLeavesBetweenThem(t *testing.T) {
+	s := newSegmented(t, 13)
+	path := t.TempDir()
+	for _, name := range filesOf(s.disk, pagesFile) {
+		s.Must(os.WriteFile(filepath.Join(path, name), []byte(s.disk.Contents()[name]), 0o600))
+	}
+	s.Must(os.Truncate(filepath.Join(path, pagesFile), 1<<40))
+	s.Must(os.WriteFile(filepath.Join(path, pagesFile+"-1000000000000000000"), nil, 0o600))
+	found := 0
+	s.Must(s.Open(faultfs.NewMemory()).Salvage(disk.ReadOnly(path), func(page []*record.Record) { found += len(page) }))
+	if found != len(s.versions) {
+		t.Errorf("%d versions of %d are found", found, len(s.versions))
+	}
 }

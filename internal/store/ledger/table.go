@@ -46,8 +46,9 @@ func (t *heldTable) add(length int64, hash record.Digest) {
 
 const (
 	tableFiles = "ledger-table-"
-	// The name of a table's file has the segment's number, end and root. That is all that a start needs of the segment.
-	tableName = tableFiles + "%08d-%d-%x"
+	// The name of a table's file has the segment's number, first offset, end and root, and a checksum. That is all
+	// that a start needs of the segment.
+	tableName = tableFiles + "%08d-%d-%d-%x"
 	startSize = 8 + 4
 	hashSize  = len(record.Digest{})
 )
@@ -60,7 +61,8 @@ var (
 // A sealed is a segment that has all its pages.
 type sealed struct {
 	number uint64
-	end    int64 // the offset after its last page
+	first  int64 // the offset of its first page
+	end    int64 // the offset after its last
 	root   record.Digest
 	file   string // the name of its table
 
@@ -68,10 +70,10 @@ type sealed struct {
 	recovering sync.Mutex
 }
 
-func newSealed(number uint64, end int64, root record.Digest) *sealed {
-	name := fmt.Appendf(nil, tableName, number, end, root[:])
-	name = fmt.Appendf(name, "-%08x", crc32.Checksum(name, tableSums)) // No root covers the end.
-	return &sealed{number: number, end: end, root: root, file: string(name)}
+func newSealed(number uint64, first, end int64, root record.Digest) *sealed {
+	name := fmt.Appendf(nil, tableName, number, first, end, root[:])
+	name = fmt.Appendf(name, "-%08x", crc32.Checksum(name, tableSums)) // No root covers the offsets.
+	return &sealed{number: number, first: first, end: end, root: root, file: string(name)}
 }
 
 // sealedIn returns the segments whose tables are among some files, by number.
@@ -79,12 +81,13 @@ func sealedIn(names []string) map[uint64]*sealed {
 	found := map[uint64]*sealed{}
 	for _, name := range names {
 		var number uint64
-		var end int64
+		var first, end int64
 		var root []byte
-		if n, _ := fmt.Sscanf(name, tableFiles+"%d-%d-%x", &number, &end, &root); n != 3 || len(root) != hashSize {
+		_, err := fmt.Sscanf(name, tableFiles+"%d-%d-%d-%x", &number, &first, &end, &root)
+		if err != nil || len(root) != hashSize {
 			continue
 		}
-		if s := newSealed(number, end, record.Digest(root)); s.file == name {
+		if s := newSealed(number, first, end, record.Digest(root)); s.file == name {
 			found[number] = s
 		}
 	}
