@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -204,6 +205,18 @@ func TestTheLogIsReplayedBeyondALostCheckpoint(t *testing.T) {
 	s.win(own[1], quorum, 0)
 	s.Ledgers, s.Surveys[0].Logged, s.Despite.NewerCheckpoint = append(s.Ledgers, dir), k, true
 	if p := must(s.plan()); !carries(p, own[0]) || !carries(p, own[1]) {
+		t.Errorf("%+v", p.Accounts[0])
+	}
+}
+
+// An operator that is shown a certificate can endorse the next version before it has had the one before.
+func TestASurveyHasAVersionThatWasMarkedAfterTheNextWasEndorsed(t *testing.T) {
+	s := newScene()
+	own := s.claim(3)
+	s.win(own[0], quorum, 0)
+	s.markFirst(own[2], quorum, 0)
+	s.Surveys[0].AddFrames(s.v, []*signer.Frame{{Marks: []signer.Mark{{Record: own[1]}}}})
+	if p := must(s.plan()); !carries(p, own[2]) {
 		t.Errorf("%+v", p.Accounts[0])
 	}
 }

@@ -99,6 +99,11 @@ func (s *Survey) AddFrames(v *cert.Verifier, frames []*signer.Frame) {
 		p.Bases = append(p.Bases, more.Bases...)
 		p.Reports = append(p.Reports, more.Reports...)
 		p.Before = append(p.Before, more.Before...)
+		for _, m := range f.Marks { // The version before an early update may have come only after the endorsement.
+			if !m.Early {
+				p.Before = append(p.Before, m.Record)
+			}
+		}
 	}
 	s.addWords(v, frames)
 }
