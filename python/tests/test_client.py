@@ -68,7 +68,7 @@ class Offline(unittest.TestCase):
         self.assertRaises(OSError, Client, self.genesis, memory=self.dir / "home")
 
     def test_the_roster_is_looked_up_although_no_checkpoint_has_its_first_change(self) -> None:
-        change = SimpleNamespace(name=b"@roster", version=2, threshold=0, keys=[], data=b"")
+        change = SimpleNamespace(name=b"@roster", version=2, threshold=0, keys=[], data=b"", request=None, memo=b"")
 
         def gather(names: list[str], fetch: object) -> list[object]:
             return [False if fetch is private.fetch_claimed else change for _ in names]

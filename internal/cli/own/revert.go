@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -52,6 +53,8 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 		ch.resembles = endsInUndo
 	}
 	return a.writing(ctx, name, f, func(w *writer) error {
+		var earlier *record.Record
+		ch.check = func(from *record.Record) error { return w.refuseLapsed(earlier, from) }
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			ctx, cancel := w.limit(w.ctx)
 			defer cancel()
@@ -59,8 +62,7 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 			if err != nil {
 				return nil, exit.Errorf(exit.Unavailable, "nothing was written, since the history of %s cannot be read: %w\nSee \"ark status\".", name, err)
 			}
-			earlier, err := revertTarget(history, from, version)
-			if err != nil {
+			if earlier, err = revertTarget(history, from, version); err != nil {
 				return nil, err
 			}
 			a.Notef("bringing back the data of version %d", earlier.Version)
@@ -111,4 +113,25 @@ func endsInUndo(history []*record.Record) bool {
 	last := len(history) - 1
 	earlier := beforeLastChange(history[:last])
 	return earlier != nil && bytes.Equal(earlier.Data, history[last].Data)
+}
+
+// refuseLapsed fails if an earlier version has a name server whose name has been released and claimed again, and the current version has
+// not. That would count as a new line, and be pinned to the new holder.
+func (w *writer) refuseLapsed(earlier, current *record.Record) error {
+	ctx, cancel := w.limit(w.ctx)
+	defer cancel()
+	kept := zonetext.References(current.Name, current.Data)
+	for _, tie := range zonetext.Ties(earlier, nil) {
+		if slices.Contains(kept, zonetext.Reference{Target: tie.Target, Text: tie.Host}) {
+			continue
+		}
+		switch now, err := w.lookUpQuietly(ctx, w.client, tie.Target); {
+		case err != nil:
+			return exit.Errorf(exit.Unavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\".", tie.Target, err)
+		case now.Held() && now.HeldUnder() != tie.Tenure:
+			return exit.Errorf(exit.Usage, "nothing was written: version %d has the name server %s, and %s has been released since.\n"+
+				"If you trust its present owner, write the records with \"ark set\".", earlier.Version, tie.Host, tie.Target)
+		}
+	}
+	return nil
 }

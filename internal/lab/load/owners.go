@@ -163,8 +163,8 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 		heir = l.Workload.Key(o.name, o.holder+1)
 	}
 	prev, _ := record.Parse(o.newest) // It has been parsed before.
-	content := record.Content{Name: o.name, Version: o.version + 1, Prev: prev.Digest(), Owner: record.Sole(heir.Public())}
-	content.Data = l.Workload.AppendData(nil, o.name, content.Version)
+	content := record.After(o.name, prev, l.Genesis.Roster.Rules.RecordFormat())
+	content.Owner, content.Data = record.Sole(heir.Public()), l.Workload.AppendData(nil, o.name, content.Version)
 	w := &write{Load: l, caller: c.caller, manner: c.manner, prev: prev, record: workload.Sign(l.id, content, key), ticket: ticket}
 	if c.manner == doubleSigning {
 		w.twin = l.twinOf(content, key)

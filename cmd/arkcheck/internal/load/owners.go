@@ -35,9 +35,9 @@ func (l *Load) hotName(i int) (string, *record.Record) {
 
 // change drafts a claim, an update or a transfer after prev, unlike any other.
 func (l *Load) change(name string, prev *record.Record) record.Content {
-	next := record.Content{Name: name, Version: 1}
-	if prev != nil {
-		next = prev.Next()
+	next := record.After(name, prev, record.Format2)
+	if prev == nil && l.intN(4) == 0 { // as in a draft that an earlier release has signed
+		next = record.After(name, nil, record.Format1)
 	}
 	if next.Owner.IsNobody() || l.intN(3) == 0 {
 		next.Owner = l.owners.Draw(3)
