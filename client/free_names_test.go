@@ -1,13 +1,15 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -57,12 +59,80 @@ func (e *eavesdropper) take(names ...string) map[string]bool {
 }
 
 func TestALookupShowsNoServerANameThatWasNeverClaimed(t *testing.T) {
-	knownbug.Expect(t, "lookup-shows-a-free-name", "a server was told the hash")
 	simulate(t, func(t *testing.T) {
 		var servers eavesdropper
-		ctx, _, c := start(t, servers.options())
-		if must(c.Lookup(ctx, "a.ark")); len(servers.take("a.ark")) > 0 {
-			t.Error("a server was told the hash of a free name")
+		ctx, cluster, _ := start(t, servers.options())
+		c, found := cluster.PlainClient(client.Config{}), make(chan *client.Result, 1)
+		// Each call reports whether it has found the name.
+		calls := map[string]func(name string) bool{
+			"Lookup":      func(name string) bool { return must(c.Lookup(ctx, name)).Record != nil },
+			"LookupStale": func(name string) bool { return must(c.LookupStale(ctx, name)).Record != nil },
+			"History":     func(name string) bool { return len(must(c.History(ctx, name))) > 0 },
+			"LookupAll": func(name string) bool {
+				records, errs := c.LookupAll(ctx, []string{name}, 0)
+				return must(records[0], errs[0]) != nil
+			},
+			"LookupAsync": func(name string) bool {
+				c.LookupAsync(name, time.Time{}, func(r *client.Result, err error) { found <- must(r, err) })
+				return (<-found).Record != nil
+			},
+			"Certificate": func(name string) bool {
+				_, err := c.Certificate(ctx, name, 1)
+				return !errors.Is(err, client.ErrNotCertified)
+			},
+			"Prove": func(name string) bool {
+				_, _, err := c.Prove(ctx, name, [16]byte{1})
+				return !errors.Is(err, client.ErrWouldReveal)
+			},
+			"Reclaim": func(name string) bool {
+				_, err := c.Reclaim(ctx, name, 2, sole(bob), nil, bob)
+				return !errors.Is(err, client.ErrNotCertified)
+			},
+		}
+		for call, finds := range calls {
+			name := strings.ToLower(call) + ".ark"
+			if finds(name) || len(servers.take(name)) > 0 {
+				t.Errorf("%s has found a free name, or has told a server its hash", call)
+			}
+			must(cluster.Client().Claim(ctx, name, sole(alice), nil, alice))
+			if call == "LookupStale" {
+				time.Sleep(5 * time.Second) // for a checkpoint
+			}
+			if !finds(name) {
+				t.Errorf("%s misses a name that has just been claimed", call)
+			}
+		}
+	})
+}
+
+// A program that has not chosen to reveal names must not be refused for what hiding them costs.
+func TestACrowdOfHidingLookupsSharesItsBranches(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var fetches atomic.Int64
+		count := func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, isFetch := m.(*wire.GetLeaves); isFetch {
+				fetches.Add(1)
+			}
+			return m
+		}
+		ctx, cluster, owner := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap { return tap{in: count} })})
+		const claimed, asked = 600, 3000
+		each := func(names int, do func(n int, name string)) {
+			var all sync.WaitGroup
+			for n := range names {
+				all.Go(func() { do(n, fmt.Sprintf("n%d.ark", n)) })
+			}
+			all.Wait()
+		}
+		each(claimed, func(_ int, name string) { must(owner.Save(ctx, claim(cluster, name, alice))) })
+		c := cluster.PlainClient(client.Config{})
+		each(asked, func(n int, name string) {
+			if found, err := c.Lookup(ctx, name); err != nil || found.Record.Held() != (n < claimed) {
+				t.Errorf("%s: %v, %v", name, found, err)
+			}
+		})
+		if fetches.Load() > 100 {
+			t.Errorf("%d lookups have made %d requests for branches", asked, fetches.Load())
 		}
 	})
 }
@@ -115,7 +185,6 @@ func TestAskingWhetherAReleasedNameIsAvailableShowsItToNoServer(t *testing.T) {
 }
 
 func TestAPlainClaimOfAReleasedNameDoesNotSingleItOut(t *testing.T) {
-	knownbug.Expect(t, "claim-shows-a-released-name", "the released name was looked up alone")
 	simulate(t, func(t *testing.T) {
 		var servers eavesdropper
 		ctx, cluster, owner := start(t, servers.options())
@@ -123,9 +192,26 @@ func TestAPlainClaimOfAReleasedNameDoesNotSingleItOut(t *testing.T) {
 		must(owner.Set(ctx, must(owner.Save(ctx, claim(cluster, "b.ark", alice))).Certified.Record, []byte("edited"), alice))
 		time.Sleep(5 * time.Second) // for a checkpoint
 		servers.take()
-		must(cluster.Client().Claim(ctx, "a.ark", sole(bob), nil, bob))
-		if sent := servers.take("a.ark", "b.ark"); sent["a.ark"] && !sent["b.ark"] {
-			t.Error("the released name was looked up alone")
-		}
+		c := cluster.PlainClient(client.Config{BeforeSend: func(r *record.Record) error {
+			if sent := servers.take("a.ark", "b.ark"); r.Version == 1 || sent["a.ark"] != sent["b.ark"] {
+				t.Errorf("version %d is about to leave, and servers have been asked for %v", r.Version, sent)
+			}
+			return nil
+		}})
+		must(owner.Release(ctx, expect(t, cluster, true, 3)(c.Claim(ctx, "a.ark", sole(bob), nil, bob)), bob))
+		expect(t, cluster, true, 5)(c.Reclaim(ctx, "a.ark", 4, sole(bob), nil, bob))
+	})
+}
+
+func TestAHidingClaimNeitherUndoesAReleaseNorTakesAnEditedName(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{})
+		must(owner.Release(ctx, must(owner.Save(ctx, claim(cluster, "a.ark", alice))).Certified.Record, alice))
+		must(owner.Set(ctx, must(owner.Save(ctx, claim(cluster, "b.ark", alice))).Certified.Record, []byte("edited"), alice))
+		time.Sleep(5 * time.Second) // for a checkpoint
+		c := cluster.PlainClient(client.Config{})
+		expect(t, cluster, false, 2)(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+		expect(t, cluster, false, 2)(c.Claim(ctx, "b.ark", sole(bob), nil, bob))
+		expect(t, cluster, true, 1)(c.Claim(ctx, "c.ark", sole(bob), nil, bob))
 	})
 }

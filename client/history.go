@@ -15,6 +15,9 @@ import (
 // A Client reads at most 256 MiB of histories at once, which is some 56,000 versions of 4 KiB. Beyond that it refuses with
 // record.ErrTooLarge, and the refusal is temporary if other calls hold a part. Versions reads a history of any length.
 func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
+	if isFree, err := c.isHiddenAndFree(ctx, name); isFree || err != nil {
+		return nil, err
+	}
 	return c.reader.History(ctx, name)
 }
 
@@ -32,6 +35,9 @@ func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, 
 
 // Certificate is Renew for whichever record is a version of a name. It comes with all the later versions, up to a fresh one.
 func (c *Client) Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error) {
+	if err := c.refuseFree(ctx, name, ErrNotCertified); err != nil {
+		return nil, err
+	}
 	return c.reader.Certificate(ctx, name, version)
 }
 

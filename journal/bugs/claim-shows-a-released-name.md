@@ -1,7 +1,5 @@
 # Claiming a released name, or looking it up, shows it to a server in time to claim it first
 
-**It is open.**
-
 **Found by** a model that read the code, while fixing [released-name-leaks](released-name-leaks.md).
 
 **How it shows.** `Claim` seals version 1, which loses and is opened. It then looks the name up, reads its history, and only then seals the next version. By reading, `Reclaim` and `ark claim --from` also look the name up in the open, and so do `LookupPrivately`, `ark lookup`, a history, RDAP, the page, and `available` in JavaScript and Python.
@@ -19,8 +17,10 @@ But it protects nobody. Releases are public, and a branch has few. The patch's o
 | without the patch | 0 of 20 | 20 | 2.6 and 3.1 s |
 | with it | 0 of 20, of which 8 were gone before their turn | 35 | 6.4 and 10.8 s |
 
-So it was not kept, nor carried over to `--from`, JavaScript and the page.
+So it was not kept then, nor carried over to `--from`, JavaScript and the page.
 
 **Why reading less would not help.** A server that acts on the request for the branch alone won just the same. A claim must hold the digest of the release, so a claimant has to read that, and whatever it asks for narrows the choice. Only a claimant that reads all releases shows nothing. A whole fix needs a claim that links to no release, which is a new format of records and gives up the rule that an old claim cannot be played again.
+
+**The cure.** A claim [reads a released name among its neighbours](../hiding-by-default.md), and seals no version 1. That narrows the name to the released ones of its branch, and no further, which stays [a limit](../../docs/security.md#names-that-can-be-guessed).
 
 **The test.** `TestAPlainClaimOfAReleasedNameDoesNotSingleItOut`.

@@ -1,7 +1,5 @@
 # A plain lookup of a free name lets a server guess the name and claim it first
 
-**It is open.**
-
 **Found by** a model that read the documents.
 
 **How it shows.** Go's `Lookup` of a name that nobody has claimed sends the name's hash to a server, which can test guesses against it. By reading, so do `LookupAll`, `History`, HTTP with a nonce, DNS, `--proof`, `--allow-stale` and Python's `lookup_stale`.
@@ -15,4 +13,6 @@ Sharing branches would help only in a small registry. In a large one each name h
 
 **No claim makes such a lookup,** by reading. `Claim`, `ark claim`, `ark bulk claim`, EPP's `create` and JavaScript's `claim` ask for a name's hash only once a version of it is decided, and `ark available`, EPP's `check` and the page ask the tree. Go's `Reclaim` and JavaScript's `reclaim` do, if they are told of a release that never was.
 
-**The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`, for `Lookup` alone.
+**The cure.** Go's calls [hide a free name by default](../hiding-by-default.md), and share the branches that they fetch. `Config.Reveal` switches that off. DNS, HTTP with a nonce and `--proof` have to name what they prove, which stays [a limit](../../docs/security.md#names-that-can-be-guessed).
+
+**The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`.

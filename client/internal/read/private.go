@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,38 +52,80 @@ func (rd *Reader) proveAbsent(ctx context.Context, name string) (*Result, error)
 	if name == record.RosterName { // Its first version is in the genesis file, and in no tree.
 		return nil, nil
 	}
-	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
-	r := rd.readsOf(ask.Names[0])
-	branchAt := func(k *cert.CertifiedCheckpoint) []crowd.Branch {
-		return []crowd.Branch{crowd.BranchOf(ask.Names[0], crowd.Depth(k.Names))}
+	hash := record.HashName(name)
+	r := rd.readsOf(hash)
+	if r.sights.isClaimed(hash) {
+		return nil, nil
 	}
-	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one asked for the whole tree.
-	glance := func(ctx context.Context, s *conn.Server) (parts, error) {
-		sized, err := subtreesAt(ctx, s, nil, r.lately())
-		if err != nil {
-			return nil, err
-		}
-		return branchesAt(ctx, s, branchAt(sized[0].checkpoint), sized[0].checkpoint.Number)
-	}
-	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
+	absence, err := conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
 		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
-		parts, err := fetchWhole(ctx, r, stalledAfter, glance)
-		if err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+		s, err := r.glance(ctx, hash)
+		if err != nil || s.has(hash) {
 			return nil, err
 		}
 		horizon, err := r.horizon(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if floor := horizon.answer.Checkpoint.Number; slices.ContainsFunc(parts, func(p part) bool { return p.checkpoint.Number < floor }) {
-			if parts, err = r.branches(ctx, branchAt(horizon.answer.Checkpoint), floor); err != nil || parts.of(ask.Names[0]).Has(ask.Names[0]) {
+		if !s.isSince(horizon.answer.Checkpoint.Number) {
+			if s, err = r.since(ctx, hash, horizon.answer.Checkpoint); err != nil || s.has(hash) {
 				return nil, err
 			}
 		}
-		p := parts.of(ask.Names[0])
-		item := &cert.Item{Path: p.Path(ask.Names[0])}
-		return &Result{Name: name, Fresh: true, Vouchers: horizon.Vouchers, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}, nil
+		absence := s.absence(name)
+		absence.Fresh, absence.Vouchers = true, horizon.Vouchers
+		return absence, nil
 	})
+	if absence == nil && err == nil {
+		rd.NoteClaimed(hash)
+	}
+	return absence, err
+}
+
+// absence returns the Result, which is not fresh, for a name that the branch lacks.
+func (s *sight) absence(name string) *Result {
+	hash := record.HashName(name)
+	p := s.parts.of(hash)
+	ask, item := &cert.Ask{Names: []record.NameHash{hash}}, &cert.Item{Path: p.Path(hash)}
+	return &Result{Name: name, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}
+}
+
+// LookupStalePrivately is LookupStale, but sends a name's hash only if some checkpoint has the name.
+func (rd *Reader) LookupStalePrivately(ctx context.Context, typed string) (*Result, error) {
+	name, err := record.Readable(typed)
+	hash := record.HashName(name)
+	if r := rd.readsOf(hash); err == nil && name != record.RosterName && !r.sights.isClaimed(hash) {
+		if s, err := r.glance(ctx, hash); err != nil {
+			return nil, err
+		} else if !s.has(hash) {
+			return s.absence(name), nil
+		}
+	}
+	return rd.LookupStale(ctx, typed)
+}
+
+// ReleasesAround returns the newest records of all the released names in a name's cover, which may include that name's.
+// It returns none if a recent checkpoint shows that the name has at most one version, and then sends no hash at all.
+func (rd *Reader) ReleasesAround(ctx context.Context, name string) ([]*record.Record, error) {
+	hash := record.HashName(name)
+	r := rd.readsOf(hash)
+	s, err := r.glance(ctx, hash)
+	if err == nil && !rd.IsRecent(s.parts.of(hash).checkpoint) { // A liar could show the tree from before the release.
+		var horizon *Result
+		if horizon, err = r.horizon(ctx); err == nil {
+			s, err = r.since(ctx, hash, horizon.answer.Checkpoint)
+		}
+	}
+	isRewritten := func(leaf cert.Leaf) bool { return leaf.Slot.Name == hash && leaf.Slot.Version > 1 }
+	if err != nil || !slices.ContainsFunc(s.parts.of(hash).Leaves, isRewritten) {
+		return nil, err
+	}
+	cover := s.parts.cover(crowd.BranchOf(hash, s.depth), hash)
+	releases, _, err := r.sights.releases.do(ctx, cover[0], func() ([]*record.Record, error) {
+		found, errs := rd.lookupCovers(ctx, cover, 0, func(record.NameHash) bool { return true })
+		return slices.DeleteFunc(found, func(r *record.Record) bool { return !r.Released() }), cmp.Or(errs...)
+	})
+	return releases, err
 }
 
 // Available reports for each name whether it can be claimed, or why that is not known.
@@ -106,12 +149,19 @@ func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, e
 // LookupAllPrivately is LookupAll, with the privacy of LookupPrivately.
 func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
 	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
-		return rd.lookupClaimed(ctx, hashes, patience)
+		return rd.lookupClaimed(ctx, hashes, patience, true)
 	})
 }
 
-// lookupClaimed looks up those of some names that are in the tree, each with its cover.
-func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration) ([]*record.Record, []error) {
+// LookupAllClaimed is LookupAll, but sends no hash of a name that has never been claimed.
+func (rd *Reader) LookupAllClaimed(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
+		return rd.lookupClaimed(ctx, hashes, patience, false)
+	})
+}
+
+// lookupClaimed looks up those of some names that are in the tree, perhaps each with its cover.
+func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration, covered bool) ([]*record.Record, []error) {
 	var shown []record.NameHash
 	byShard, rosters := make([][]record.NameHash, len(rd.reads)), record.HashName(record.RosterName)
 	for _, hash := range hashes {
@@ -136,6 +186,9 @@ func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, p
 	wanted := make(map[record.NameHash]bool, len(hashes))
 	for _, hash := range hashes {
 		wanted[hash] = true
+	}
+	if !covered {
+		shown = slices.DeleteFunc(shown, func(hash record.NameHash) bool { return !wanted[hash] })
 	}
 	lookupAll := rd.lookupAll
 	if slices.ContainsFunc(shown, func(hash record.NameHash) bool { return !wanted[hash] }) {

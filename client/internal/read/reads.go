@@ -114,6 +114,7 @@ type reads struct {
 	writing    atomic.Int64 // how many writes were under way at their last step
 	loop       pace.Loop
 	supplier   atomic.Pointer[conn.Server] // whom fetchWhole asks first
+	sights     sights
 
 	mu              sync.Mutex
 	started, closed bool

@@ -35,6 +35,12 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 			return nil, err
 		}
 	}
+	// During draws the name is read while the claim is sent, and whoever guesses it can only tie.
+	if wr.HidesReleased && !wr.isDrawing(record.HashName(cl.wanted.Name)) {
+		if outcome, err := cl.takeReleased(ctx); outcome != nil || err != nil {
+			return outcome, err
+		}
+	}
 	first, err := cl.signAfter(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -63,7 +69,7 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 // isRival reports whether a certificate shows that a stranger has won version 1 of a name in a registry that holds draws.
 func (cl *claim) isRival(shown *cert.Certified) bool {
 	isOurs := func(key record.PublicKey) bool { return slices.Contains(cl.wanted.Owner.Keys, key) }
-	return cl.isDrawing(shown.Record) && shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0 && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
+	return cl.isDrawing(shown.Record.Slot().Name) && shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0 && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
 }
 
 // Reclaim is Claim for a name whose version released is a release.
@@ -78,7 +84,16 @@ func (wr *Writer) Reclaim(ctx context.Context, name string, released uint64, own
 	if err != nil {
 		return nil, err
 	}
-	cl.released = released
+	if cl.released = released; wr.HidesReleased {
+		if outcome, err := cl.takeReleased(ctx); outcome != nil || err != nil {
+			return outcome, err
+		}
+		if isClaimed, err := wr.reader.WasClaimed(ctx, name); err != nil {
+			return nil, err
+		} else if !isClaimed {
+			return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
+		}
+	}
 	return cl.pursue(ctx, func() (*cert.Certified, error) {
 		now, err := wr.reader.LookupPatiently(ctx, name)
 		switch {

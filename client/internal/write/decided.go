@@ -63,9 +63,9 @@ func (wr *Writer) readOutcomePatiently(ctx context.Context, r *record.Record) (*
 	return shown, err
 }
 
-// isDrawing reports whether a claim may have to wait for a draw.
-func (wr *Writer) isDrawing(claim *record.Record) bool {
-	return wr.Verifier.Roster().Rules.DrawUntil != 0 && wr.Verifier.Roster().Rules.DrawWait(wr.ShardOf(claim.Slot().Name).AgreedTime()) > 0
+// isDrawing reports whether a claim of a name may have to wait for a draw.
+func (wr *Writer) isDrawing(name record.NameHash) bool {
+	return wr.Verifier.Roster().Rules.DrawUntil != 0 && wr.Verifier.Roster().Rules.DrawWait(wr.ShardOf(name).AgreedTime()) > 0
 }
 
 // decideFirst is decide for the version 1 with which every Claim begins. If the name has been released, that version would wait out the
@@ -76,7 +76,7 @@ func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.
 	released := make(chan *cert.Certified, 1)
 	go func() {
 		// A Client may first hear of the draws from the seats that it sends the claim to.
-		for !wr.isDrawing(first) {
+		for !wr.isDrawing(first.Slot().Name) {
 			if wr.Sleep(ctx, limits.RetrySoon) != nil {
 				return
 			}

@@ -150,6 +150,9 @@ func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patien
 		if _, refused := errors.AsType[*fault.RefusedError](err); refused && attempt > 0 {
 			return nil, fault.Undetermined("it has been sent once, and could not be sent again", err)
 		}
+		if shown != nil && isClaim {
+			wr.reader.NoteClaimed(shown.Record.Slot().Name)
+		}
 		unknown, isUnknown := errors.AsType[*fault.UnknownError](err)
 		// A lookup for a first version would give its name away, and a change of roster waits until the one before is in force.
 		if !patient || !isUnknown || unknown.Reasons[0] != fault.ErrFutureVersion || r.Version == 1 || r.Name == record.RosterName {

@@ -1,0 +1,155 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/crowd"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A name is hidden by fetching its whole branch of the tree, which is about 15 kB. So calls share the branches that they
+// fetch, and a name that is known to have been claimed needs none.
+
+const (
+	maxSights  = 1024
+	maxClaimed = 1 << 18
+	// sightLife is how long a branch serves a caller that names no checkpoint. A newer one comes about once a second.
+	sightLife = time.Second
+)
+
+// sights are the branches of one shard that have lately been fetched, or are being.
+type sights struct {
+	fetching flights[crowd.Branch, *sight]
+	releases flights[record.NameHash, []*record.Record] // by the first name of a cover
+
+	mu      sync.Mutex
+	roster  *roster.Roster // under which the known were verified
+	depth   int            // of the last that was fetched
+	known   map[crowd.Branch]*sight
+	claimed map[record.NameHash]bool
+}
+
+// A sight is a branch that has been verified.
+type sight struct {
+	depth int
+	parts parts
+	at    time.Time // when it came
+}
+
+func (s *sight) has(hash record.NameHash) bool { return s.parts.of(hash).Has(hash) }
+
+func (s *sight) isSince(number uint64) bool {
+	return !slices.ContainsFunc(s.parts, func(p part) bool { return p.checkpoint.Number < number })
+}
+
+// NoteClaimed spares the next hiding lookup of a name its branch.
+func (rd *Reader) NoteClaimed(hash record.NameHash) {
+	s := &rd.readsOf(hash).sights
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claimed == nil || len(s.claimed) >= maxClaimed {
+		s.claimed = map[record.NameHash]bool{}
+	}
+	s.claimed[hash] = true
+}
+
+func (s *sights) isClaimed(hash record.NameHash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claimed[hash]
+}
+
+// glance returns a name's branch, as of whichever checkpoint a server has.
+func (r *reads) glance(ctx context.Context, hash record.NameHash) (*sight, error) {
+	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one
+	// asked for the whole tree.
+	fetch := func(ctx context.Context, server *conn.Server) (*sight, error) {
+		sized, err := subtreesAt(ctx, server, nil, r.lately())
+		if err != nil {
+			return nil, err
+		}
+		s := &sight{depth: crowd.Depth(sized[0].checkpoint.Names)}
+		s.parts, err = branchesAt(ctx, server, []crowd.Branch{crowd.BranchOf(hash, s.depth)}, sized[0].checkpoint.Number)
+		return s, err
+	}
+	isYoung := func(s *sight) bool { return time.Since(s.at) < sightLife }
+	return r.share(ctx, hash, isYoung, func() (*sight, error) { return fetchWhole(ctx, r, stalledAfter, fetch) })
+}
+
+// since returns a name's branch, as of a checkpoint or a later one.
+func (r *reads) since(ctx context.Context, hash record.NameHash, k *cert.CertifiedCheckpoint) (*sight, error) {
+	return r.share(ctx, hash, func(s *sight) bool { return s.isSince(k.Number) }, func() (s *sight, err error) {
+		s = &sight{depth: crowd.Depth(k.Names)}
+		s.parts, err = r.branches(ctx, []crowd.Branch{crowd.BranchOf(hash, s.depth)}, k.Number)
+		return s, err
+	})
+}
+
+// share returns a sight of a name's branch that will do, and fetches one only if no other call is fetching it.
+func (r *reads) share(ctx context.Context, hash record.NameHash, willDo func(*sight) bool, fetch func() (*sight, error)) (*sight, error) {
+	for all := &r.sights; ; {
+		all.mu.Lock()
+		if under := r.Verifier.Roster(); all.roster != under || len(all.known) >= maxSights {
+			all.roster, all.known = under, map[crowd.Branch]*sight{}
+		}
+		known, branch := all.known, crowd.BranchOf(hash, all.depth)
+		if s := known[branch]; s != nil && willDo(s) {
+			all.mu.Unlock()
+			return s, nil
+		}
+		all.mu.Unlock()
+		s, isOwn, err := all.fetching.do(ctx, branch, func() (*sight, error) {
+			s, err := fetch()
+			if err == nil {
+				all.mu.Lock()
+				defer all.mu.Unlock()
+				s.at, all.depth = time.Now(), s.depth
+				known[crowd.BranchOf(hash, s.depth)] = s // If the roster has changed meanwhile, nobody looks there.
+			}
+			return s, err
+		})
+		if isOwn || err != nil {
+			return s, err
+		}
+	}
+}
+
+// flights lets the callers that want one thing at one time share the work.
+type flights[K comparable, V any] struct{ underWay sync.Map }
+
+type flight[V any] struct {
+	done    chan struct{}
+	value   V
+	err     error
+	wasLeft bool // its caller gave up, so the error says nothing of the servers
+}
+
+// do runs work, which must end with ctx, unless another caller's is under way for the key.
+func (fs *flights[K, V]) do(ctx context.Context, key K, work func() (V, error)) (value V, isOwn bool, _ error) {
+	for {
+		found, isTaken := fs.underWay.LoadOrStore(key, &flight[V]{done: make(chan struct{})})
+		f := found.(*flight[V])
+		if !isTaken {
+			f.value, f.err = work()
+			f.wasLeft = f.err != nil && ctx.Err() != nil
+			fs.underWay.Delete(key)
+			close(f.done)
+			return f.value, true, f.err
+		}
+		select {
+		case <-ctx.Done():
+			return value, false, fault.Unavailable(ctx.Err())
+		case <-f.done:
+			if !f.wasLeft {
+				return f.value, false, f.err
+			}
+		}
+	}
+}
