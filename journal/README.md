@@ -84,6 +84,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [update-replays](update-replays.md) | a dynamic update that is refused stays refused |
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
+| [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |
+| [hiding-by-default](hiding-by-default.md) | what the Go client shows servers of a free name, and what hiding it costs |
 | [references](references.md) | a delegation or a manager is pinned to its target's tenure, so that a release hands nothing to a stranger |
 | [epp](epp.md) | a registrar's gateway: one command in two stores, and transfer codes that are keys |
 | [gateways-against-rfcs](gateways-against-rfcs.md) | a second reading of the DNS and EPP gateways, and where EPP departs from its RFCs |

@@ -34,6 +34,7 @@ These are in the order of their names.
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
 | [chain-stops-after-pauses](chain-stops-after-pauses.md) | A busy name's next update waited for the log, once five operators had been paused in turn |
 | [change-rivals-a-left-out-write](change-rivals-a-left-out-write.md) | After a rescue, a command took the version of its own home's saved write |
+| [claim-shows-a-released-name](claim-shows-a-released-name.md) | Claiming a released name singled it out to a server, in time to claim it first |
 | [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
 | [client-keeps-a-withdrawn-time](client-keeps-a-withdrawn-time.md) | A long-lived client sent claims before the opening, after a change of roster had put the agreed time back |
@@ -197,6 +198,7 @@ These are in the order of their names.
 | [long-manager-history](long-manager-history.md) | A new gateway answered SERVFAIL for a while if a name's manager had written thousands of versions |
 | [long-record-stops-nsd](long-record-stops-nsd.md) | An APL record of 65 prefixes, or an HTTPS record of 63 parameters, stopped NSD from taking the zone |
 | [lookup-outlasts-five-seconds](lookup-outlasts-five-seconds.md) | A first lookup could take far longer than its five seconds |
+| [lookup-shows-a-free-name](lookup-shows-a-free-name.md) | Go's plain lookup of a free name let a server guess the name and claim it first |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
 | [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
