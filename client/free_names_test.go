@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // An eavesdropper notes every name's hash that any server of a registry is sent.
@@ -213,5 +214,17 @@ func TestAHidingClaimNeitherUndoesAReleaseNorTakesAnEditedName(t *testing.T) {
 		expect(t, cluster, false, 2)(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
 		expect(t, cluster, false, 2)(c.Claim(ctx, "b.ark", sole(bob), nil, bob))
 		expect(t, cluster, true, 1)(c.Claim(ctx, "c.ark", sole(bob), nil, bob))
+	})
+}
+
+func TestAnOldDraftForAReleasedNameIsToldWhyItIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		first := must(c.Save(ctx, claim(cluster, "a.ark", alice))).Certified.Record
+		release := must(c.Save(ctx, must(must(client.DraftRelease(first)).Sign(cluster.Genesis.ID(), first, alice)))).Certified.Record
+		old := record.After("a.ark", release, record.Format1)
+		old.Owner = sole(bob)
+		_, err := c.SaveAfter(ctx, release, must(old.Sign(cluster.Genesis.ID(), release, bob)))
+		wantRefused(t, err, roster.ErrOldClaim)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -147,6 +148,11 @@ func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bo
 func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
 	for attempt := 0; ; attempt++ {
 		shown, err := wr.sender.Deliver(ctx, r, isClaim, patient)
+		if errors.Is(err, wire.Void.Err()) && !errors.Is(err, fault.ErrOutcomeUnknown) { // Operators do not say what is wrong with a sealed claim.
+			if why := wr.Verifier.Roster().Rules.TakesClaim(&r.Content); why != nil {
+				return nil, &fault.RefusedError{Reason: why}
+			}
+		}
 		if _, refused := errors.AsType[*fault.RefusedError](err); refused && attempt > 0 {
 			return nil, fault.Undetermined("it has been sent once, and could not be sent again", err)
 		}
