@@ -104,3 +104,22 @@ func TestAttackByUpdatingTheBills(t *testing.T) {
 		}
 	})
 }
+
+func TestSponsorsThatShareABundleAreBilledApart(t *testing.T) {
+	playOpening(t, roster.Opening{ClaimsPerDay: 1000, ClaimsBurst: 100}, func(w *world) {
+		w.await(w.absent)
+		var claims []*client
+		for i := range 9 {
+			claims = append(claims, w.pester(sponsors[min(i%3, 1)], w.sign(w.coin(0), nil), w.at(0)))
+		}
+		for _, c := range claims {
+			w.mustWin(c)
+		}
+		w.pass(2 * time.Second)
+		for i, want := range []uint64{3, 6} {
+			if line := w.at(1).billed()[patronage{0, 0, tagOf(0, sponsors[i])}]; line.Won != want {
+				w.violate("sponsor %d has won %d names, and its bill is %+v", i, want, line)
+			}
+		}
+	})
+}

@@ -16,7 +16,7 @@ var sponsoring = []mutation{
 	{"a sheet of bills that is not filed", "fold/file.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"f.turnSheet(j.ends.time)...", "f.turnSheet(j.ends.time)[:0]..."}},
 	{"an update of the bills", "early/early.go", theAttack("ByUpdatingTheBills"), []string{"case bills.IsName(r.Name):", "case false && bills.IsName(r.Name):"}},
 	{"a rescue that refills the allowances", "fold/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},
-	{"billing the last to bring a claim for the whole bundle", "desk/holds.go", theSeeds, []string{"for i, it := range p.items {", "for i := range p.items {\nit := p.items[len(p.items)-1]"}},
+	{"billing the last to bring a claim for the whole bundle", "desk/holds.go", "^TestSponsorsThatShareABundleAreBilledApart$", []string{"for i, it := range p.items {", "for i := range p.items {\nit := p.items[len(p.items)-1]"}},
 }
 
 // A mob asks a seat for all its allowance, in good envelopes and in ones that are never due. The sponsor comes last, and must get all of its quota and no more.
