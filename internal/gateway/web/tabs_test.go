@@ -1,7 +1,9 @@
 package web_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -22,7 +24,8 @@ type desktop struct {
 	*owner
 	profile     string
 	holdsWrites atomic.Bool
-	held        atomic.Int32 // how many writes have been held back. None of them is passed on.
+	held        atomic.Int32           // how many writes have been held back. None of them is passed on.
+	lastHeld    atomic.Pointer[[]byte] // the body of the last
 }
 
 func newDesktop(t *testing.T) *desktop {
@@ -35,6 +38,8 @@ func newDesktop(t *testing.T) *desktop {
 			api.ServeHTTP(w, request)
 			return
 		}
+		body, _ := io.ReadAll(request.Body)
+		d.lastHeld.Store(&body)
 		d.held.Add(1)
 		for d.holdsWrites.Load() && t.Context().Err() == nil {
 			time.Sleep(10 * time.Millisecond)
@@ -92,7 +97,7 @@ func TestAStaleTabIsNotToldThatAnUndoneChangeIsSaved(t *testing.T) {
 	}
 	set(second, "@ A 192.0.2.2\n", "Saved.*version 2")
 	set(second, "@ A 192.0.2.1\n", "Saved.*version 3")
-	set(d.browser, "@ A 192.0.2.2\n", "^!Changed since.*moved on to version 3.*with your changes")
+	set(d.browser, "@ A 192.0.2.2\n", "^!Nothing was written.*moved on to version 3.*with your changes")
 	d.agree("#review-edit", `\+ @ A 192.0.2.2`)
 	d.outcome("Saved.*version 4")
 	d.hasData("shop", "@ A 192.0.2.2\n")
@@ -150,10 +155,12 @@ func TestThePageSaysThatItsEarlierTryWasSaved(t *testing.T) {
 	d.holdsWrites.Store(true)
 	d.fill("data", "@ A 192.0.2.1\n")
 	d.agree("#review-edit", "Sign and save")
+	await(t, "the change to be sent", func() bool { return d.held.Load() > 0 })
 	d.click("#waiting button")
 	d.outcome("Not known")
 	d.holdsWrites.Store(false)
-	d.setElsewhere("shop", "@ A 192.0.2.1\n") // That is the very record which the page has sent.
+	must(http.Post(d.gateway+"/v1/records", "application/json", bytes.NewReader(*d.lastHeld.Load()))).Body.Close()
+	d.hasData("shop", "@ A 192.0.2.1\n")
 	d.fill("data", "@ A 192.0.2.2\n")
 	d.agree("#review-edit", "Sign and save")
 	d.outcome("^!This try was not writtenYour earlier change was saved as version 2")
