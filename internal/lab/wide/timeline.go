@@ -45,6 +45,18 @@ func sameContent(a, b *record.Record) bool {
 	return a.Version == b.Version && a.Prev == b.Prev && a.Owner.Equal(b.Owner) && bytes.Equal(a.Data, b.Data)
 }
 
+// leavesIDToLibrary reports whether the client has signed the write itself, under a request id that was not recorded.
+func (e *event) leavesIDToLibrary() bool {
+	return slices.Contains([]string{"set", "transfer", "release"}, e.Call)
+}
+
+// mayHaveMade reports whether a record may be that of a write which has recorded what it sent. Two owners' releases of
+// one version differ only in their request ids.
+func (e *event) mayHaveMade(r *record.Record) bool {
+	sent := get(record.Parse(e.Sent))
+	return sameContent(sent, r) && (sent.Request == r.Request || e.leavesIDToLibrary())
+}
+
 func newTimeline(records [][]byte, events []*event) *timeline {
 	h := &timeline{versions: []version{{}}, events: events, shown: map[*event][]int{}}
 	for _, raw := range records {
@@ -91,10 +103,18 @@ func (h *timeline) landed(e *event) int {
 	if e.Sent == nil {
 		return max(0, slices.IndexFunc(h.versions, func(v version) bool { return v.token == e.Token }))
 	}
-	if r := get(record.Parse(e.Sent)); int(r.Version) < len(h.versions) && sameContent(r, h.versions[r.Version].Record) {
-		return int(r.Version)
+	n := int(get(record.Parse(e.Sent)).Version)
+	if n >= len(h.versions) || !e.mayHaveMade(h.versions[n].Record) {
+		return 0
 	}
-	return 0
+	mayBeTheWinner := func(other *event) bool {
+		mayBeSaved := other.Kind == kindWrite && (other.Outcome == saved || other.Outcome == unknown)
+		return mayBeSaved && other.Sent != nil && other.mayHaveMade(h.versions[n].Record)
+	}
+	if e.Outcome == lost && e.leavesIDToLibrary() && slices.ContainsFunc(h.events, mayBeTheWinner) {
+		return 0
+	}
+	return n
 }
 
 // candidates returns the versions that an answer may stand for, oldest first. None can be shown before it was sent.
