@@ -106,3 +106,23 @@ func TestAnOlderHomesJobSucceedsAgainOnceItsRowsAreRenewed(t *testing.T) {
 	wantText(t, run(u, exit.OK, "set", "name,data\nshop,; a\n", "--job", "kept"), "shop.ark,saved,2")
 	run(u, exit.Retired, "set", "name,data\nshop,; b\n", "--job", "rivalled")
 }
+
+// Release 95d457b7 has one file for a job, a command and a name. It has finished one row, and has only begun the other.
+func TestARowThatTheLastReleaseHasFinishedIsNotWrittenAgain(t *testing.T) {
+	u := clitest.NewUser(t)
+	h, v := &home.Home{Dir: u.Dir}, u.Cluster.Client().Verifier()
+	clitest.Must(0, home.WriteNote(h.RegistryPath(v, "bulk", "189f40034be7a199f1fa9891668ee3ab"), "ark/job/1", []byte("j\n")))
+	for name, fields := range map[string]string{"done.ark": `"result":"saved","version":2`, "begun.ark": `"open":true`} {
+		u.Want(exit.OK, "claim", name)
+		u.Want(exit.OK, "set", name, "; a")
+		u.Want(exit.OK, "set", name, "; later")
+		text := fmt.Appendf(nil, `{"format":"ark/row/1","fingerprint":"%x",%s}`, sha256.Sum256([]byte("set "+name+" 0 0 [] ; a\n")), fields)
+		clitest.Must(0, h.Files(v).Write(name, fmt.Sprintf("%.12x.row", sha256.Sum256([]byte("j set"))), text))
+	}
+	for range 2 {
+		wantText(t, run(u, exit.OK, "set", "name,data\ndone,; a\nbegun,; a\n", "--resume", "j"), "done.ark,saved,2", "begun.ark,saved,4")
+	}
+	if left := clitest.Must(h.Files(v).Scan("*.row")); len(left) > 0 {
+		t.Errorf("%v is not converted", left)
+	}
+}

@@ -75,6 +75,14 @@ func NewUserAtOpening(t *testing.T, opening roster.Opening) *User {
 	return newUser(t, &rules)
 }
 
+// NewUserBeforeAmendment is NewUser for a registry that has been upgraded, and does not take format 2 yet.
+func NewUserBeforeAmendment(t *testing.T) *User {
+	t.Parallel()
+	rules := roster.DefaultRules()
+	rules.Revision = roster.Revision2
+	return newUser(t, &rules)
+}
+
 func newUser(t *testing.T, rules *roster.Rules) *User {
 	u := &User{T: t, Dir: t.TempDir()}
 	u.Cluster = inproc.Start(t, inproc.Options{Rules: rules, Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {

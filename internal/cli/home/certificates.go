@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -83,6 +84,7 @@ func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
 // WriteCertificate replaces one of a name's files of certificates. A loose file stays loose, since its owner has been told its path. A
 // packed one is only staged, and goes without the changes of roster, which the home has anyway.
 func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents cert.File) error {
+	cmp.Or(h.whole, h).recent.add(name, file)
 	path := h.NamePath(v, name, file)
 	if _, err := os.Lstat(path); err == nil || h.Files(v).Form() == namefiles.Loose {
 		return certfile.Write(v, path, contents)

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	haltWatch = 1500 * time.Millisecond
 	// handInTime bounds one round, which a slow operator would otherwise keep from the others' next.
 	handInTime = 30 * time.Second
+	// readingTime bounds the reading of certificates, which in a registrar's home would outlast the operator's wait.
+	readingTime = 4 * time.Second
+	// maxRecent is how many of the certificates that this run has stored are read before any other.
+	maxRecent = 16 << 10
 )
 
 // HandInOnHalt watches for a halt until stop is called. It is for a gateway that keeps its certificates in the home.
@@ -48,23 +53,58 @@ func (h *Home) handIn(ctx context.Context, c *client.Client) {
 	}
 }
 
-// allCertificates returns those that can be read before ctx ends.
+// A keptFile is one of a name's files of certificates.
+type keptFile struct{ name, file string }
+
+// recentFiles are the last that this run has stored.
+type recentFiles struct {
+	mu    sync.Mutex
+	files []keptFile
+}
+
+func (r *recentFiles) add(name, file string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.files = append(r.files[max(0, len(r.files)+1-maxRecent):], keptFile{name, file})
+}
+
+func (r *recentFiles) all() []keptFile {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.files)
+}
+
+// allCertificates returns the recent ones, and as many others as can be read in time.
 func (h *Home) allCertificates(ctx context.Context, v *cert.Verifier) (all []*cert.Certified) {
+	read := func(ctx context.Context, files []keptFile) {
+		parsed := make([]cert.File, len(files))
+		parallel.For(len(files), true, func(i int) {
+			if ctx.Err() == nil {
+				parsed[i], _ = h.ReadCertificate(v, files[i].name, files[i].file)
+			}
+		})
+		for _, file := range parsed {
+			all = append(all, file.Certificates...)
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, readingTime)
+	defer cancel()
+	recent, isRead := h.recent.all(), map[keptFile]bool{}
+	if read(ctx, recent); len(recent) == maxRecent {
+		return all
+	}
+	for _, file := range recent {
+		isRead[file] = true
+	}
+	var others []keptFile
 	found, _ := h.Files(v).Scan("*.cert")
-	var files [][2]string
-	for name, some := range found {
-		for _, file := range some {
-			files = append(files, [2]string{name, file})
+	for name, files := range found {
+		for _, file := range files {
+			if !isRead[keptFile{name, file}] {
+				others = append(others, keptFile{name, file})
+			}
 		}
 	}
-	read := make([]cert.File, len(files))
-	parallel.For(len(files), true, func(i int) {
-		if ctx.Err() == nil {
-			read[i], _ = h.ReadCertificate(v, files[i][0], files[i][1])
-		}
-	})
-	for _, file := range read {
-		all = append(all, file.Certificates...)
-	}
+	read(brief, others)
 	return all
 }

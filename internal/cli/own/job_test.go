@@ -52,3 +52,22 @@ func TestATokenNamesOneRecordAcrossARescue(t *testing.T) {
 	other.Want(exit.Duplicate, "set", "shop", "; new", "--from", present)
 	other.Want(exit.Lost, "set", "shop", "; new", "--from", lost)
 }
+
+func TestBeforeTheAmendmentALockHoldsOrIsRefused(t *testing.T) {
+	u := clitest.NewUserBeforeAmendment(t)
+	u.Want(exit.OK, "claim", "shop")
+	rival, lock := u.Elsewhere(), []string{"set", "shop", "; locked", "--from", "1"}
+	output := &clitest.TriggeredOutput{Text: "+ ; locked", Act: func() { rival.Want(exit.OK, lock...) }}
+	if err := u.Run(t.Context(), output, lock...); exit.Of(err) != exit.Duplicate {
+		t.Errorf("the second writer ends with %v:\n%s", err, output)
+	}
+	keepKeyInAgent(u)
+	for _, flag := range []string{"--job=j", "--from=2"} {
+		if said := u.Want(exit.Refused, "add", "shop", "www A 192.0.2.1", flag); !strings.Contains(said, "--revision 3") {
+			t.Errorf("%s does not name the amendment:\n%s", flag, said)
+		}
+	}
+	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
+	u.Want(exit.OK, "release", "shop", "--yes")
+	u.Want(exit.OK, "claim", "shop", "--from", "4")
+}
