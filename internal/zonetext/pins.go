@@ -46,11 +46,28 @@ func (p *pin) Code(c *codec.Codec) {
 	c.Fixed(p.tenure[:])
 }
 
-// An UnownedError means that a new reference leads to a .ark name that has no owner, and so no tenure to be pinned to.
-type UnownedError struct{ Reference }
+// An UnownedError means that a new reference cannot be pinned: its target has no owner, or not the one that an older reference is
+// pinned to. A name has one pin, so the new reference would bring the lapsed one back.
+type UnownedError struct {
+	Reference
+	Lapsed string // the Text of that older reference, or ""
+}
 
 func (e *UnownedError) Error() string {
+	if e.Lapsed != "" {
+		return fmt.Sprintf("%q has lapsed, since %s has been released, and adding %q would bring it back: remove it first",
+			e.Lapsed, e.Target, e.Text)
+	}
 	return fmt.Sprintf("%q leads to %s, which has no owner, and whoever claimed that could answer in its place", e.Text, e.Target)
+}
+
+// hasLapsed reports whether a reference in a record is pinned to another tenure than its target has.
+func (r Reference) hasLapsed(in, target *record.Record) bool {
+	pin := ServerPin(in, r.Target)
+	if r.isInclude() {
+		pin = ListedPin(in, r.Target)
+	}
+	return !pin.IsZero() && pin != target.HeldUnder()
 }
 
 // Pin sets the pins of next, whose data must be final. from is the record that the data was edited from, or nil.
@@ -67,7 +84,8 @@ func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*r
 		kept = References(from.Name, from.Data)
 	}
 	pins, renewed := map[string]record.Tenure{}, map[string]bool{}
-	for _, r := range References(next.Name, next.Data) {
+	all := References(next.Name, next.Data)
+	for _, r := range all {
 		switch {
 		case renewed[r.Target]:
 		case slices.Contains(kept, r) && next.Name == from.Name:
@@ -79,7 +97,12 @@ func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*r
 			if err != nil {
 				return fmt.Errorf("%s, which %s refers to, cannot be read: %w", r.Target, next.Name, err)
 			} else if target.Free() {
-				return &UnownedError{r}
+				return &UnownedError{Reference: r}
+			}
+			for _, old := range all {
+				if old.Target == r.Target && slices.Contains(kept, old) && old.hasLapsed(from, target) {
+					return &UnownedError{r, old.Text}
+				}
 			}
 			pins[r.Target], renewed[r.Target] = target.HeldUnder(), true
 		}

@@ -74,6 +74,11 @@ func TestAnEditKeepsAPinThatHasLapsed(t *testing.T) {
 				t.Errorf("format %d: the pin is %v, want %v", format.Number(), got, first)
 			}
 		}
+		more := g["shop.ark"].Next()
+		more.Data = append(more.Data, "\nother NS ns2.host.ark."...)
+		if refusal, ok := errors.AsType[*UnownedError](Pin(&more, g["shop.ark"], g.lookUp)); !ok || refusal.Lapsed != "ns.host.ark." {
+			t.Errorf("format %d: a second server brings the first back", format.Number())
+		}
 		moved := record.After("plan.ark", nil, record.Format2)
 		moved.Owner, moved.Data = g["shop.ark"].Owner, g["shop.ark"].Data
 		err := Pin(&moved, g["shop.ark"], g.lookUp)

@@ -46,6 +46,16 @@ export function listedPin({ extensions }, target) {
   return null;
 }
 
+/** @type {(reference: Reference) => boolean} */
+const isInclude = ({ text }) => text.startsWith('$INCLUDE ');
+
+/**
+ * A name that was claimed in format 1 could list no pins, so its servers are tied to the names that were also claimed in format 1.
+ * @type {(record: NameRecord, reference: Reference) => string | null}
+ */
+const pinOf = (record, reference) =>
+  listedPin(record, reference.target) ?? (!isInclude(reference) && heldUnder(record) === FORMAT_1_TENURE ? FORMAT_1_TENURE : null);
+
 /**
  * Returns the extensions of a record that is to have some data, and follows `from`. A reference that `from` has too keeps its pin, even
  * if that has lapsed, so an edit never hands a name to whoever has claimed its target since. It throws for a new one to a free name.
@@ -59,6 +69,9 @@ export async function pinned(wanted, from, lookUp) {
     const added = all.find((reference) => reference.target === target && !kept.includes(reference.text));
     const tenure = added ? heldUnder(await lookUp(target)) : from && listedPin(from, target);
     if (added && !tenure) throw new Error(`“${added.text}” leads to ${target}, which has no owner, and whoever claimed that could answer in its place`);
+    const hasLapsed = (/** @type {Reference} */ old) => from && kept.includes(old.text) && (pinOf(from, old) ?? tenure) !== tenure;
+    const lapsed = added && all.find((old) => old.target === target && hasLapsed(old));
+    if (lapsed) throw new Error(`“${lapsed.text}” has lapsed, since ${target} has been released, and adding “${added.text}” would bring it back: remove it first`);
     if (tenure) pins.push(encodeBytes(utf8(target)), unhex(tenure));
   }
   const others = from?.extensions.filter(({ tag }) => tag !== PINS) ?? [];
@@ -73,11 +86,9 @@ export async function lapsedServers(own, manager, lookUp) {
   /** @type {Map<string, {target: string, pin: string | null}>} by host */
   const ties = new Map();
   for (const record of manager ? [own, manager] : [own]) {
-    // A name that was claimed in format 1 could list no pins, so it is tied to the names that were also claimed in format 1.
-    const unlisted = heldUnder(record) === FORMAT_1_TENURE ? FORMAT_1_TENURE : null;
-    for (const { target, text } of references(own.name, exactText(record))) {
-      const isServer = !text.startsWith('$INCLUDE ') && target !== record.name;
-      if (isServer && !ties.has(text)) ties.set(text, { target, pin: listedPin(record, target) ?? unlisted });
+    for (const reference of references(own.name, exactText(record))) {
+      const { target, text } = reference;
+      if (!isInclude(reference) && target !== record.name && !ties.has(text)) ties.set(text, { target, pin: pinOf(record, reference) });
     }
   }
   const targets = [...new Set([...ties.values()].filter(({ pin }) => pin).map(({ target }) => target))];

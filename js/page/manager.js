@@ -26,8 +26,8 @@ async function describe(registry, domain, text, include) {
     if (Date.now() - began > LIMIT_MS) throw new Error('its history is too long to read here');
     return versionsBefore(registry, later, Infinity);
   }
-  if (!(await isInForce(include, newest, before))) {
-    const why = include.pin || newest?.version >= include.since ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
+  if (!newest || !(await isInForce(include, newest, before))) {
+    const why = include.pin || (newest && newest.version >= include.since) ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
     return [h('p.warn', 'No records are included: ', other, why)];
   }
   const texts = [text, exactText(newest)];

@@ -85,7 +85,7 @@ function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine
   }
   const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway', memory: false });
   const claim = (key = owner) => finish(client.claim('coveted', me, utf8(''), [key]));
-  const reclaim = (key = owner, options = {}) => finish(client.reclaim('coveted', release.version, me, utf8(''), [key], options));
+  const reclaim = (key = owner, options = {}) => finish(client.reclaim('coveted', release.version, me, utf8(''), [key], { reveal: true, ...options }));
   return { client, calls, finish, claim, reclaim };
 }
 
@@ -274,7 +274,7 @@ test('a slow claim with such a key, of a name that is released meanwhile, says t
 
 test('such a key takes a released name back with reclaim, which sends no version 1', async (t) => {
   const { client, calls, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
-  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token]))).record.digest, mineAgain.digest);
+  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token], { reveal: true }))).record.digest, mineAgain.digest);
   assert.deepEqual(calls.map(({ path }) => path), ['names', 'claims']);
 });
 
@@ -284,7 +284,7 @@ for (const [what, newest] of Object.entries({ release: releasedAgain, transfer: 
   for (const [who, key] of Object.entries({ 'is saved': owner, 'cannot tell, with a key that always signs alike,': token })) {
     test(`a reclaim that is repeated after a ${what} ${who} and sends nothing`, async (t) => {
       const { client, calls, finish } = simulate(t, ({ path }) => (path === 'names' ? proof(newest) : silence()));
-      const ended = await finish(client.reclaim('coveted', release.version, me, utf8(''), [key], { earlier: [mineAgain.bytes] }));
+      const ended = await finish(client.reclaim('coveted', release.version, me, utf8(''), [key], { reveal: true, earlier: [mineAgain.bytes] }));
       if (key === token) assert.ok(ended instanceof (newest === givenAway ? ClaimedBeforeError : ReleasedError), ended);
       else assert.deepEqual([ended.record?.digest, ended.newest?.digest], [mineAgain.digest, newest.digest]);
       assert.equal(to('claims', calls).length, 0);
@@ -294,7 +294,7 @@ for (const [what, newest] of Object.entries({ release: releasedAgain, transfer: 
 
 test('reclaim is the way on from an old version 1, even if that is among the earlier records', async (t) => {
   const { client, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
-  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token], { earlier: [mine.bytes] }))).record?.digest, mineAgain.digest);
+  assert.equal((await finish(client.reclaim('coveted', release.version, me, utf8(''), [token], { reveal: true, earlier: [mine.bytes] }))).record?.digest, mineAgain.digest);
 });
 
 test('unique signatures differ, and another library accepts them', () => {
@@ -410,7 +410,7 @@ for (const [how, spell] of Object.entries(spellings)) {
   for (const method of ['claim', 'reclaim']) {
     test(`a ${method} that is saved is not called lost for ${how}`, async (t) => {
       const { client, finish } = simulate(t, () => proof(mine));
-      assert.ifError((await finish(client[method]('coveted', ...(method === 'reclaim' ? [release.version] : []), spell(owner.publicKey), utf8(''), [owner]))).message);
+      assert.ifError((await finish(client[method]('coveted', ...(method === 'reclaim' ? [release.version] : []), spell(owner.publicKey), utf8(''), [owner], { reveal: true }))).message);
     });
   }
 }

@@ -60,6 +60,7 @@ for (const format of [1, 2]) {
     await write('host.ark', null);
     await assert.rejects(set('shop.ark', '@ NS other.host.ark.'), RefusedError);
     await write('host.ark', 'ns A 203.0.113.66');
+    await assert.rejects(set('shop.ark', '@ NS ns.host.ark.\n@ NS other.host.ark.'), /would bring it back/);
     await set('shop.ark', '@ NS ns.example.\n@ NS ns.host.ark.');
     assert.deepEqual(await served('shop.ark'), ['NS ns.example.']);
   });
@@ -98,7 +99,7 @@ test('a claim that is repeated by its word finds its record in the history', asy
   const { client, write } = registry(t);
   await write('shop.ark', '');
   const release = await write('shop.ark', null);
-  const again = (/** @type {string} */ request, options = {}) => client.reclaim('shop', 2, me, utf8(''), [key], { request, ...options });
+  const again = (/** @type {string} */ request, options = {}) => client.reclaim('shop', 2, me, utf8(''), [key], { request, reveal: true, ...options });
   let sent = new Uint8Array();
   await assert.rejects(again('mine', { beforeSend: (/** @type {Uint8Array} */ bytes) => Promise.reject(new Error(String((sent = bytes).length))) }));
   assert.equal(parseRecord(sent).prev, release.digest);
@@ -113,4 +114,14 @@ test('before revision 3 a plain edit is in format 1, and a named request is refu
   const from = await write('shop.ark', '', 1);
   await assert.rejects(client.set(from, utf8('; a'), [key], { request: 'word' }), /--revision 3/);
   assert.equal((await client.set(from, utf8('; a'), [key])).record.format, 1);
+});
+
+test('a reclaim of a name that was never claimed does not show the name', async (t) => {
+  const { client } = registry(t);
+  t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
+  let ended;
+  client.reclaim('secret', 2, me, utf8(''), [key]).catch((error) => (ended = error));
+  for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(500);
+  const asked = fetch.mock.calls.map(({ arguments: [url] }) => url);
+  assert.ok(asked.length > 0 && !asked.some((url) => url.includes('secret')), asked.join());
 });

@@ -42,7 +42,7 @@ async function claimWithAPageOf(t, seconds) {
   const verifier = { id: ZERO, seats: 13, liars: 4, quorum: 9, shards: 1, roster: { version: 1, operators: [] }, answer: (_, bytes) => ({ record: parseRecord(bytes) }) };
   const client = new Client({ verifier, gateway: 'https://gateway', memory: false });
   let ended;
-  client.reclaim('shop.ark', 2, earlier.owner, earlier.data, [stranger], { earlier: [earlier.bytes] }).catch((error) => (ended = error));
+  client.reclaim('shop.ark', 2, earlier.owner, earlier.data, [stranger], { reveal: true, earlier: [earlier.bytes] }).catch((error) => (ended = error));
   for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);
   return ended;
 }

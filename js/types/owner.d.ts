@@ -71,7 +71,7 @@ export class Client {
   claim(name: string, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
   /** Returns a moment after the registry has opened for claims. It shows the name to nobody. */
   awaitOpening(name: string, options?: { signal?: AbortSignal }): Promise<void>;
-  reclaim(name: string, released: number, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions): Promise<Claimed>;
+  reclaim(name: string, released: number, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions & LookupOptions): Promise<Claimed>;
   set(from: NameRecord, data: Uint8Array, keys: Key[], options?: WriteOptions): Promise<Saved>;
   transfer(from: NameRecord, owner: Owner, keys: Key[], options?: WriteOptions): Promise<Saved>;
   follow(changes?: string[]): void;

@@ -39,7 +39,9 @@ func (w *writer) explain(err error) error {
 		return exit.Errorf(exit.Lost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
 			"See \"ark history %s\". To make it to the name as it is now, add --from %d.", e.Made, e.Name, e.Current)
 	}
-	if e, ok := errors.AsType[*zonetext.UnownedError](err); ok {
+	if e, ok := errors.AsType[*zonetext.UnownedError](err); ok && e.Lapsed != "" {
+		return exit.Errorf(exit.Usage, "nothing was written, since %w.", e)
+	} else if ok {
 		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect that name, or claim it first.", e)
 	}
 	if e, ok := errors.AsType[*owner.NotOwnerError](err); ok {
