@@ -8,3 +8,69 @@ all the fixed cost of voting and almost none of the work.
 
 Every operator does the whole registry's work, so four seats give each the real load at a third of the cores. `--pin` gives each honest one cores of its own.
 Operators now time [each stage](../internal/core/world/stages.go) of a vote and of a bundle, and every report has the worst honest operator's.
+
+All figures are from AMD EPYCs of family 26, on a quiet machine of 32 cores unless the text says *shared*. The links are loopback with the delays of four cities.
+Times are in milliseconds, as p50/p99 or as the p99 alone. A calm vote takes 6/11, most of which is the wait for the next batch.
+
+| Try | What it showed |
+|---|---|
+| Four seats, 5 cores each, `bad-leader` at the full rate | Votes of 7/29 on 2 busy cores, and claims of 25 s. The load was late for half of its requests, so this measured the load |
+| The siege with its 64 addresses | The one liar ran out of sockets. Its mob now has 32 |
+| The siege with a tenth of the honest load, 2 cores each (*shared*) | **The collapse.** 81 batches a second, votes of 7/764, a second leader fell, and claims took 8 s. The load was on time |
+
+So the honest load can be small. The liar and its mob fill the road, and a junk claim costs them far less than a client's whole call costs the load.
+
+## What each shared thing costs
+
+**The frame of the log: about 1 ms.** This was the first suspect, since on separate machines a frame was being stored for 70 to 80% of the time. But that figure includes the waits for a core and for the loop.
+These are 8,255 frames of flooded operators with 2 cores each, on a real disk (*shared*):
+
+| Size of the frame, kB | Frames | Encoding, writing and syncing: p50 | p90 | p99 |
+|---|--:|--:|--:|--:|
+| under 20 | 3,635 | 0.8 | 3.0 | 8.6 |
+| 20 to 100 | 1,872 | 1.0 | 4.0 | 9.0 |
+| 100 to 300 | 2,202 | 1.3 | 4.5 | 10.2 |
+| 300 to 1,000 | 545 | 2.1 | 6.3 | 12.6 |
+
+The hundred frames that took over 15 ms were barely larger than the rest, at 132 kB against 92. They spent 8 ms waiting to begin, 7 ms in and after the sync, and 7 ms waiting for the loop.
+With the log in memory, votes still took 160 to 200 ms at the p99. **So bundles stay in the frames.** A second log would need its own rules for torn writes, trimming, old disks and rescues, to gain a millisecond.
+That holds for a disk which syncs 300 kB in about 2 ms. The stage `disk` will show one that does not.
+
+**The fold's cores: a second of every claim.** Opening and verifying claims had five eighths of the cores, rounded down, so that votes would find one free. With 3 cores the fold ran 1.3 s behind beside an idle core.
+
+**The scheduler.** Go has no priorities. In traces, up to 800 goroutines were ready at once, and the loop once waited 194 ms among them.
+
+**The loop.** A vote waited for the rest of the loop's events, and then for the fold's and the desk's part of the tick, on its way in and again for each frame.
+
+## What was tried
+
+The variables choose a way in [the experiment's patch](../experiments/priorities/priorities.patch).
+
+**Priorities alone did nothing.** These are the siege on 2 cores with the log in memory, three runs each, with an earlier form of the patch.
+
+| Way | Votes' p99 | Claims' p99, s |
+|---|---|---|
+| As it was | 161 to 197 | 5.3 to 6.0 |
+| 12 processors, so that the kernel schedules | 290 to 351 | 9.8 to 13.8 |
+| And background work 10 nicer, on five eighths of the cores | 206 to 255 | 9.8 to 12.1 |
+| The same on all cores | 188 to 237 | 7.5 to 8.5 |
+| And slices of 0.3 ms for the other threads | 146 to 209 | 5.6 to 12.5 |
+| `SCHED_BATCH` in place of niceness | 271 to 407 | 4.2 to 6.0 |
+
+Strangers' goroutines then outranked the fold, and filled every spare processor. The hosts withheld some processor time from the first two rows.
+
+**One change at a time.** These are 3 cores each, beside a liar who leads at first and floods everything. Each cell has two runs behind relays, and then two without.
+
+| Way | `store`, p99 | Votes' p99 | `fold`, p50 | Claims' p50, s | Thousands of claims folded |
+|---|---|---|---|---|---|
+| As it was | 20, 18; 32, 26 | 67, 43; 139, 50 | 1,210 to 1,310 | 1.9, 1.9; 2.2, 2.4 | 480, 499; 433, 518 |
+| Votes between any two events (`XHURRY=1`) | 14, 15; 19, 26 | 43, 28; 75, 124 | 1,170 to 1,390 | 2.0, 2.1; 1.9, 2.0 | 462, 459; 463, 454 |
+| And 2 of 3 cores for checks and fold (`XBOUND=1 XTOK=2`) | 33, 27; 36, 27 | 102, 94; 163, 81 | 490 to 570 | 1.1, 1.1; 1.3, 1.2 | 547, 584; 630, 596 |
+| All 3, at 5 nicer (`XTOK=3 XPROCS=5 XNICE=5`) | 22, 19; 29, 29 | 74, 61; 139, 86 | 390 to 1,000 | 1.0, 1.0; 1.6, 1.2 | 552, 610; 591, 590 |
+| Whole jobs nicer too (`XPROCS=7 XWHOLE=5`) | 20, 22; 34, 31 | 70, 99; 144, 96 | 590 to 770 | 1.2, 1.2; 1.4, 1.4 | 611, 649; 567, 575 |
+| And strangers give way (`XGATE=16 XTURN=1`) | 24, 19; 23, 19 | 99, 65; 70, 76 | 430 to 820 | 1.2, 1.0; 1.2, 1.4 | 608, 662; 562, 613 |
+
+Votes come in bursts, so their p99 rests on a few events and is noisy. `store` is the steadier measure. More cores for the fold gain most for claims and cost votes, and niceness wins much of that back.
+Giving way helps only without relays, as it should. Another gate, which let strangers on whenever the runtime had polled the network (`XGATE=16` alone), gained nothing: votes took 68 and 85 against 66 and 97.
+
+**Chosen:** the second and the fourth rows, with strangers giving way. Whole jobs stay at the usual priority, since they hold locks that the loop needs.
