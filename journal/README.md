@@ -35,6 +35,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [certified-bills](certified-bills.md) | why the fold counts the names that are won, and keeps each hour in the ledger |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
+| [votes-under-load](votes-under-load.md) | what the disk, the loop, the scheduler and strangers cost a vote, and a fold that was short of cores beside idle ones |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
 | [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the fold begins |
