@@ -83,15 +83,16 @@ func (r *liveRig) newest(name string) *record.Record {
 	return must(r.owner.Lookup(r.Context(), name)).Record
 }
 
+// write saves data as it is and with no pins, as another program may, even if it refers to a name that has no owner.
 func (r *liveRig) write(name, data string) {
-	switch held, owner := r.newest(name), record.Sole(r.key.Public()); {
-	case held == nil:
-		must(r.owner.Claim(r.Context(), name, owner, []byte(data), r.key))
-	case held.Released():
-		must(r.owner.Reclaim(r.Context(), name, held.Version, owner, []byte(data), r.key))
-	default:
-		must(r.owner.Set(r.Context(), held, []byte(data), r.key))
-	}
+	prev := r.newest(name)
+	next := record.After(name, prev, record.Format2)
+	next.Owner, next.Data = record.Sole(r.key.Public()), []byte(data)
+	r.sign(next, prev)
+}
+
+func (r *liveRig) sign(next record.Content, prev *record.Record) {
+	must(r.owner.SaveAfter(r.Context(), prev, must(next.Sign(r.owner.Verifier().ID(), prev, r.key))))
 }
 
 func (r *liveRig) ask(from origin, name string) *dns.Msg {

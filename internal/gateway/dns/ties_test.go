@@ -16,7 +16,7 @@ func (r *liveRig) save(format record.Format, name, data string) {
 		next.Give(record.Owner{})
 	}
 	must(0, zonetext.Pin(&next, prev, func(target string) (*record.Record, error) { return r.newest(target), nil }))
-	must(r.owner.SaveAfter(r.Context(), prev, must(next.Sign(r.owner.Verifier().ID(), prev, r.key))))
+	r.sign(next, prev)
 }
 
 func TestADelegationLapsesWithTheTenureOfItsServersName(t *testing.T) {

@@ -25,12 +25,13 @@ func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	const signingBIND, signingKnot = "127.0.0.7", "127.0.0.8"
 	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), new(sync.Map)
 	c, cfg := cluster.Client(), local(t, cluster, addr)
+	// The data is signed as it is. The client's own calls would refuse a mangled address, or a reference to a name that has no owner yet.
 	save := func(name, data string) {
-		if last, ok := saved.Load(name); ok {
-			saved.Store(name, must(c.Set(t.Context(), last.(*record.Record), []byte(data), key)).Certified.Record)
-		} else {
-			saved.Store(name, must(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte(data), key)).Certified.Record)
-		}
+		last, _ := saved.Load(name)
+		prev, _ := last.(*record.Record)
+		next := record.After(name+record.Suffix, prev, record.Format2)
+		next.Owner, next.Data = record.Sole(key.Public()), []byte(data)
+		saved.Store(name, must(c.SaveAfter(t.Context(), prev, must(next.Sign(c.Verifier().ID(), prev, key)))).Certified.Record)
 	}
 	cfg.Secondaries = append(realAddresses(), netip.MustParseAddrPort(signingBIND+":53"), netip.MustParseAddrPort(signingKnot+":53"))
 	expectFollowed := func(step string) {
