@@ -8,22 +8,9 @@ import (
 	"github.com/ark-registry/ark/client/internal/fault"
 )
 
-// Reveal says which free names a Client may show to servers. A server can guess a name from its hash, and claim it first.
-type Reveal uint8
-
-const (
-	// RevealLookups has every lookup send its name's hash at once, even if the name has never been claimed.
-	RevealLookups Reveal = 1 << iota
-	// RevealReleased has a claim leave with no lookup. If its name turns out to be released, the servers then learn that
-	// it is wanted before the claim of the next version is sealed.
-	RevealReleased
-	// RevealAll is both.
-	RevealAll = RevealLookups | RevealReleased
-)
-
 // ErrWouldReveal is the Reason for which a proof is refused that a name has never been claimed.
 var ErrWouldReveal = errors.New("the name has never been claimed, and to prove that to others would show it to the operators: " +
-	"set Config.Reveal to RevealLookups")
+	"set Config.Reveal")
 
 // isHiddenAndFree reports whether a call must not send a name's hash.
 func (c *Client) isHiddenAndFree(ctx context.Context, name string) (bool, error) {

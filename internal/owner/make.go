@@ -195,14 +195,6 @@ func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.R
 	if ch.Current != nil && ch.Verb != Claim {
 		return ch.Current, nil
 	}
-	if ch.Verb == Claim { // A plain lookup would single the released name out, in time for a server to claim it first.
-		found, errs := t.w.Registry.LookupAllPrivately(ctx, []string{t.name}, 0)
-		if errs[0] != nil {
-			return nil, &ReadError{Name: t.name, Cause: errs[0]}
-		} else if r := found[0]; r.Released() && (ch.From == 0 || ch.isFrom(r)) {
-			return &client.Result{Name: t.name, Record: r}, nil
-		}
-	}
 	current, err := t.w.Lookup(ctx, t.name)
 	switch {
 	case err != nil:

@@ -14,7 +14,6 @@ package owner
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -26,7 +25,6 @@ import (
 type Registry interface {
 	Verifier() *cert.Verifier
 	Lookup(ctx context.Context, name string) (*client.Result, error)
-	LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
 	History(ctx context.Context, name string) ([]*record.Record, error)
 	Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error)
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)

@@ -34,7 +34,6 @@ These are in the order of their names.
 | [certificates-out-of-a-rescues-reach](certificates-out-of-a-rescues-reach.md) | The certificates of `ark bulk`, `ark epp` and `ark updates` could not be handed to a rescue |
 | [chain-stops-after-pauses](chain-stops-after-pauses.md) | A busy name's next update waited for the log, once five operators had been paused in turn |
 | [change-rivals-a-left-out-write](change-rivals-a-left-out-write.md) | After a rescue, a command took the version of its own home's saved write |
-| [claim-shows-a-released-name](claim-shows-a-released-name.md) | Claiming a released name singled it out to a server, in time to claim it first |
 | [claims-draft-open-to-all](claims-draft-open-to-all.md) | Every user of a machine could read the name in a claim's draft |
 | [cleaned-notes-stop-the-registry](cleaned-notes-stop-the-registry.md) | A restart counted as a boot after `/dev/shm` had been cleaned |
 | [client-keeps-a-withdrawn-time](client-keeps-a-withdrawn-time.md) | A long-lived client sent claims before the opening, after a change of roster had put the agreed time back |

@@ -1,5 +1,7 @@
 # Claiming a released name, or looking it up, shows it to a server in time to claim it first
 
+**It is open.**
+
 **Found by** a model that read the code, while fixing [released-name-leaks](released-name-leaks.md).
 
 **How it shows.** `Claim` seals version 1, which loses and is opened. It then looks the name up, reads its history, and only then seals the next version. By reading, `Reclaim` and `ark claim --from` also look the name up in the open, and so do `LookupPrivately`, `ark lookup`, a history, RDAP, the page, and `available` in JavaScript and Python.
@@ -21,6 +23,6 @@ So it was not kept then, nor carried over to `--from`, JavaScript and the page.
 
 **Why reading less would not help.** A server that acts on the request for the branch alone won just the same. A claim must hold the digest of the release, so a claimant has to read that, and whatever it asks for narrows the choice. Only a claimant that reads all releases shows nothing. A whole fix needs a claim that links to no release, which is a new format of records and gives up the rule that an old claim cannot be played again.
 
-**The cure.** A claim [reads a released name among its neighbours](../hiding-by-default.md), and seals no version 1. That narrows the name to the released ones of its branch, and no further, which stays [a limit](../../docs/security.md#names-that-can-be-guessed).
+A second attempt, with shared branches, [did no better](../hiding-by-default.md#claims-read-nothing-first). That claim without a link is to be built next, before format 2 is released.
 
 **The test.** `TestAPlainClaimOfAReleasedNameDoesNotSingleItOut`.

@@ -26,8 +26,7 @@ const (
 
 // sights are the branches of one shard that have lately been fetched, or are being.
 type sights struct {
-	fetching flights[crowd.Branch, *sight]
-	releases flights[record.NameHash, []*record.Record] // by the first name of a cover
+	fetching flights
 
 	mu      sync.Mutex
 	roster  *roster.Roster // under which the known were verified
@@ -121,34 +120,34 @@ func (r *reads) share(ctx context.Context, hash record.NameHash, willDo func(*si
 	}
 }
 
-// flights lets the callers that want one thing at one time share the work.
-type flights[K comparable, V any] struct{ underWay sync.Map }
+// flights lets the callers that want one branch at one time share its fetch.
+type flights struct{ underWay sync.Map }
 
-type flight[V any] struct {
+type flight struct {
 	done    chan struct{}
-	value   V
+	sight   *sight
 	err     error
 	wasLeft bool // its caller gave up, so the error says nothing of the servers
 }
 
 // do runs work, which must end with ctx, unless another caller's is under way for the key.
-func (fs *flights[K, V]) do(ctx context.Context, key K, work func() (V, error)) (value V, isOwn bool, _ error) {
+func (fs *flights) do(ctx context.Context, key crowd.Branch, work func() (*sight, error)) (_ *sight, isOwn bool, _ error) {
 	for {
-		found, isTaken := fs.underWay.LoadOrStore(key, &flight[V]{done: make(chan struct{})})
-		f := found.(*flight[V])
+		found, isTaken := fs.underWay.LoadOrStore(key, &flight{done: make(chan struct{})})
+		f := found.(*flight)
 		if !isTaken {
-			f.value, f.err = work()
+			f.sight, f.err = work()
 			f.wasLeft = f.err != nil && ctx.Err() != nil
 			fs.underWay.Delete(key)
 			close(f.done)
-			return f.value, true, f.err
+			return f.sight, true, f.err
 		}
 		select {
 		case <-ctx.Done():
-			return value, false, fault.Unavailable(ctx.Err())
+			return nil, false, fault.Unavailable(ctx.Err())
 		case <-f.done:
 			if !f.wasLeft {
-				return f.value, false, f.err
+				return f.sight, false, f.err
 			}
 		}
 	}

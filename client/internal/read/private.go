@@ -1,7 +1,6 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,30 +101,6 @@ func (rd *Reader) LookupStalePrivately(ctx context.Context, typed string) (*Resu
 		}
 	}
 	return rd.LookupStale(ctx, typed)
-}
-
-// ReleasesAround returns the newest records of all the released names in a name's cover, which may include that name's.
-// It returns none if a recent checkpoint shows that the name has at most one version, and then sends no hash at all.
-func (rd *Reader) ReleasesAround(ctx context.Context, name string) ([]*record.Record, error) {
-	hash := record.HashName(name)
-	r := rd.readsOf(hash)
-	s, err := r.glance(ctx, hash)
-	if err == nil && !rd.IsRecent(s.parts.of(hash).checkpoint) { // A liar could show the tree from before the release.
-		var horizon *Result
-		if horizon, err = r.horizon(ctx); err == nil {
-			s, err = r.since(ctx, hash, horizon.answer.Checkpoint)
-		}
-	}
-	isRewritten := func(leaf cert.Leaf) bool { return leaf.Slot.Name == hash && leaf.Slot.Version > 1 }
-	if err != nil || !slices.ContainsFunc(s.parts.of(hash).Leaves, isRewritten) {
-		return nil, err
-	}
-	cover := s.parts.cover(crowd.BranchOf(hash, s.depth), hash)
-	releases, _, err := r.sights.releases.do(ctx, cover[0], func() ([]*record.Record, error) {
-		found, errs := rd.lookupCovers(ctx, cover, 0, func(record.NameHash) bool { return true })
-		return slices.DeleteFunc(found, func(r *record.Record) bool { return !r.Released() }), cmp.Or(errs...)
-	})
-	return releases, err
 }
 
 // Available reports for each name whether it can be claimed, or why that is not known.

@@ -35,12 +35,6 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 			return nil, err
 		}
 	}
-	// During draws the name is read while the claim is sent, and whoever guesses it can only tie.
-	if wr.HidesReleased && !wr.isDrawing(record.HashName(cl.wanted.Name)) {
-		if outcome, err := cl.takeReleased(ctx); outcome != nil || err != nil {
-			return outcome, err
-		}
-	}
 	first, err := cl.signAfter(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -84,16 +78,7 @@ func (wr *Writer) Reclaim(ctx context.Context, name string, released uint64, own
 	if err != nil {
 		return nil, err
 	}
-	if cl.released = released; wr.HidesReleased {
-		if outcome, err := cl.takeReleased(ctx); outcome != nil || err != nil {
-			return outcome, err
-		}
-		if isClaimed, err := wr.reader.WasClaimed(ctx, name); err != nil {
-			return nil, err
-		} else if !isClaimed {
-			return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
-		}
-	}
+	cl.released = released
 	return cl.pursue(ctx, func() (*cert.Certified, error) {
 		now, err := wr.reader.LookupPatiently(ctx, name)
 		switch {

@@ -18,9 +18,6 @@ import (
 // A Writer makes a Client's writes, and says what became of each.
 type Writer struct {
 	*conn.Pool
-	// HidesReleased has each claim begin with a lookup that hides its name. It is set before the first call.
-	HidesReleased bool
-
 	reader     *read.Reader
 	sender     *send.Sender
 	surveyor   *survey.Surveyor

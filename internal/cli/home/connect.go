@@ -47,7 +47,7 @@ func (h *Home) connected(ctx context.Context, use func(context.Context, *client.
 	c, err := client.Dial(ctx, client.Config{
 		Genesis: v.Genesis(), Mirrors: h.Mirrors, HandedChanges: HandedChanges(v), RosterChanges: v.Changes(0),
 		Progress: h.OnProgress, Sponsor: sponsor, Memory: client.NoMemory, // KeepRemembering sees to that.
-		Reveal: client.RevealLookups, // Each command asks privately where the name may be free.
+		Reveal: true, // Each command asks privately where the name may be free.
 	})
 	if err != nil {
 		return err

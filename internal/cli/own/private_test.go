@@ -39,7 +39,6 @@ func TestAWriteDoesNotGiveAFreeNameAway(t *testing.T) {
 func TestAHomeThatKnowsANameAsksForNoOther(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
-	u.Asked.Clear() // The home did not know the name yet.
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
 	for hash := range u.Asked.Range {
 		// A client tries its servers out with a hash that no name has.

@@ -97,7 +97,7 @@ func (c *Cluster) submit(ctx context.Context, city int, change *record.Record) e
 		return err
 	}
 	network := wan.Links{Matrix: matrix, Packets: c.Packets}.Network(c.Genesis)
-	submitter, err := client.Dial(ctx, client.Config{Reveal: client.RevealAll, Genesis: c.Genesis, Memory: client.NoMemory, Dial: network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: clerkNumber})})
+	submitter, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: c.Genesis, Memory: client.NoMemory, Dial: network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: clerkNumber})})
 	if err != nil {
 		return err
 	}

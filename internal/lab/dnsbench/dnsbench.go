@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) (err error) {
 		return err
 	}
 	defer b.registry.Stop()
-	if b.client, err = client.Dial(ctx, client.Config{Reveal: client.RevealAll, Genesis: b.registry.Genesis, Memory: client.NoMemory}); err != nil {
+	if b.client, err = client.Dial(ctx, client.Config{Reveal: true, Genesis: b.registry.Genesis, Memory: client.NoMemory}); err != nil {
 		return err
 	}
 	defer b.client.Close()

@@ -175,7 +175,7 @@ func TestFlippedBytes(t *testing.T) {
 	c := inproc.Start(t, inproc.Options{Rules: &rules})
 	owner, key := c.Client(), record.GenerateKey()
 	seat0 := c.Genesis.Roster.Operators[0].Addrs[0]
-	reader := must(client.Dial(t.Context(), client.Config{Reveal: client.RevealAll, Genesis: c.Genesis, Memory: client.NoMemory, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	reader := must(client.Dial(t.Context(), client.Config{Reveal: true, Genesis: c.Genesis, Memory: client.NoMemory, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr != seat0 {
 			return nil, errors.New("out of reach")
 		}

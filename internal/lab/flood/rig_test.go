@@ -92,7 +92,7 @@ func from(network byte, n int) transport.DialFunc {
 }
 
 func (r *rig) client(dial transport.DialFunc) *client.Client {
-	c := must(client.Dial(r.Context(), client.Config{Reveal: client.RevealAll, Genesis: r.Genesis, Memory: client.NoMemory, Dial: dial}))
+	c := must(client.Dial(r.Context(), client.Config{Reveal: true, Genesis: r.Genesis, Memory: client.NoMemory, Dial: dial}))
 	r.Cleanup(func() { c.Close() })
 	return c
 }

@@ -35,7 +35,7 @@ func (s *script) flood() {
 	dial, servers := dialFrom(flooder), slices.Concat(s.allOperators(), s.mirrors)
 	var clients []*client.Client
 	for _, n := range servers {
-		c := get(client.Dial(ctx, client.Config{Reveal: client.RevealAll, Genesis: s.genesis, Memory: client.NoMemory, Dial: dial, Mirrors: []string{n.addr()}}))
+		c := get(client.Dial(ctx, client.Config{Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, Dial: dial, Mirrors: []string{n.addr()}}))
 		defer c.Close()
 		clients = append(clients, c)
 	}

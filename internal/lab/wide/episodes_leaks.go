@@ -83,7 +83,7 @@ func (s *script) ghostsOf(operators []*node) (ghosts []*node) {
 
 // forge has the thief's registry certify a record. It is not recorded, since the thief is no client of the true one.
 func (s *script) forge(ghosts []*node, changes []*cert.Certified, prev, r *record.Record) *cert.Certified {
-	thief := get(client.Dial(s.ctx, client.Config{Reveal: client.RevealAll, Genesis: s.genesis, Memory: client.NoMemory, RosterChanges: changes, Dial: dialAmong(addrsOf(ghosts), 0)}))
+	thief := get(client.Dial(s.ctx, client.Config{Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, RosterChanges: changes, Dial: dialAmong(addrsOf(ghosts), 0)}))
 	defer thief.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, stall)
 	defer cancel()

@@ -26,7 +26,7 @@ func (s *script) sponsors() {
 		return
 	}
 	claim := func(when string) {
-		config := client.Config{Reveal: client.RevealAll, Genesis: s.genesis, Memory: client.NoMemory, Dial: dialFrom(s.newSource()), Sponsor: &client.Sponsor{Key: key, Seats: []int{seat}}}
+		config := client.Config{Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, Dial: dialFrom(s.newSource()), Sponsor: &client.Sponsor{Key: key, Seats: []int{seat}}}
 		c := &caller{get(client.Dial(s.ctx, config)), viaNew}
 		defer c.Close()
 		all(make([]struct{}, lot), func(struct{}) bool {

@@ -86,7 +86,7 @@ func (l *load) dialOnly(n *node) *caller {
 func (l *load) newSource() int { return int(l.serial.Add(1) % 60000) }
 
 func (l *load) dialThrough(way via, mirrors []string, dial dialer) *caller {
-	config := client.Config{Reveal: client.RevealAll, Genesis: l.genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
+	config := client.Config{Reveal: true, Genesis: l.genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
 		l.rec.add(event{Kind: kindOffer, Start: l.rec.Now(), Name: r.Name, Sent: r.Bytes()})
 		return nil
 	}}

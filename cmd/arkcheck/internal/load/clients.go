@@ -67,7 +67,7 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		}
 	}
 	for i := range Clients + 1 {
-		c, err := client.Dial(ctx, client.Config{Reveal: client.RevealAll, Genesis: genesis, Memory: client.NoMemory, Dial: skewed(genesis, i, dial)})
+		c, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: genesis, Memory: client.NoMemory, Dial: skewed(genesis, i, dial)})
 		if err != nil {
 			l.Close()
 			return nil, err
