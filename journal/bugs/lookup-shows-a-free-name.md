@@ -13,6 +13,6 @@ Sharing branches would help only in a small registry. In a large one each name h
 
 **No claim makes such a lookup,** by reading. `Claim`, `ark claim`, `ark bulk claim`, EPP's `create` and JavaScript's `claim` ask for a name's hash only once a version of it is decided, and `ark available`, EPP's `check` and the page ask the tree. Go's `Reclaim` and JavaScript's `reclaim` do, if they are told of a release that never was.
 
-**The cure.** Go's calls [hide a free name by default](../hiding-by-default.md), and share the branches that they fetch. `Config.Reveal` switches that off. DNS, HTTP with a nonce and `--proof` have to name what they prove, which stays [a limit](../../docs/security.md#names-that-can-be-guessed).
+**The cure.** Go's calls [hide a free name by default](../hiding-by-default.md), and share the branches that they fetch. `Config.Reveal` switches that off. JavaScript's `reclaim` and Python's `lookup_stale` ask the tree first too. DNS, HTTP with a nonce and `--proof` have to name what they prove, which stays [a limit](../../docs/security.md#names-that-can-be-guessed).
 
 **The test.** `TestALookupShowsNoServerANameThatWasNeverClaimed`.

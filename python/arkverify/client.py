@@ -15,9 +15,9 @@ from .batch import fetch_records
 from .files import check_file, hand_over, read
 from .genesis import read_genesis
 from .hashes import name_hash
-from .live import Connection, addresses, connect, look_up_stale
+from .live import RETRY_SOON, Connection, NotReady, addresses, connect, look_up_stale
 from .memory import open_memory
-from .private import fetch_claimed
+from .private import fetch_claimed, is_in_checkpoint
 from .references import fetch_held_since, lapsed_servers, manager_of, served_records
 from .registry import Registry
 from .spelling import canonical, checksummed, claimable
@@ -137,10 +137,35 @@ class Client:
         """Reports for each name whether it has no owner. It is as fresh and as private as lookup_all."""
         return [not (record and record.keys) for record in self.lookup_all(spelled(names, claimable))]
 
-    def lookup_stale(self, name: str) -> Record | None:
-        """Is lookup for an outage. The record is certified, but may be a former owner's. This shows every server the name's hash."""
+    def lookup_stale(self, name: str, *, reveal: bool = False) -> Record | None:
+        """Is lookup for an outage. The record is certified, but may be a former owner's, and None says only that no server has the name."""
+        spelt = canonical(name).encode()
         with self._hearing():
-            return record_of(look_up_stale(self._registry, canonical(name).encode(), self._patience))
+            if not reveal and spelt != ROSTER and not self._is_known(spelt):
+                return None
+            return record_of(look_up_stale(self._registry, spelt, self._patience))
+
+    def _is_known(self, name: bytes) -> bool:
+        """Reports whether any server proves that a name has been claimed. None of them is shown which name."""
+        registry, digest, deadline = self._registry, name_hash(name), time.monotonic() + self._patience
+        while True:
+            is_absent = is_catching_up = is_changing = False
+            for address in addresses(registry, name, self._patience, (), False):
+                try:
+                    with connect(registry, address, registry.shard_of(digest), self._patience) as connection:
+                        if is_in_checkpoint(registry, connection, digest):
+                            return True
+                    is_absent = True
+                except (Rejected, OSError) as error:
+                    registry.check_not_forked()
+                    is_catching_up |= isinstance(error, NotReady)
+                    is_changing |= isinstance(error, Rejected) and error.verdict == "retired"
+            # During a change of key, a liar's checkpoint 0 may be the only one that verifies.
+            if is_absent and not is_changing:
+                return False
+            if not (is_changing or is_catching_up) or time.monotonic() > deadline:
+                raise ConnectionError("no server has an authentic answer")
+            time.sleep(RETRY_SOON)
 
     def check_file(self, text: str) -> list[tuple[str, Struct]]:
         """Verifies saved certificates, lookups or evidence, with no network. Returns the type and the structure of each block."""

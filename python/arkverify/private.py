@@ -10,7 +10,7 @@ from types import SimpleNamespace as Struct
 
 from .batch import REQUESTS_AT_ONCE, new_ask
 from .hashes import ZERO, parent, sha256
-from .live import ANSWER, ASK, Connection, put_ask, read_answer
+from .live import ANSWER, ASK, PEEK, Connection, put_ask, read_answer
 from .registry import Registry
 from .verdicts import require
 from .wire import Reader, ascends, put_int, put_list
@@ -104,3 +104,14 @@ def fetch_claimed(registry: Registry, connection: Connection, hashes: list[bytes
             unsent.append(crowd)
         else:
             yield {name: bits_of(name) in crowd.names for branch in crowd.branches for name in sought[branch]}
+
+
+def is_in_checkpoint(registry: Registry, connection: Connection, name: bytes) -> bool:
+    """Returns whether a hash is in one server's own checkpoint, which may be of any age."""
+    ask = new_ask([registry.shard_of(name).to_bytes(32, "big")])
+    answer = read_answer(connection.request(PEEK, ask.names[0], ANSWER), None)
+    registry.check_authentic(ask, answer)
+    crowd = Crowd(answer.checkpoint, [bits_of(name)[:max(0, answer.checkpoint.names.bit_length() - CROWD_BITS)]])
+    while crowd.unread:
+        crowd.take(registry, connection.request(GET_LEAVES, crowd.request(), LEAVES))
+    return bits_of(name) in crowd.names

@@ -106,6 +106,11 @@ class Live(unittest.TestCase):
         revealed = until(lambda: from_a_liar(lambda names: client.lookup_all(names, reveal=True)))
         self.assertEqual([record and record.name for record in revealed], [name] + [None] * len(free))
 
+    def test_a_stale_lookup_shows_no_server_a_free_name(self):
+        with patch.object(Connection, "send", autospec=True, side_effect=Connection.send) as send:
+            self.assertIsNone(Client(self.genesis, memory=False).lookup_stale("secret"))
+        self.assertFalse(any(name_hash(b"secret.ark")[:8] in call.args[2] for call in send.call_args_list))
+
     def test_a_stale_lookup_is_marked_as_not_fresh(self):
         until(lambda: [result["not_fresh"]["version"] for result in self.arkverify("lookup", "--stale", self.name)] == [2])
 
