@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,7 @@ type desks struct {
 	certificates map[record.Digest]*certificate // by the digest of what was submitted
 	dials        int
 	handshakes   int
+	outcomes     atomic.Int64   // that have been sent
 	others       []wire.Message // all that clients have sent besides writes, pings, and what they ask to learn the roster
 }
 
@@ -52,6 +54,7 @@ type offer struct {
 	seat   int
 	conn   transport.Conn
 	at     time.Time
+	hedge  bool
 	digest record.Digest
 	sealed seal.Envelope  // nil for an update
 	record *record.Record // nil if the envelope is for another roster
@@ -86,10 +89,11 @@ func (d *desks) client() *client.Client {
 	return c
 }
 
-// connected returns a client that has its five nearest seats at hand, so that no write waits for a connection.
+// connected returns a client that has all the seats at hand, so that no write waits for a connection.
 func (d *desks) connected() *client.Client {
 	c := d.client()
 	check(d.t, c.Connect(d.t.Context()))
+	time.Sleep(14 * hop)
 	return c
 }
 
@@ -162,10 +166,10 @@ func (d *desks) serve(seat int, raw net.Conn) {
 		switch m := m.(type) {
 		case *wire.Submit:
 			for _, e := range m.Envelopes {
-				d.take(&offer{seat: seat, conn: conn, digest: seal.Envelope(e).Digest(), sealed: e})
+				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, digest: seal.Envelope(e).Digest(), sealed: e})
 			}
 			for _, raw := range m.Updates {
-				d.take(&offer{seat: seat, conn: conn, digest: record.Sum(raw), record: must(record.Parse(raw))})
+				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, digest: record.Sum(raw), record: must(record.Parse(raw))})
 			}
 		case *wire.GetStatus:
 		default:
@@ -241,7 +245,7 @@ func (o *offer) bundle() bool {
 	return true
 }
 
-// answer sends the certificate once there is one.
+// answer sends the certificate once there is one, or the notice that a hedge gets.
 func (o *offer) answer(bundled bool) {
 	o.mu.Lock()
 	c := o.certificates[o.digest]
@@ -249,6 +253,11 @@ func (o *offer) answer(bundled bool) {
 	select {
 	case <-c.ready:
 		time.Sleep(time.Duration(1+o.seat) * hop)
+		if o.hedge && !bundled {
+			o.refuse(wire.Elsewhere)
+			return
+		}
+		o.outcomes.Add(1)
 		o.conn.Send(&wire.Outcome{Slot: c.Record.Slot(), Certified: c.Certified, Bundled: bundled})
 	case <-o.t.Context().Done():
 	}
@@ -261,6 +270,18 @@ func (o *offer) refuse(reason wire.Reason) {
 func honest(o *offer) { o.answer(o.bundle()) }
 
 func silent(*offer) {}
+
+// forTheFirst has only so many offers met in some way, whichever seats they go to.
+func forTheFirst(count int64, conduct func(*offer)) func(*offer) {
+	var offers atomic.Int64
+	return func(o *offer) {
+		if offers.Add(1) <= count {
+			conduct(o)
+		} else {
+			honest(o)
+		}
+	}
+}
 
 func refusing(reason wire.Reason) func(*offer) { return func(o *offer) { o.refuse(reason) } }
 

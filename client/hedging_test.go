@@ -13,6 +13,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -34,21 +35,17 @@ func wantSeats(t *testing.T, offers []*offer, want ...int) {
 	}
 }
 
-// wantPauses checks the times between the offers of a client's first write. The second comes after 80 ms and the round trip to
-// the first seat, to which a client adds up to 6 ms at random.
-func wantPauses(t *testing.T, offers []*offer, later ...time.Duration) {
+// wantPauses checks the times between a write's offers.
+func wantPauses(t *testing.T, offers []*offer, pauses ...time.Duration) {
 	t.Helper()
-	if pause := offers[1].at.Sub(offers[0].at) - 80*ms - hop; pause < 0 || pause > 6*ms {
-		t.Errorf("the second seat got it %v late", pause)
-	}
-	for i, want := range later {
-		if got := offers[i+2].at.Sub(offers[i+1].at); got != want {
-			t.Errorf("seat %d got it %v after the one before, want %v", i+2, got, want)
+	for i, want := range pauses {
+		if got := offers[i+1].at.Sub(offers[i].at); got != want {
+			t.Errorf("seat %d got it %v after the one before, want %v", i+1, got, want)
 		}
 	}
 }
 
-// wantSpread is wantSeats for a new client, which races for the nearest two and then dials any others.
+// wantSpread demands that a write went to the nearest two seats, and then to any others.
 func wantSpread(t *testing.T, offers []*offer, count int) {
 	t.Helper()
 	got := seatsOffered(offers)
@@ -68,8 +65,8 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 4, 2, 3) // The third is the farthest.
-		wantPauses(t, offers, 1250*ms, 1250*ms, 1250*ms)
+		wantSpread(t, offers, 5)
+		wantPauses(t, offers[1:], 700*ms, 100*ms, 100*ms)
 		for i, o := range offers {
 			if o.sealed == nil || o.digest != offers[0].digest || bytes.Contains(o.sealed, []byte("secret")) {
 				t.Errorf("seat %d did not get the same envelope, or could read it", i)
@@ -81,7 +78,7 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 	})
 }
 
-func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
+func TestAnUpdateGoesToFiveSeatsWithinASecond(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 300*ms)
 		d.direct(silent, everySeat...)
@@ -93,34 +90,33 @@ func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
 			t.Fatal(err)
 		}
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 4, 2, 3)
-		wantPauses(t, offers, 500*ms, 1000*ms, 2000*ms)
+		wantSpread(t, offers, 5)
+		wantPauses(t, offers, 100*ms, 400*ms, 100*ms, 100*ms)
 	})
 }
 
 func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 100*ms)
-		d.direct(silent, 0, 1, 2, 3, 4)
+		d.direct(forTheFirst(5, silent), everySeat...)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers[:5], 0, 1, 4, 2, 3)
-		wantSpread(t, offers, 6)
+		wantSpread(t, offers[:6], 6)
 		if waited := offers[5].at.Sub(offers[4].at); waited < wire.WriteLife {
 			t.Errorf("a sixth seat was asked after %v", waited)
 		}
 	})
 }
 
-func TestARefusalBringsInTheNextSeatAndASecondEndsTheTry(t *testing.T) {
+func TestFiveSeatsThatRefuseAreAskedAtOnceAndThenTwoInEachTry(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
-		d.direct(refusing(wire.Overloaded), 0, 1, 2, 3)
+		d := newDesks(t, 5*ms)
+		d.direct(forTheFirst(8, refusing(wire.Overloaded)), everySeat...)
 		must(d.connected().Save(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2, 3, 4)
-		for i, o := range offers[1:] {
-			pause, endsTry := o.at.Sub(offers[i].at), i%2 == 1
+		wantSpread(t, offers[:9], 9)
+		for i, o := range offers[1:9] {
+			pause, endsTry := o.at.Sub(offers[i].at), i == 5 || i == 7
 			if endsTry != (pause >= 200*ms) || !endsTry && pause > 10*ms || o.digest != offers[0].digest {
 				t.Errorf("seat %d was asked %v after the one before, or got another envelope", o.seat, pause)
 			}
@@ -246,19 +242,23 @@ func TestAOneShotClaimTakesOneRaceAndTwoHandshakes(t *testing.T) {
 	})
 }
 
-func TestAClientThatStaysSendsAWriteOnceUnlessItIsVeryLate(t *testing.T) {
-	for latency, most := range map[time.Duration]float64{400 * ms: 1.05, 1300 * ms: 1.1, 1900 * ms: 1.1} {
+// Only the seat that carries a write sends its certificate.
+func TestAWriteGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
+	for latency, copies := range map[time.Duration]int{50 * ms: 1, 400 * ms: 2, 1100 * ms: 2, 1900 * ms: 5} {
 		t.Run(latency.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				d := newDesks(t, latency)
 				c := d.connected()
-				d.stream(c, 100*ms, 100*ms)
+				d.stream(c, ms, ms)
+				time.Sleep(time.Second)
 				d.seen()
+				d.outcomes.Store(0)
 				writes := len(d.stream(c, 50*ms, 10*time.Second))
+				time.Sleep(time.Second)
 				seats := seatsOffered(d.seen())
-				copies, atNearest := float64(len(seats))/float64(writes), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
-				if copies > most || atNearest != writes {
-					t.Errorf("each write was sent %.2f times, and %d of %d went to the nearest seat", copies, atNearest, writes)
+				offers, atNearest := len(seats), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
+				if sent := int(d.outcomes.Load()); offers != copies*writes || atNearest != writes || sent != writes {
+					t.Errorf("%d writes had %d offers, %d at the nearest seat, and %d certificates", writes, offers, atNearest, sent)
 				}
 			})
 		})
@@ -279,17 +279,12 @@ func TestAClientReturnsToANearSeatThatHasRecovered(t *testing.T) {
 	})
 }
 
-// While the registry stalls, hedging can get nothing through. It would only give the seats several times as much to answer.
-func TestAStallIsNotHedged(t *testing.T) {
+// Its own link may be what holds such a client's writes up.
+func TestAClientWithManyWritesUnderWayIsSlowToGoBeyondTwoSeats(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 300*ms)
-		c := d.connected()
-		d.stream(c, 100*ms, 100*ms)
-		d.seen()
-		resumes := time.Now().Add(8 * time.Second)
-		d.direct(func(o *offer) { time.Sleep(time.Until(resumes)); honest(o) }, everySeat...)
-		writes := len(d.stream(c, 10*ms, 4*time.Second))
-		if copies := float64(len(d.seen())) / float64(writes); copies > 1.4 { // Hedging each in its turn would make it over 4.
+		d := newDesks(t, 3*time.Second)
+		writes := len(d.stream(d.connected(), 20*time.Microsecond, 50*ms))
+		if copies := float64(len(d.seen())) / float64(writes); copies > 2 {
 			t.Errorf("each write was sent %.2f times", copies)
 		}
 	})
@@ -319,9 +314,11 @@ func TestAnOverloadedRegistryIsSparedMostWrites(t *testing.T) {
 	})
 }
 
-// Each liar passes outcomes on before any honest seat does, and says that it bundled the write.
-func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
-	const latency, every, length = 600 * ms, 100 * ms, 150 * time.Second
+// The liars serve the client well at first. Then each passes outcomes on before any honest seat does, and says that it
+// bundled the write.
+func TestNoLiarHoldsAWriteUpForLongerThanTheSchedule(t *testing.T) {
+	const latency, every, length = 600 * ms, 100 * ms, 30 * time.Second
+	const fifthAsked, fromTheFarthest = 700 * ms, 13 * hop
 	dropping := func(o *offer) { o.answer(true) }
 	for name, test := range map[string]struct {
 		liars []int
@@ -336,25 +333,40 @@ func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
 		"finding fault":          {[]int{0, 1}, refusing(wire.BadSignature)},
 		"refusing late":          {[]int{0}, func(o *offer) { time.Sleep(1900 * ms); o.refuse(wire.NotReady) }},
 		"covering for the first": {[]int{0, 1}, func(o *offer) { o.answer(o.seat == 0) }},
+		"giving false notice":    {[]int{0, 1, 2, 3}, refusing(wire.Elsewhere)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				d := newDesks(t, latency)
 				c := d.connected()
-				d.stream(c, every, time.Second) // in which the nearest earns its trust
+				d.stream(c, every, time.Second)
 				d.direct(test.lie, test.liars...)
-				d.stream(c, every, 10*time.Second)
+				if first := slices.Max(d.stream(c, every, 3*time.Second)); first > latency+limits.Slow+400*ms {
+					t.Errorf("one of the first writes took %v", first)
+				}
 				d.seen()
 				took := d.stream(c, every, length)
-				late := len(slices.DeleteFunc(slices.Clone(took), func(t time.Duration) bool { return t < latency+200*ms }))
-				copies := float64(len(d.seen())) / float64(len(took))
-				t.Logf("%d of %d writes were late, the latest took %v, and each was sent %.2f times", late, len(took), slices.Max(took), copies)
-				if late > len(took)/50 || slices.Max(took) > latency+time.Second || copies > 1.15 {
-					t.Fail()
+				toHonest := slices.DeleteFunc(d.seen(), func(o *offer) bool { return slices.Contains(test.liars, o.seat) })
+				slowest, copies := slices.Max(took), float64(len(toHonest))/float64(len(took))
+				if slowest > latency+fifthAsked+fromTheFarthest+2*limits.GatherFor || copies > 6 {
+					t.Errorf("the slowest write took %v, and honest seats were sent each %.2f times", slowest, copies)
 				}
 			})
 		})
 	}
+}
+
+// The four nearest seats drop every write. If the second were always one of them, every write would wait for the third.
+func TestAClientWhoseWritesAreSlowDrawsItsSecondSeatAtRandom(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const latency = 900 * ms
+		d := newDesks(t, latency)
+		d.direct(silent, 0, 1, 2, 3)
+		took := d.stream(d.connected(), 100*ms, 20*time.Second)
+		if slices.Sort(took); took[len(took)/2] > latency+250*ms {
+			t.Errorf("the usual write took %v", took[len(took)/2])
+		}
+	})
 }
 
 func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
@@ -411,25 +423,7 @@ func TestASeatThatHasNoRoomForClaimsIsStillSentUpdates(t *testing.T) {
 	})
 }
 
-// The client has been served by seat 0 alone, which now refuses everything, and seat 1 is silent.
-func TestASeatThatIsNotProvenHasAWriteFor250ms(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
-		c := d.connected()
-		d.stream(c, ms, ms)
-		d.direct(refusing(wire.Overloaded), 0)
-		d.direct(silent, 1)
-		d.seen()
-		d.stream(c, ms, ms)
-		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2)
-		if pause := offers[2].at.Sub(offers[1].at); pause != 250*ms {
-			t.Errorf("seat 1 had it for %v", pause)
-		}
-	})
-}
-
-// Seat 0 sits on a burst of claims, and then serves a later one. So the registry has not stalled, and nothing is to be put off.
+// Seat 0 sits on a burst of claims, and then serves a later one.
 func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 50*ms)
@@ -449,7 +443,7 @@ func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
 	})
 }
 
-// The caller gives up after two refusals. The other seats have refused nothing, and would go first if those two were blamed.
+// The other seats have refused nothing, and would go first if those five were blamed.
 func TestSeatsThatRefuseABadRecordKeepTheirPlaces(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 50*ms)
@@ -460,7 +454,7 @@ func TestSeatsThatRefuseABadRecordKeepTheirPlaces(t *testing.T) {
 		if _, err := c.Submit(ctx, d.claim("bad.ark")); err == nil {
 			t.Fatal("it was saved")
 		}
-		wantSeats(t, d.seen(), 0, 1)
+		wantSpread(t, d.seen(), 5)
 		d.direct(honest, everySeat...)
 		must(c.Submit(t.Context(), d.claim("good.ark")))
 		wantSeats(t, d.seen(), 0)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The nearest seat has earned the client's trust, and then drops one write in five.
+// The nearest seat serves the client well, and then drops one write in five.
 func TestAWriteThatItsSeatHasPassedOverIsHedgedEarly(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const latency = 400 * ms

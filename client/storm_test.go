@@ -87,10 +87,10 @@ func TestANewcomerIsToldOfOverloadWithinASecond(t *testing.T) {
 func TestFourSeatsThatSayThatTheyAreFullHardlyDelayACallerWhoWillNotWait(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 50*ms)
-		d.direct(refusing(wire.Overloaded), 0, 1, 2, 3)
+		d.direct(forTheFirst(4, refusing(wire.Overloaded)), everySeat...)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		wantSpread(t, offers[:5], 5)
 		if waited := offers[4].at.Sub(offers[0].at); waited > 40*ms || offers[4].digest != offers[0].digest {
 			t.Errorf("the fifth seat was asked after %v, or got another envelope", waited)
 		}

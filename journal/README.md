@@ -21,6 +21,9 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
+| [signed-blocks](signed-blocks.md) | preparing only what the leader has signed, and blaming it only where a successor would do better |
+| [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue at the desk |
+| [whole-envelopes](whole-envelopes.md) | keeping a misdealt envelope from delaying every other claim |
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
 | [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | An attack on own shares, endorsing by bundle, the horizon and the upgrade |
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |

@@ -1,5 +1,7 @@
 # Hedged writes
 
+The client no longer judges seats: [one schedule](one-schedule.md) has replaced the first part of this page.
+
 A client of the second core sent each write to five seats, and held a claim back behind a notice. Sealing makes the notice needless, and five copies were a large part of the load. Now a write goes to one seat, and to more only
 if it is late. That leaves the client two things to work out: which seat deserves to go first, and whether a record is a claim.
 

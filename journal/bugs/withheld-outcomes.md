@@ -6,10 +6,10 @@
 
 **The cause.** A client suspected a seat if [a witness](../hedged-writes.md) had to bundle the write. A seat that did bundle had no witness against it.
 
-**The fix.** The client also suspects a seat that had a write first, and has still not sent the outcome 1 s after another seat did.
+**The fix.** No seat has a write to itself for more than 100 ms, whatever it has done before: see [one schedule](../one-schedule.md).
 
-**The test.** The case "keeping outcomes back" of `TestAClientThatStaysLeavesLyingSeats`.
+**The test.** The case "keeping outcomes back" of `TestNoLiarHoldsAWriteUpForLongerThanTheSchedule`.
 
-**The cost.** An honest seat whose outcome is that late goes to the back for a while too. That was not measured.
+**The cost.** Nearly every write is sent twice.
 
 **Tried against it.** No attempt is recorded.

@@ -59,36 +59,36 @@ func TestALiarsBundleIsNotReliedOnForAsLongAsReceiptsAreSlow(t *testing.T) {
 	t.Error("the seat still waits for the liar after 3 s, although its own later bundles have had their receipts")
 }
 
-// A liar shows its bundles to a few, and makes up nine receipts with its fellows' empty ones.
-func TestASeatThatHasLetAClaimDownIsNotWaitedForAgainForAMinute(t *testing.T) {
+// Liars take turns to show this seat a bundle with its client's claim, and none has nine good bits.
+func TestLiarsBundlesHoldAClaimUpForOneRoundTripInAll(t *testing.T) {
 	r := newRig(t)
-	show := func(number uint64) *wire.Bundle {
-		b := &wire.Bundle{Seat: 5, Number: number, Envelopes: []seal.Envelope{r.sealer.Seal(r.Claim("example"))}}
-		r.lanes.Receive(5, b)
-		r.bundled()
-		r.submit(new(client), b.Envelopes[0])
-		return b
+	e := r.sealer.Seal(r.Claim("example"))
+	show := func(liar int) {
+		r.lanes.Receive(liar, &wire.Bundle{Seat: liar, Envelopes: []seal.Envelope{e}})
 	}
-	spoilt := show(0)
-	for seat := range r.Size.Quorum() {
-		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: spoilt.Key(), Good: wire.All(min(8-seat, 1))}}}))
-	}
+	show(5)
 	r.bundled()
-	r.Pass(r.BackupAfter)
-	before := r.bundled()
-	if show(1); before != 1 || r.bundled() != 2 {
-		t.Fatal("the seat has waited for the same peer again")
+	r.submit(new(client), e)
+	asked := r.Now
+	for liar := 6; r.bundled() == 0; liar++ {
+		show(min(liar, 8))
 	}
-	for _, sent := range world.Take(&r.Sent) {
-		if b, isBundle := sent.Message.(*wire.Bundle); isBundle {
-			for seat := range r.Size.Quorum() {
-				r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: b.Key(), Good: wire.All(1)}}}))
-			}
-		}
+	if waited := r.Now - asked; waited < r.FetchAfter-4*r.BundleEvery || waited > r.FetchAfter+4*r.BundleEvery {
+		t.Errorf("the seat stepped in after %v", waited)
 	}
-	r.Pass(distrustFor)
-	if show(2); r.bundled() != 2 {
-		t.Error("the peer was not forgiven")
+}
+
+// The first seat has lured the claim, and the second has stepped in just before the client comes to this one.
+func TestAThirdSeatWaitsForTheBackupOfTheSecond(t *testing.T) {
+	r := newRig(t)
+	e := r.sealer.Seal(r.Claim("example"))
+	for _, seat := range []int{5, 6} {
+		r.Pass(r.BackupAfter)
+		r.lanes.Receive(seat, &wire.Bundle{Seat: seat, Envelopes: []seal.Envelope{e}})
+		r.bundled()
+	}
+	if r.submit(new(client), e); r.bundled() != 0 {
+		t.Error("the seat has bundled the claim again")
 	}
 }
 
@@ -117,12 +117,12 @@ func TestALightSourceTakesTheRoomOfAHeavyOne(t *testing.T) {
 	for len(heavy.refusals) == 0 {
 		r.submit(heavy, r.sealer.Seal(claim))
 	}
-	r.Pass(r.Room) // The queue has not moved, so the room shrinks to far less than it holds.
-	light, queued := new(client), len(r.desk.queues[lanes.Claims])
+	queue := &r.desk.queues[lanes.Claims]
+	light, queued := new(client), len(queue.items)
 	for len(light.refusals) == 0 {
 		r.submit(light, r.sealer.Seal(claim))
 	}
-	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || len(r.desk.queues[lanes.Claims]) != queued {
-		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, len(r.desk.queues[lanes.Claims]))
+	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || len(queue.items) != queued {
+		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, len(queue.items))
 	}
 }

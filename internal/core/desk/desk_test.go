@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
@@ -126,47 +125,28 @@ func TestASeatSendsNothingWhileItsOwnBundleWaitsForTheRoad(t *testing.T) {
 	}
 }
 
-func TestOneSourceGetsHalfTheRoomUntilNineHaveStoredItsBundles(t *testing.T) {
-	r, greedy, modest := newRig(t), new(client), new(client)
-	claim, taken := r.Claim("example"), -1
-	r.QueueAim = time.Hour // so that the room keeps its size while these claims queue
-	for ; len(greedy.refusals) == 0; taken++ {
-		r.submit(greedy, r.sealer.Seal(claim))
+func TestASeatSendsNoMoreThanItsRoomUntilNineHaveStoredItsBundles(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.Room = 8 * r.BundleEvery // two full bundles, and less than the window
+	claim, room := r.Claim("example"), uint64(r.desk.capacity(lanes.Claims, r.Room)/seal.SignatureCost)
+	for range 4 {
+		for range room / 2 {
+			r.submit(c, r.sealer.Seal(claim))
+		}
+		r.bundled()
 	}
-	if want := r.desk.roomFor(lanes.Claims) / 2 / seal.SignatureCost; taken != want {
-		t.Fatalf("one source had room for %d claims, and should have had it for %d", taken, want)
+	if r.Counters.Bundled != room || len(c.refusals) == 0 {
+		t.Fatalf("%d claims were bundled where there is room for %d, and %d refused", r.Counters.Bundled, room, len(c.refusals))
 	}
-	if r.submit(modest, r.sealer.Seal(claim)); len(modest.refusals) > 0 {
-		t.Fatal("one source crowded out another")
-	}
-	r.bundled()
-	r.submit(greedy, r.sealer.Seal(claim))
 	key := r.Sent[0].Message.(*wire.Bundle).Key()
-	receipt := wire.Receipt{Bundle: key, Good: wire.All(key.Count)}
 	for seat := range r.Size.Quorum() {
-		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
+		if r.bundled() != room {
+			t.Fatalf("the room came back with receipt %d", seat)
+		}
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{{Bundle: key, Good: wire.All(key.Count)}}}))
 	}
-	r.bundled()
-	if r.submit(greedy, r.sealer.Seal(claim)); len(greedy.refusals) != 2 {
-		t.Fatalf("the room should have come back with the ninth receipt, and no sooner; the refusals are %v", greedy.refusals)
-	}
-}
-
-// The seat's own lane is held up here, as it is by a full road, and the window is wide.
-func TestTheRoomFollowsTheRateAtWhichItsQueueMoves(t *testing.T) {
-	r := newRig(t)
-	claim, late := r.Claim("example"), new(client)
-	for range 1000 {
-		r.submit(new(client), r.sealer.Seal(claim))
-	}
-	r.Pass(r.QueueAim)
-	if r.submit(late, r.sealer.Seal(claim)); len(late.refusals) > 0 {
-		t.Fatal("a short wait had a claim refused")
-	}
-	r.Pass(r.Room)
-	r.bundled()
-	if r.submit(late, r.sealer.Seal(claim)); len(late.refusals) == 0 {
-		t.Fatal("a claim was let into a queue that would take seconds to drain")
+	if r.bundled() == room {
+		t.Fatal("the room did not come back with the ninth receipt")
 	}
 }
 
@@ -221,19 +201,6 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 	}
 }
 
-func TestAGreedySourcesWritesAreNotOvertakenForEver(t *testing.T) {
-	r, greedy := newRig(t), new(client)
-	for claim := r.Claim("junk"); len(greedy.refusals) == 0; {
-		r.submit(greedy, r.sealer.Seal(claim))
-	}
-	r.Pass(r.Patience)
-	e := r.sealer.Seal(r.Claim("example"))
-	r.submit(new(client), e)
-	if queue := r.desk.queues[lanes.Claims]; queue[len(queue)-1].digest != e.Identity() {
-		t.Fatal("a new claim went ahead of some that had waited for Patience")
-	}
-}
-
 func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	const many = 200 // more than the narrowest window holds
 	r, c := newRig(t), new(client)
@@ -244,8 +211,12 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	r.Pass(r.Patience + r.BundleEvery)
 	r.lanes.Finished(0)
 	e := r.sealer.Seal(r.Claim("example"))
-	if r.submit(c, e); r.bundled() != many || !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
-		t.Fatalf("the seat should have refused a claim that would add to the queue on its link, and refused for %v", c.refusals)
+	r.submit(c, e)
+	for range many / 2 {
+		r.submit(c, r.sealer.Seal(r.Claim("more")))
+	}
+	if r.bundled() != many || !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
+		t.Fatalf("the seat should have sent nothing, and kept half a window waiting; it refused for %v", c.refusals)
 	}
 	block, receipt := &wire.Block{Height: 1}, wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
 	for seat := range r.Size.Quorum() {
@@ -258,7 +229,7 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	if r.submit(c, e); r.bundled() != many {
 		t.Fatal("it went on for receipts, which liars can give")
 	}
-	if r.lanes.Finished(block.Height); r.bundled() != many+1 {
+	if r.lanes.Finished(block.Height); r.bundled() == many {
 		t.Fatal("it did not go on")
 	}
 }

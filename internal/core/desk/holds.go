@@ -101,7 +101,7 @@ func (d *Desk) settle() {
 	d.quotas.fit(allowance{rules.ClaimsPerDay, rules.ClaimsBurst, f.Burst()}, f.Savings(d.world.Self))
 }
 
-// sponsored reports whether a write is a sponsor's claim. Those have places and room of their own, since a mob can fill
+// sponsored reports whether a write is a sponsor's claim. Those have places of their own, since a mob can fill
 // the public's with copies and spoilt envelopes, which cost it no allowance.
 func sponsored(source Source, class lanes.Class) bool {
 	_, is := source.(Sponsor)
@@ -113,11 +113,4 @@ func (d *Desk) placesOf(source Source, class lanes.Class) *pool {
 		return &d.sponsorsPlaces
 	}
 	return &d.places[class]
-}
-
-func (d *Desk) roomOf(source Source, class lanes.Class) *pool {
-	if sponsored(source, class) {
-		return d.sponsorsRoom
-	}
-	return &d.room[class]
 }

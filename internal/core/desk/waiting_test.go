@@ -35,7 +35,7 @@ func (r *rig) carry() uint64 {
 	return r.bundled()
 }
 
-// One source has room for half of these updates at a time.
+// Half of these updates fit in the queue, and as many may await their receipts.
 func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	for name, takeOn := range map[string]func(*rig, *client, []*record.Record){
 		"when a peer's bundle has failed": func(r *rig, c *client, updates []*record.Record) {
@@ -52,14 +52,15 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, c := newRig(t), new(client)
-			r.Room /= 10
-			updates := make([]*record.Record, r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+			r.Room /= 9
+			r.LaneQueue = r.Room / 2
+			updates := make([]*record.Record, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
 			for i := range updates {
 				updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
 			}
 			r.vouchFor(updates)
 			takeOn(r, c, updates)
-			for range 5 {
+			for range 9 {
 				r.bundled()
 			}
 			if r.Counters.Bundled != uint64((len(updates)+1)/2) || len(c.refusals) > 0 {

@@ -16,7 +16,11 @@ func (l *Lanes) mustBePriced(m *wire.Bundle) bool {
 // isCut reports whether a priced bundle has an envelope that is not whole, for which the bundle is ignored. Without its commitments a misdealt
 // envelope takes a round of proofs. A window may hold hundreds of thousands, and they show only at its end, when a fine comes too late.
 func (l *Lanes) isCut(m *wire.Bundle) bool {
-	return m.Priced && slices.ContainsFunc(m.Envelopes, func(e seal.Envelope) bool { return e.Check(l.term.Size) != nil })
+	return m.Priced && !l.isWhole(m)
+}
+
+func (l *Lanes) isWhole(m *wire.Bundle) bool {
+	return !slices.ContainsFunc(m.Envelopes, func(e seal.Envelope) bool { return e.Check(l.term.Size) != nil })
 }
 
 // Unpaid returns the price of this seat's bundles that may yet become due.

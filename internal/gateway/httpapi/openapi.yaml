@@ -210,7 +210,7 @@ paths:
 
         Nor can the mirror tell whether the seat's reply answers your claim. Verify `certified`, and check that it is of your
         name, at your claim's version or a later one. If it is not, or the seat refuses or is slow, post the same envelope
-        for another `seat`: a second after 250 ms, others at pauses that double, and five at most before you pause and go on.
+        for another `seat`: a second after 100 ms, and three more from 800 ms on, 100 ms apart, before you pause and go on.
         A refusal is one seat's word, and any seat that has had the envelope can still have it certified.
 
         During draws, reach five seats at pauses of 250 ms, and allow 1.5 s more for each of the rules' `draw_checkpoints`.
@@ -609,7 +609,7 @@ components:
     Certified: { type: string, format: byte, description: "An encoded `Certified`, as in a certificate file." }
     Bundled:
       type: boolean
-      description: The seat's word that it sent your write to its peers itself, and did not merely pass on the outcome. Such a seat is worth asking first next time.
+      description: The seat's word that it sent your write to its peers itself, and did not merely pass on the outcome.
     ClaimOutcome:
       type: object
       additionalProperties: false

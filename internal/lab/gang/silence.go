@@ -30,6 +30,10 @@ func silence(p *player) {
 				if c.Fellow() {
 					p.lane.back(m)
 				}
+			case *wire.Pulse:
+				if seat, _ := c.Seat(); c.Among(p.Honest()) {
+					p.lane.wantsWhole[seat].Store(m.Whole.Has(p.cfg.Seat))
+				}
 			case *wire.Batch:
 				complaint := slices.IndexFunc(m.Entries, func(e cert.Entry) bool { return e.Kind == cert.KindComplaint })
 				if complaint >= 0 && !abets && !p.gangLeads() && !c.Fellow() {

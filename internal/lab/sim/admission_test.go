@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
@@ -95,7 +94,6 @@ func TestRushBesideAMoreDistantOperator(t *testing.T) {
 }
 
 func TestRushInNarrowerLanesBesideAMoreDistantOperator(t *testing.T) {
-	knownbug.Expect(t, "rushes-got-room", "the rest took")
 	rushBesideAMoreDistantOperator(t, withNarrowLanes(followers))
 }
 

@@ -23,12 +23,16 @@ const WriteLife = 15 * time.Second
 type Submit struct {
 	Envelopes [][]byte // sealed claims
 	Updates   [][]byte // all other records
+	// Hedge says that another seat was sent these writes first. Unless this seat bundles one itself, it answers with a
+	// Refusal for the reason Elsewhere, which is a fiftieth of the size of an Outcome.
+	Hedge bool
 }
 
 func (m *Submit) Code(c *codec.Codec) {
 	write := func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, 2*record.MaxSize) }
 	codec.List(c, &m.Envelopes, MaxSubmit, write)
 	codec.List(c, &m.Updates, MaxSubmit, write)
+	c.Bool(&m.Hedge)
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
@@ -85,6 +89,7 @@ const (
 	Closed      // the roster's opening time has not come
 	NoAllowance // the seat can pay for no more claims for now, or for no more of this client's
 	Spoilt      // the seat, or five operators, have found their shares of the envelope bad
+	Elsewhere   // another seat has carried a hedge; to submit it again, as no hedge, brings its Outcome at once
 )
 
 var reasons = [...]error{
@@ -107,6 +112,7 @@ var reasons = [...]error{
 	Closed:        errors.New("the registry has not opened for claims"),
 	NoAllowance:   errors.New("the seat has used up its allowance of claims"),
 	Spoilt:        errors.New("the envelope has bad shares"),
+	Elsewhere:     errors.New("another seat has carried the write"),
 }
 
 // Reasons is how many this release knows.
@@ -117,7 +123,7 @@ func (r Reason) known() bool { return int(r) < len(reasons) && reasons[r] != nil
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
 // temporary, so that it is never taken for a verdict on a record.
 func (r Reason) Temporary() bool {
-	return r <= OldRoster || r == Closed || r == NoAllowance || r == Spoilt || !r.known()
+	return r <= OldRoster || r == Closed || r == NoAllowance || r == Spoilt || r == Elsewhere || !r.known()
 }
 
 // Err returns the error that r stands for.

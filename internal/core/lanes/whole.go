@@ -1,0 +1,70 @@
+package lanes
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A slip is half the size of a whole envelope, but with slips a misdealt envelope holds its block up for a round of
+// proofs, and a liar could put one in every block. So once a lane has brought one, the operator takes only whole
+// envelopes from it for a while. Those show by themselves whose share is false. See journal/whole-envelopes.md.
+
+// wholeFor is how long a lane's envelopes must be whole after it has brought a misdealt one.
+const wholeFor = 10 * time.Minute
+
+// demands say which bundles must have whole envelopes.
+type demands struct {
+	// from and until bound this operator's demand on each lane. It is announced earlier, so that an honest seat hears
+	// of it in time.
+	from, until [roster.MaxSeats]time.Duration
+	ofPeers     [roster.MaxSeats]roster.Set // the lanes that each peer has named
+}
+
+// demandWhole takes the seat of a lane that has brought a misdealt envelope.
+func (l *Lanes) demandWhole(seat int) {
+	t := l.term
+	if t.Now >= l.demands.until[seat] {
+		l.demands.from[seat] = t.Now + t.Patience
+	}
+	l.demands.until[seat] = t.Now + wholeFor
+}
+
+// Whole returns the lanes from which this operator wants whole envelopes, for its pulse.
+func (l *Lanes) Whole() (seats roster.Set) {
+	for seat, until := range l.demands.until {
+		if l.term.Now < until {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// Pulse takes a peer's word on the lanes from which it wants whole envelopes.
+func (l *Lanes) Pulse(peer int, p *wire.Pulse) { l.demands.ofPeers[peer] = p.Whole }
+
+// wantingWhole returns the peers that want whole envelopes from a seat's lane.
+func (l *Lanes) wantingWhole(seat int) (peers roster.Set) {
+	for peer, named := range l.demands.ofPeers {
+		if named.Has(seat) {
+			peers |= world.One(peer)
+		}
+	}
+	return peers
+}
+
+// copyFor returns a bundle in the form that a peer wants, as far as this operator has that.
+func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
+	if l.demands.ofPeers[peer].Has(b.Seat) && l.isWhole(b.Hand.Bundle) {
+		return b.Hand.Bundle
+	}
+	return b.Hand.CopyFor(peer)
+}
+
+// spurns reports whether a bundle has been cut, although its lane must bring whole envelopes.
+func (l *Lanes) spurns(m *wire.Bundle) bool {
+	now := l.term.Now
+	return now >= l.demands.from[m.Seat] && now < l.demands.until[m.Seat] && !l.isWhole(m)
+}

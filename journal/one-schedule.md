@@ -1,0 +1,65 @@
+# One schedule of hedges, and a fair queue
+
+## The problem
+
+Beside four determined liars, most of a slow claim's time passed in the client. A seat that had once bundled for a client had each write to itself for 2 s, and each further seat for 1.25 s. [Suspicion, witnesses and a track record](hedged-writes.md) were meant to move the client away from liars, and [under attack they moved it back](beside-determined-liars.md).
+At a full desk, a source that waited as it was told to lost its room to a mob that did not.
+
+A rush also seemed to take 2 s at its start with no liar. It did not: those were the claims of the phase's last second, which met the attack. Every second before that had a p99 of 0.6 s.
+
+## What each change gains
+
+These are single runs on the simulated clock, at a scale of 0.04, with 18 s of attack, 5% newcomers and four ends of epochs. They had 260 clients, but for the first row, which had the workloads' own numbers. Each cell is the uncontested claims' p99 in the two phases of the attack, in seconds. The siege leaves out the thieves' cities.
+
+| Each row adds to the last | `bad-leader` | `siege` | `siege` with 160 addresses |
+|---|---|---|---|
+| As it was | 4.4, 4.5 | 5.7, 4.8 | not run |
+| One schedule, credit, notices, and the seats' new wait for a peer's bundle | 2.3, 2.3 | 2.7, 2.4 | 12.3, 9.3 |
+| The fair queue | not run | 2.6, 2.6 | 4.8, 6.4 |
+| [Whole envelopes on demand](whole-envelopes.md) | 2.2, 1.9 | 2.9, 4.1 with two changes of view; 2.9, 2.9 with one | not run |
+
+Honest seats bundled each claim 1.01 to 1.11 times in these runs, and 1.06 times in `blip`, where receipts stop for 5 s. A claim went to about five seats and brought 1.8 to 2.1 certificates.
+Updates still took 1.3 to 2.0 s, in the seconds around the ends of epochs.
+
+On real processes and 32 quiet cores, each build ran once. `four-seats` has the full rate, and its load was late for 2 to 10% of the requests. Each cell is the worst class of claims in the two phases of the attack.
+
+| Workload | Before, s | After, s |
+|---|---|---|
+| `four-seats/bad-leader.json` | 3.3, 3.2; updates 2.2, 2.7 | 2.4, 1.4; updates 1.5, 0.74 |
+| `bad-leader.json` at a scale of 0.05 | 4.1, 3.1; updates 2.6, 1.8 | 2.6, 2.4; updates 1.9, 1.3 |
+| `four-seats/siege.json` | 4.2 | **7.5**, with 4% of some class refused and twice as many lookups shed. The uncontested claims of its last ten seconds took 1.1 to 1.6, against 1.6 to 2.2 |
+
+## Choices
+
+| Question | Tried | Chosen |
+|---|---|---|
+| Which seat is second? | The second nearest gave 0.88 s beside careless liars and 2.6 s beside determined neighbours. A random one gave 1.10 and 2.3 | The second nearest, and a random one for a minute after any write was slow |
+| When is the third asked? | 350 ms after the second gave 1.87 s, and 600 ms gave 1.94. With 600 ms, claims on a narrow link went to 3.6 seats, and 40% of the lookups there were refused, against 12% | 700 ms for a newcomer or a wary client. Otherwise at 1.25 s |
+| Does a newcomer connect to five seats at once? | 1.93 s against 1.94, with 5% newcomers | Two, since handshakes are what a crowd costs most |
+| How long does a seat wait for a peer's bundle? | An earlier draft waited a fixed 300 ms. At the full rate receipts took longer than that, and 26 to 94% of what seats bundled were backups | Until a bundle that the seat itself sent later has nine receipts |
+| How does the queue tell a newcomer from a slow mob? | In plain fair queueing an address with nothing queued is as good as new | A source may fall 128 claims behind the busy ones, so whoever has been served lately goes after a newcomer |
+
+A client with thousands of writes under way stretches its schedule, because its own link may be the cause of their lateness. That rule has a test, and was not measured on a narrow uplink.
+
+## What it costs
+
+A client that stays sent a write 1.1 times in a calm registry, and now sends it twice. Beside determined liars or in a stall it sends five. The others answer with about 40 bytes, except during draws.
+
+| Workload, on the simulated clock | Before | After |
+|---|---|---|
+| `claims`, beside careless liars: the worst class in each rush | 1.44, 1.13, 1.19 | 1.30, 0.86, 1.10 |
+| `overload`: twice the load; five times; back | 0.59; 12.8; 10.0 | 0.60; 11.7; 10.9 |
+| `blip`: the pause; afterwards | 9.3; 3.0 | 7.7; 3.1 |
+| `opening` | 9.8 | 9.8 |
+| `heist`, with nothing stolen | 2.07, 1.02 | 1.58, 0.98 |
+| `halt`, where four leaders fall | 4.9, 4.1 | 4.7, 1.8 |
+| `readers`, with links of 6 MB/s and the third seat at 600 ms | 0.97; 12% of lookups refused | 1.25; **40%** |
+
+## Fixed lanes
+
+Lanes with no windows and no shared road lost at the full rate on separate machines, so the windows stay.
+
+## Not done
+
+- **A loser still makes a lookup**, which adds 0.2 to 0.3 s. A certificate does not show that its winner still held the name during the call. The seat could run that lookup with a nonce of the client's while the certificate is gathered, which needs new messages at operators, relays and gateways.
+- **A mob with more addresses than there are busy clients** gets its share for each. See [security.md](../docs/security.md#overload-and-floods).
