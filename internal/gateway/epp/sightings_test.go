@@ -174,6 +174,7 @@ func TestTheEndOfAHoldGivesADomainToNoStranger(t *testing.T) {
 	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
 	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.")
 
+	r.want(2306, domain("update", "shop.ark", add(servers("ns2.gone.ark"))))
 	r.want(1000, domain("update", "shop.ark", rem(servers("ns.gone.ark"))))
 	r.want(1000, domain("update", "shop.ark", add(servers("ns.gone.ark"))))
 	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.", "shop.ark. NS ns.gone.ark.")

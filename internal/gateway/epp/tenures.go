@@ -83,10 +83,14 @@ func (c *command) findTenures(d *domain, added []string) error {
 	if err != nil {
 		return fmt.Errorf("the names of the servers cannot be read: %w", err)
 	}
-	found := map[string]record.Tenure{}
+	found, kept := map[string]record.Tenure{}, d.serverNames(without(d.Servers, added))
 	for i, name := range names {
 		if found[name] = records[i].HeldUnder(); records[i].Free() {
-			return refuse(againstPolicy, "a name server lies in %s, which has no owner, and whoever claimed that could answer for %s", name, d.Name)
+			return refuse(againstPolicy, "a name server lies in %s, which has no owner, and anybody could claim", name)
+		}
+		// A record has one pin for each name, so the new server would bring the lapsed ones back, for another owner.
+		if old := d.tenureOf(name); slices.Contains(kept, name) && !old.IsZero() && old != found[name] {
+			return refuse(againstPolicy, "%s has been released since %s got its servers there: remove those first", name, d.Name)
 		}
 	}
 	d.setTenures(func(name string) record.Tenure { return cmp.Or(found[name], d.tenureOf(name)) })

@@ -266,3 +266,28 @@ func TestARepeatedCommandWhoseReceiptCannotBeReadIsNotRefused(t *testing.T) {
 		t.Errorf("the saved command is told: %s", reply.XML)
 	}
 }
+
+func TestAPendingCreateInABackupDoesNotBringADeletedDomainBack(t *testing.T) {
+	backup, stranger := t.TempDir(), record.GenerateKey()
+	var backsUp atomic.Bool
+	r := newRegistrar(t, func(r *registrar) {
+		r.cfg.Key = watchedKey{r.cfg.Key, func() {
+			if backsUp.Swap(false) {
+				must(0, os.CopyFS(backup, os.DirFS(filepath.Join(r.Dir, "objects"))))
+			}
+		}}
+	})
+	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(stranger.Public()), nil, stranger))
+	must(r.reader.Release(t.Context(), r.record("shop.ark"), stranger))
+	backsUp.Store(true)
+	r.want(1000, domain("create", "shop.ark", ""))
+	r.want(1000, domain("update", "shop.ark", add(servers("a.example.net"))))
+	r.want(1000, domain("delete", "shop.ark", ""))
+	r.restart(func() {
+		r.loseDisk()
+		must(0, os.CopyFS(filepath.Join(r.Dir, "objects"), os.DirFS(backup)))
+	})
+	r.wantMessage("successfully", "name@paResult=1")
+	r.want(2303, domain("info", "shop.ark", ""))
+	r.wantVersion("shop.ark", 5)
+}
