@@ -79,8 +79,11 @@ These are in the order of their names.
 | [epp-agent-create-told-failed](epp-agent-create-told-failed.md) | A saved EPP create was reported as failed if the SSH agent had lost the key |
 | [epp-any-signed-certificate](epp-any-signed-certificate.md) | The EPP gateway let in any certificate from an authority in `client.crt` |
 | [epp-buries-its-write-to-a-plan](epp-buries-its-write-to-a-plan.md) | After a rescue, an EPP update ended the gateway's own write to a left-out plan |
+| [epp-code-is-a-public-key](epp-code-is-a-public-key.md) | A transfer code that was long but not random could be guessed offline |
+| [epp-contacts-only-on-one-disk](epp-contacts-only-on-one-disk.md) | An EPP gateway's lost disk lost its contacts and messages |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
 | [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
+| [epp-delete-beside-a-paused-shard](epp-delete-beside-a-paused-shard.md) | An EPP delete missed a name server in a shard that had stopped answering |
 | [epp-delete-in-a-standstill](epp-delete-in-a-standstill.md) | While the log stood still, an EPP delete missed a name server that another program had set |
 | [epp-delete-just-after-a-restore](epp-delete-just-after-a-restore.md) | Just after a restore, an EPP delete was judged by outdated name servers |
 | [epp-delete-misses-a-bulk-name](epp-delete-misses-a-bulk-name.md) | An EPP delete released a name in which another of the registrar's had its server |
@@ -199,6 +202,7 @@ These are in the order of their names.
 | [lookup-outlasts-five-seconds](lookup-outlasts-five-seconds.md) | A first lookup could take far longer than its five seconds |
 | [lookup-shows-a-free-name](lookup-shows-a-free-name.md) | Go's plain lookup of a free name let a server guess the name and claim it first |
 | [loser-shown-an-old-winner](loser-shown-an-old-winner.md) | A lying seat could tell a claimant "lost" of a name that had just been released |
+| [manager-diverts-a-port](manager-diverts-a-port.md) | A manager's wildcard could answer for a port of an owner's host |
 | [manager-overrides-the-owner](manager-overrides-the-owner.md) | A manager could add AAAA, HTTPS or CAA records at a host of the owner's, and so take its visitors |
 | [many-types-stop-bind](many-types-stop-bind.md) | One owner's records made BIND refuse the whole zone |
 | [memory-grows-for-ever](memory-grows-for-ever.md) | Operators and mirrors of a shard that was always written to gained 5 GB of memory a year |
@@ -348,6 +352,7 @@ These are in the order of their names.
 | [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
 | [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key has been replaced stays ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
+| [update-replayed](update-replayed.md) | A dynamic update that saved nothing could be replayed at a second server |
 | [updates-and-claims-rival-left-out-writes](updates-and-claims-rival-left-out-writes.md) | After a rescue, a repeated claim took the version of its own home's saved write |
 | [updates-buries-a-write-behind-a-gap](updates-buries-a-write-behind-a-gap.md) | After a rescue, `ark updates` lost its own saved update if the version before it came from another home |
 | [updates-hide-a-change-from-watch](updates-hide-a-change-from-watch.md) | In the home of `ark updates`, `ark watch` was silent about a change made elsewhere |

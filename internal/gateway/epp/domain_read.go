@@ -128,20 +128,23 @@ func (c *command) showDomain() (*reply, error) {
 			delete(v.domain.Statuses, clientUpdateProhibited)
 		}
 	}
-	return c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(pending), pending.domainStatus())...), nil
+	detail, hold := c.lapseNotice(v.domain)
+	r := c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(pending, hold), pending.domainStatus())...)
+	r.Detail = detail
+	return r, nil
 }
 
-// serverStatuses says what the registrar cannot do to a name of its customer's own.
-func (v *view) serverStatuses(pending *write) (statuses []*node) {
+// serverStatuses says what the registrar cannot do to a name of its customer's own. It adds a hold, which may be nil.
+func (v *view) serverStatuses(pending *write, hold *node) (statuses []*node) {
 	if !v.domain.Owned && (pending == nil || pending.Transfer == nil) { // RFC 5731 forbids this status beside pendingTransfer.
 		statuses = append(statuses, statusNode("serverTransferProhibited", "Only its owner's own keys can transfer this name."))
 	}
 	if v.plan != nil {
 		if _, err := zone.Merge(v.name, v.record().Data, v.plan.Record.Data); err != nil {
-			statuses = append(statuses, statusNode("serverHold", "The customer's own records are served in place of some of these."))
+			hold = statusNode("serverHold", "The customer's own records are served in place of some of these.")
 		}
 	}
-	return statuses
+	return append(statuses, hold)
 }
 
 // domainInfo has no <exDate>, since names do not expire.

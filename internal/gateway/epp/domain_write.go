@@ -192,6 +192,9 @@ func (c *command) updateDomain() (*reply, error) {
 		if err := cmp.Or(c.markShared(removed.servers, added.serverNames(), name), v.keepStrayAddresses(added.servers)); err != nil {
 			return nil, err
 		}
+		if err := c.refuseLapsed(v.domain, added.serverNames()); err != nil {
+			return nil, err
+		}
 		d := v.domain.clone()
 		if isTrue(allDS.token()) {
 			d.DS = nil

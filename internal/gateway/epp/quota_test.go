@@ -24,7 +24,7 @@ type waitingCreate struct {
 	claim    atomic.Pointer[record.Record]
 	admits   atomic.Bool // the seats take envelopes, except for the gateway's
 	received atomic.Int64
-	stopped  sync.Map // the identities of the gateway's envelopes, by which a seat bills
+	stopped  sync.Map // the identities of the gateway's envelopes
 }
 
 type claimStopper struct {
@@ -74,17 +74,14 @@ func (w *waitingCreate) meanwhile(act func()) {
 	w.start()
 }
 
-func TestARestartedGatewaySendsAClaimInTheSameEnvelope(t *testing.T) {
+// A seat bills the names that are won, so a claim that is sent again in a new envelope is still billed once.
+func TestARestartedGatewaySendsTheVerySameClaim(t *testing.T) {
 	w := newWaitingCreate(t)
-	before := w.received.Load()
+	w.admits.Store(true)
 	w.start()
-	dnstest.Eventually(t, "the claim leaves again", func() bool { return w.received.Load() > before })
-	envelopes := 0
-	for range w.stopped.Range {
-		envelopes++
-	}
-	if envelopes != 1 {
-		t.Errorf("the seats have been sent %d envelopes, and would bill each", envelopes)
+	w.wantMessage("successfully", "name@paResult=1", "msgQ@count=1")
+	if w.record("shop.ark").Digest() != w.claim.Load().Digest() {
+		t.Error("the gateway has signed another claim")
 	}
 }
 

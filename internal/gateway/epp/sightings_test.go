@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -174,8 +175,16 @@ func TestTheEndOfAHoldGivesADomainToNoStranger(t *testing.T) {
 	r.want(1000, domain("update", "shop.ark", rem(status("clientHold"))))
 	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.")
 
+	if said := r.want(1000, domain("info", "shop.ark", ""), "status@s=ok").Get("msg"); !strings.Contains(said, "ns.gone.ark is not served") {
+		t.Errorf("the reply says %q", said)
+	}
 	r.want(2306, domain("update", "shop.ark", add(servers("ns2.gone.ark"))))
+	r.want(2306, domain("update", "shop.ark", add(servers("ns.gone.ark"))+rem(servers("ns.gone.ark"))))
 	r.want(1000, domain("update", "shop.ark", rem(servers("ns.gone.ark"))))
 	r.want(1000, domain("update", "shop.ark", add(servers("ns.gone.ark"))))
 	r.wantServed("shop.ark", "shop.ark. NS ns.stays.ark.", "shop.ark. NS ns.gone.ark.")
+
+	must(r.reader.Release(t.Context(), r.record("gone.ark"), stranger))
+	must(r.reader.Release(t.Context(), r.record("stays.ark"), hoster))
+	r.want(1000, domain("info", "shop.ark", ""), "status@s=serverHold")
 }

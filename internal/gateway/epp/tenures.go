@@ -2,9 +2,11 @@ package epp
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
@@ -95,4 +97,50 @@ func (c *command) findTenures(d *domain, added []string) error {
 	}
 	d.setTenures(func(name string) record.Tenure { return cmp.Or(found[name], d.tenureOf(name)) })
 	return nil
+}
+
+// lapsedAmong returns those of a domain's servers that are no longer served, since their names have been released.
+func (s *Server) lapsedAmong(ctx context.Context, d *domain, servers []string) ([]string, error) {
+	names := slices.DeleteFunc(d.serverNames(servers), func(name string) bool { return d.tenureOf(name).IsZero() })
+	records, errs := s.cfg.Client.LookupAll(ctx, names, s.cfg.Timeout) // They have been claimed, so they are public.
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("the names of the servers cannot be read: %w", err)
+	}
+	return slices.DeleteFunc(slices.Clone(servers), func(server string) bool {
+		i := slices.Index(names, parentOf(server))
+		return i < 0 || records[i].HeldUnder() == d.tenureOf(names[i])
+	}), nil
+}
+
+// refuseLapsed refuses an update that adds a server which the domain has, and which has lapsed. The record's text would stay
+// as it is, and so would its pin.
+func (c *command) refuseLapsed(d *domain, added []string) error {
+	lapsed, err := c.lapsedAmong(c.ctx, d, without(added, without(added, d.Servers)))
+	if len(lapsed) > 0 {
+		return refuse(againstPolicy, "%s: remove it first, in a command of its own", whyLapsed(lapsed))
+	}
+	return err
+}
+
+// lapsePatience bounds what the shard of a server's name can add to an <info>, which is of use without it.
+const lapsePatience = 3 * time.Second
+
+// lapseNotice says which of a domain's servers have lapsed, with a status if all have. Both are empty if none has.
+func (c *command) lapseNotice(d *domain) (detail string, status *node) {
+	ctx, cancel := context.WithTimeout(c.ctx, lapsePatience)
+	defer cancel()
+	switch lapsed, err := c.lapsedAmong(ctx, d, d.Servers); {
+	case err != nil:
+		return err.Error(), nil
+	case len(lapsed) == 0:
+		return "", nil
+	case len(lapsed) < len(d.Servers):
+		return whyLapsed(lapsed), nil
+	default:
+		return whyLapsed(lapsed), statusNode("serverHold", "The names of all its name servers have been released.")
+	}
+}
+
+func whyLapsed(servers []string) string {
+	return fmt.Sprintf("the name server %s is not served, since %s has been released", servers[0], parentOf(servers[0]))
 }
