@@ -154,11 +154,9 @@ func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) erro
 	} else if err != nil {
 		return err
 	}
-	if now := time.Now(); statement.Behind && (!p.to.After(now) || statement.Until.Unix() == 0) {
+	if isOver := !p.to.After(time.Now()); statement.Behind && (isOver || statement.Until.IsZero()) {
 		return exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
 			"or have another operator give the statement with --seat")
-	} else if statement.Behind && now.Sub(statement.Until) > time.Hour+time.Minute {
-		a.Warn([]string{"this operator is behind, so what came after " + shell.DescribeMoment(statement.Until) + " may be left out"})
 	}
 	for _, name := range statement.Damaged {
 		a.Warn([]string{filepath.Join(keep, name) + " is damaged, so the use that it held is left out"})
@@ -171,7 +169,11 @@ func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) erro
 		}
 		lines = append(lines, line)
 	}
-	a.Report(map[string]any{"shard": s.Shard, "from": p.from, "to": p.to, "sponsors": lines, "damaged": append([]string{}, statement.Damaged...)}, func() {
+	report := map[string]any{"shard": s.Shard, "from": p.from, "to": p.to, "sponsors": lines, "damaged": append([]string{}, statement.Damaged...)}
+	if statement.Behind {
+		report["as_of"] = statement.Until
+	}
+	a.Report(report, func() {
 		if asCSV {
 			rows := [][]string{{"from", "to", "shard", "sponsor", "key", "claims", "units"}}
 			for _, l := range lines {
@@ -181,6 +183,9 @@ func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) erro
 			return
 		}
 		a.Printf("Shard %d, from %s until %s", s.Shard, shell.DescribeMoment(p.from), shell.DescribeMoment(p.to))
+		if statement.Behind {
+			a.Printf("That period is not over. These are the counts as of %s.", shell.DescribeMoment(statement.Until))
+		}
 		if len(lines) == 0 {
 			a.Printf("The seat has paid for no claims.")
 			return

@@ -39,7 +39,8 @@ func (l Line) Claims() uint64 { return l.Won + l.Earlier }
 // A Statement is the use in a period.
 type Statement struct {
 	Lines []Line // by name, for those who have used anything
-	// Behind is set if the copy of the bills ends before the period does. Every hour before Until is whole.
+	// Behind is set if the copy of the bills ends before the period does. It is whole up to Until, which is zero if the
+	// operator has yet to have a checkpoint.
 	Behind  bool
 	Until   time.Time
 	Damaged []string // an earlier release's files of that period which cannot be read, so that their use is left out
@@ -70,11 +71,16 @@ func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
 	if q.Seat == OwnSeat {
 		q.Seat = h.seat
 	}
-	if s.Until = time.UnixMilli(int64(h.time)).UTC().Truncate(time.Hour); found {
-		s.Behind = s.Until.Before(q.To)
-		err = q.addBills(dir, &h, sums)
-	} else if found, _ = savedFormat.Read(dir, new(Saved)); found {
+	if h.time != 0 {
+		s.Until = time.UnixMilli(int64(h.time)).UTC()
+	}
+	switch {
+	case found:
+		s.Behind, err = s.Until.Before(q.To), q.addBills(dir, &h, sums)
+	case has(dir, savedFormat):
 		err = ErrIncomplete
+	default: // Only an earlier release has run with this keep, or none has.
+		s.Behind = !has(dir, quotasFormat)
 	}
 	if err == nil && q.Seat == h.seat {
 		s.Damaged, err = q.addEarlier(dir, sums)
@@ -83,6 +89,11 @@ func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key[:], b.Key[:]))
 	})
 	return s, err
+}
+
+func has(dir disk.FS, file disk.Format) bool {
+	names, _ := dir.List() // addEarlier reports a directory that cannot be listed.
+	return slices.Contains(names, file.Kind)
 }
 
 func (q Query) covers(hour time.Time) bool { return !hour.Before(q.From) && hour.Before(q.To) }

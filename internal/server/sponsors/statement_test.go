@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
@@ -70,7 +71,10 @@ func TestAStatementNamesTheDaysThatAreDamaged(t *testing.T) {
 }
 
 func TestAKeepThatLacksBillsDoesNotPassForOneWithoutUse(t *testing.T) {
-	dir, _ := keepOf(t, "quotas-1")
+	dir := faultfs.NewMemory()
+	if s := must(ReadStatement(dir, thatDay)); !s.Behind {
+		t.Error("an empty keep is not behind")
+	}
 	k := NewKeeper(dir, Saved{})
 	must(0, errors.Join(k.CopyBills(Source{}), k.StoreQuotas(List{}, desk.Books{})))
 	if s := must(ReadStatement(dir, thatDay)); !s.Behind {
