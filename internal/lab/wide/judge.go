@@ -290,9 +290,6 @@ func (j *judge) certificate(e *event) error {
 	if e.Sent != nil {
 		sent := get(record.Parse(e.Sent))
 		mine, inPlace = e.mayHaveMade(got), sent.Slot() == got.Slot()
-		if e.Outcome == lost && e.leavesIDToLibrary() {
-			mine = false // Only the other writes of that version can tell: see timeline.landed.
-		}
 	}
 	if certified.Digest != proof.Digest(got.Digest()) || !inPlace || e.Outcome == saved && !mine || e.Outcome == lost && mine {
 		return fmt.Errorf("it came with the certificate of %v", got.Slot())

@@ -103,18 +103,10 @@ func (h *timeline) landed(e *event) int {
 	if e.Sent == nil {
 		return max(0, slices.IndexFunc(h.versions, func(v version) bool { return v.token == e.Token }))
 	}
-	n := int(get(record.Parse(e.Sent)).Version)
-	if n >= len(h.versions) || !e.mayHaveMade(h.versions[n].Record) {
-		return 0
+	if n := int(get(record.Parse(e.Sent)).Version); n < len(h.versions) && e.mayHaveMade(h.versions[n].Record) {
+		return n
 	}
-	mayBeTheWinner := func(other *event) bool {
-		mayBeSaved := other.Kind == kindWrite && (other.Outcome == saved || other.Outcome == unknown)
-		return mayBeSaved && other.Sent != nil && other.mayHaveMade(h.versions[n].Record)
-	}
-	if e.Outcome == lost && e.leavesIDToLibrary() && slices.ContainsFunc(h.events, mayBeTheWinner) {
-		return 0
-	}
-	return n
+	return 0
 }
 
 // candidates returns the versions that an answer may stand for, oldest first. None can be shown before it was sent.
