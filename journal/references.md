@@ -22,6 +22,8 @@ All claims of format 1 share one tenure, and a name that is held under it is pin
 
 An edit keeps the pins of the references that it keeps. We first meant to pin a lapsed reference again if the target had the same owner as the referring name. But a stranger can claim the target, fill it, and give it to that owner's key.
 
+Two more ways back to a stranger were found later, one by a tester, a model. `ark revert` made a lapsed line new again, and so pinned it afresh. And a name has one pin, so a second server in it revived the first. Both are now refused.
+
 ## What it does not do
 
 - The walk through a manager's history stays. A name that was released and claimed again before revision 3 still has the shared tenure, and only its history shows the release. A pin also says nothing of the version in the line, which `ark revert` can bring back from an earlier tenure. So an `$INCLUDE` line needs both.

@@ -11,7 +11,8 @@ func After(name string, prev *Record, format Format) Content {
 		next.Format = max(format, prev.Format) // A name never goes back to format 1, whichever roster the writer knows.
 		next.Version, next.Prev = prev.Version+1, prev.digest
 		next.Owner = Owner{prev.Owner.Threshold, slices.Clone(prev.Owner.Keys)}
-		next.Data, next.Memo, next.Extensions = slices.Clone(prev.Data), slices.Clone(prev.Memo), slices.Clone(prev.Extensions)
+		next.Data, next.Memo = slices.Clone(prev.Data), slices.Clone(prev.Memo)
+		next.Extensions = slices.Clone(prev.Extensions)
 	}
 	if next.Format == Format2 {
 		next.Request, next.Tenure = NewRequestID(), prev.HeldUnder()

@@ -58,7 +58,8 @@ func (e *UnownedError) Error() string {
 		return fmt.Sprintf("%q has lapsed, since %s has been released, and adding %q would bring it back: remove it first",
 			e.Lapsed, e.Target, e.Text)
 	}
-	return fmt.Sprintf("%q leads to %s, which has no owner, and whoever claimed that could answer in its place", e.Text, e.Target)
+	return fmt.Sprintf("%q leads to %s, which has no owner, and whoever claimed that could answer in its place",
+		e.Text, e.Target)
 }
 
 // hasLapsed reports whether a reference in a record is pinned to another tenure than its target has.
@@ -114,7 +115,8 @@ func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*r
 		}
 	}
 	if len(value) > record.MaxExtensionBytes {
-		return fmt.Errorf("%w: it refers to %d other .ark names, and has no room to pin so many", record.ErrTooLarge, len(pins))
+		return fmt.Errorf("%w: it refers to %d other .ark names, and has no room to pin so many",
+			record.ErrTooLarge, len(pins))
 	}
 	next.Extensions = next.Extensions.With(pinsTag, value)
 	return nil
@@ -128,7 +130,8 @@ func Repinned(from, next *record.Record) (targets []string) {
 	}
 	kept := References(from.Name, from.Data)
 	for _, r := range References(next.Name, next.Data) {
-		if slices.Contains(kept, r) && ServerPin(from, r.Target) != ServerPin(next, r.Target) && !slices.Contains(targets, r.Target) {
+		isRepinned := slices.Contains(kept, r) && ServerPin(from, r.Target) != ServerPin(next, r.Target)
+		if isRepinned && !slices.Contains(targets, r.Target) {
 			targets = append(targets, r.Target)
 		}
 	}

@@ -86,7 +86,8 @@ func CheckAddresses(name string, before, data []byte) error {
 	old := badAddresses(name, before)
 	for _, l := range badAddresses(name, data) {
 		if !slices.ContainsFunc(old, func(o line) bool { return o.kind == l.kind && o.values[0] == l.values[0] }) {
-			return fmt.Errorf("%w: line %d: %q is no address for an %s record", record.ErrMalformed, l.number, l.values[0], strings.ToUpper(l.kind))
+			return fmt.Errorf("%w: line %d: %q is no address for an %s record",
+				record.ErrMalformed, l.number, l.values[0], strings.ToUpper(l.kind))
 		}
 	}
 	return nil

@@ -21,7 +21,8 @@ func (c *Cluster) Amend(ctx context.Context) (amended bool, _ error) {
 		return false, err
 	}
 	defer registry.Close()
-	if _, err := registry.Lookup(client.OutlastRosters(ctx), record.RosterName); err != nil { // This brings any changes of roster.
+	// The lookup brings any changes of roster.
+	if _, err := registry.Lookup(client.OutlastRosters(ctx), record.RosterName); err != nil {
 		return false, err
 	}
 	current := registry.Verifier().Roster()
@@ -35,8 +36,8 @@ func (c *Cluster) Amend(ctx context.Context) (amended bool, _ error) {
 		return false, err
 	}
 	var keys []record.PrivateKey
-	for _, seat := range seats {
-		if key, err := keyfile.Read(filepath.Join(c.Dir, seat.name, "offline.key")); err == nil { // Any quorum of them will do.
+	for _, seat := range seats { // Any quorum of their keys will do.
+		if key, err := keyfile.Read(filepath.Join(c.Dir, seat.name, "offline.key")); err == nil {
 			keys = append(keys, key)
 		}
 	}

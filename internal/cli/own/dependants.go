@@ -31,13 +31,14 @@ func (w *writer) warnOfDependants(released string) {
 			continue
 		}
 		leadsThere := func(r zonetext.Reference) bool { return r.Target == released }
-		if r, err := w.KeptRecord(v, name, slices.Max(versions)); err == nil && slices.ContainsFunc(zonetext.References(name, r.Data), leadsThere) {
+		r, err := w.KeptRecord(v, name, slices.Max(versions))
+		if err == nil && slices.ContainsFunc(zonetext.References(name, r.Data), leadsThere) {
 			dependants = append(dependants, name)
 		}
 	}
 	if len(dependants) == 0 {
 		return
 	}
-	w.Notef("warning: as last written from here, these names have a name server or a manager in %s, which the release takes from them: %s%s",
-		released, strings.Join(dependants, ", "), more)
+	w.Notef("warning: as last written from here, these names have a name server or a manager in %s, "+
+		"which the release takes from them: %s%s", released, strings.Join(dependants, ", "), more)
 }

@@ -49,9 +49,14 @@ func TestAttackByPassingForTheTenureOfAReleasedName(t *testing.T) {
 		theft, thief := w.forge(held.Name, held).Content, w.cast.offline[0]
 		theft.Tenure = none
 		asClaim := w.referee.meet(must(theft.Sign(w.cast.id, nil, thief)), false)
+		shared := record.Format1Tenure()
 		w.liarsPush(
-			[]*record.Record{asClaim, w.misshapen(released, record.Format1, none), w.misshapen(released, record.Format2, record.Format1Tenure())},
-			w.misshapen(fresh, record.Format1, none), w.misshapen(fresh, record.Format2, record.Format1Tenure()), w.misshapen(held, record.Format2, none),
+			[]*record.Record{
+				asClaim, w.misshapen(released, record.Format1, none), w.misshapen(released, record.Format2, shared),
+			},
+			w.misshapen(fresh, record.Format1, none),
+			w.misshapen(fresh, record.Format2, shared),
+			w.misshapen(held, record.Format2, none),
 		)
 		for _, prev := range []*record.Record{released, fresh, held} {
 			w.save(w.sign(prev.Name, prev))
