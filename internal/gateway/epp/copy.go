@@ -43,7 +43,8 @@ func openStore(disk vfs.FS, dir, copyDir string) (*store, error) {
 	}
 	first := &replica{disk: disk, path: filepath.Join(dir, "objects")}
 	second := &replica{disk: disk, path: filepath.Join(copyDir, "objects")}
-	for _, step := range []func() error{first.open, second.open, first.number, func() error { return equalize(first, second) }} {
+	compare := func() error { return equalize(first, second) }
+	for _, step := range []func() error{first.open, second.open, first.number, compare} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, first.close(), second.close())
 		}
@@ -51,8 +52,8 @@ func openStore(disk vfs.FS, dir, copyDir string) (*store, error) {
 	return &store{db: first.DB, copy: second.DB, run: run{id: rand.Text()}}, nil
 }
 
-// quietLogger drops Pebble's notes. It keeps the Fatalf that ends the process, since a gateway whose log has failed must
-// not answer.
+// quietLogger drops Pebble's notes. It keeps the Fatalf that ends the process, since a gateway whose log has failed
+// must not answer.
 type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}

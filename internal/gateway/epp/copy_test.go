@@ -1,13 +1,17 @@
 package epp_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
+	"github.com/ark-registry/ark/internal/lab/inproc"
 )
 
 func TestContactsAndMessagesOutliveEitherDisk(t *testing.T) {
@@ -46,4 +50,24 @@ func TestAnotherGatewaysCopyIsNeitherUsedNorReplaced(t *testing.T) {
 	must(0, os.RemoveAll(filepath.Join(other.Dir, "objects")))
 	other.start()
 	other.want(1000, contact("info", "ada", ""))
+}
+
+func TestACreateThatWasPendingWhenADiskWasLostIsToldThatItHasWon(t *testing.T) {
+	t.Parallel()
+	for _, cluster := range []*inproc.Cluster{inproc.Start(t, inproc.Options{}), unamended(t)} {
+		saved := make(chan struct{})
+		tell := sync.OnceFunc(func() { close(saved) })
+		r := join(t, cluster, "acme", func(r *registrar) {
+			r.cfg.Keep = func(*cert.Certified) error { tell(); return errors.New("the write stays pending") }
+		})
+		r.want(1000, epptest.NewContact("ada"))
+		must(0, epp.WriteFrame(r.session, []byte(domain("create", "shop.ark", "<registrant>ada</registrant>"))))
+		<-saved
+		r.restart(func() {
+			must(0, errors.Join(os.RemoveAll(filepath.Join(r.Dir, "objects")), os.RemoveAll(filepath.Join(r.Dir, "records"))))
+			r.cfg.Keep = func(*cert.Certified) error { return nil }
+		})
+		r.wantMessage("successfully", "name@paResult=1")
+		r.want(1000, domain("info", "shop.ark", ""), "registrant=ada")
+	}
 }

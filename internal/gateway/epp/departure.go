@@ -6,9 +6,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A departure is a domain that the ledger has shown to be gone. It is set aside, since in two cases its stay has not ended. The gateway
-// cannot tell a sale from a move to the registrar's next key, with which it may later be started. And "ark submit" may put back a record
-// that a rescue has left out.
+// A departure is a domain that the ledger has shown to be gone. It is set aside, since in two cases its stay has not
+// ended. The gateway cannot tell a sale from a move to the registrar's next key, with which it may later be started.
+// And "ark submit" may put back a record that a rescue has left out.
 type departure struct {
 	Domain *domain      `json:"domain"`
 	To     record.Owner `json:"to,omitzero"`

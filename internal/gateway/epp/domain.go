@@ -24,8 +24,8 @@ type domain struct {
 	DS      []ds            `json:"ds,omitempty"`
 	Hosts   map[string]host `json:"hosts,omitempty"` // those that lie in the domain
 
-	// Tenures are those to which the servers in other .ark names are pinned, by those names. A hold must not forget them, or
-	// its end would hand the domain to whoever has claimed such a name meanwhile.
+	// Tenures are those to which the servers in other .ark names are pinned, by those names. A hold must not forget
+	// them, or its end would hand the domain to whoever has claimed such a name meanwhile.
 	Tenures map[string]record.Tenure `json:"tenures,omitempty"`
 
 	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.

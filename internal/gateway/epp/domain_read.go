@@ -129,7 +129,8 @@ func (c *command) showDomain() (*reply, error) {
 		}
 	}
 	detail, hold := c.lapseNotice(v.domain)
-	r := c.domainInfo(v.domain, certified, c.account.ID, hosts, append(v.serverStatuses(pending, hold), pending.domainStatus())...)
+	statuses := append(v.serverStatuses(pending, hold), pending.domainStatus())
+	r := c.domainInfo(v.domain, certified, c.account.ID, hosts, statuses...)
 	r.Detail = detail
 	return r, nil
 }

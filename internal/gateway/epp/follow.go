@@ -17,8 +17,8 @@ const followedAtOnce = 512
 // feedLag is how long an update, which is saved ahead of the log, usually takes to reach the feed.
 const feedLag = 3 * time.Second
 
-// follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go and
-// sightings.go, so no name can hold it up.
+// follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go
+// and sightings.go, so no name can hold it up.
 func (s *Server) follow(sh *shard) {
 	settle := sync.OnceFunc(func() { close(sh.settled) })
 	for started, failing := time.Now(), false; s.life.Err() == nil; {

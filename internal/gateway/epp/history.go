@@ -13,9 +13,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A domain's records and its note are in the ledger's newest record, and the store only caches them. The history is read
-// only after other programs have written. It says whether the stored contacts and dates are still this domain's, and whether
-// a hold has been ended. And it has the note if the newest record has none, as after a transfer to the registrar's next key.
+// A domain's records and its note are in the ledger's newest record, and the store only caches them. The history is
+// read only after other programs have written. It says whether the stored contacts and dates are still this domain's,
+// and whether a hold has been ended. And it has the note if the newest record has none, as after a transfer to the
+// registrar's next key.
 
 // endsStay reports whether a version and the next belong to different domains: the name was free, or has changed hands by a transfer code.
 // A transfer by the owner's first key ends nothing by itself, since a gateway with an old or empty disk cannot tell it from a change of its own key.
@@ -27,16 +28,16 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 
-// hasReturned is given some versions, newest first. It reports whether the oldest one's key gave the name away, and got it
-// back from an owner who had changed its data. A name that comes back as it left may have been part of a change of key that
-// was called off, and a key that has written one of the registrar's notes is the registrar's.
+// hasReturned is given some versions, newest first. It reports whether the oldest one's key gave the name away, and
+// got it back from an owner who had changed its data. A name that comes back as it left may have been part of a change
+// of key that was called off, and a key that has written one of the registrar's notes is the registrar's.
 func (s *Server) hasReturned(walked []*record.Record, isAway func(*record.Record) bool) bool {
 	left := len(walked) - 1
 	for i, r := range slices.Backward(walked[:left]) {
 		if away := walked[i+1 : left]; slices.Contains(r.Owner.Keys, walked[left].Owner.Keys[0]) {
 			wasUsed := slices.ContainsFunc(away, func(r *record.Record) bool { return !bytes.Equal(r.Data, away[0].Data) })
-			wasOurs := slices.ContainsFunc(away, func(r *record.Record) bool { return !isAway(r) || s.noteIn(r).holdsIn(r) })
-			return wasUsed && !wasOurs
+			isOurs := func(r *record.Record) bool { return !isAway(r) || s.noteIn(r).holdsIn(r) }
+			return wasUsed && !slices.ContainsFunc(away, isOurs)
 		}
 	}
 	return false
@@ -69,8 +70,8 @@ type past struct {
 	note     *note  // the newest, or nil
 	endsHold bool   // name servers have been published since that note was written
 	plan     string // one that the name has included since that note was written, and that may have a newer one
-	// isJoined is set if the store's version was reached, and beginsStay if what came before was another domain. A history
-	// that is too long has neither.
+	// isJoined is set if the store's version was reached, and beginsStay if what came before was another domain. A
+	// history that is too long has neither.
 	isJoined, beginsStay bool
 	isCutBack            bool // a rescue has left out the store's version, but it is the same domain
 }
@@ -93,7 +94,8 @@ func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOur
 			n = s.noteIn(r)
 		}
 		line, hasPlan := planLine(r)
-		if hasPlan && p.plan == "" && (p.note == nil || sameJSON(p.note, n)) {
+		isNewerThanNote := p.note == nil || sameJSON(p.note, n)
+		if hasPlan && p.plan == "" && isNewerThanNote {
 			p.plan = line.Name
 		}
 		if p.isJoined = r.Digest() == known.digest; p.isJoined {
@@ -111,7 +113,8 @@ func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOur
 			p.endsHold = p.endsHold || publishesServers(r)
 			isNoteSettled = p.note != nil && (p.note.isOf(r) || !slices.Contains(p.note.Statuses, clientHold))
 		}
-		if p.beginsStay = r.Version == 1; isLast || isNoteSettled && (known == mark{} || p.isCutBack) {
+		seeksStored := known != mark{} && !p.isCutBack
+		if p.beginsStay = r.Version == 1; isLast || isNoteSettled && !seeksStored {
 			return p, nil
 		}
 		if err := w.back(ctx); err != nil {
@@ -120,7 +123,9 @@ func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOur
 			p.note = cmp.Or(p.note, n)
 		}
 		walked = append(walked, w.at)
-		if p.beginsStay = endsStay(w.at, r, isOurs) || isManaged && !isOurs(w.at) || s.hasReturned(walked, isAway); p.beginsStay {
+		cameToBeManaged := isManaged && !isOurs(w.at)
+		p.beginsStay = endsStay(w.at, r, isOurs) || cameToBeManaged || s.hasReturned(walked, isAway)
+		if p.beginsStay {
 			return p, nil
 		}
 	}

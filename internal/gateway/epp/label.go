@@ -22,9 +22,10 @@ type label struct {
 //
 // Another key is no error, since a registrar may have moved its names to it. The feed is then read again, for that key's names.
 func (s *Server) relabel(t *tx) error {
+	formats := []string{firstFormat, secondFormat, storeFormat}
 	switch found := get[label](t, labelKey); {
 	case found == nil:
-	case found.Registry != s.label.Registry || !slices.Contains([]string{firstFormat, secondFormat, storeFormat}, found.Format):
+	case found.Registry != s.label.Registry || !slices.Contains(formats, found.Format):
 		return fmt.Errorf("%s is in the format %q for registry %v, and not in %q for %v", s.cfg.Dir, found.Format, found.Registry, storeFormat, s.label.Registry)
 	case found.Format == firstFormat:
 		t.migrate()

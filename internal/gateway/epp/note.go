@@ -19,10 +19,10 @@ import (
 // memoMember is the gateway's part of a memo.
 const memoMember = "epp"
 
-// A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty store must still know.
-// Without it, such a gateway would delete a locked name, or publish outdated servers when a hold ends. So it is in the
-// record's memo, which other programs carry from version to version. It is public, and so has no contact and none of the
-// reasons that a client gives for a status.
+// A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty store must still
+// know. Without it, such a gateway would delete a locked name, or publish outdated servers when a hold ends. So it is
+// in the record's memo, which other programs carry from version to version. It is public, and so has no contact and
+// none of the reasons that a client gives for a status.
 type note struct {
 	// By is the registrar's id, by which a gateway with a new key and an empty store knows the old key's notes.
 	By string `json:"by"`
@@ -99,7 +99,8 @@ func noteOf(r *record.Record, key record.PublicKey, id string) *note {
 	return nil
 }
 
-// isValid reports whether commands could have set all the facts. Anybody can write a note, and then give the name to the registrar.
+// isValid reports whether commands could have set all the facts. Anybody can write a note, and then give the name to
+// the registrar.
 func (f facts) isValid() bool {
 	isBadAddress := func(a netip.Addr) bool { return !a.IsValid() || a.Zone() != "" || a.Is4In6() }
 	return len(without(f.Statuses, domainStatuses)) == 0 && len(without(slices.Collect(maps.Keys(f.Locked)), hostStatuses)) == 0 &&
@@ -134,8 +135,8 @@ func (s *Server) hasMemos() bool {
 	return s.cfg.Client.Verifier().Roster().Rules.RecordFormat() >= record.Format2
 }
 
-// lacksNote reports whether a domain's facts are not in the newest record of its name or plan, which is r. A transfer to
-// the registrar's next key drops the memo, for example.
+// lacksNote reports whether a domain's facts are not in the newest record of its name or plan, which is r. A transfer
+// to the registrar's next key drops the memo, for example.
 func (s *Server) lacksNote(d *domain, r *record.Record) bool {
 	n := s.noteIn(r)
 	switch {

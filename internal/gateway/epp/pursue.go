@@ -155,7 +155,7 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 		return nil, refuse(againstPolicy, "%v", notOpen)
 	case err != nil && !isStale:
 		return nil, err
-	case ch.Verb == owner.Claim && (isStale || result.Status != owner.Saved):
+	case ch.Verb == owner.Claim && (isStale || !w.isOutcomeOf(result)):
 		return nil, errTaken(w.Name)
 	case isStale || result.Status == owner.Lost:
 		return nil, refuse(failed, "nothing was changed, since somebody else wrote to %s first: send the command again", ch.Name)
@@ -164,6 +164,13 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 		w.After.Code = nil
 	}
 	return result.Certified, nil
+}
+
+// isOutcomeOf reports whether a claim's result is the write's own. A record of format 1 has no id. If the signed claim
+// has been lost with a disk, that it has the write's owner and data has to do.
+func (w *write) isOutcomeOf(result *owner.Result) bool {
+	isUntelling := w.resumed && result.Certified.Record.Format == record.Format1
+	return result.Status == owner.Saved || isUntelling && result.Status != owner.Lost
 }
 
 func errTaken(name string) error { return refuse(objectExists, "%s has an owner", name) }

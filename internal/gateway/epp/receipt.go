@@ -34,9 +34,9 @@ func (c *command) repeatedOn(t *tx, to subject) *reply {
 	return c.repeated(t, domains.of(to.Name))
 }
 
-// requestWord returns what the id of the command's record is made from, given the version that it follows. The record then
-// shows a repetition even to a gateway that has lost its receipts. The version tells a command that is meant anew from its
-// earlier self. So a create that has not looked its name up has no word, like a command with no clTRID.
+// requestWord returns what the id of the command's record is made from, given the version that it follows. The record
+// then shows a repetition even to a gateway that has lost its receipts. The version tells a command that is meant anew
+// from its earlier self. So a create that has not looked its name up has no word, like a command with no clTRID.
 func (c *command) requestWord(from uint64) string {
 	if c.fingerprint.IsZero() || from == 0 {
 		return ""

@@ -18,8 +18,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// awaitFeed returns once the first shard's feed has a name's newest version. A gateway that starts later reads that before
-// it deletes anything.
+// awaitFeed returns once the first shard's feed has a name's newest version. A gateway that starts later reads that
+// before it deletes anything.
 func (r *registrar) awaitFeed(name string) {
 	newest, cursor := r.record(name).Digest(), client.Cursor("")
 	dnstest.Eventually(r.TB.(*testing.T), "the feed has "+name, func() bool {

@@ -112,8 +112,8 @@ func (s *Server) lapsedAmong(ctx context.Context, d *domain, servers []string) (
 	}), nil
 }
 
-// refuseLapsed refuses an update that adds a server which the domain has, and which has lapsed. The record's text would stay
-// as it is, and so would its pin.
+// refuseLapsed refuses an update that adds a server which the domain has, and which has lapsed. The record's text
+// would stay as it is, and so would its pin.
 func (c *command) refuseLapsed(d *domain, added []string) error {
 	lapsed, err := c.lapsedAmong(c.ctx, d, without(added, without(added, d.Servers)))
 	if len(lapsed) > 0 {

@@ -10,9 +10,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A write is a command's change to one domain, in the ledger and in the gateway's store. It is stored before anything is signed. It
-// has an owner.Change.Request, so package owner makes it once, however many runs of the gateway ask. One transaction of
-// the store then applies the outcome and removes the write.
+// A write is a command's change to one domain, in the ledger and in the gateway's store. It is stored before anything
+// is signed. It has an owner.Change.Request, so package owner makes it once, however many runs of the gateway ask. One
+// transaction of the store then applies the outcome and removes the write.
 //
 // A write has its name's turn from before it is stored until after it is removed, so a name has one at most.
 type write struct {

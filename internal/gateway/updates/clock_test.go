@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 )
 
-// aheadBy returns the present moment, as time.Now gives it while the time of day is ahead. Package time has no call that
-// moves the time of day and leaves the monotonic reading, which is its second word.
+// aheadBy returns the present moment, as time.Now gives it while the time of day is ahead. Package time has no call
+// that moves the time of day and leaves the monotonic reading, which is its second word.
 func aheadBy(lead time.Duration) time.Time {
 	moment := time.Now().Add(lead)
 	(*[2]int64)(unsafe.Pointer(&moment))[1] -= int64(lead)

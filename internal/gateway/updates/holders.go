@@ -15,13 +15,13 @@ import (
 )
 
 // An update that saves nothing leaves no trace in the ledger, so a second server could not tell its copy from a new
-// update. Therefore only one server at a time judges a secret's updates to a name, and the edited record's memo says which.
-// A server that takes a secret over refuses all that was signed before, since the other may have judged that.
+// update. Therefore only one server at a time judges a secret's updates to a name, and the edited record's memo says
+// which. A server that takes a secret over refuses all that was signed before, since the other may have judged that.
 
 const (
 	memoMember = "updates"
-	// defaultIdle is how long a holder must have saved nothing before an update makes another server take its secret. Without
-	// that wait, two busy servers would take it from each other for ever, and neither would save anything.
+	// defaultIdle is how long a holder must have saved nothing before an update makes another server take its secret.
+	// Without that wait, two busy servers would take it from each other for ever, and neither would save anything.
 	defaultIdle = 15 * time.Second
 )
 
@@ -47,8 +47,8 @@ func (s *secret) tag() string { return fmt.Sprintf("%x", s.MAC([]byte("ark/updat
 type holding struct {
 	Secrets string `json:"secrets"` // their tags, with spaces between
 	Taken   uint64 `json:"taken,omitempty"`
-	// Signed is the newest time of signing among the updates that it has saved. A successor whose clock has been set back
-	// could not otherwise know which came before it.
+	// Signed is the newest time of signing among the updates that it has saved. A successor whose clock has been set
+	// back could not otherwise know which came before it.
 	Signed uint64 `json:"signed,omitempty"`
 }
 
@@ -140,8 +140,8 @@ func (s *Server) admit(u *update, hs holders, fs floors) error {
 	return nil
 }
 
-// secondOf returns what the clock, as it is set now, would have shown at a moment of this run. It is 0 for the zero time.
-// A clock that was ahead at that moment, as before a machine's first contact with NTP, thus keeps no update out.
+// secondOf returns what the clock, as it is set now, would have shown at a moment of this run. It is 0 for the zero
+// time. A clock that was ahead at that moment, as before a machine's first contact with NTP, thus keeps no update out.
 func secondOf(moment time.Time) uint64 {
 	if moment.IsZero() {
 		return 0

@@ -16,11 +16,11 @@ var timesFormat = disk.Format{Kind: "update-times", Version: 1}
 // A replayGuard lets each signed update through once. TSIG alone accepts a copy for five minutes, in which whoever
 // overheard an update could bring back an address that has since been replaced.
 //
-// The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it has
-// forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before its time of
-// signing has come, and the guard refuses all that were signed before it was opened. The clock may have been set back meanwhile, so
-// the newest time of signing is also on disk before an update is let through. If the disk is lost as well, the memo has that of the
-// saved ones: see holding.
+// The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it
+// has forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before
+// its time of signing has come, and the guard refuses all that were signed before it was opened. The clock may have
+// been set back meanwhile, so the newest time of signing is also on disk before an update is let through. If the disk
+// is lost as well, the memo has that of the saved ones: see holding.
 type replayGuard struct {
 	dir    disk.FS
 	opened time.Time

@@ -16,7 +16,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// twoServers returns a connection to each of two servers that have the same secrets, and take them from each other at once.
+// twoServers returns a connection to each of two servers that have the same secrets, and take them from each other at
+// once.
 func (w *world) twoServers() (first, second *dns.Conn) {
 	one, _ := w.serve(Config{idle: time.Nanosecond})
 	other, _ := w.serve(Config{idle: time.Nanosecond})

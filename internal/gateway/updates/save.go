@@ -217,8 +217,8 @@ func (s *Server) write(ctx context.Context, from *record.Record, data, noted []b
 	return result.Certified.Record, nil
 }
 
-// takeOver makes a server that starts the holder of those of its secrets that another holds, such as its own self with a
-// directory that has been lost. It must end before any update is taken.
+// takeOver makes a server that starts the holder of those of its secrets that another holds, such as its own self with
+// a directory that has been lost. It must end before any update is taken.
 func (s *Server) takeOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
