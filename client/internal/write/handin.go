@@ -58,7 +58,11 @@ func (wr *Writer) HandInToHalted(ctx context.Context, kept func() []*cert.Certif
 		if _, isDone := wr.handedIn.Load(d); isDone || receive(ctx, link) == nil {
 			return
 		}
-		for some := range slices.Chunk(byShard()[d.shard], wire.MaxHandIn) {
+		offered := byShard()[d.shard]
+		if len(offered) > 0 { // An operator that has been down cannot verify those of a roster which it has missed.
+			offered = slices.Concat(wr.Verifier.Changes(wr.Verifier.LastRescue()), offered)
+		}
+		for some := range slices.Chunk(offered, wire.MaxHandIn) {
 			if _, isTaken := exchange(ctx, link, some...).(*wire.HandedIn); !isTaken {
 				return
 			}
