@@ -91,7 +91,10 @@ that is over is shown only if the operator has seen it end.`,
 		} else if size := int(s.rosters.Size()); seat < 0 || seat >= size {
 			return exit.Errorf(exit.Usage, "--seat is %d, and the seats are 0 to %d", seat, size-1)
 		}
-		q.Listed, _ = s.readSponsors() // It only adds names, and a mistake in it must not keep the bills back.
+		// The list only adds names, so a mistake in it keeps no bill back. But a key that is mistyped reads as the public's.
+		if list, err := s.readSponsors(); err == nil {
+			q.Listed = list
+		}
 		return a.showStatement(s, q, asCSV)
 	})
 }
