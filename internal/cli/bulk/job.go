@@ -149,6 +149,10 @@ func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	if stored.give(r); stored.Rescue != v.LastRescue() && !a.isRenewed(v, r.name, stored.Version, stored.Digest) {
 		r.result, r.err = "", errRescued
 	}
+	// Whoever has corrected a row back to what it was must not take its old result for the name's present state.
+	if r.err == nil && a.LastSeen(v, r.name).Version > stored.Version {
+		a.homeOf(r).Notef("the job has done this row before, and the name has changed since. To write it again, give a new job")
+	}
 	return true
 }
 

@@ -35,6 +35,7 @@ func TestOneJobWithTwoFilesMakesEachChangeOnce(t *testing.T) {
 			wantText(t, home.Want(exit.OK, set(home, data)...), fmt.Sprint("shop.ark,saved,", 2+i))
 		}
 	}
+	wantText(t, u.Want(exit.OK, set(u, "; a")...), "has changed since")
 	u.WantVersion(u.Cluster.Client(), 3)
 }
 
