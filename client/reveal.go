@@ -9,8 +9,8 @@ import (
 )
 
 // ErrWouldReveal is the Reason for which a proof is refused that a name has never been claimed.
-var ErrWouldReveal = errors.New("the name has never been claimed, and to prove that to others would show it to the operators: " +
-	"set Config.Reveal")
+var ErrWouldReveal = errors.New("the name has never been claimed, " +
+	"and to prove that to others would show it to the operators: set Config.Reveal")
 
 // isHiddenAndFree reports whether a call must not send a name's hash.
 func (c *Client) isHiddenAndFree(ctx context.Context, name string) (bool, error) {

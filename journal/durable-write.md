@@ -1,5 +1,7 @@
 # One package for the durable write, and three defaults of the command line
 
+The files and the comment that told one request from another here have given way to [request ids](request-ids.md).
+
 **The problem.** Storing a signed record, sending it and resuming after a crash took some 850 lines of `internal/cli`, mixed with flags, words and exit codes. `ark updates` had a loop of its own, and EPP would have needed a third.
 [repeated-or-new](bugs/repeated-or-new.md) tells why the rules changed in the same step.
 

@@ -13,8 +13,8 @@ func (r *Record) SignedBy(registry Digest, keys []PublicKey) bool {
 	})
 }
 
-// SameAsked reports whether two versions leave a name with the same owner, data and memo. Unlike SameState it passes over
-// the extensions, which a writer works out as it signs.
+// SameAsked reports whether two versions leave a name with the same owner, data and memo. Unlike SameState it passes
+// over the extensions, which a writer works out as it signs.
 func (t *Content) SameAsked(u *Content) bool {
 	return t.Owner.Equal(u.Owner) && bytes.Equal(t.Data, u.Data) && bytes.Equal(t.Memo, u.Memo)
 }

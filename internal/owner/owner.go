@@ -3,8 +3,8 @@
 //
 // These rules hold for every write.
 //
-//   - A request is saved exactly if the name's history has its id. Changes with one Change.Request have one id. Any other
-//     is a new request, and is judged by the name as it then is.
+//   - A request is saved exactly if the name's history has its id. Changes with one Change.Request have one id.
+//     Any other is a new request, and is judged by the name as it then is.
 //   - A signed record is stored before it is sent, and stays stored until its outcome has been reported. The next write
 //     to the name settles that record first, so that it cannot take effect later. See State.
 //   - A new request that would do harm if it were made twice needs Change.From, unless the name's history shows that
@@ -28,7 +28,9 @@ type Registry interface {
 	History(ctx context.Context, name string) ([]*record.Record, error)
 	Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error)
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
-	SignAndSave(ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer) (*client.Outcome, error)
+	SignAndSave(
+		ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer,
+	) (*client.Outcome, error)
 	SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error)
 }
 

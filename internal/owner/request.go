@@ -92,7 +92,8 @@ func (t *Turn) findOwn(ctx context.Context, ch *Change, current *record.Record) 
 	}
 }
 
-// isOwn reports whether a record is the request's. Anybody can copy an id, or guess a word, so the signature counts too.
+// isOwn reports whether a record is the request's. Anybody can copy an id, or guess a word, so the signature counts
+// too.
 func (t *Turn) isOwn(ch *Change, r *record.Record) bool {
 	return ch.Request != "" && r.Request == ch.id && r.SignedBy(t.w.Registry.Verifier().ID(), record.PublicKeys(ch.Keys))
 }

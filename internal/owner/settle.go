@@ -28,9 +28,9 @@ func (t *Turn) Reported() (err error) {
 	return err
 }
 
-// Keep is Reported for a Result of Make whose Change has a Request. The entry stays, with a note of the caller's, who can
-// then tell from the Store alone what became of the request. That covers those which left no id in the history, because
-// they were lost or needless.
+// Keep is Reported for a Result of Make whose Change has a Request. The entry stays, with a note of the caller's, who
+// can then tell from the Store alone what became of the request. That covers those which left no id in the history,
+// because they were lost or needless.
 func (t *Turn) Keep(note json.RawMessage) error {
 	kept := t.unreported.entry.ended(Reported, t.unreported.result)
 	kept.Note = note
@@ -49,8 +49,8 @@ type outcome struct {
 }
 
 // Settle returns the outcome of the name's Signed entry, which the caller passes on before it calls Reported. It reads
-// the name, and sends the record again only if that shows no outcome. The Result is nil if there is no such entry, or if
-// its record can never be saved. Make, Draft and Send settle by themselves.
+// the name, and sends the record again only if that shows no outcome. The Result is nil if there is no such entry, or
+// if its record can never be saved. Make, Draft and Send settle by themselves.
 func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	earlier, err := t.store.Signed(t.name)
 	if err != nil || earlier == nil {
@@ -101,9 +101,9 @@ func (t *Turn) begin(ctx context.Context) error {
 	return t.Reported()
 }
 
-// Send saves a record that has been signed elsewhere. The record before it may be nil; otherwise it spares a lookup. The
-// status is Saved if that version has the record's content and id, whichever of the owner's keys have signed it. It is
-// Duplicate if only the id differs.
+// Send saves a record that has been signed elsewhere. The record before it may be nil; otherwise it spares a lookup.
+// The status is Saved if that version has the record's content and id, whichever of the owner's keys have signed it.
+// It is Duplicate if only the id differs.
 func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, error) {
 	if err := t.begin(ctx); err != nil {
 		return nil, err

@@ -14,8 +14,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A name is hidden by fetching its whole branch of the tree, which is about 15 kB. So calls share the branches that they
-// fetch, and a name that is known to have been claimed needs none.
+// A name is hidden by fetching its whole branch of the tree, which is about 15 kB. So calls share the branches that
+// they fetch, and a name that is known to have been claimed needs none.
 
 const (
 	maxSights  = 1024
@@ -92,7 +92,9 @@ func (r *reads) since(ctx context.Context, hash record.NameHash, k *cert.Certifi
 }
 
 // share returns a sight of a name's branch that will do, and fetches one only if no other call is fetching it.
-func (r *reads) share(ctx context.Context, hash record.NameHash, willDo func(*sight) bool, fetch func() (*sight, error)) (*sight, error) {
+func (r *reads) share(
+	ctx context.Context, hash record.NameHash, willDo func(*sight) bool, fetch func() (*sight, error),
+) (*sight, error) {
 	for all := &r.sights; ; {
 		all.mu.Lock()
 		if under := r.Verifier.Roster(); all.roster != under || len(all.known) >= maxSights {
@@ -131,7 +133,9 @@ type flight struct {
 }
 
 // do runs work, which must end with ctx, unless another caller's is under way for the key.
-func (fs *flights) do(ctx context.Context, key crowd.Branch, work func() (*sight, error)) (_ *sight, isOwn bool, _ error) {
+func (fs *flights) do(
+	ctx context.Context, key crowd.Branch, work func() (*sight, error),
+) (_ *sight, isOwn bool, _ error) {
 	for {
 		found, isTaken := fs.underWay.LoadOrStore(key, &flight{done: make(chan struct{})})
 		f := found.(*flight)

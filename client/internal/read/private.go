@@ -129,14 +129,18 @@ func (rd *Reader) LookupAllPrivately(ctx context.Context, names []string, patien
 }
 
 // LookupAllClaimed is LookupAll, but sends no hash of a name that has never been claimed.
-func (rd *Reader) LookupAllClaimed(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error) {
+func (rd *Reader) LookupAllClaimed(
+	ctx context.Context, names []string, patience time.Duration,
+) ([]*record.Record, []error) {
 	return rd.readList(ctx, names, func(ctx context.Context, hashes []record.NameHash) ([]*record.Record, []error) {
 		return rd.lookupClaimed(ctx, hashes, patience, false)
 	})
 }
 
 // lookupClaimed looks up those of some names that are in the tree, perhaps each with its cover.
-func (rd *Reader) lookupClaimed(ctx context.Context, hashes []record.NameHash, patience time.Duration, covered bool) ([]*record.Record, []error) {
+func (rd *Reader) lookupClaimed(
+	ctx context.Context, hashes []record.NameHash, patience time.Duration, covered bool,
+) ([]*record.Record, []error) {
 	var shown []record.NameHash
 	byShard, rosters := make([][]record.NameHash, len(rd.reads)), record.HashName(record.RosterName)
 	for _, hash := range hashes {

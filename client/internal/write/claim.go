@@ -63,7 +63,8 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 // isRival reports whether a certificate shows that a stranger has won version 1 of a name in a registry that holds draws.
 func (cl *claim) isRival(shown *cert.Certified) bool {
 	isOurs := func(key record.PublicKey) bool { return slices.Contains(cl.wanted.Owner.Keys, key) }
-	return cl.isDrawing(shown.Record.Slot().Name) && shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0 && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
+	statesLot := shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0
+	return statesLot && cl.isDrawing(shown.Record.Slot().Name) && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
 }
 
 // Reclaim is Claim for a name whose version released is a release.
@@ -156,7 +157,7 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 		case isHeld:
 			return &Outcome{Certified: current, Unchanged: true}, nil
 		case overtaken != nil:
-			return nil, fault.Undetermined("this claim or an older one is saved, and the name has moved on", record.ErrNeedsFormat2)
+			return nil, fault.Undetermined("this claim or an older one is saved, and overtaken", record.ErrNeedsFormat2)
 		case !mayFollow:
 			return nil, &fault.LostError{Certified: current, Loser: cl.rivalOf(now)}
 		}

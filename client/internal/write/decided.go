@@ -65,7 +65,8 @@ func (wr *Writer) readOutcomePatiently(ctx context.Context, r *record.Record) (*
 
 // isDrawing reports whether a claim of a name may have to wait for a draw.
 func (wr *Writer) isDrawing(name record.NameHash) bool {
-	return wr.Verifier.Roster().Rules.DrawUntil != 0 && wr.Verifier.Roster().Rules.DrawWait(wr.ShardOf(name).AgreedTime()) > 0
+	rules := wr.Verifier.Roster().Rules
+	return rules.DrawUntil != 0 && rules.DrawWait(wr.ShardOf(name).AgreedTime()) > 0
 }
 
 // decideFirst is decide for the version 1 with which every Claim begins. If the name has been released, that version would wait out the

@@ -12,7 +12,9 @@ import (
 )
 
 // SignAndSave signs the version after from, and saves it.
-func (wr *Writer) SignAndSave(ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer) (*Outcome, error) {
+func (wr *Writer) SignAndSave(
+	ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer,
+) (*Outcome, error) {
 	if from == nil && next.Version == 1 {
 		return wr.claimAny(ctx, next, keys)
 	}

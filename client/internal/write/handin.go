@@ -38,8 +38,8 @@ func (wr *Writer) HandIn(ctx context.Context, certified *cert.Certified) {
 	})
 }
 
-// HandInToHalted gives the newest of some certificates to each operator that has halted since the last call, and returns
-// how many of those have taken them all. It calls kept only if there is one.
+// HandInToHalted gives the newest of some certificates to each operator that has halted since the last call, and
+// returns how many of those have taken them all. It calls kept only if there is one.
 func (wr *Writer) HandInToHalted(ctx context.Context, kept func() []*cert.Certified) int {
 	byShard := sync.OnceValue(func() [][]*cert.Certified { return wr.newestByShard(kept()) })
 	var served sync.Map
@@ -145,7 +145,8 @@ func (wr *Writer) newestByShard(all []*cert.Certified) [][]*cert.Certified {
 			return new(cert.Header)
 		}
 		// An operator numbers its batches from 1 in each epoch, and all sign at much the same rate.
-		return slices.MaxFunc(q.Members, func(m, n cert.Member) int { return cmp.Compare(m.Header.Number, n.Header.Number) }).Header
+		byNumber := func(m, n cert.Member) int { return cmp.Compare(m.Header.Number, n.Header.Number) }
+		return slices.MaxFunc(q.Members, byNumber).Header
 	}
 	byShard := make([][]*cert.Certified, len(wr.Shards))
 	for _, c := range slices.SortedFunc(slices.Values(all), func(a, b *cert.Certified) int {

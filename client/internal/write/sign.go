@@ -16,7 +16,9 @@ import (
 // sign makes the version after from, in the registry's format. Wanted gives the name, the state that the name is to
 // have, and perhaps the request's id, which is otherwise random. References are pinned, unless the caller has
 // changed the extensions.
-func (wr *Writer) sign(ctx context.Context, wanted record.Content, from *record.Record, keys []record.Signer) (*record.Record, error) {
+func (wr *Writer) sign(
+	ctx context.Context, wanted record.Content, from *record.Record, keys []record.Signer,
+) (*record.Record, error) {
 	next := record.After(wanted.Name, from, wr.Verifier.Roster().Rules.RecordFormat())
 	isPinned := !wanted.Extensions.Equal(next.Extensions)
 	next.Owner, next.Data, next.Memo, next.Extensions = wanted.Owner, wanted.Data, wanted.Memo, wanted.Extensions

@@ -148,7 +148,8 @@ func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bo
 func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
 	for attempt := 0; ; attempt++ {
 		shown, err := wr.sender.Deliver(ctx, r, isClaim, patient)
-		if errors.Is(err, wire.Void.Err()) && !errors.Is(err, fault.ErrOutcomeUnknown) { // Operators do not say what is wrong with a sealed claim.
+		// Operators do not say what is wrong with a sealed claim.
+		if errors.Is(err, wire.Void.Err()) && !errors.Is(err, fault.ErrOutcomeUnknown) {
 			if why := wr.Verifier.Roster().Rules.TakesClaim(&r.Content); why != nil {
 				return nil, &fault.RefusedError{Reason: why}
 			}

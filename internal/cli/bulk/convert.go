@@ -78,7 +78,8 @@ func (a *App) convertRow(store owner.Files, name, file string) error {
 	if err == nil {
 		err = shell.CheckFormat("it", older.Format, olderRowFormat)
 	}
-	e := &owner.Entry{Name: name, State: owner.Reported, Worded: true, Status: older.Result, Version: older.Version, Digest: older.Digest}
+	e := &owner.Entry{Name: name, State: owner.Reported, Worded: true}
+	e.Status, e.Version, e.Digest = older.Result, older.Version, older.Digest
 	switch {
 	case err != nil:
 	case older.Fingerprint == "":

@@ -22,8 +22,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A job is the word that ties runs together. Each row is a request of its own, whose id comes from the job and from what
-// the row asks, and whose entry in the home keeps its result.
+// A job is the word that ties runs together. Each row is a request of its own, whose id comes from the job and from
+// what the row asks, and whose entry in the home keeps its result.
 //
 // There is no way to resume "the last run": if a run were killed before it had stored anything, that would be an older run, and
 // its results would pass for the new one's.
@@ -151,12 +151,14 @@ func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	}
 	// Whoever has corrected a row back to what it was must not take its old result for the name's present state.
 	if r.err == nil && a.LastSeen(v, r.name).Version > stored.Version {
-		a.homeOf(r).Notef("the job has done this row before, and the name has changed since. To write it again, give a new job")
+		a.homeOf(r).Notef("the job has done this row before, and the name has changed since. " +
+			"To write it again, give a new job")
 	}
 	return true
 }
 
-var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, and may have lost the write. \"ark renew\" finds out.")
+var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, "+
+	"and may have lost the write. \"ark renew\" finds out.")
 
 func (stored *storedRow) give(r *row) {
 	if r.result, r.version, r.err = "", 0, nil; stored.Status != owner.Lost {

@@ -100,8 +100,8 @@ func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents ce
 func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (path string, err error) {
 	r := certified.Record
 	file := CertificateFile(r.Version)
-	// If the home has a certificate of another record for that version, a rescue has lost the other. Its certificate may be the
-	// only copy of that write, and "ark renew" needs it to tell the owner.
+	// If the home has a certificate of another record for that version, a rescue has lost the other. Its certificate may
+	// be the only copy of that write, and "ark renew" needs it to tell the owner.
 	if kept, err := h.ReadCertificate(v, r.Name, file); err == nil && len(kept.Certificates) > 0 {
 		if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
 			text, err := h.Files(v).Read(r.Name, file)

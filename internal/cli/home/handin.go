@@ -47,7 +47,8 @@ func (h *Home) HandInOnHalt(ctx context.Context, c *client.Client) (stop func())
 func (h *Home) handIn(ctx context.Context, c *client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, handInTime)
 	defer cancel()
-	if seats := c.HandInToHalted(ctx, func() []*cert.Certified { return h.allCertificates(ctx, c.Verifier()) }); seats > 0 {
+	kept := func() []*cert.Certified { return h.allCertificates(ctx, c.Verifier()) }
+	if seats := c.HandInToHalted(ctx, kept); seats > 0 {
 		h.Notef("the registry has halted for a rescue, and the newest certificates in %s have been handed to %s",
 			h.Dir, shell.Counted(seats, "operator"))
 	}

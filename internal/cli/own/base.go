@@ -32,7 +32,8 @@ func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
 	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
 	// Give it in scripts, whose own lookups renew that memory. See journal/cli.md.
-	cmd.Flags().Var((*versionFlag)(&f.Sighting), "from", "write only if the name is still at this `version`, or token of \"ark lookup\"")
+	cmd.Flags().Var((*versionFlag)(&f.Sighting), "from",
+		"write only if the name is still at this `version`, or token of \"ark lookup\"")
 	// With --from, an exit code speaks for all the runs that name the version, and Unavailable would say that none has changed anything.
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -112,10 +113,12 @@ func (w *writer) checkBase(base home.Sighting, from *record.Record, keys []recor
 	isBare := base.Version != 0 && base.Digest.IsZero()
 	switch {
 	case isBare && v.LastRescue() != 0 && !isKept():
-		return exit.Errorf(exit.Lost, "nothing was written: the registry has been rescued, so version %d of %s may be another record than you read.\n"+
+		return exit.Errorf(exit.Lost, "nothing was written: the registry has been rescued, "+
+			"so version %d of %s may be another record than you read.\n"+
 			"Read it with \"ark lookup %[2]s\", and give --from the token that it shows.", base.Version, w.target)
 	case hasNoID && w.flags.has("from") && w.flags.propose == "" && !slices.ContainsFunc(keys, isInFile):
-		return exit.Errorf(exit.Refused, "nothing was written: a key in an agent signs alike in every run, so --from needs an id: %w", record.ErrNeedsFormat2)
+		return exit.Errorf(exit.Refused, "nothing was written: a key in an agent signs alike in every run, "+
+			"so --from needs an id: %w", record.ErrNeedsFormat2)
 	}
 	return nil
 }

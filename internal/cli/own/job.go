@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A job is a word that ties runs together. A request's id comes from the job and from what is asked, so one job can have
-// any number of changes, and no change passes for another.
+// A job is a word that ties runs together. A request's id comes from the job and from what is asked, so one job can
+// have any number of changes, and no change passes for another.
 
 var jobWord = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:+-]{0,99}$`)
 
@@ -63,7 +63,8 @@ func (w *writer) requestOfJob(ch change) (string, error) {
 		if newest, err := home.NewestRoster(ctx, w.client); err != nil {
 			return "", err
 		} else if newest.Rules.RecordFormat() == record.Format1 {
-			return "", exit.Errorf(exit.Refused, "nothing was written, since --job gives the record an id: %w", record.ErrNeedsFormat2)
+			return "", exit.Errorf(exit.Refused, "nothing was written, since --job gives the record an id: %w",
+				record.ErrNeedsFormat2)
 		}
 	}
 	cmd := w.flags.command

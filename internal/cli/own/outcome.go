@@ -155,7 +155,8 @@ func failureOf(ch change, result *owner.Result) error {
 
 // afterMending says how to get the outcome of a write that could not be stored or printed.
 func (w *writer) afterMending(result *owner.Result) string {
-	if version := result.Certified.Record.Version; result.Status == owner.Saved && version > 1 && w.takesFrom && !w.flags.has("job") {
+	needsFrom := result.Status == owner.Saved && w.takesFrom && !w.flags.has("job")
+	if version := result.Certified.Record.Version; needsFrom && version > 1 {
 		return fmt.Sprintf("Mend that, and run the command again with --from %d", version-1)
 	}
 	return "Mend that, and run the same command again"

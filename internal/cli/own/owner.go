@@ -136,7 +136,8 @@ func (a *App) ClaimCommand() *cobra.Command {
 			if f.released && f.propose == "" {
 				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
-			if ch.objection = a.checkServers(cmd.Context(), ch.Name, nil, ch.Data); ch.objection != nil && !a.isPending(ch.Name) {
+			ch.objection = a.checkServers(cmd.Context(), ch.Name, nil, ch.Data)
+			if ch.objection != nil && !a.isPending(ch.Name) {
 				return ch.objection
 			}
 			if at != "" {

@@ -197,7 +197,8 @@ func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]
 	}
 	writes, keys := &owner.Writer{Registry: w.client, Limit: w.limit}, []record.Signer{key}
 	for _, step := range []owner.Change{
-		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data, Extensions: plan.Extensions, Keys: keys},
+		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data,
+			Extensions: plan.Extensions, Keys: keys},
 		{Verb: transfer, Name: name, Owner: record.Sole(registrar), Memo: current.Memo, From: 1, Keys: keys},
 	} {
 		result, err := writes.Do(w.ctx, step)

@@ -252,7 +252,8 @@ func (b *Batch) ConfirmAll(rows []*Row) error {
 	return b.app.Confirm("Only the new owners will be able to change them, or give them back.")
 }
 
-// A Journal is how a caller keeps the outcome of a row in its owner.Entry. Its methods are called with the name's turn held.
+// A Journal is how a caller keeps the outcome of a row in its owner.Entry. Its methods are called with the name's turn
+// held.
 type Journal interface {
 	// Done reports whether another run has done the row. The row then ends with the error, as it does if that is not nil.
 	Done() (bool, error)

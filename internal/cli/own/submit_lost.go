@@ -56,9 +56,11 @@ func (w *writer) sendAgain(old *cert.Certified) error {
 	}
 	switch {
 	case errors.Is(err, client.ErrFutureVersion):
-		return exit.Errorf(exit.Refused, "nothing was written: version %d of %s has to be submitted first.", r.Version-1, r.Name)
+		return exit.Errorf(exit.Refused, "nothing was written: version %d of %s has to be submitted first.",
+			r.Version-1, r.Name)
 	case errors.Is(err, record.ErrWrongParent):
-		return exit.Errorf(exit.Lost, "nothing was written: version %d of %s is now another record than the one that this follows.\n"+
+		return exit.Errorf(exit.Lost, "nothing was written: version %d of %s is now another record "+
+			"than the one that this follows.\n"+
 			"See \"ark lookup %[2]s\", and make the change again if you want it.", r.Version-1, r.Name)
 	case err != nil:
 		return err

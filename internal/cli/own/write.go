@@ -96,7 +96,10 @@ func (a *App) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 
 func (a *App) newWriter(c *client.Client) *owner.Writer {
 	v := c.Verifier()
-	return &owner.Writer{Registry: c, Store: owner.Files{Store: a.Files(v)}, Claimed: a.unlessKnown(c, c.WasClaimed), Limit: a.limit, Notify: a.showEvent}
+	return &owner.Writer{
+		Registry: c, Store: owner.Files{Store: a.Files(v)}, Claimed: a.unlessKnown(c, c.WasClaimed),
+		Limit: a.limit, Notify: a.showEvent,
+	}
 }
 
 // writing waits for a name's turn, settles whatever is pending for it, and then runs write.
@@ -128,7 +131,8 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		case w.settledOne:
 			return exit.Errorf(exit.Unknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
 		case f.has("job"):
-			return exit.Errorf(exit.Unknown, "outcome unknown: another run of the job may have made this change.\n(In this run, %v)", err)
+			return exit.Errorf(exit.Unknown, "outcome unknown: another run of the job may have made this change.\n"+
+				"(In this run, %v)", err)
 		}
 		return err
 	})

@@ -37,11 +37,12 @@ func (r *renewal) noteLost(ctx context.Context, path string, old *record.Record)
 		advice = fmt.Sprintf("To submit it again, once version %d is back: %s", old.Version-1, lost.Submit)
 	case next > old.Version || now.Record != nil && now.Record.Digest() != old.Prev:
 		lost.Submit = ""
-		advice = fmt.Sprintf("The name has changed since. See \"ark lookup %s\", and make the change again if you want it.", old.Name)
+		advice = fmt.Sprintf("The name has changed since. See \"ark lookup %s\", "+
+			"and make the change again if you want it.", old.Name)
 	}
 	r.Lost = append(r.Lost, lost)
-	return exit.Errorf(exit.Lost, "%s version %d was lost when the registry was rescued.\n%s\nTo hear no more of it, remove %s",
-		old.Name, old.Version, advice, path)
+	return exit.Errorf(exit.Lost, "%s version %d was lost when the registry was rescued.\n%s\n"+
+		"To hear no more of it, remove %s", old.Name, old.Version, advice, path)
 }
 
 func versionAfter(newest *record.Record) uint64 {
