@@ -90,7 +90,7 @@ func (c *collector) converse(ctx context.Context, gated *admit.Conn, conn transp
 }
 
 func (c *collector) take(certified *cert.Certified) {
-	if !c.isNews(certified) {
+	if !c.learns(certified) && !c.isNews(certified) {
 		return
 	}
 	// The copy does not keep the whole message with it.
@@ -109,6 +109,13 @@ func (c *collector) take(certified *cert.Certified) {
 
 func (c *collector) hold(certified *cert.Certified, bytes int) {
 	c.held[certified.Record.Digest()], c.all, c.bytes = true, append(c.all, certified), c.bytes+bytes
+}
+
+// learns follows a change of roster that the operator has missed. Clients send those first, in every shard, since neither the operator
+// nor the plan could verify their other certificates without them.
+func (c *collector) learns(change *cert.Certified) bool {
+	isNext := change.Record.Name == record.RosterName && change.Record.Version == c.v.Roster().Version()+1
+	return isNext && c.v.Follow(change) == nil
 }
 
 // isNews reports whether a certificate is credible, and of a write that the operator's checkpoint may lack. Anyone can get the

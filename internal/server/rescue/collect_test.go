@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/roster"
 )
 
 // handIn sends some certificates, hangs up once they have been taken, and reports whether the operator has said that it has halted.
@@ -31,21 +34,41 @@ func TestAHaltedOperatorPutsTheCertificatesThatItIsHandedIntoItsSurvey(t *testin
 	own := s.claim(2)
 	dir, _ := s.ledgerOf(own[0], quorum)
 	s.Ledgers = append(s.Ledgers, dir)
-	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
 	saved, filed, forged := s.certified(own[1], quorum), s.proven(own[0], dir), s.certified(s.otherUpdate(own[0]), liars)
+	if collected := s.collect(t, dir, filed, forged, saved, saved); collected.Added != 1 {
+		t.Errorf("one certificate is news, and %d are kept", collected.Added)
+	}
+	if p := must(s.plan()); !carries(p, own[1]) {
+		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
+	}
+}
+
+// The only operator with a disk was down while the rules were amended, and the write is from after that.
+func TestAHaltedOperatorIsHandedTheChangesOfRosterThatItHasMissed(t *testing.T) {
+	s, dir := newScene(), faultfs.NewMemory()
+	first := s.v.Roster()
+	change := s.certified(must(must(first.Amend(roster.DefaultRules())).Sign(s.v.ID(), first.Record, s.offline...)), quorum)
+	must(0, s.v.Follow(change))
+	saved := s.certified(s.claim(1)[0], quorum)
+	s.v = cert.NewVerifier(s.v.Genesis())
+	s.collect(t, dir, change, saved)
+	if p := must(s.plan()); !carries(p, saved.Record) {
+		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
+	}
+}
+
+// collect has seat 0 halt, take some certificates from a client, and give its survey.
+func (s *scene) collect(t *testing.T, dir disk.FS, certificates ...*cert.Certified) rescue.Collection {
+	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
 		defer stop()
 		conn := must(transport.Dialer{Registry: s.v.ID()}.Dial(ctx, listener.Addr().String(), 0, s.keys[0].Public()))
-		if !handIn(conn, filed, forged, saved, saved) {
+		if !handIn(conn, certificates...) {
 			t.Error("the client is not told of the halt")
 		}
 	}()
-	if collected := must(rescue.Collect(ctx, listener, dir, s.v.Genesis(), s.keys[0], survey)); collected.Added != 1 {
-		t.Errorf("one certificate is news, and %d are kept", collected.Added)
-	}
+	collected := must(rescue.Collect(ctx, listener, dir, s.v.Genesis(), s.keys[0], survey))
 	s.Surveys[0] = must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0]))
-	if p := must(s.plan()); !carries(p, own[1]) {
-		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
-	}
+	return collected
 }

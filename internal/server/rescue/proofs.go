@@ -178,21 +178,21 @@ func (p *pool) chain(from *fold.State, tip record.Digest) (blocks []*wire.Block)
 
 // addLog adds to c all that has won in the log, and returns the fold that has got furthest.
 //
-// A state is beyond the base only if the plan has been told to give up its checkpoint. The records that c has by then must stand in
-// for that one's ledger.
-func (p *pool) addLog(c *candidates, despiteRivals bool) (*fold.Fold, error) {
+// If the plan has been told to give up a checkpoint beyond the base, the log may go on from there. The records that c has by then must
+// stand in for that one's ledger.
+func (p *pool) addLog(c *candidates, despite Doubts) (*fold.Fold, error) {
 	within, beyond := p.starts()
-	folded, err := p.replay(within, nil, c, despiteRivals)
+	folded, err := p.replay(within, nil, c, despite.Rivals)
 	for _, later := range beyond {
-		if err != nil {
+		if err != nil || !despite.NewerCheckpoint {
 			break
 		}
-		if _, reached := folded.Epoch(); reached >= later.Checkpoint.Number && !folded.Over() {
+		if _, reached := folded.Epoch(); reached > later.Checkpoint.Number || reached == later.Checkpoint.Number && !folded.Over() {
 			continue
 		}
 		var known *choice
 		if known, err = c.choose(); err == nil {
-			folded, err = p.replay(later, known.carried, c, despiteRivals)
+			folded, err = p.replay(later, known.carried, c, despite.Rivals)
 		}
 	}
 	return folded, err
@@ -239,6 +239,9 @@ func (p *pool) addFirsts(c *candidates) {
 				continue
 			}
 			for _, receipt := range r.Receipts {
+				if p.bundles[receipt.Bundle] == nil {
+					continue
+				}
 				at := subject{h.Roster, h.Epoch, receipt.Bundle}
 				m := cmp.Or(marked[at], new(marks))
 				if marked[at], m.all[h.Seat] = m, m.all[h.Seat].With(receipt.First); !p.v.Unseated(h) {
@@ -252,9 +255,6 @@ func (p *pool) addFirsts(c *candidates) {
 	}
 	for at, m := range marked {
 		b, size := p.bundles[at.bundle], p.v.Size()
-		if b == nil {
-			continue
-		}
 		bySeated := wire.Common(m.seated[:], size.OneHonest())
 		for i := range wire.Common(m.all[:], size.Quorum()).Indexes() {
 			if bySeated.Has(i) && i < len(b.Updates) {

@@ -220,3 +220,14 @@ func TestASurveyHasAVersionThatWasMarkedAfterTheNextWasEndorsed(t *testing.T) {
 		t.Errorf("%+v", p.Accounts[0])
 	}
 }
+
+// A liar shows a checkpoint that nobody else has, without the claim that it holds, and the block after it, in which a rival has lost.
+func TestALiarCannotSkipAWinnerByShowingALaterCheckpoint(t *testing.T) {
+	s := newScene()
+	loser := s.claim(1)[0]
+	s.state.Epoch.Number = 1
+	_, s.Surveys[9].Logged = s.ledgerOf(s.claim(1)[0], quorum)
+	if s.win(loser, quorum, 9); carries(must(s.plan()), loser) {
+		t.Error("a claim that has lost is carried over")
+	}
+}
