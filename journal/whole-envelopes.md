@@ -28,4 +28,4 @@ These are single runs of a shortened `bad-leader.json` on the simulated clock at
 
 - Each lane can cost about two seconds of proofs in every ten minutes.
 - A mob can misdeal once at every seat, and so make all envelopes whole. Links must have room for that, as they must for an opening.
-- A liar that is the fifth holder asked for a copy can give a bare one. That needs the four before it to have failed.
+- The fifth bare copy of a bundle is taken, since the honest holders may have nothing better. A holder that has given one is asked after the others.

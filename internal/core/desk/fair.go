@@ -14,8 +14,11 @@ import (
 // first, and the highest is refused if too much waits. So a source that asks for less than its share overtakes all that
 // ask for more, and is never refused for their sake.
 type fairQueue struct {
-	items []*item // by turn
-	cost  int     // of those
+	// order holds no pointers, so that an insertion is one quick move of memory even while garbage is being collected.
+	order  []place
+	items  map[uint64]*item // by the serials of their places
+	serial uint64
+	cost   int // of the items
 	// privileged is the part of that cost which sponsors have queued ahead of everybody.
 	privileged int
 
@@ -23,6 +26,11 @@ type fairQueue struct {
 	floor int64
 	had   map[Source]int64 // each source's last turn, unless the floor has passed it
 	swept int              // the length of had when those that the floor had passed were last removed
+}
+
+type place struct {
+	turn   int64
+	serial uint64
 }
 
 // savings is how far an idle source may fall behind the busy ones, and so the burst that it can send ahead of them.
@@ -39,11 +47,16 @@ func (q *fairQueue) turnOf(source Source, cost int) int64 {
 
 // wouldKeep reports whether a write with some turn would stay in a queue that may hold so much.
 func (q *fairQueue) wouldKeep(turn int64, cost, capacity int) bool {
-	return len(q.items) == 0 || q.cost+cost <= capacity || turn < q.items[len(q.items)-1].turn
+	return len(q.order) == 0 || q.cost+cost <= capacity || turn < q.lastTurn()
 }
+
+func (q *fairQueue) lastTurn() int64 { return q.order[len(q.order)-1].turn }
 
 // push takes a write whose source and turn are set.
 func (q *fairQueue) push(it *item) {
+	if q.items == nil {
+		q.items = map[uint64]*item{}
+	}
 	if q.had == nil {
 		q.had = map[Source]int64{}
 	}
@@ -52,14 +65,19 @@ func (q *fairQueue) push(it *item) {
 	} else {
 		q.had[it.source] = it.turn
 	}
-	byTurn := func(other *item, turn int64) int { return cmp.Compare(other.turn, turn) }
-	at, _ := slices.BinarySearchFunc(q.items, it.turn+1, byTurn)
-	q.items = slices.Insert(q.items, at, it)
+	byTurn := func(other place, turn int64) int { return cmp.Compare(other.turn, turn) }
+	at, _ := slices.BinarySearchFunc(q.order, it.turn+1, byTurn)
+	q.serial++
+	q.order, q.items[q.serial] = slices.Insert(q.order, at, place{it.turn, q.serial}), it
 }
 
-// served notes that the first write has been taken out of items.
-func (q *fairQueue) served(it *item) {
-	q.release(it)
+// pop takes out the write with the lowest turn, or returns nil.
+func (q *fairQueue) pop() *item {
+	if len(q.order) == 0 {
+		return nil
+	}
+	it := q.release(q.order[0])
+	q.order = q.order[1:]
 	q.floor = max(q.floor, it.turn-savings)
 	switch {
 	case len(q.items) == 0 || len(q.had) > mostSources: // Nobody has been kept waiting by what is forgotten.
@@ -68,21 +86,24 @@ func (q *fairQueue) served(it *item) {
 		maps.DeleteFunc(q.had, func(_ Source, turn int64) bool { return turn <= q.floor })
 		q.swept = len(q.had)
 	}
+	return it
 }
 
 // popLast takes out the write with the highest turn, and gives its source that turn back.
 func (q *fairQueue) popLast() *item {
-	last := len(q.items) - 1
-	it := q.items[last]
-	q.items = slices.Delete(q.items, last, last+1)
-	if q.release(it); q.had[it.source] == it.turn {
+	last := len(q.order) - 1
+	it := q.release(q.order[last])
+	if q.order = q.order[:last]; q.had[it.source] == it.turn {
 		q.had[it.source] -= int64(it.cost())
 	}
 	return it
 }
 
-func (q *fairQueue) release(it *item) {
+func (q *fairQueue) release(p place) *item {
+	it := q.items[p.serial]
+	delete(q.items, p.serial)
 	if q.cost -= it.cost(); it.privileged {
 		q.privileged -= it.cost()
 	}
+	return it
 }
