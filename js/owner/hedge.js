@@ -1,11 +1,26 @@
-// Asking several servers of which some may lie, without asking all of them. See "Desk" in section 10 of docs/protocol.md.
+// Asking several servers of which some may lie, without asking all of them. See section 9 of docs/protocol.md.
 
 const FIRST_PAUSE_MS = 250; // before the second server of a try is asked; each further pause is twice the last
-const FAILURES = 2; // end a try, so that a crowd that is refused does not go on to every seat at once
+const FAILURES = 2; // end a try of a read, so that a crowd that is refused does not go on to every server at once
 const TRY_MS = 8000;
 const TRIES = 8; // enough to go round 16 servers, two at a time
 const LONGEST_REST_MS = 4000;
 export const LIMIT_MS = 60_000;
+
+// A write's schedule is the Go client's: see client/internal/limits. No seat can earn more time.
+const SECOND_AFTER_MS = 100;
+const THIRD_CLAIM_AFTER_MS = 700;
+const THIRD_UPDATE_AFTER_MS = 400;
+
+/**
+ * Returns how long so many seats have a write before one more is asked.
+ * @param {boolean} isClaim
+ * @returns {(asked: number) => number}
+ */
+export function writeSchedule(isClaim) {
+  const third = isClaim ? THIRD_CLAIM_AFTER_MS : THIRD_UPDATE_AFTER_MS;
+  return (asked) => (asked === 2 ? third : SECOND_AFTER_MS);
+}
 
 /** No server gave a result. `failures` has {route, error} for each that replied. */
 export class NoResult extends Error {
@@ -21,11 +36,12 @@ export class NoResult extends Error {
  * honest from ever being heard.
  *
  * routes() returns the routes in order, each with an `id`, and is called again after refresh() has run between two tries. The first
- * route has patienceMS to itself. hopeless(failures) ends it all early, and limitMS at the latest. A failure for which passesOn(error) holds
+ * route has patienceMS to itself. A write gives its schedule(asked) in place of that, and its first try ends only when
+ * `width` routes have failed. hopeless(failures) ends it all early, and limitMS at the latest. A failure for which passesOn(error) holds
  * counts for nothing until every route has had a turn. If `wide` is set, it begins by having one more than `width` hold the request.
  * Once `signal` aborts, the open requests are dropped and no more are made.
  */
-export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false, signal }, ask) {
+export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, schedule, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false, signal }, ask) {
   const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
   const failures = [];
   const stop = new AbortController();
@@ -66,10 +82,12 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
     }
   }
 
-  async function tryOnce(among, firstPauseMS) {
+  async function tryOnce(among, isFirst) {
+    const firstPauseMS = isFirst ? patienceMS : FIRST_PAUSE_MS;
     const [working, began, most] = [new Set(), Date.now(), Math.min(width, among.length)];
+    const pause = schedule ?? ((count) => (count === 1 ? firstPauseMS : FIRST_PAUSE_MS << (count - 1)));
     let asked = 0;
-    while (!stop.signal.aborted && asked - working.size < FAILURES) {
+    while (!stop.signal.aborted && asked - working.size < (schedule && isFirst ? most : FAILURES)) {
       const route = asked < most && take(among);
       if (route) {
         const reply = request(route).then((passed) => {
@@ -81,7 +99,7 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
         asked++;
       }
       if (route && asked < most) {
-        await wait(asked === 1 ? firstPauseMS : FIRST_PAUSE_MS << (asked - 1), ...working);
+        await wait(pause(asked), ...working);
       } else {
         const left = began + TRY_MS - Date.now();
         if (left <= 0 || open.size === 0) return;
@@ -106,7 +124,7 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
     // The random part keeps a crowd that was refused together from coming back together.
     if (tries > 0) await wait(Math.min(FIRST_PAUSE_MS << (tries - 1), LONGEST_REST_MS) * (1 + Math.random() / 2));
     if (tries > 0 && !stop.signal.aborted) await wait(TRY_MS, refresh());
-    await tryOnce(routes(), tries === 0 ? patienceMS : FIRST_PAUSE_MS);
+    await tryOnce(routes(), tries === 0);
   }
   await wait(limitMS, Promise.all(open.values()));
   clearTimeout(limit);

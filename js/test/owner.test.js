@@ -102,19 +102,19 @@ test('one gateway is enough for a claim, which it cannot read', async (t) => {
   assert.ok(!Buffer.from(calls[0].body.envelope, 'base64').includes('coveted'));
 });
 
-test('a late claim goes to a second seat after 250 ms, to five at most in one try, and is never looked up', async (t) => {
+test('a late claim goes to a second seat after 100 ms, to five at most in one try, and is never looked up', async (t) => {
   const { claim, calls } = simulate(t, silence);
   assert.ok((await claim()) instanceof UnknownError);
-  near(pauses(calls.slice(0, 5)), [250, 500, 1000, 2000]);
+  near(pauses(calls.slice(0, 5)), [100, 700, 100, 100]);
   assert.ok(calls[5].at - calls[0].at > 8000);
   assert.equal(to('claims', calls).length, calls.length);
   assert.equal(new Set(calls.map(({ body }) => body.envelope)).size, 1);
 });
 
-test('one refusal brings in the next seat at once, a second ends the try, and the next try goes on from there', async (t) => {
+test('one refusal brings in the next seat at once, the fifth ends the first try, and the next try goes on from there', async (t) => {
   const { claim, calls } = simulate(t, () => refusal(503));
   assert.ok((await claim()) instanceof UnknownError);
-  assert.deepEqual(pauses(calls.slice(0, 6)).map((ms) => ms >= 250), [false, true, false, true, false]);
+  assert.deepEqual(pauses(calls.slice(0, 8)).map((ms) => ms >= 250), [false, false, false, false, true, false, true]);
   assert.equal(new Set(calls.slice(1, 14).map(({ body }) => body.seat)).size, 13);
 });
 
@@ -131,20 +131,12 @@ test('a certificate of another name is no outcome', async (t) => {
   assert.deepEqual(to('names', calls), []);
 });
 
-test('a seat that bundled is asked first and given 2 s, until it has used those up', async (t) => {
-  let slow = false;
-  const bundler = ({ host, path }) => path === 'claims' && host === to('claims', calls)[1]?.host;
-  const { claim, calls } = simulate(t, (call) => (call.path === 'names' ? proof(mine) : bundler(call) ? after(slow ? 2100 : 100, proof(mine, { bundled: true })) : silence()), { shown: 13 });
-  async function asked() {
-    const before = calls.length;
-    await claim();
-    return to('claims', calls.slice(before));
-  }
-  await asked();
-  assert.deepEqual((await asked()).map(bundler), [true]);
-  slow = true;
-  near(pauses(await asked()), [2000]);
-  assert.equal((await asked())[0].host, 'gateway');
+test('a seat that has served earns no more time for the next claim', async (t) => {
+  const serve = ({ path }, calls) => (path === 'names' || calls.length === 1 ? proof(mine, { bundled: true }) : silence());
+  const { claim, calls } = simulate(t, serve, { shown: 13 });
+  await claim();
+  await claim();
+  near(pauses(to('claims', calls).slice(1, 6)), [100, 700, 100, 100]);
 });
 
 test('an envelope for an older roster is sealed again', async (t) => {
