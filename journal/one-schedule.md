@@ -28,6 +28,9 @@ On real processes and 32 quiet cores, each build ran once. `four-seats` has the 
 | `four-seats/bad-leader.json` | 3.3, 3.2; updates 2.2, 2.7 | 2.4, 1.4; updates 1.5, 0.74 |
 | `bad-leader.json` at a scale of 0.05 | 4.1, 3.1; updates 2.6, 1.8 | 2.6, 2.4; updates 1.9, 1.3 |
 | `four-seats/siege.json` | 4.2 | **7.5**, with 4% of some class refused and twice as many lookups shed. The uncontested claims of its last ten seconds took 1.1 to 1.6, against 1.6 to 2.2 |
+| The same, later, with the third seat's final times and a quicker fold in both builds | 7.3; updates 2.8 | 3.8; updates 2.0 |
+| `four-seats/flood.json`, with those builds | 1.9; updates 1.7 | 1.7; updates 0.96 |
+| `four-seats/bad-leader.json`, with the later build | not run | 2.8, 1.6; updates 1.6, 0.75 |
 
 ## Choices
 
@@ -61,5 +64,5 @@ Lanes with no windows and no shared road lost at the full rate on separate machi
 
 ## Not done
 
-- **A loser still makes a lookup**, which adds 0.2 to 0.3 s. A certificate does not show that its winner still held the name during the call. The seat could run that lookup with a nonce of the client's while the certificate is gathered, which needs new messages at operators, relays and gateways.
+- **A loser still makes a lookup**, which adds 0.2 to 0.3 s. A certificate does not show that its winner still held the name during the call. To begin the lookup when the seat has opened the claim would not help the slowest losers, whose winner has its certificate by then. What could: a lookup that names nothing, made as the claim leaves, whose statements give each operator's height. A winner from a higher block has won during the call. That changes the statements in all four verifiers.
 - **A mob with more addresses than there are busy clients** gets its share for each. See [security.md](../docs/security.md#overload-and-floods).

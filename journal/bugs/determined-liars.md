@@ -4,7 +4,9 @@
 
 **How it shows.** [On separate machines](../beside-determined-liars.md#the-whole-workloads), the claims' p99 is 14 s in `bad-leader.json` and 23 s in `siege.json`. With `--submit` the first has 12% refused at the start of the attack. [That was 70%](../at-the-full-rate.md), for as long as it lasted.
 
-**The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail is in the retries of clients that stay.
+Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. What is left there follows the ends of epochs and the falls of leaders.
+
+**The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
 
 | Cure | Verdict |
@@ -14,7 +16,7 @@
 | A lane gets no more than a seat's own window | [It kept the windows narrow for good](../admission.md) |
 | No lane gets much more than the fifth busiest | Kept |
 | A lane pays for what its writes really cost: forgeries, new points and copies | Not tried. It would let the road be wider |
-| A client gives the room that a seat frees to its oldest write, and rests less | It halves the tail outside the thieves' cities, at an unknown cost. [Start here](../beside-determined-liars.md#the-tail-of-clients-that-stay) |
+| A client gives the room that a seat frees to its oldest write, and rests less | Kept, as [credit](../one-schedule.md) |
 
 **The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
 

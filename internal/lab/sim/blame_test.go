@@ -101,7 +101,8 @@ func (c *falseChain) rivalOf(b *wire.Block) *wire.Block {
 			c.last.Next[r.Seat()]--
 		}
 	case c.last.Height < b.Height:
-		c.last = &wire.Block{Height: b.Height, Parent: c.last.Digest(), Next: c.lastTrue.Next, Reports: c.lastTrue.Reports}
+		before := c.lastTrue
+		c.last = &wire.Block{Height: b.Height, Parent: c.last.Digest(), Next: before.Next, Reports: before.Reports}
 	}
 	c.lastTrue = b
 	return c.last
