@@ -43,3 +43,17 @@ The accounts used to be cut whenever they added up to more than the seat's allow
 The certified count of units does not drain them: it comes only at a window's end, and a seat must refuse claims before that. So the desk charges a bucket when the log charges the seat.
 
 One wrong guess: the seat's savings in the fold are no measure of what is spare just after a restart, since the last payments have yet to be folded again. A quota that was raised while its seat was stopped took all 5 claims of a test where it had room for 1. The buckets' own debts now bound it too.
+
+## On real processes
+
+`ark dev` had 13 operators, in draws of 6 checkpoints. A sponsor claimed 10 names a second through two seats, which were killed in turn every 8 s. This is the kind of load that used to bill claims twice.
+
+| Run | Names | Billed | Units |
+|---|--:|--:|--:|
+| 7 kills, across the turn of an hour | 500 | 500 | 580 |
+| All 13 killed in a draw under 95d457b7, upgraded, and the job resumed | 87 | 87 | 134 |
+| The same from 691265f4 | 87 | 87 | 116 |
+
+After the first run one seat lost both its directories. Once it was back, its statements of all 13 seats were the same as before, and the same as two other operators'.
+
+These runs found two faults in the statement, though none in the counts. A keep whose operator had never got as far as a checkpoint gave a bill of nothing. And a list with a mistyped key lent that sponsor's name to the public's line, since both had the zero key.
