@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -30,6 +31,7 @@ func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
 	l := c.liar
 	if l.will(equivocate) {
 		if twin := l.twin(m, c.audience()); twin != nil {
+			c.vouchFor(twin)
 			return twin, equivocate
 		}
 	}
@@ -69,6 +71,16 @@ func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
 		}
 	}
 	return m, truth
+}
+
+// vouchFor sends the leader's prepare for a false block, without which nobody would prepare it.
+func (c *Conn) vouchFor(twin wire.Message) {
+	p, isProposal := twin.(*wire.Proposal)
+	like := c.liar.header.Load()
+	if seat, seated := c.Seat(); isProposal && seated && like != nil {
+		prepare := cert.Entry{Kind: cert.KindPrepare, Number: p.Block.Height, Round: p.Block.View, Digest: p.Block.Digest()}
+		c.liar.Tell(roster.Set(0).With(seat), c.liar.Say(like, prepare))
+	}
 }
 
 // twin returns what an equivocator tells an audience in place of a message, or nil if that is the truth. The first audience gets
@@ -174,7 +186,7 @@ func spoilPaths(m *wire.Paths) *wire.Paths {
 }
 
 // parrot votes, before one audience, for whatever one of its members has voted for. With one liar too many, each audience then
-// has a quorum of its own.
+// has a quorum of its own. The honest alone are then too few to depose the leader that they have convicted.
 func (c *Conn) parrot(b *wire.Batch) {
 	l := c.liar
 	if !l.will(equivocate) {
@@ -184,7 +196,8 @@ func (c *Conn) parrot(b *wire.Batch) {
 	var entries []cert.Entry
 	l.twins.Lock()
 	for _, e := range b.Entries {
-		if e.Kind != cert.KindReport && e.Kind != cert.KindLeave {
+		deposesTheGang := e.Kind == cert.KindComplaint && l.gang.Len() > l.verifier.Size().Liars()
+		if e.Kind != cert.KindReport && e.Kind != cert.KindLeave && !deposesTheGang {
 			l.twins.parroted[audience].get(vote{b.Header.Epoch, e}, func() bool { entries = append(entries, e); return true })
 		}
 	}
