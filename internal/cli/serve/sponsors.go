@@ -157,7 +157,9 @@ func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) erro
 	} else if err != nil {
 		return err
 	}
-	if isOver := !p.to.After(time.Now()); statement.Behind && (isOver || statement.Until.IsZero()) {
+	now := time.Now()
+	statement.Behind = statement.Behind && p.from.Before(now) // Nothing can be missing of a period that has yet to begin.
+	if isOver := !p.to.After(now); statement.Behind && (isOver || statement.Until.IsZero()) {
 		return exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
 			"or have another operator give the statement with --seat")
 	}
