@@ -115,3 +115,19 @@ func TestItThawsOnceEveryStakeIsReleased(t *testing.T) {
 		must(f.user.Save(t.Context(), f.rival))
 	})
 }
+
+// The rescue has replaced five keys, which the liars have since got.
+func TestRetiredKeysAndLiarsCannotThawARival(t *testing.T) {
+	s := newScene()
+	saved, forged := s.certified(s.claim(1)[0], informed), s.certified(s.claim(1)[0], quorum)
+	for seat := 4; seat <= 8; seat++ {
+		s.newKey(seat)
+	}
+	s.apply()
+	if _, ok := frozen.Prove(s.v, forged); ok {
+		t.Error("a thief's claim could take the place of a saved one")
+	}
+	if _, ok := frozen.Prove(s.v, saved); !ok {
+		t.Error("a certificate with eight seated signers is refused")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -173,5 +174,19 @@ func TestACertifiedRecordThatFollowsNoKeptVersionIsListedAsAPossibleTheft(t *tes
 	s.rekey(4)
 	if listed := must(s.plan()).Accounts[0].GivenUp; len(listed) != 1 || !strings.Contains(listed[0].Why, "the checkpoint that is kept has another record") {
 		t.Errorf("the plan lists %v", listed)
+	}
+}
+
+// Its ledger is still at the old roster's last checkpoint, but it has voted under the new.
+func TestTheEndorsementOfAnOperatorThatIsBehindIsNotLost(t *testing.T) {
+	s := newScene()
+	own := s.claim(2)
+	s.state.Epoch = epoch.Epoch{Number: 1, Roster: 2}
+	s.reach(quorum, 0)
+	s.rekey(4)
+	s.win(own[0], informed, 0)
+	s.markFirst(own[1], informed, 0)
+	if p := must(s.plan()); !carries(p, own[0]) || !carries(p, own[1]) {
+		t.Errorf("its writes are not carried over: %+v", p.Accounts[0])
 	}
 }

@@ -107,7 +107,7 @@ func (s *scene) ledgerOf(r *record.Record, seats []int) (disk.FS, *cert.Certifie
 	l := must(ledger.Open(fs, s.v, 0))
 	defer l.Close()
 	update := must(l.Prepare([]*record.Record{r}))
-	s.tip, s.state = nil, fold.State{Epoch: epoch.Epoch{Number: s.state.Epoch.Number, Roster: s.v.Roster().Version()}, Ended: 1}
+	s.tip, s.state = nil, fold.State{Epoch: epoch.Epoch{Number: s.state.Epoch.Number, Roster: max(s.state.Epoch.Roster, s.v.Roster().Version())}, Ended: 1}
 	fold.Bind(&update.Checkpoint, codec.Append(nil, &s.state))
 	must(0, l.Commit(update, s.quorum(update.Checkpoint.Entry(), seats)))
 	return fs, l.Checkpoint()

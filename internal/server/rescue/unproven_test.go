@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/frozen"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -115,5 +116,19 @@ func TestLiarsCannotPlantAMarker(t *testing.T) {
 	}
 	if s.endorse(marker, liars...); carries(must(s.plan()), marker) {
 		t.Error("a survey has planted it")
+	}
+}
+
+// A rescue may give up a change of roster, and take its version.
+func TestASurveyLeavesOutWhatWasSaidUnderAChangeThatARescueGaveUp(t *testing.T) {
+	s := newUnamendedScene()
+	s.apply()
+	for epoch, want := range map[uint64]int{7: 0, s.v.LastRestart(0): 1} {
+		fs := faultfs.NewMemory()
+		must(0, members.SaveRosters(fs, s.v.Changes(0)))
+		frame := &signer.Frame{Standing: signer.Standing{Roster: s.v.LastRescue(), Epoch: epoch}, Winners: [][]*record.Record{s.claim(1)}}
+		if survey := s.haltWith(fs, frame); len(survey.Endorsed) != want {
+			t.Errorf("it has %d records of epoch %d", len(survey.Endorsed), epoch)
+		}
 	}
 }
