@@ -9,11 +9,12 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// From a change of key until the new roster's first checkpoint, the outgoing roster has signed all that any server has. An
-// outage can begin just then, and certified records must stay readable. But the old key, four liars and four operators
-// whom they have cut off could have certified another ledger. So such a record is shown only as a last resort, never
-// as fresh, and only while five seated operators give it as their newest. One of them is honest, so the attacker would
-// have to keep that one from its peers, and the reader from all others. See journal/bugs/no-read-between-keys.md.
+// From a change of key until the new roster's first checkpoint, the outgoing roster has signed all that any server
+// has. An outage can begin just then, and certified records must stay readable. But the old key, four liars and four
+// operators whom they have cut off could have certified another ledger. So such a record is shown only as a last
+// resort, never as fresh, and only while five seated operators give it as their newest. One of them is honest, so the
+// attacker would have to keep that one from its peers, and the reader from all others. See
+// journal/bugs/no-read-between-keys.md.
 
 // outgoing gathers the answers that rest on the roster before the newest. It is safe for concurrent use.
 type outgoing struct {
@@ -25,7 +26,8 @@ type outgoing struct {
 }
 
 func newOutgoing(sh *conn.Shard) *outgoing {
-	return &outgoing{verifier: sync.OnceValue(func() *cert.Verifier { return outgoingVerifier(sh) }), shownBy: map[record.Digest]roster.Set{}}
+	verifier := sync.OnceValue(func() *cert.Verifier { return outgoingVerifier(sh) })
+	return &outgoing{verifier: verifier, shownBy: map[record.Digest]roster.Set{}}
 }
 
 // outgoingVerifier returns one that lacks the newest change, unless the new roster is known to have begun. A change

@@ -17,7 +17,8 @@ func (s *State) takeBills() (open bills.Sheet) {
 	return open
 }
 
-// withBills completes the state at a checkpoint. That was encoded when its last block was decided, before any winner was known.
+// withBills completes the state at a checkpoint. That was encoded when its last block was decided, before any winner
+// was known.
 func withBills(encoded []byte, open bills.Sheet) []byte {
 	if open.IsEmpty() {
 		return encoded
@@ -65,7 +66,8 @@ func (f *Fold) forgetFiledSheet() {
 	}
 }
 
-// lastSheets returns the records of all that a replay has counted and the ledger lacks. A restart has no state to hold it.
+// lastSheets returns the records of all that a replay has counted and the ledger lacks. A restart has no state to hold
+// it.
 func (f *Fold) lastSheets() (records []*record.Record) {
 	for _, filing := range f.filings {
 		for _, w := range filing.winners {

@@ -17,7 +17,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A billing is a stage on which every honest seat lists two sponsors, of which one sends nothing. The other's first seat lies.
+// A billing is a stage on which every honest seat lists two sponsors, of which one sends nothing. The other's first
+// seat lies.
 type billing struct {
 	*stage
 	sponsor   *client.Client
@@ -29,7 +30,8 @@ type billing struct {
 func newBilling(t *testing.T, operators int, liars []int, quota int) *billing {
 	key := record.GenerateKey()
 	list := sponsors.List{Sponsors: []sponsors.Sponsor{
-		{Name: "acme", Key: key.Public(), ClaimsPerDay: quota}, {Name: "idle", Key: record.GenerateKey().Public(), ClaimsPerDay: 1},
+		{Name: "acme", Key: key.Public(), ClaimsPerDay: quota},
+		{Name: "idle", Key: record.GenerateKey().Public(), ClaimsPerDay: 1},
 	}}
 	s := newStage(t, play{operators: operators, liars: liars, behaviours: []string{"overbill"}, amend: func(o *inproc.Options) {
 		o.Rules.Opening, o.Keeps, o.Sponsors = endlessDraws, true, map[int]func() (sponsors.List, error){}
@@ -39,7 +41,8 @@ func newBilling(t *testing.T, operators int, liars []int, quota int) *billing {
 			}
 		}
 	}})
-	return &billing{stage: s, sponsor: s.ClientWith(client.Config{Sponsor: &client.Sponsor{Key: key, Seats: []int{liars[0], 0, 1}}, Dial: s.nearLiars})}
+	sponsor := &client.Sponsor{Key: key, Seats: []int{liars[0], 0, 1}}
+	return &billing{stage: s, sponsor: s.ClientWith(client.Config{Sponsor: sponsor, Dial: s.nearLiars})}
 }
 
 // begin starts some claims of the sponsor's.
@@ -50,7 +53,8 @@ func (b *billing) begin(count int) {
 	b.claimed += uint64(count)
 }
 
-// judgeBills demands that all honest operators give the same statement of each seat, and that those have each name once.
+// judgeBills demands that all honest operators give the same statement of each seat, and that those have each name
+// once.
 func (b *billing) judgeBills() {
 	b.claimants.Wait()
 	for _, move := range movesOf("overbill") {
@@ -88,8 +92,8 @@ func (b *billing) judgeBills() {
 			}
 		}
 	}
-	if b.t.Logf("%d of %d names are on the sponsor's bills at honest seats", toTheSponsor, b.claimed); toTheSponsor > b.claimed {
-		b.t.Error("the sponsor is billed for more names than it has claimed")
+	if toTheSponsor == 0 || toTheSponsor > b.claimed {
+		b.t.Errorf("honest seats bill the sponsor for %d of its %d names", toTheSponsor, b.claimed)
 	}
 	if won != names {
 		b.t.Errorf("the bills have %d names, and %d were won", won, names)
@@ -127,7 +131,8 @@ func TestBillsAreExactBesideFourLiarsKillsLostDisksDrawsAndARescue(t *testing.T)
 			b.begin(2)
 			b.claimants.Wait()
 		}
-		during(func() { // The liars are silent once they attack, and a lost disk would then be a fifth fault, and need a rescue.
+		// The liars are silent once they attack, and a lost disk would then be a fifth fault, and need a rescue.
+		during(func() {
 			b.Wipe(0)
 			b.LoseKeeps(0)
 			b.Restart(0)

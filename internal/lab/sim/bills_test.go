@@ -15,8 +15,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A sponsor hands each claim to two seats again and again, also in new envelopes, and a second sponsor's rivals all lose.
-// Meanwhile one of the seats is killed, loses its power or loses its disk.
+// A sponsor hands each claim to two seats again and again, also in new envelopes, and a second sponsor's rivals all
+// lose. Meanwhile one of the seats is killed, loses its power or loses its disk.
 func TestBillsAreExactBesideKillsAndLostDisks(t *testing.T) {
 	for _, drawCheckpoints := range []int{0, 6} {
 		t.Run(fmt.Sprint("windows of ", drawCheckpoints), func(t *testing.T) {
@@ -53,7 +53,8 @@ func TestBillsAreExactBesideKillsAndLostDisks(t *testing.T) {
 				for _, m := range w.serving() {
 					billed := m.billed()
 					of := func(seat, sponsor int) bills.Line { return billed[patronage{0, seat, tagOf(seat, sponsors[sponsor])}] }
-					if won := of(1, 0).Won + of(2, 0).Won; won != names || of(1, 1).Won != 0 || of(1, 1).Units < losers || len(billed) != 3 {
+					won, rivals := of(1, 0).Won+of(2, 0).Won, of(1, 1)
+					if won != names || rivals.Won != 0 || rivals.Units < losers || len(billed) != 3 {
 						w.violate("%v has the bills %v, for %d names and %d losers", m, billed, names, losers)
 					}
 				}

@@ -86,11 +86,8 @@ func (k *Keeper) CopyBills(from Source) error {
 		return unlessNotReady(err)
 	}
 	next := &head{from.Seat, at.Time, items[0].Version(), fold.BillsOf(from.Snapshot.Fold)}
-	// The first pass of a run looks at every volume.
-	for first := k.copied.versions / volumeSize * volumeSize; first < next.versions && next.versions != k.copied.versions; first += volumeSize {
-		if err := k.copyVolume(from.Ledger, record.Slot{Name: name, Version: min(first+volumeSize, next.versions)}); err != nil {
-			return unlessNotReady(err)
-		}
+	if err := k.copyVolumes(from.Ledger, name, k.copied.versions, next.versions); err != nil {
+		return unlessNotReady(err)
 	}
 	if !bytes.Equal(next.toTheHour(), k.copied.toTheHour()) {
 		if err := headFormat.Write(k.dir, next); err != nil {
@@ -104,6 +101,15 @@ func (k *Keeper) CopyBills(from Source) error {
 func unlessNotReady(err error) error {
 	if errors.Is(err, ledger.ErrNotReady) {
 		return nil
+	}
+	return err
+}
+
+// copyVolumes goes on from so many versions to so many. A run begins at 0, and so looks at every volume once.
+func (k *Keeper) copyVolumes(l *ledger.Ledger, name record.NameHash, copied, wanted uint64) (err error) {
+	for copied < wanted && err == nil {
+		copied = min((copied/volumeSize+1)*volumeSize, wanted)
+		err = k.copyVolume(l, record.Slot{Name: name, Version: copied})
 	}
 	return err
 }

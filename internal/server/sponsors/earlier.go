@@ -16,7 +16,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Before protocol 5 each seat kept its own bills, in a file for each day and one of quotas. Those are read, and never written.
+// Before protocol 5 each seat kept its own bills, in a file for each day and one of quotas. Those are read, and never
+// written.
 
 // A day is the use in each hour of one day of UTC.
 type day [24][]Line
@@ -142,7 +143,8 @@ func (f *quotasFile) undrawn() (lines []Line) {
 	for _, t := range f.tabs { // Those that are billed come first.
 		for i, c := range t.charges {
 			if t.paid && t.waits != 0 && !t.repeats.Has(i) && !seen[c.envelope] {
-				lines = append(lines, Line{Name: cmp.Or(f.Names[c.payer], Public), Key: c.payer, Earlier: 1, Units: uint64(c.price)})
+				name := cmp.Or(f.Names[c.payer], Public)
+				lines = append(lines, Line{Name: name, Key: c.payer, Earlier: 1, Units: uint64(c.price)})
 			}
 			seen[c.envelope] = seen[c.envelope] || t.paid
 		}

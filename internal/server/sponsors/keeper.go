@@ -43,7 +43,8 @@ func (s *Saved) Code(c *codec.Codec) {
 	s.Names = names
 }
 
-// Load returns what a Keeper has left in a directory, or an earlier release has, or else nil. It sets a damaged file aside.
+// Load returns what a Keeper has left in a directory, or an earlier release has, or else nil. It sets a damaged file
+// aside.
 func Load(dir disk.FS) (*Saved, error) {
 	var saved *Saved
 	err := savedFormat.ReadOrSetAside(dir, codec.Func(func(c *codec.Codec) {
@@ -86,7 +87,8 @@ func (k *Keeper) StoreQuotas(list List, books desk.Books) error {
 	return err
 }
 
-// differs reports whether more has happened to the quotas than that time has filled them, which a restart works out again.
+// differs reports whether more has happened to the quotas than that time has filled them, which a restart works out
+// again.
 func differs(was, now *Saved) bool {
 	onlyFilled := func(was, now desk.Account) bool {
 		return was.Sponsor == now.Sponsor && was.Size == now.Size && was.PerDay == now.PerDay &&

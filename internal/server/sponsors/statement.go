@@ -25,7 +25,8 @@ type Query struct {
 	Listed   List // names sponsors that the keep may not know
 }
 
-// A Line is what one sponsor has used. The key is zero for the public, and for a sponsor of which only the tag is known.
+// A Line is what one sponsor has used. The key is zero for the public, and for a sponsor of which only the tag is
+// known.
 type Line struct {
 	Name       string
 	Key        record.PublicKey
@@ -56,7 +57,7 @@ func (t totals) add(l Line) {
 }
 
 // ErrIncomplete means that a keep's copy of the bills has a hole.
-var ErrIncomplete = errors.New("the copy of the bills is missing or damaged; restart the operator, which makes it again")
+var ErrIncomplete = errors.New("the copy of the bills is damaged; restart the operator, which makes it again")
 
 // ReadStatement reads one from a keep, to which its operator may be writing.
 func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {

@@ -36,8 +36,9 @@ func keepOf(t *testing.T, name string) (disk.FS, string) {
 	return dir, path
 }
 
-// Release 691265f4 wrote quotas-1, with 3 claims of acme's. Release 95d457b7 wrote quotas-2: it has 3 in the day's file, one more that
-// a crash kept from that, and two that wait for a draw, beside a repeat and a claim that was never paid for.
+// Release 691265f4 wrote quotas-1, with 3 claims of acme's. Release 95d457b7 wrote quotas-2: it has 3 in the day's
+// file, one more that a crash kept from that, and two that wait for a draw, beside a repeat and a claim that was never
+// paid for.
 func TestTheBooksOfEarlierReleasesStayWhole(t *testing.T) {
 	for name, claims := range map[string]uint64{"quotas-1": 3, "quotas-2": 6} {
 		dir, _ := keepOf(t, name)

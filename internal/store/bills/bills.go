@@ -27,7 +27,8 @@ func TagOf(seat int, sponsor record.PublicKey) wire.Tag {
 	return wire.Tag(sum[:])
 }
 
-// MostTags bounds the sponsors of one seat on a sheet, so that a liar cannot swell the state. Any more count as its public.
+// MostTags bounds the sponsors of one seat on a sheet, so that a liar cannot swell the state. Any more count as its
+// public.
 const MostTags = 1024
 
 // A Line is what has come through one seat under one tag.
@@ -74,7 +75,8 @@ func (s *Sheet) Win(b *wire.Bundle, index int) {
 
 func (s *Sheet) line(seat int, tag wire.Tag) *Line {
 	lines := &s.Seats[seat]
-	at, found := slices.BinarySearchFunc(*lines, tag, func(l Line, tag wire.Tag) int { return bytes.Compare(l.Tag[:], tag[:]) })
+	byTag := func(l Line, tag wire.Tag) int { return bytes.Compare(l.Tag[:], tag[:]) }
+	at, found := slices.BinarySearchFunc(*lines, tag, byTag)
 	switch {
 	case found:
 	case len(*lines) >= MostTags && tag != wire.Tag{}:
@@ -122,7 +124,8 @@ func Parse(data []byte) (s Sheet, _ error) {
 		var seat uint8
 		var tag []byte
 		var l Line
-		if _, err = fmt.Fscanf(text, row, &seat, &tag, &l.Units, &l.Won); seat >= roster.MaxSeats || len(tag) != len(l.Tag) {
+		_, err = fmt.Fscanf(text, row, &seat, &tag, &l.Units, &l.Won)
+		if seat >= roster.MaxSeats || len(tag) != len(l.Tag) {
 			return s, fmt.Errorf("a sheet of bills has the seat %d and the tag %x", seat, tag)
 		}
 		l.Tag = wire.Tag(tag)

@@ -12,7 +12,8 @@ import (
 // In Punycode a 9 can never be the last digit of a number, so no version of Unicode lets anybody claim such a name.
 const prefix, suffix = "xn--bills-", "-9" + record.Suffix
 
-// notary signs the sheets, since a record needs a signature. Its key is no secret: operators refuse updates of the name.
+// notary signs the sheets, since a record needs a signature. Its key is no secret: operators refuse updates of the
+// name.
 var notary = record.KeyFromSeed(sha256.Sum256([]byte("ark/bills")))
 
 // Name returns the name whose versions are a shard's sheets: the first in a series that falls in that shard.
@@ -31,10 +32,10 @@ func IsName(name string) bool {
 
 // Records returns the versions of a shard's Name that hold the sheet, and follow its newest.
 func (s *Sheet) Records(registry record.Digest, name string, newest cert.Leaf) (records []*record.Record, _ error) {
-	version, prev := newest.Slot.Version, newest.Digest
+	version, prev, owner := newest.Slot.Version, newest.Digest, record.Sole(notary.Public())
 	for _, data := range s.parts() {
 		version++
-		content := record.Content{Name: name, Version: version, Prev: prev, Owner: record.Sole(notary.Public()), Data: data}
+		content := record.Content{Name: name, Version: version, Prev: prev, Owner: owner, Data: data}
 		r, err := content.With([]record.Share{{Signature: notary.Sign(content.Message(registry))}})
 		if err != nil {
 			return nil, err

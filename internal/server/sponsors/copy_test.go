@@ -1,0 +1,37 @@
+package sponsors
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/store/bills"
+	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
+	"github.com/ark-registry/ark/record"
+)
+
+// The ledger has a sheet for each of 600 hours, which is more than two volumes, and the copy follows in uneven steps.
+func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
+	g, keep, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
+	l, k := g.Open(faultfs.NewMemory()), NewKeeper(keep, Saved{})
+	var sheets []*record.Record
+	var newest cert.Leaf
+	for hour := range uint64(600) {
+		sheet := bills.Sheet{Begins: uint64(midnight.Unix()) + 3600*hour}
+		sheet.Seats[0] = []bills.Line{{Won: 1, Units: hour}}
+		r := must(sheet.Records(g.Verifier.ID(), name, newest))[0]
+		sheets, newest = append(sheets, r), cert.Leaf{Slot: r.Slot(), Digest: r.Digest()}
+	}
+	g.Commit(l, sheets...)
+	var copied uint64
+	for _, wanted := range []uint64{1, 255, 256, 257, 600} {
+		must(0, k.copyVolumes(l, record.HashName(name), copied, wanted))
+		copied = wanted
+		must(0, headFormat.Write(keep, &head{versions: copied}))
+		s := must(ReadStatement(keep, Query{To: midnight.Add(1000 * time.Hour)}))
+		if want := (Line{Name: Public, Won: copied, Units: copied * (copied - 1) / 2}); s.Lines[0] != want {
+			t.Errorf("%d sheets come to %+v", copied, s.Lines)
+		}
+	}
+}
