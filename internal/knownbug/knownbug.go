@@ -36,6 +36,14 @@ func Expect(t *testing.T, name, symptom string) {
 	t.Skipf("the known issue %s still shows: %s", name, symptom)
 }
 
+// Parallel is t.Parallel for a test that is about to call Expect, and whose body calls t.Parallel too. That body runs in another
+// process, so without this the package's other tests would wait for it.
+func Parallel(t *testing.T) {
+	if os.Getenv(showBugs) == "" {
+		t.Parallel()
+	}
+}
+
 // judge says what is wrong with the result of a test that was expected to fail.
 func judge(output string, result error, symptom string) error {
 	var failed *exec.ExitError

@@ -17,6 +17,7 @@ import (
 // cut off while a second key is replaced. That key signs the false checkpoint in the place of the first, so the fifth sees no retired signer,
 // rejoins under the first roster, and adds its signature to those of the four. No more than four are ever cut off at a change.
 func TestAttackByAddingAWipedOperatorToEarlierLaggards(t *testing.T) {
+	t.Parallel()
 	for name, secondKey := range map[string]bool{"with the second key": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const first, second, wiped, returns = 1, 2, 5, 7

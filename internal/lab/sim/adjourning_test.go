@@ -100,6 +100,7 @@ func TestAttackByAdjourningAWindowAgainAndAgain(t *testing.T) {
 
 // A copy may have spoilt shares, so an operator whose receipt has been counted must never need one.
 func TestAnOperatorKeepsWhatWaitsForADraw(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(holder *machine){
 		"if it sees the epoch end": func(*machine) {},
 		"if it leaps again and again beyond that": func(holder *machine) {

@@ -12,6 +12,7 @@ import (
 // it becomes due. The four must ask again, or they never draw that block, and beside silent liars nothing more is certified.
 // The network is timely throughout, and nobody crashes.
 func TestAttackByABundleThatIsDueAfterItsHoldersWereAskedInVain(t *testing.T) {
+	t.Parallel()
 	for name, inVain := range map[string]bool{"asked in vain": true, "not asked before": false} {
 		t.Run(name, func(t *testing.T) {
 			attack(t, followers, func(w *world) {

@@ -69,6 +69,7 @@ func TestAttackByASnapshotWithoutPages(t *testing.T) {
 // The log is decided far beyond the last certified checkpoint, and an operator restarts. It must offer all of its reports again,
 // though they are more than it would keep of a peer's, and take longer to hear than its peers take to ask for them.
 func TestAttackByRestartingWithManyReports(t *testing.T) {
+	t.Parallel()
 	t.Run("while the others can end the epoch", func(t *testing.T) { restartWithManyReports(t, false, (*machine).crash) })
 	t.Run("while it is needed for that", func(t *testing.T) { restartWithManyReports(t, true, (*machine).crash) })
 	t.Run("with no rejoin", func(t *testing.T) { restartWithManyReports(t, true, (*machine).kill) })
@@ -297,6 +298,7 @@ func TestAttackWithRetiredKeys(t *testing.T) {
 
 // Only the liars have heard what an operator said before its disk was wiped, so no peer can remind it.
 func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
+	t.Parallel()
 	t.Run("while the others can end the epoch", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, 0) })
 	t.Run("while it seems to be needed for that", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, setOf(4, 5)) })
 }
@@ -317,6 +319,7 @@ func wipeWhatOnlyLiarsHaveHeard(t *testing.T, paused roster.Set) {
 // A seat relies on a peer's bundle only if its receipt for that will come soon. Where lanes are narrow, a liar spends many seconds
 // of its own on one bundle, which leaves the queue at once, and sends a client's envelope in the next.
 func TestAttackByPuttingALaneInDebt(t *testing.T) {
+	t.Parallel()
 	t.Run("with a full bundle", func(t *testing.T) { putInDebt(t, 200_000, wire.MaxBundle) })
 	t.Run("with the costliest that is taken", func(t *testing.T) { putInDebt(t, 10_000, record.MaxSize/seal.MaxEnvelope) })
 }
@@ -341,6 +344,7 @@ func putInDebt(t *testing.T, claimBytes, envelopes int) {
 
 // A seat's bundles reach nobody for so long that the log gives one up. The seat must not go on waiting for nine to store that one.
 func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
+	t.Parallel()
 	narrow := usual(4, 0)
 	narrow.rules.ClaimBytes = 10_000
 	t.Run("with one claim", func(t *testing.T) { loseBundles(t, usual(4, 0), 1) })

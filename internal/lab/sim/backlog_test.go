@@ -24,6 +24,7 @@ func (w *world) hedge(e *entrant, seats []int, pause time.Duration) {
 
 // Owners use three quarters of the road, and every update needs the operators that pause.
 func TestUpdatesRecoverFromAPauseBesideSilentLiars(t *testing.T) {
+	t.Parallel()
 	const perSecond, pause, recovery = 30, 6 * time.Second, 10 * time.Second
 	for name, c := range map[string]struct {
 		paused []int

@@ -18,6 +18,7 @@ import (
 // A sponsor hands each claim to two seats again and again, also in new envelopes, and a second sponsor's rivals all
 // lose. Meanwhile one of the seats is killed, loses its power or loses its disk.
 func TestBillsAreExactBesideKillsAndLostDisks(t *testing.T) {
+	t.Parallel()
 	for _, drawCheckpoints := range []int{0, 6} {
 		t.Run(fmt.Sprint("windows of ", drawCheckpoints), func(t *testing.T) {
 			s := usual(4, 0)

@@ -43,6 +43,7 @@ func TestADeadLeaderAndItsDeadSuccessorCostOneWait(t *testing.T) {
 
 // Operators that are at rest pulse seldom, which must not pass for a network that no leader could help.
 func TestALeaderThatStallsARegistryAtRestFallsAsSoon(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < time.Second; delay += 250 * ms {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := usual(7, setOf(5, 6))
@@ -64,6 +65,7 @@ func TestALeaderThatStallsARegistryAtRestFallsAsSoon(t *testing.T) {
 // The leader gives two operators a false chain, and the liars cast no other vote. The other seven
 // are shown everything in good time, and would decide nothing by themselves.
 func TestAttackByDeceivingTwoOperators(t *testing.T) {
+	t.Parallel()
 	for name, signed := range map[string]bool{"unsigned": false, "signed": true} {
 		t.Run(name, func(t *testing.T) {
 			deceived := setOf(7, 8)

@@ -66,6 +66,7 @@ func stealWith(t *testing.T, genuine *world, victim *machine, end uint64, prepar
 // The new roster has certified its first checkpoint, so the outgoing key no longer counts among the four. One of the five who signed that has not
 // seen its certificate, and then finds a page of its ledger rotten. The liars offer it a second end with the number of the true one.
 func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
+	t.Parallel()
 	for name, rotten := range map[string]bool{"a rotten page": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			var victim *machine
@@ -91,6 +92,7 @@ func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
 
 // The same long after the handover, at the beginning of any later epoch. Liars can end one when they like, and choose the second end's number.
 func TestAttackByASecondEndAtTheNumberOfALaterEpoch(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*machine){
 		"a rotten page": (*machine).rotAPage,
 		"no ledger":     (*machine).loseLedger,

@@ -11,6 +11,7 @@ import (
 // A busy seat sends a bundle as often as it may, however small. If that were as often as its lane takes them, an operator that had fallen
 // behind would stay so, and beside four silent liars every write would wait for it.
 func TestAnOperatorThatHasPausedCatchesUpWithSmallBundles(t *testing.T) {
+	t.Parallel()
 	t.Run("alone", func(t *testing.T) { catchUpWithSmallBundles(t, usual(4, setOf(3)), setOf(2)) })
 	// Neither has the last receipt that a bundle lacks, so both must keep to the lane's pace.
 	t.Run("beside another", func(t *testing.T) { catchUpWithSmallBundles(t, usual(7, setOf(5, 6)), setOf(2, 3)) })

@@ -97,6 +97,7 @@ func TestADeceivedOperatorRecoversByItself(t *testing.T) {
 
 // The operator keeps its disk, but hears of none of the changes. Nothing that its peers hold shows that it has gone astray.
 func TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself(t *testing.T) {
+	t.Parallel()
 	t.Run("with the forged ledger", func(t *testing.T) { deceiveWhileCutOff(t, false) })
 	t.Run("with nothing but the forged numbers in its log", func(t *testing.T) { deceiveWhileCutOff(t, true) })
 }
@@ -148,6 +149,7 @@ func (w *world) contradict(victim *machine, added int) (*forger, *wire.Snapshot)
 }
 
 func TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes(t *testing.T) {
+	t.Parallel()
 	for name, added := range map[string]int{"with fewer pages": 0, "with as many, but others": 1} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
@@ -187,6 +189,7 @@ func TestALongerForgeryDoesNotFillADeceivedOperatorsDisk(t *testing.T) {
 // Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key
 // complete a checkpoint at which the newest roster takes over, with eight signers who are still seated.
 func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
+	t.Parallel()
 	for name, wiped := range map[string]bool{"on an operator that is up to date": false, "on one that has lost its disk": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, followers), func(w *world) {

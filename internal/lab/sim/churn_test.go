@@ -33,6 +33,7 @@ func TestRushBesideLiarsWhoEndEpochs(t *testing.T) {
 
 // The road is shared evenly, so four full lanes and a mob leave the honest seats less than a landrush needs. This is the smallest part of workloads/bad-leader.json.
 func TestRushBesideLiarsWhoFillTheRoad(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "determined-liars", "% had no answer")
 	playRush(t, followers, func(r *rush) {
 		junk := []seal.Envelope{r.seal(r.forge("junk.ark", nil))}

@@ -13,6 +13,7 @@ var timekeeping = []mutation{
 
 // Each seat earns a claim a second, and one is asked for four. A restart in the middle shows that the count is in the checkpoints.
 func TestClaimsGoOnAfterAllClocksWereADayAhead(t *testing.T) {
+	t.Parallel()
 	const seconds = 40
 	for name, liars := range map[string]roster.Set{"with no liar": 0, "beside silent liars": followers} {
 		t.Run(name, func(t *testing.T) {

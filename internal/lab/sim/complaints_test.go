@@ -26,6 +26,7 @@ func muteBriefly(w *world, some roster.Set) {
 // its peers have since passed a checkpoint, so no recap holds that complaint. When the leader then dies, they must be heard to
 // complain again, or nobody ever has nine complaints.
 func TestComplaintsThatWereLostAreMadeAgain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ first, second, dead roster.Set }{
 		"two are unheard in turn, and four die":        {setOf(5), setOf(6), setOf(0, 10, 11, 12)},
 		"two groups are unheard in turn, and one dies": {setOf(1, 2, 3, 4), setOf(5, 6, 7, 8), setOf(0)},

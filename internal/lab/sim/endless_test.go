@@ -186,6 +186,7 @@ func TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt(t *testing.T) {
 
 // The peers no longer help with an epoch that they have left, so an operator that has missed its last block must not wait to fold that.
 func TestAnOperatorThatMissesTheEndOfAnEpochSoonFollowsItsPeers(t *testing.T) {
+	t.Parallel()
 	t.Run("who go on without it", func(t *testing.T) { missTheEnd(t, 0) })
 	t.Run("who need it for their next checkpoint", func(t *testing.T) { missTheEnd(t, setOf(3, 5, 7, 9)) })
 }

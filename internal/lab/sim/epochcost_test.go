@@ -13,6 +13,7 @@ import (
 // These scenarios are about what the end of an epoch costs, and how often one is needed.
 
 func TestClaimsGoOnWhileAWipedOperatorReturns(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "rejoin-stalls-writes", "no claim has been saved for")
 	playRush(t, 0, func(r *rush) {
 		r.rate, r.avoided = landrush/5, setOf(8)
@@ -30,6 +31,7 @@ func TestClaimsGoOnWhileAWipedOperatorReturns(t *testing.T) {
 
 // Updates are promised whatever the leader does. Here a liar has the epoch close, and no block gets through after that.
 func TestUpdatesNeedNoLeaderWhileALiarEndsAnEpoch(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "liars-end-epochs", "an update waits for the log")
 	attack(t, followers, func(w *world) {
 		claim := w.claimed("a.ark")
@@ -67,6 +69,7 @@ func TestAKillDuringARejoinCostsNoNewOne(t *testing.T) {
 
 // This is TestAttackByAskingToRejoinForMinutes with the limit that it had while a seat's wait went on doubling.
 func TestALiarEndsAtMostSevenEpochsInThreeMinutes(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "twenty-ends", "the liar has ended")
 	askToRejoinForMinutes(t, 7)
 }

@@ -9,6 +9,7 @@ import (
 
 // The operator is started again with no boot, votes on, and only then loses its power. Beside a silent liar it cannot be spared.
 func TestWhatIsSignedAfterAFailedSyncOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 8; step++ {
 		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
 			play(t, usual(4, setOf(3)), func(w *world) {

@@ -16,6 +16,7 @@ import (
 // There the five say that they know of a third roster, which does not exist, so the four sign a handover to it. None of that may bind
 // them once they have heard the true change, since beside silent liars the shard needs all four.
 func TestLaggardsReturnFromAHandoverUnderARival(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ handsOver, certified, restarts bool }{
 		"control":                  {},
 		"control, restarted":       {restarts: true},

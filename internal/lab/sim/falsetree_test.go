@@ -11,6 +11,7 @@ import (
 // Retired keys show an operator that has missed the changes a checkpoint whose pages are sound, but do not give its tree of names. That is
 // no failure of its disk, so it must go on, and return when it hears of the changes.
 func TestADeceivedOperatorOutlivesACheckpointWithAFalseTree(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		added     int
 		falseTree bool

@@ -14,6 +14,7 @@ import (
 // checkpoint to themselves, show it to the four, and fall silent. The four need the handover. Five honest operators have it, but one is the
 // newcomer, whom they do not take for a peer yet. They must not take it for bait for ever. No retired key signs anything.
 func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ shown, restarted, pulsing bool }{
 		"shown the next checkpoint": {shown: true},
 		"not shown it":              {},
@@ -81,6 +82,7 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 // The other way round. Four operators have missed two changes, so they take the second newcomer for their peer, and the fifth holder is
 // the outgoing operator. The liars stop helping before that one's last epoch has ended, but go on pulsing.
 func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing.T) {
+	t.Parallel()
 	for name, pulsing := range map[string]bool{"the liars pulse": true, "they are silent": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, followers), func(w *world) {
@@ -114,6 +116,7 @@ func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing
 
 // The plainest case. Four operators are cut off while an honest one is replaced. The liars then stop helping, but go on pulsing.
 func TestLaggardsTakeACheckpointOfARosterThatTheyHaveYetToTakeUp(t *testing.T) {
+	t.Parallel()
 	for name, pulsing := range map[string]bool{"the liars pulse": true, "they are silent": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, followers), func(w *world) {

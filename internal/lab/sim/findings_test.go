@@ -150,6 +150,7 @@ func TestAttackToHoldUpAWipedOperator(t *testing.T) {
 // and the disk then goes further than anything that the peers hold, though it lacks what they do. It still has its own
 // batches of those numbers, since it has reached no checkpoint meanwhile.
 func TestAttackByRollingADiskBackTwice(t *testing.T) {
+	t.Parallel()
 	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackTwice(t, 0) })
 	t.Run("while it is needed for that", func(t *testing.T) { rollBackTwice(t, setOf(11)) })
 }
@@ -189,6 +190,7 @@ func rollBackTwice(t *testing.T, paused roster.Set) {
 
 // Eight peers have answered before the one that holds the operator's last batch.
 func TestAttackByRollingBackWhatOnePeerHasHeard(t *testing.T) {
+	t.Parallel()
 	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, 0) })
 	t.Run("while it seems to be needed for that", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, setOf(10, 11, 12)) })
 }

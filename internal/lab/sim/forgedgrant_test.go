@@ -20,6 +20,7 @@ import (
 // endorses an update and loses its disk. It then knows only the first roster, so those keys and the liars' can grant its request to
 // rejoin. Once they show it the changes, it speaks under the newest roster, and it must not hide that update from readers.
 func TestAttackByAGrantThatRetiredKeysHaveForged(t *testing.T) {
+	t.Parallel()
 	t.Run("in the forged epoch", func(t *testing.T) { forgeAGrant(t, 1, false) })
 	t.Run("in a forged epoch of the newest roster", func(t *testing.T) { forgeAGrant(t, 6, false) })
 	t.Run("back in the epoch that it has forgotten", func(t *testing.T) { forgeAGrant(t, 1, true) })

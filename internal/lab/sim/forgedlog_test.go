@@ -71,6 +71,7 @@ func TestALaggardOutlivesAForgedBlockWhoseReportIsOutOfOrder(t *testing.T) {
 }
 
 func TestALaggardOutlivesForgedComplaintsOfTheLastView(t *testing.T) {
+	t.Parallel()
 	for name, view := range map[string]uint64{"the last view": largest, "control": largest - 100} {
 		t.Run(name, func(t *testing.T) {
 			forgeForALaggard(t, func(f *forger, victim *machine) {
@@ -82,6 +83,7 @@ func TestALaggardOutlivesForgedComplaintsOfTheLastView(t *testing.T) {
 }
 
 func TestALaggardOutlivesAForgedStateWithTheLargestNumbers(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(s *fold.State){
 		"reports": func(s *fold.State) { s.Log.Next[1] = largest },
 		"height":  func(s *fold.State) { s.Log.Height = largest },
@@ -111,6 +113,7 @@ func TestALaggardOutlivesAForgedStateWithTheLargestNumbers(t *testing.T) {
 
 // The laggard is made the leader of view 1, and must extend a lock at the greatest height that can be encoded.
 func TestALaggardOutlivesAForgedLockAtTheLastHeight(t *testing.T) {
+	t.Parallel()
 	for name, height := range map[string]uint64{"the last height": largest, "control": largest - 100} {
 		t.Run(name, func(t *testing.T) {
 			forgeForALaggard(t, func(f *forger, victim *machine) {

@@ -41,6 +41,7 @@ func TestAProcessThatWasDownForLongEndsNoEpoch(t *testing.T) {
 }
 
 func TestAGrantLapses(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*machine){
 		"with the machine":   func(m *machine) { m.crash(0) },
 		"with the roster":    func(m *machine) { m.amendRoster(m); m.kill(0) },

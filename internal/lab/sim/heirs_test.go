@@ -44,6 +44,7 @@ func TestBadLeadersInheritNoPatienceFromHiccups(t *testing.T) {
 // four liars come to lead. Nine operators enter each of their views at once, so the network is plainly quick again. One liar may have
 // the long patience, since liars can feign a quick network, but not all four.
 func TestBadLeadersDoNotAllInheritThePatienceOfASlowNetwork(t *testing.T) {
+	t.Parallel()
 	for more := range uint64(5) {
 		t.Run(fmt.Sprint(more), func(t *testing.T) {
 			play(t, usual(13, 0), func(w *world) {

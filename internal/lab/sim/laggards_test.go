@@ -28,6 +28,7 @@ func (w *world) oust(seat int) {
 // An operator is down for some checkpoints, at the end of which liars are replaced. The other liars help with that and then fall
 // silent. With a trap, one of them keeps showing the laggard a true snapshot that is old, and whose pages are beside the point.
 func TestALaggardMissesCheckpointsAndChangesOfRoster(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		missed uint64
 		ousted []int

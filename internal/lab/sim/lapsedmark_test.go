@@ -17,6 +17,7 @@ import (
 //
 // The two sides are two worlds that are the same up to the cut.
 func TestAttackByCompletingAnEarlyCertificateWithLaggards(t *testing.T) {
+	t.Parallel()
 	for name, lapses := range map[string]bool{"the mark lapses": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing, endorser, marker, liar = 1, 5, 7, 3

@@ -12,6 +12,7 @@ import (
 // the old epoch for the four and lead them into another of the old roster. A liar then shows them a true checkpoint with a higher number,
 // which is still of the first epoch. They must not go back into that, where their own batches would show them to have forgotten something.
 func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
 	for name, shown := range map[string]bool{"shown a true checkpoint": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing = 1
@@ -75,6 +76,7 @@ func (w *world) keepOldHeaders() map[int]*cert.Header {
 // A liar then shows them the true change, and offers them checkpoint 0. They must not go back to the first roster's first epoch, where their
 // own batches would show them to have forgotten something.
 func TestLaggardsThatLeaveARivalAreNotLedBackToTheStart(t *testing.T) {
+	t.Parallel()
 	for name, shown := range map[string]bool{"shown checkpoint 0": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing = 1
@@ -133,6 +135,7 @@ func TestLaggardsThatLeaveARivalAreNotLedBackToTheStart(t *testing.T) {
 // The same with no dropped draft. The true changes are one of the rules and then one of a key. A laggard is shown the first, and a checkpoint
 // under it, and so stands where that roster began. It then loses its ledger, and is offered the forged checkpoint that has that number.
 func TestALaggardThatLosesItsLedgerIsNotLedBackToAnEarlierRoster(t *testing.T) {
+	t.Parallel()
 	for name, shown := range map[string]bool{"shown a forged checkpoint": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing = 1

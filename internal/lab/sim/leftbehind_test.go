@@ -14,6 +14,7 @@ import (
 // epoch they complete a checkpoint for themselves alone, and offer that operator a snapshot which keeps it out. The other eight can
 // neither make a claim due nor depose the leader, and they let the epoch end. The liars then show the checkpoint, and begin again.
 func TestAttackByBaitingAnOperatorOutOfEveryEpoch(t *testing.T) {
+	t.Parallel()
 	t.Run("with pages that nobody serves", func(t *testing.T) {
 		underEachWait(t, func(t *testing.T, rules roster.Rules) { baitOutOfEveryEpoch(t, rules, true) })
 	})

@@ -109,6 +109,7 @@ func TestADroppedReplacementThatFiveKeysHaveCertifiedDeceivesNoReader(t *testing
 // A replacement is signed and dropped. Its version is then spent on a change that replaces no key, before any key is replaced. Four
 // operators are cut off throughout, and the retired key and the liars have them certify the dropped one. They must return by themselves.
 func TestLaggardsReturnFromADroppedReplacementWhoseVersionWasSpent(t *testing.T) {
+	t.Parallel()
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 	for _, dropped := range []int{2, 3} { // an honest signer of the true changes, and a liar
@@ -142,6 +143,7 @@ func TestLaggardsReturnFromADroppedReplacementWhoseVersionWasSpent(t *testing.T)
 
 // Beside silent liars the shard needs all four, for a claim and for the next change of roster.
 func TestLaggardsReturnFromALoneRival(t *testing.T) {
+	t.Parallel()
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 	for name, makeRival := range loneRivals {

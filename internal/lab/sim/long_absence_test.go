@@ -13,6 +13,7 @@ import (
 // An operator is away while eight of its peers are replaced, one at a time and by the runbook. The four who still have their
 // seats then fall silent. The operator is needed for every quorum, and all that it needs is at the eight newcomers.
 func TestAnOperatorReturnsAfterEightReplacements(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(w *world, m *machine) (comeBack func()){
 		"switched off": func(_ *world, m *machine) func() {
 			m.switchOff()

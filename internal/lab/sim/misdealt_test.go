@@ -63,6 +63,7 @@ func TestAttackWithAMisdealtEnvelopeWhilePathsAreLost(t *testing.T) {
 
 // The spoilt copy has the identity of the claimant's envelope, and can never be due. The true one comes before or after the seats find that out.
 func TestAttackByRushingASpoiltCopyToEverySeat(t *testing.T) {
+	t.Parallel()
 	for _, lead := range []time.Duration{ms, 5 * ms, 20 * ms, 50 * ms, 100 * ms} {
 		t.Run(lead.String(), func(t *testing.T) {
 			play(t, usual(4, setOf(3)), func(w *world) {

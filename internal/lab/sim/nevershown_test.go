@@ -12,6 +12,7 @@ import (
 // Four operators are cut off while the other nine replace a key and take up the new roster. The retired key and the liars lead the four
 // on under the old roster, to a checkpoint whose number makes their pulses look ordinary, and fall silent. The four must be shown the truth.
 func TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		ahead              uint64 // of the five others
 		hoarded, sameEpoch bool

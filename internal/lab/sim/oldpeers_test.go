@@ -8,6 +8,7 @@ import (
 // An operator has restarted in a shard that has no quorum, and waits to vote. It then hears of a rescue. It must take the new keys for its
 // peers', or it hears only from those seats that have not changed hands, and from whoever has the retired keys.
 func TestAnOperatorThatWaitsToVoteTakesARescuesKeysForItsPeers(t *testing.T) {
+	t.Parallel()
 	for name, restarted := range map[string]bool{"it has restarted": true, "it is still in its term": false} {
 		t.Run(name, func(t *testing.T) {
 			attack(t, followers, func(w *world) {

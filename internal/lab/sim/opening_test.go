@@ -156,6 +156,7 @@ func TestASeatRefusesAtOnceWhatItCannotPayFor(t *testing.T) {
 // Rivals enter over many seconds, and something happens in between. No claim may be shown before the window's end, none may need to be entered
 // again, and the winner must be the one that the certificate's lot ranks first.
 func TestAWindowOutlasts(t *testing.T) {
+	t.Parallel()
 	for name, mishap := range map[string]func(w *world){
 		"nothing":            func(*world) {},
 		"a reboot":           func(w *world) { w.at(1).crash(time.Second) },

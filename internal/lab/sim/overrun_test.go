@@ -17,6 +17,7 @@ var metering = []mutation{
 // A liar offers nearly twice its lane's rate, and shows each bundle to another five of the nine honest operators. None of those gives
 // receipts for more than the rate, and the liars supply the other four.
 func TestAttackByShowingEachBundleToAnotherFive(t *testing.T) {
+	t.Parallel()
 	const rate, length, leeway = 10_000, 40 * time.Second, 12 * time.Second
 	for name, load := range map[string]func(w *world) func(*wire.Bundle) *record.Record{
 		"of claims": func(w *world) func(*wire.Bundle) *record.Record {

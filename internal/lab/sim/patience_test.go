@@ -14,6 +14,7 @@ import (
 // which ends the epoch. After that four leaders in a row are silent. They must not be given the patience that the last epoch had reached,
 // which took the claim to 40 s.
 func TestAnEpochBeginsWithThePlainPatience(t *testing.T) {
+	t.Parallel()
 	for _, hiccups := range []int{0, 4, 6, 8, 9, 10} {
 		t.Run(fmt.Sprint(hiccups), func(t *testing.T) {
 			play(t, usual(13, 0), func(w *world) {

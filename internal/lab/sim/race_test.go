@@ -134,6 +134,7 @@ func TestAttackByShunningForMinutes(t *testing.T) {
 
 // The liars' reports reach everybody but the leader, which then has them only by a relay.
 func TestAttackByFramingALeaderWithReportsThatBypassIt(t *testing.T) {
+	t.Parallel()
 	for _, liars := range []roster.Set{followers, setOf(1, 2, 3, 4), setOf(9, 10, 11, 12)} {
 		t.Run("", func(t *testing.T) {
 			race(t, liars, func(_ *rush, _, to *machine, m wire.Message) time.Duration {

@@ -60,6 +60,7 @@ func TestATenthBlackoutIsAsQuickAsTheFirst(t *testing.T) {
 }
 
 func TestAttackOnTheAgreedTime(t *testing.T) {
+	t.Parallel()
 	for name, skew := range map[string]time.Duration{"ahead": 1000 * time.Hour, "behind": -1000 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, leaders), func(w *world) {

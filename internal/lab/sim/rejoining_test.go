@@ -87,6 +87,7 @@ func TestAttackByHavingEveryRequestSeconded(t *testing.T) {
 }
 
 func TestLiarsGetOnlyTwoFreeRejoins(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "five-ends-at-once", "the liars have ended")
 	spendEveryRejoin(t, func(w *world, ends uint64) {
 		if ends > 2+1 {

@@ -90,6 +90,7 @@ func TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp(t *testing.T) {
 // Retired keys lead an operator as far as it will go under a change whose version a rescue then takes. Nothing that it has signed may
 // count after the rescue, and it must return when the new roster grants its request.
 func TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger(t *testing.T) {
+	t.Parallel()
 	planned := rescue.RestartAfter(0)
 	for name, forged := range map[string]struct {
 		restart, epoch, checkpoint uint64

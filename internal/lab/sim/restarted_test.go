@@ -57,6 +57,7 @@ func TestAWipedOperatorWithASlowDiskIsLetBackInBeforeItIsNeeded(t *testing.T) {
 
 // Here the shard does not need the operator, and so does not wait for it.
 func TestAWipedOperatorWithASlowDiskReturnsToABusyShard(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "slow-disk-stays-behind", "takes no part")
 	play(t, usual(13, 0), func(w *world) {
 		w.until(func() bool { return w.absent() == "" })

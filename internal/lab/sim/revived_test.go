@@ -14,6 +14,7 @@ import (
 // The mark comes back with the frame, and the operator relies on it for another receipt. If the frame is deleted all the same, a
 // restart or another resumption lets the operator endorse a rival early while the log still counts that receipt.
 func TestAttackOnAMarkThatAResumptionBringsBack(t *testing.T) {
+	t.Parallel()
 	t.Run("and a restart", func(t *testing.T) { reviveAMark(t, true) })
 	t.Run("and another resumption", func(t *testing.T) { reviveAMark(t, false) })
 }

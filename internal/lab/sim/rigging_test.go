@@ -33,6 +33,7 @@ func TestAttackByDallyingWithEveryOtherBlock(t *testing.T) {
 // One operator is given a false block at each height, so every decision needs a liar's vote, and those are late. The other eight have
 // every block in time. The false blocks come from the leader, or else are signed and passed on by another liar.
 func TestAttackByFalseBlocksAndLateVotes(t *testing.T) {
+	t.Parallel()
 	for name, signed := range map[string]bool{"from the leader": false, "passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			const victim = 7

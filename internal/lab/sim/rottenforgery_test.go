@@ -9,6 +9,7 @@ import (
 
 // A retired key has led four laggards beyond the true numbers. One of them then finds that ledger damaged, which no peer can mend.
 func TestAMisledLaggardReturnsThoughItsLedgerIsDamaged(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		spoil func(*machine)
 		ended bool

@@ -104,6 +104,7 @@ func TestATallyThatCannotFinishLapses(t *testing.T) {
 // An operator that is needed for every quorum loses its power at one step of its disk after another, in a run with claims, updates
 // and a change of roster. The step itself may or may not take effect.
 func TestARestartAtEveryStep(t *testing.T) {
+	t.Parallel()
 	const shares = 8
 	for _, seat := range []int{0, 2} { // the leader, and a follower
 		var steps int

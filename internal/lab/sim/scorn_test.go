@@ -68,6 +68,7 @@ func TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob(t *testing
 
 // So many of the claims are due at once that the windows stay wide, and the slow operator catches up with only what its link has to spare.
 func TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "favoured-mob", "% had no answer")
 	scornBesideALargeMob(t, 0)
 }

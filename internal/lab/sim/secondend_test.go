@@ -57,6 +57,7 @@ func (w *world) awaitReturn(laggards []*machine, saved *record.Record) {
 // Four operators are cut off while the other nine replace a key and take up the new roster. With the retired key, the liars end the old
 // epoch a second time for those four, on another ledger, and then fall silent. The four must give that ledger up and take part again.
 func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
+	t.Parallel()
 	t.Run("before the true end", func(t *testing.T) { returnFromASecondEnd(t, 1, -1) })
 	t.Run("at the same number", func(t *testing.T) { returnFromASecondEnd(t, 4, 0) })
 }
@@ -133,6 +134,7 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 // The newcomer has been let in by hand, so that key still counts, and is the fifth. The shard then stands still until a liar relents. But
 // the five keep the saved claim, the four say nothing under the new roster, and they return as soon as one liar shows them its checkpoint.
 func TestLaggardsReturnThoughLiarsKeepTheNewRostersFirstCertificate(t *testing.T) {
+	t.Parallel()
 	for name, withheld := range map[string]bool{"withheld": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing = 1

@@ -17,6 +17,7 @@ import (
 
 // The operators restart in turn, each soon after all are live again, so that none lives long enough to complain of a leader.
 func TestRacesAreSettledWhileOperatorsRestartInTurn(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{ms, 5 * ms, 20 * ms} {
 		for _, pause := range []time.Duration{60 * ms, 125 * ms, 150 * ms, 250 * ms} {
 			t.Run(fmt.Sprint(latency, " and ", pause), func(t *testing.T) {

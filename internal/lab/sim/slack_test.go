@@ -12,6 +12,7 @@ import (
 
 // The leader keeps one operator content, so only eight complain, and those get its blocks from that one.
 func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "leader-with-one-darling", "the leader stays")
 	var since time.Duration
 	race(t, setOf(0, 1, 2, 3), func(r *rush, from, to *machine, m wire.Message) time.Duration {
@@ -38,6 +39,7 @@ func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
 }
 
 func TestALiarCannotHaveEveryOperatorSendItEveryBlock(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "unrationed-liars", "copies of each block")
 	play(t, usual(13, setOf(3)), func(w *world) {
 		w.await(w.absent)

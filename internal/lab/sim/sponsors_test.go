@@ -45,6 +45,7 @@ func TestAttackByDrainingTheSeatOfASponsor(t *testing.T) {
 
 // A sponsor's first seat lies. It tries to have the other four each bill the sponsor for the claim, or take it out of the sponsor's quota.
 func TestAttackOnASponsorsBill(t *testing.T) {
+	t.Parallel()
 	next := setOf(0, 1, 2, 4)
 	lure := func(w *world, liar int, c *client) {
 		w.tell(next, liar, &wire.Bundle{Seat: liar, Priced: true, Envelopes: []seal.Envelope{c.envelope}})

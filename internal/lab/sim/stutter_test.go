@@ -11,6 +11,7 @@ import (
 // The liars hide a slow operator's queue with their receipts. One also stops the fold for a round of proofs now and then, which the windows
 // must not take for a standstill.
 func TestRushBesideASlowOperatorAndFlatterersWhoMisdeal(t *testing.T) {
+	t.Parallel()
 	for _, period := range []time.Duration{time.Second, 2 * time.Second} {
 		t.Run(period.String(), func(t *testing.T) {
 			playRush(t, followers, func(r *rush) {

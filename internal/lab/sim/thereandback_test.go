@@ -14,6 +14,7 @@ import (
 // longer. With those three, the retired keys and the liars certify a replacement that was signed and dropped. They show the operator that
 // rival, for which it leaves the true roster, and then the true third change, for which it comes back. It has voted there before.
 func TestAttackByLeadingAnOperatorToARivalAndBack(t *testing.T) {
+	t.Parallel()
 	for name, shown := range map[string]bool{"shown the rival": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -163,6 +163,7 @@ func TestANewcomerNeedsNobodysWordForAnEndThatTheOutgoingKeyHasNotSigned(t *test
 // try to certify a replacement that was signed and dropped, with the three laggards and one of those five. Without such a certificate no
 // operator can be led to a rival roster.
 func TestAttackByARivalAfterAHandoverWithNobodysWord(t *testing.T) {
+	t.Parallel()
 	const outgoing, fifth = 1, 7
 	informed, laggards := setOf(0, 2, 4, 5), setOf(8, 10, 11)
 	for name, leave := range map[string]func(w *world){

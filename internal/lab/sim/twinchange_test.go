@@ -14,6 +14,7 @@ import (
 // A liar puts its own share in the place of another in the first change of roster, and bundles that twin. Honest operators mark both good.
 // The disks are lost in the handover.
 func TestARescueIsPlannedThoughTheFirstChangeHadATwin(t *testing.T) {
+	t.Parallel()
 	for name, twinned := range map[string]bool{"a twin": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			s := usual(13, followers)

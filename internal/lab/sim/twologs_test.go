@@ -62,6 +62,7 @@ func TestAnOperatorKeepsItsMemoryBesideEvidenceThatShowsNothingForgotten(t *test
 // decide other blocks of the old epoch with the four, who sign the checkpoint that those end. The four then restart, and the liars show
 // them the true blocks, with the true commits. They must not sign that checkpoint again, nor be unable to return.
 func TestAttackByShowingLaggardsTwoChainsOfOneEpoch(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ shown, judged bool }{
 		"conviction": {true, true}, "stall": {true, false}, "control": {false, true},
 	} {

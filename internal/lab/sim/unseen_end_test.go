@@ -16,6 +16,7 @@ import (
 // checkpoint, without ever being shown the change of roster. The liars complete that checkpoint for the other four and the newcomer
 // alone, and certify an update with them. The five who were left behind must not vouch for the old version under the old roster.
 func TestAttackByAnEpochThatEndsUnseen(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, leaders), func(w *world) {

@@ -80,6 +80,7 @@ func TestAttackByAHandoverInAnotherShard(t *testing.T) {
 // A record has rotted in an operator's ledger, and is read beside the core, for a write that follows it. Whatever the operator has
 // stored by the time that it stops, it stands by after a restart, and that must agree with its peers and with itself.
 func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(w *world, claim *record.Record) *record.Record{
 		"for an update":                  func(w *world, claim *record.Record) *record.Record { return w.sign(claim.Name, claim) },
 		"for a claim of a released name": (*world).release,
@@ -117,6 +118,7 @@ func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
 // An operator that is left behind at the end of an epoch is quick to take a snapshot. The liars have the certificate that it was
 // waiting for come at one moment after another of that resumption, so that it sets out for the next epoch in both ways at once.
 func TestAttackByLandingAnOperatorWhileItLeaps(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 60*ms; delay += 6 * ms {
 		t.Run(delay.String(), func(t *testing.T) {
 			play(t, usual(4, setOf(3)), func(w *world) {

@@ -17,6 +17,7 @@ func TestAWindowWaitsForAnOperatorThatBootsAndIsVouchedFor(t *testing.T) {
 // One liar is away, and the other's bundle would be due with its receipt. That is stuck after the change has been marked good, and before the
 // log has heard of its certificate.
 func TestAFeignedAbsenceDoesNotStopLookupsAfterAChangeOfRoster(t *testing.T) {
+	knownbug.Parallel(t)
 	knownbug.Expect(t, "change-in-a-window", "the pause in lookups")
 	// The attack needs a checkpoint to end at the right moment, so the change is handed in at several.
 	for delay := 100 * ms; delay <= 500*ms; delay += 100 * ms {

@@ -74,6 +74,7 @@ func TestAWindowWaitsForAnOperatorThatHonestClaimsNeed(t *testing.T) {
 
 // The change is handed in early in a window of 15 s, and at several moments near its end.
 func TestAChangeOfRosterInAWindowStopsLookupsOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	for _, at := range []uint64{2, 24, 27, 29} {
 		t.Run(fmt.Sprint("at checkpoint ", at), func(t *testing.T) {
 			s := usual(4, 0)
