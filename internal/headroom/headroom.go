@@ -68,6 +68,7 @@ func heap() (live, traced int64) {
 
 // adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
+	ownRush.collected(allocated(), time.Now())
 	debug.SetGCPercent(percent())
 	setCeiling()
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
@@ -85,7 +86,7 @@ func setCeiling() {
 
 func percent() int {
 	live, traced := heap()
-	room := max(leastBytes, perTraced*traced, floor.Load()-live)
+	room := max(leastBytes, perTraced*traced, floor.Load()-live, ownRush.headroom())
 	return max(leastPercent, int(100*room/max(live, smallestHeap)))
 }
 

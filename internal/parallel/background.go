@@ -8,8 +8,11 @@ import (
 
 // Go's scheduler has no priorities, so a vote waits behind whatever else could run. Keeping cores free for votes wastes them just when a
 // backlog needs them. The kernel does have priorities. So an operator gives its modest work all the cores, on threads that the kernel
-// sets aside for any other, and tells the runtime of a few more processors than there are, on which votes can always start.
+// sets aside for any other, and tells the runtime of more processors than there are, on which votes can always start.
 // journal/votes-under-load.md has the measurements.
+
+// mostSpare bounds those processors. The collector puts all idle ones to work, at the usual priority.
+const mostSpare = 12
 
 // background is nil until UseEveryCore has started it.
 var background atomic.Pointer[threads]
@@ -21,7 +24,7 @@ func UseEveryCore(lowerThread func()) {
 	for range cores - ModestCores(cores) {
 		modest.leave()
 	}
-	runtime.GOMAXPROCS(cores + max(2, cores*3/8))
+	runtime.GOMAXPROCS(cores + min(2*cores, mostSpare))
 }
 
 // Cores returns how many the process can keep busy. Whatever an operator sizes by its cores must ask here, and not the runtime.

@@ -23,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -312,6 +313,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		}
 		o.RevokeRelays(setup.revoked...)
 		headroom.Reserve(setup.ReserveMiB << 20)
+		headroom.AllowForRushes(fitness.Memory())
 		s.tasks.Go(func() error {
 			err := o.RunAndStepDown(s.ctx)
 			if errors.Is(err, operator.ErrNoSponsorList) {

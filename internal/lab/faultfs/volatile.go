@@ -35,6 +35,8 @@ type volatileFile struct {
 	mu   sync.RWMutex
 	base int64 // where held starts, unless it is empty
 	held []byte
+
+	spare []byte // for the next held, since a new one for each sync would be garbage that no real file makes; writing guards it
 }
 
 func (f *volatileFile) view() (base int64, held []byte) {
@@ -58,17 +60,23 @@ func (f *volatileFile) Size() int64 {
 }
 
 func (f *volatileFile) ReadAt(p []byte, off int64) (n int, err error) {
-	base, held := f.view()
+	f.mu.RLock() // until held has been copied, since it is used again
+	base, held := f.base, f.held
+	if len(held) == 0 {
+		base = f.File.Size()
+	}
+	fromDisk, fromHeld := int(max(min(int64(len(p)), base-off), 0)), 0
+	if from := max(0, off-base); from < int64(len(held)) {
+		fromHeld = copy(p[fromDisk:], held[from:])
+	}
+	f.mu.RUnlock()
 	if off < base {
-		n, err = f.File.ReadAt(p[:min(int64(len(p)), base-off)], off)
+		n, err = f.File.ReadAt(p[:fromDisk], off)
 		if err != nil {
 			return n, err
 		}
 	}
-	if from := max(0, off-base); from < int64(len(held)) {
-		n += copy(p[n:], held[from:])
-	}
-	if n < len(p) {
+	if n += fromHeld; n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
@@ -78,6 +86,9 @@ func (f *volatileFile) Append(data []byte) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	base, held := f.view()
+	if len(held) == 0 {
+		held, f.spare = f.spare[:0], nil
+	}
 	f.set(base, append(held, data...))
 	return nil
 }
@@ -90,7 +101,11 @@ func (f *volatileFile) Sync() error {
 
 func (f *volatileFile) sync() error {
 	defer f.set(0, nil)
+	const mostSpare = 4 << 20
 	_, held := f.view()
+	if cap(held) <= mostSpare {
+		f.spare = held
+	}
 	if err := f.File.Append(held); err != nil {
 		return err
 	}

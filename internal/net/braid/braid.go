@@ -106,8 +106,14 @@ func (c *strand) Send(m wire.Message) {
 	}
 }
 
+// encodings are buffers for a bundle and its pieces, which a connection has copied by the time that Send returns.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
 func (c *strand) sendInPieces(bundle *wire.Bundle) {
-	encoded, err := wire.Append(make([]byte, 0, bundle.Cost()), bundle)
+	buf := encodings.Get().(*[]byte)
+	defer encodings.Put(buf)
+	encoded, err := wire.Append(slices.Grow((*buf)[:0], bundle.Cost()), bundle)
+	*buf = encoded
 	conns := c.takeTurns(len(encoded))
 	if err != nil || len(conns) < 2 { // The connection reports a message that cannot be encoded.
 		c.Conn.Send(bundle)
