@@ -29,8 +29,9 @@ func TestEventsGetAsMuchTimeAsTheLastTickTook(t *testing.T) {
 			o.post(func() { time.Sleep(time.Millisecond); done++ })
 		}
 		o.clock()
-		if o.work(20 * time.Millisecond); done != 20 {
-			t.Errorf("%d events of 1 ms were run after a tick of 20", done)
+		chancesToVote := 0
+		if o.work(20*time.Millisecond, func() { chancesToVote++ }); done != 20 || chancesToVote != 20 {
+			t.Errorf("%d events of 1 ms were run after a tick of 20, with %d chances to vote", done, chancesToVote)
 		}
 	})
 }
