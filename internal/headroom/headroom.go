@@ -20,6 +20,9 @@ const (
 	leastPercent = 25
 	// perTraced makes room in a rush, when there are many open slots to trace at each collection.
 	perTraced = 2
+	// perTracedInARush takes its place as far as AllowForRushes allows. That is at most mostForARush, and at most one
+	// memoryShare of the machine, since other shards may be in the same rush.
+	perTracedInARush, mostForARush, memoryShare = 8, 2 << 30, 8
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
 )
@@ -28,6 +31,8 @@ var (
 	once sync.Once
 	// floor is a size that the heap may always grow to.
 	floor atomic.Int64
+	// forRushes is the headroom up to which perTracedInARush applies.
+	forRushes atomic.Int64
 	// givenLimit is what GOMEMLIMIT allows.
 	givenLimit = debug.SetMemoryLimit(-1)
 )
@@ -60,6 +65,15 @@ func Reserve(bytes int) {
 	runtime.GC()
 }
 
+// AllowForRushes gives a heap with many pointers more room. A flooded operator's collector would otherwise be at work for a third of
+// the time, and every vote that meets it is late: see journal/votes-under-load.md. It takes the bytes of the machine's memory, or 0.
+func AllowForRushes(memory uint64) { forRushes.Store(int64(min(memory/memoryShare, mostForARush))) }
+
+// roomFor returns the headroom of a heap in which the collector must trace so many bytes.
+func roomFor(traced int64) int64 {
+	return max(leastBytes, perTraced*traced, min(perTracedInARush*traced, forRushes.Load()))
+}
+
 func heap() (live, traced int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
@@ -68,7 +82,6 @@ func heap() (live, traced int64) {
 
 // adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
-	ownRush.collected(allocated(), time.Now())
 	debug.SetGCPercent(percent())
 	setCeiling()
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
@@ -86,7 +99,7 @@ func setCeiling() {
 
 func percent() int {
 	live, traced := heap()
-	room := max(leastBytes, perTraced*traced, floor.Load()-live, ownRush.headroom())
+	room := max(roomFor(traced), floor.Load()-live)
 	return max(leastPercent, int(100*room/max(live, smallestHeap)))
 }
 
