@@ -84,7 +84,7 @@ func newDesks(t *testing.T, latency time.Duration) *desks {
 }
 
 func (d *desks) client() *client.Client {
-	c := must(client.Dial(d.t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Dial: d.dial}))
+	c := must(client.Dial(d.t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Reveal: true, Dial: d.dial}))
 	d.t.Cleanup(func() { c.Close() })
 	return c
 }

@@ -385,7 +385,7 @@ func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
 		for _, connect := range []bool{false, true} {
 			var chosen roster.Set
 			for i := range 40 {
-				c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Dial: dial}))
+				c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Reveal: true, Dial: dial}))
 				if connect {
 					check(t, c.Connect(t.Context()))
 				}
