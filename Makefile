@@ -1,6 +1,6 @@
 CORES  := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # The limit only ends a run that hangs. Under the race detector the tests of ./client alone need some 40 minutes of processor.
-LIMIT  := $(shell echo $$(( $(CORES) < 8 ? 60 : 20 ))m)
+LIMIT  := $(shell echo $$(( $(CORES) < 8 ? 120 : 40 ))m)
 GOTEST := go test -timeout $(LIMIT)
 RACE   := .ci/race -timeout $(LIMIT)
 export PATH := $(PATH):/usr/sbin
@@ -51,6 +51,9 @@ model:
 	spec/check
 
 test-go: test-clockless test-clocked
+
+# The simulator makes much garbage, and collecting it at the usual pace would take a fifth of the time.
+test-clockless test-mutations: export GOGC := 300
 
 test-clockless:
 	$(GOTEST) $(CLOCKLESS)

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -59,8 +61,21 @@ func (m *machine) stored() []*signer.Frame {
 	return frames
 }
 
+// newestStored yields the frames of stored, the newest first. It decodes only those that are asked for, since what an operator has
+// just endorsed is in the last few, and in a rush the whole log is long.
+func (m *machine) newestStored(yield func(*signer.Frame) bool) {
+	disk := m.disk.Clone()
+	disk.Crash(nil)
+	_, payloads, _ := wal.Open(disk)
+	for _, payload := range slices.Backward(payloads) {
+		if f := new(signer.Frame); codec.Decode(payload, f) != nil || !yield(f) {
+			return
+		}
+	}
+}
+
 func (m *machine) storedList(digest record.Digest) []*record.Record {
-	for _, f := range slices.Backward(m.stored()) {
+	for f := range m.newestStored {
 		for _, list := range f.Winners {
 			if cert.NewWinners(list).Digest() == digest {
 				return list
