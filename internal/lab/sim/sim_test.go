@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"reflect"
@@ -96,8 +97,11 @@ func TestSeeds(t *testing.T) {
 func TestSeedsReplayExactly(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 100; seed++ {
-		if first, again := Run(seed, nil), Run(seed, nil); first.Err == nil && !reflect.DeepEqual(first, again) {
-			t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, again)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if first, again := Run(seed, nil), Run(seed, nil); first.Err == nil && !reflect.DeepEqual(first, again) {
+				t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, again)
+			}
+		})
 	}
 }
