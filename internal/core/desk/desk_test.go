@@ -212,11 +212,11 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	r.lanes.Finished(0)
 	e := r.sealer.Seal(r.Claim("example"))
 	r.submit(c, e)
-	for range many / 2 {
+	for range r.lanes.Full(lanes.Claims) / 2 / seal.SignatureCost {
 		r.submit(c, r.sealer.Seal(r.Claim("more")))
 	}
 	if r.bundled() != many || !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
-		t.Fatalf("the seat should have sent nothing, and kept half a window waiting; it refused for %v", c.refusals)
+		t.Fatalf("the seat should have sent nothing, and kept half a bundle waiting; it refused for %v", c.refusals)
 	}
 	block, receipt := &wire.Block{Height: 1}, wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
 	for seat := range r.Size.Quorum() {

@@ -9,7 +9,8 @@ import (
 // blame holds what keeps an operator from blaming a leader for slowness that its successor would share. A needless
 // change of view adds to the backlog, and brings the lead nearer to the liars.
 type blame struct {
-	// lag is how long this operator's last prepare took to be stored. Had it led, its block would have waited as long.
+	// lag is how long this operator's last prepare or leave took to be stored. Had it led, its block would have
+	// waited as long.
 	lag time.Duration
 	// unheardAt is when a report last waited while fewer than nine operators were heard from. No leader can decide
 	// anything then, so its time for the report begins again afterwards.
@@ -23,13 +24,9 @@ type blame struct {
 // A report is stored once on its way into a block, and three times on its way to a decision. The rest is margin.
 const lagsToShow, lagsToDecide = 2, 6
 
-// noteLag takes the operator's own prepare, once that is durable. The bound keeps one stall of the disk from giving a
-// lying leader many seconds.
-func (l *Log) noteLag(height uint64) {
-	if said, known := l.preparedAt[height]; known {
-		l.lag = min(l.term.Now-said, l.term.Patience/2)
-	}
-}
+// noteLag takes when the operator said something that has just become durable. The bound keeps one stall of the disk
+// from giving a lying leader many seconds.
+func (l *Log) noteLag(said time.Duration) { l.lag = min(l.term.Now-said, l.term.Patience/2) }
 
 // noteWhoIsHeard is called while a report waits. It counts the operators that have spoken within half of the patience.
 func (l *Log) noteWhoIsHeard() {

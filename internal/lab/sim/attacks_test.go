@@ -355,12 +355,19 @@ func loseBundles(t *testing.T, s setting, claims int) {
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
-		for range claims {
-			w.submit(w.sign(w.coin(0), nil), setOf(1))
+		for range 4 { // The room that lost bundles held would add up.
+			for range claims {
+				w.submit(w.sign(w.coin(0), nil), setOf(1))
+			}
+			w.pass(time.Second)
+			w.demandTidiness()
 		}
-		w.pass(time.Second)
-		w.demandTidiness()
 		mend()
+		claim := w.sign(w.coin(0), nil)
+		w.submit(claim, setOf(1))
+		if w.pass(10 * time.Second); !w.referee.hasWon(claim.Digest()) {
+			w.violate("the seat carries no more claims")
+		}
 		w.settle()
 	})
 }

@@ -25,7 +25,9 @@ func (w *world) mustStopDoubting(bring func(misdealt seal.Envelope)) {
 	for range 5 {
 		claim := w.sign(w.coin(0), nil)
 		w.at(1).turn(0, func() { w.at(1).node.Submit(new(applicant), []seal.Envelope{w.seal(claim)}, nil) })
-		w.inTime(time.Second, "a claim", func() { w.until(func() bool { return w.referee.hasWon(claim.Digest()) }) })
+		if w.pass(time.Second); !w.referee.hasWon(claim.Digest()) {
+			w.violate("a claim has not won within a second")
+		}
 	}
 	if more := w.at(0).node.Stats().Doubts - doubts; more > 0 {
 		w.violate("%d more blocks have waited for proofs", more)
