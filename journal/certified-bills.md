@@ -44,6 +44,13 @@ The certified count of units does not drain them: it comes only at a window's en
 
 One wrong guess: the seat's savings in the fold are no measure of what is spare just after a restart, since the last payments have yet to be folded again. A quota that was raised while its seat was stopped took all 5 claims of a test where it had room for 1. The buckets' own debts now bound it too.
 
+## A ledger that is ahead of every state
+
+A [rescue](rescue-by-replay.md) may keep a checkpoint whose state no survivor has. Its replay cannot draw the blocks before that one, since their names are taken, and at first it did not bill them either.
+Drawing them would need the ledger as it was, and no server keeps an old tree of names. So the replay opens their envelopes, and credits the first one of each record that the ledger has gained since the state. A page's number tells that from the repeat of an older claim.
+
+It stops counting at a block that it cannot open, since a later repeat would then pass for the winner, perhaps of an hour that is filed already. What is left is a [stated limit](../docs/sponsors.md#billing): the ledger does not say whose envelope a record came in.
+
 ## On real processes
 
 `ark dev` had 13 operators, in draws of 6 checkpoints. A sponsor claimed 10 names a second through two seats, which were killed in turn every 8 s. This is the kind of load that used to bill claims twice.

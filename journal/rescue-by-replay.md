@@ -36,7 +36,7 @@ These drills had 13 real processes on one busy machine, a sponsor's bulk claims,
 
 - Reports were first told apart by their batches' roots. Two seats that report the same in the same millisecond have the same root, so a proof lacked its ninth report. The referee found that in 11 of 149 seeds.
 - The version before an early update was first noted only when the update got its mark. An operator that is shown certificates can get that version later, which one seed in 300 showed. A survey now has every update that its operator has marked.
-- The ledger can be ahead of every state that is left, as when a mirror has a checkpoint that the survivor had yet to sign. The replay then applies the blocks up to that checkpoint without drawing them.
+- The ledger can be ahead of every state that is left, as when a mirror has a checkpoint that the survivor had yet to sign. The replay then applies the blocks up to that checkpoint without drawing them. That first left their claims out of the bills, so it now [recounts them](certified-bills.md#a-ledger-that-is-ahead-of-every-state).
 - An operator may endorse an update whose certificate a peer has shown it, without having the versions before. It must, or a name could not be updated while the log stands still. So its disk proves that update only together with another that has those versions.
 
 ## What it costs

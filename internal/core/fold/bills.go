@@ -33,14 +33,19 @@ func (f *Fold) hourOf(agreedMS uint64) uint64 {
 	return agreedMS / 1000 / span * span
 }
 
-// turnSheet dates the open sheet by the agreed time of a checkpoint. If that is in another hour, it returns the winners
-// that put the sheet into the ledger.
+// dateSheet dates the open sheet by the agreed time of a checkpoint, and reports whether it is of another hour.
+func (f *Fold) dateSheet(agreedMS uint64) (isOver bool) {
+	if f.bills.IsEmpty() {
+		return false
+	}
+	hour := f.hourOf(agreedMS)
+	f.bills.Begins = cmp.Or(f.bills.Begins, hour)
+	return f.bills.Begins != hour
+}
+
+// turnSheet returns the winners that put the open sheet into the ledger, if a checkpoint is in another hour.
 func (f *Fold) turnSheet(agreedMS uint64) (filed []*winner) {
-	switch hour := f.hourOf(agreedMS); {
-	case f.bills.IsEmpty():
-	case f.bills.Begins == 0:
-		f.bills.Begins = hour
-	case f.bills.Begins != hour:
+	if f.dateSheet(agreedMS) {
 		for _, r := range f.closeSheet() {
 			filed = append(filed, f.award(newWinner(r)))
 		}
@@ -58,8 +63,8 @@ func (f *Fold) closeSheet() []*record.Record {
 	return records
 }
 
-// forgetFiledSheet is for a replay from an older state than the ledger's. If the hour has turned between the two, the
-// ledger has that state's sheet already.
+// forgetFiledSheet is for a replay whose recount may have stopped short of the ledger. If the hour has turned since,
+// the ledger has the sheet already.
 func (f *Fold) forgetFiledSheet() {
 	if k := f.term.Ledger.Checkpoint(); k.Number > f.state.Ended && f.hourOf(k.Time) != f.bills.Begins {
 		f.bills = bills.Sheet{}

@@ -72,7 +72,11 @@ func (r *referee) noteSponsored(m *machine, c *client) {
 
 // billed adds up all the sheets that a machine has at its ledger's checkpoint.
 func (m *machine) billed() map[patronage]bills.Line {
-	sheets := []bills.Sheet{fold.BillsOf(m.snapshot().Fold)}
+	return m.billedWith(fold.BillsOf(m.snapshot().Fold))
+}
+
+// billedWith adds up some sheets and those in a machine's ledger.
+func (m *machine) billedWith(sheets ...bills.Sheet) map[patronage]bills.Line {
 	newest := m.ledger.Newest(record.HashName(bills.Name(m.shard, m.shards))).Slot
 	filed, _ := m.ledger.History(newest, int(newest.Version)) // A ledger that is being repaired shows less.
 	for _, r := range filed {
