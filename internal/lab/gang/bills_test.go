@@ -22,6 +22,7 @@ import (
 type billing struct {
 	*stage
 	sponsor   *client.Client
+	patience  time.Duration // of each claim
 	claimants sync.WaitGroup
 	claimed   uint64
 	unbilled  uint64 // the names that no claim has won
@@ -42,20 +43,21 @@ func newBilling(t *testing.T, operators int, liars []int, quota int) *billing {
 		}
 	}})
 	sponsor := &client.Sponsor{Key: key, Seats: []int{liars[0], 0, 1}}
-	return &billing{stage: s, sponsor: s.ClientWith(client.Config{Sponsor: sponsor, Dial: s.nearLiars})}
+	c := s.ClientWith(client.Config{Sponsor: sponsor, Dial: s.nearLiars})
+	return &billing{stage: s, sponsor: c, patience: patience}
 }
 
 // begin starts some claims of the sponsor's.
 func (b *billing) begin(count int) {
 	for _, r := range b.claims(fmt.Sprint("sold", b.claimed), count) {
-		b.claimants.Go(func() { b.save(2*patience, b.sponsor, nil, r) })
+		b.claimants.Go(func() { b.save(b.patience, b.sponsor, nil, r) })
 	}
 	b.claimed += uint64(count)
 }
 
 // judgeBills demands that all honest operators give the same statement of each seat, and that those have each name
 // once.
-func (b *billing) judgeBills() {
+func (b *billing) judgeBills() (toTheSponsor uint64) {
 	b.claimants.Wait()
 	for _, move := range movesOf("overbill") {
 		if b.members[0].players[move].lies.Load() == 0 {
@@ -70,7 +72,7 @@ func (b *billing) judgeBills() {
 	for seat := range b.operators {
 		b.Stop(seat)
 	}
-	var won, toTheSponsor uint64
+	var won uint64
 	for seat := range b.operators {
 		query := sponsors.Query{To: time.Now().Add(time.Hour), Seat: seat}
 		lines := must(sponsors.ReadStatement(b.Keep(0, 0), query)).Lines
@@ -98,6 +100,7 @@ func (b *billing) judgeBills() {
 	if won != names {
 		b.t.Errorf("the bills have %d names, and %d were won", won, names)
 	}
+	return toTheSponsor
 }
 
 // A mob has used up the public's quota at all the honest seats.
@@ -111,7 +114,9 @@ func TestASponsorIsServedAndBilledOnceBesideALiarAndAMob(t *testing.T) {
 				b.begin(5)
 				time.Sleep(2 * time.Second)
 				b.Restart(restarted...)
-				b.judgeBills()
+				if billed := b.judgeBills(); billed != b.claimed {
+					t.Errorf("the sponsor has been billed for %d claims, and has made %d", billed, b.claimed)
+				}
 			})
 		})
 	}
@@ -124,6 +129,7 @@ func TestBillsAreExactBesideFourLiarsKillsLostDisksDrawsAndARescue(t *testing.T)
 		time.Sleep(time.Until(hour) - 35*time.Second)
 		liars := []int{9, 10, 11, 12}
 		b := newBilling(t, 13, liars, 40)
+		b.patience *= 2 // A claim may have to outlast the rescue.
 		during := func(fault func()) {
 			b.begin(4)
 			time.Sleep(2 * time.Second)

@@ -1,10 +1,12 @@
 package sponsors
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
@@ -33,5 +35,31 @@ func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
 		if want := (Line{Name: Public, Won: copied, Units: copied * (copied - 1) / 2}); s.Lines[0] != want {
 			t.Errorf("%d sheets come to %+v", copied, s.Lines)
 		}
+	}
+}
+
+func TestAKeeperMakesUpForAWriteThatFailed(t *testing.T) {
+	g, keep, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
+	l, k := g.Open(faultfs.NewMemory()), NewKeeper(keep, Saved{})
+	sheet := bills.Sheet{Begins: uint64(midnight.Unix())}
+	sheet.Seats[0] = []bills.Line{{Won: 3}}
+	g.Commit(l, must(sheet.Records(g.Verifier.ID(), name, cert.Leaf{}))...)
+	list := List{Sponsors: []Sponsor{acme}}
+	store := func() (quotas, volumes error) {
+		return k.StoreQuotas(list, desk.Books{Filled: 99}), k.copyVolumes(l, record.HashName(name), 0, 1)
+	}
+
+	keep.SetCapacity(1)
+	if quotas, volumes := store(); quotas == nil || volumes == nil {
+		t.Fatalf("on a full disk, the quotas get %v and the bills %v", quotas, volumes)
+	}
+	keep.SetCapacity(1 << 20)
+	must(0, errors.Join(store()))
+	must(0, headFormat.Write(keep, &head{versions: 1}))
+	if s := must(ReadStatement(keep, thatDay)); len(s.Lines) != 1 || s.Lines[0].Won != 3 {
+		t.Errorf("the statement has %+v", s.Lines)
+	}
+	if saved := must(Load(keep)); saved == nil || !saved.List.Equal(list) || saved.Books.Filled != 99 {
+		t.Errorf("the quotas have come back as %+v", saved)
 	}
 }
