@@ -140,7 +140,17 @@ func (s *script) outageInChange() {
 	s.sleep(6 * time.Second)
 	s.rekeySeat(list[0], func() {})
 	s.note("%v are down, and seat %d is between its old key and its new one", list[1:], list[0])
-	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing, Known: s.observer.Verifier().Roster().Version()}, func() { s.sleep(15 * time.Second) })
+	// Only a reader who was handed the change must refuse the old key's checkpoints, and the load has none.
+	v := s.observer.Verifier()
+	handed := &caller{get(client.Dial(s.ctx, client.Config{
+		Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, HandedChanges: v.Changes(0),
+		Dial: dialFrom(s.newSource()),
+	})), viaNew}
+	defer handed.Close()
+	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing, Known: v.Roster().Version()}, func() {
+		s.lookup(handed, kindStale, s.nameIn(0))
+		s.sleep(15 * time.Second)
+	})
 	s.demandStatus("while " + s.latest)
 }
 
