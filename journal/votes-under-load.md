@@ -74,3 +74,24 @@ Votes come in bursts, so their p99 rests on a few events and is noisy. `store` i
 Giving way helps only without relays, as it should. Another gate, which let strangers on whenever the runtime had polled the network (`XGATE=16` alone), gained nothing: votes took 68 and 85 against 66 and 97.
 
 **Chosen:** the second and the fourth rows, with strangers giving way. Whole jobs stay at the usual priority, since they hold locks that the loop needs.
+
+## The collector
+
+With those changes, `flood.json` on 6 cores each still had votes of 72 to 125, against 131 to 180 before. Two things stood out.
+
+- **The desk's queue** was a sorted slice of pointers. While the collector marks, moving it calls a barrier for each, which took a quarter of the loop. It now holds no pointers.
+- **The collector was at work for a third of the time.** The live heap was 0.8 GB, of which about a quarter has pointers, so the headroom was under 0.4 GB. An operator made over 0.5 GB of garbage a second.
+
+These are single runs or pairs, with memory reserved to space the collections out.
+
+| Heap | A collection every | Processors | `store` | `wire` | Votes' p99 | Claims' p50/p99 |
+|---|--:|--:|---|---|---|---|
+| 1.2 GB | 0.8 s | 8 | 43, 29 | 20, 14 | 177, 82 | 836/1,262, 758/1,081 |
+| 2 GB | 1.8 s | 8 | 19, 14 | 7, 5 | 68, 56 | 692/979, 664/1,008 |
+| 2 GB | 1.7 s | 18 | 14 | 1 | 53 | 647/967 |
+| 8 GB | once in the run | 8 | 15, 13 | 4, 4 | 95, 29 | 664/1,090, 668/983 |
+| 8 GB | once in the run | 18 | 9 | 1 | 36 | 684/999 |
+
+So an operator's headroom is now eight times what must be traced, within 2 GiB and an eighth of the machine, and it has up to 12 spare processors. A first draft followed the rate of allocation.
+Any stranger could then have grown an idle operator's heap, although a heap with few pointers is cheap to collect.
+The garbage is about 10 kB for each claim, from dozens of places. The largest two, a bundle's pieces and the lab's own disk, now reuse their buffers.
