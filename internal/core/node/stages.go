@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/world"
@@ -12,7 +11,7 @@ import (
 func (n *Node) CameAt(at time.Duration) {
 	if w := n.world; w.Begin() {
 		w.Time(world.Inbox, at)
-		w.Cause = min(at, cmp.Or(w.Cause, at))
+		w.Cause = at
 	}
 }
 

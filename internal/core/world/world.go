@@ -50,7 +50,8 @@ type World struct {
 	// Now is when the current turn began.
 	Now      time.Duration
 	Counters Counters
-	// Cause is when the oldest of the votes and blocks that the log has yet to act on was read from its socket, or 0 if there are none.
+	// Cause is when the votes or the block that the log was last given were read from their socket, or 0 if it has had a
+	// turn since. The log casts a vote as it takes the message that calls for one.
 	Cause time.Duration
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
