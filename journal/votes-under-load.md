@@ -95,3 +95,34 @@ These are single runs or pairs, with memory reserved to space the collections ou
 So an operator's headroom is now eight times what must be traced, within 2 GiB and an eighth of the machine, and it has up to 12 spare processors. A first draft followed the rate of allocation.
 Any stranger could then have grown an idle operator's heap, although a heap with few pointers is cheap to collect.
 The garbage is about 10 kB for each claim, from dozens of places. The largest two, a bundle's pieces and the lab's own disk, now reuse their buffers.
+
+The old and the new headroom then ran in turn, three times each on 6 cores and twice on 3.
+
+| | `store` | `wire` | Votes' p99 | Claims' p50 | Claims' p99 | Peak memory, GB |
+|---|---|---|---|---|---|---|
+| 6 cores, before | 47, 24, 30 | 15, 11, 16 | 156, 60, 84 | 864, 733, 754 | 1,327, 1,008, 1,114 | 1.5 to 1.6 |
+| After | 29, 17, 24 | 3, 2, 3 | 151, 67, 140 | 786, 700, 713 | 1,253, 983, 1,081 | 2.8 to 3.0 |
+| 3 cores behind relays, before | 27, 27 | 10, 12 | 108, 99 | 778, 807 | 1,311, 2,228 | 0.9 to 1.1 |
+| After | 33, 21 | 4, 3 | 113, 91 | 946, 832 | 2,474, 1,966 | 1.9 to 2.1 |
+| 3 cores without, before | 29, 29 | 14, 14 | 699, 95 | 889, 877 | 3,654, 3,162 | 1.1 to 1.2 |
+| After | 31, 19 | 6, 3 | 120, 195 | 1,655, 881 | 3,473, 4,522 | 2.3 |
+
+The gain is small. On 6 cores the frame, the wire and claims are quicker in each pair, and the votes' tail is not. On 3 only the wire gains. An honest leader fell once, in the run with 699.
+
+## Where it stands
+
+**The aim, a p99 within 20 ms of the calm one, is missed.** With every lane and port flooded, on 6 cores, votes took 7/60, 8/57 and 8/138, against a calm 6/10 to 6/12. Claims took 0.99, 1.01 and 1.43 s at the p99, and no leader fell.
+
+Those three runs time a vote from the message that calls for it. Every figure above them timed it from the oldest votes that the loop had taken in the same turn, which may be a liar's that had waited in the liar's own queue.
+By that older measure, three runs in turn with them gave 105, 140 and 367, the last while the host withheld 40 s of processor. So the two kinds of figure must not be compared.
+
+`four-seats/bad-leader.json` at the full rate, on 4 cores each behind relays, ran once. Claims took 2.1 s in the first 15 s of the attack and 1.2 s afterwards, and votes 32 and 36 by the older measure.
+The load sent 2.8% of its requests late, on 10 busy cores. Most of the gain over the first table's 25 s is due to the client's new schedule. Thirteen seats on separate machines have not been run since.
+
+What is left, by the traces:
+
+- **Long turns of the loop**, of 10 to 20 ms, at each checkpoint: `Fold.land`, `Desk.forgetDropped`, `Lanes.Land`, and encoding the fold's state. Votes wait for the turn to end.
+- **A peer's votes wait among its bundles**, and behind other parties, once such a turn has left a queue. `inbox` is two or three times `return`.
+- **The collector**, for about a tenth of the time.
+- **Strangers still share the process.** A second process for them was not built. It would need the operator's port, its key or a warrant, and a ledger of its own.
+  Relays are such processes, and on 3 cores they took `store` from 26 and 32 to 18 and 20. Giving way gained about as much.
