@@ -74,8 +74,15 @@ func expect(t *testing.T, tool, addr, args string, wanted ...string) {
 func TestRealToolsAgainstARealCluster(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
 	c, owner, key := cluster.Client(), record.GenerateKey(), newKey(t)
-	for name, data := range zones {
-		must(c.Claim(t.Context(), name, record.Sole(owner.Public()), []byte(data), owner))
+	claim := func(name string) {
+		must(c.Claim(t.Context(), name, record.Sole(owner.Public()), []byte(zones[name]), owner))
+	}
+	const servers = "other.ark" // It must have an owner before a name is delegated into it.
+	claim(servers)
+	for name := range zones {
+		if name != servers {
+			claim(name)
+		}
 	}
 	must(c.Claim(t.Context(), "released.ark", record.Sole(owner.Public()), []byte("@ A 192.0.2.66"), owner))
 	must(c.Release(t.Context(), must(c.Lookup(t.Context(), "released.ark")).Record, owner))
