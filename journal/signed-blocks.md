@@ -14,7 +14,7 @@ In the other direction, leaders fell for what no successor could mend. With four
 | Ask for detours as soon as the leader is late, and pass on the undecided blocks first | Taken. Without the second half the peer has no use for later blocks, and waits for the change of view |
 | Half the patience for a silent leader while a report waits | Taken. A successor that has been silent too is passed over at once |
 | No blame while fewer than nine are heard | Taken, with a bound of eight times `Patience`, since messages may come in bursts for ever |
-| Allow the leader what the operator's own disk takes | Taken. It has a unit test, and its gain under load was not measured |
+| Allow the leader what the operator's own disk takes | Taken. Without it at the start of a view, a rush beside a starved operator stalls |
 | No blame for a report that has been shown, however late its decision | Not built. A leader can open its view twice at different heights, which shows every report, convicts nobody and decides nothing |
 
 These are single runs on the simulated clock, with `wan.json` and 400 claims a second. Each cell is the claims' p99 in the worst second. The later runs also had [the client's new schedule](one-schedule.md).
@@ -30,6 +30,7 @@ In the simulator a dead pair costs under 1.5 s, and 1.86 s with the old wait.
 ## What went wrong on the way
 
 - **The excuse hid a stalling leader in an idle registry.** Operators at rest pulse every 600 to 800 ms, which passed for a network on which nine cannot be heard. A leader that proposed nothing then stayed for up to 9.7 s. Now nobody rests while a report is held up.
+- **The lag was first kept from view to view, and then reset with each.** Kept, one slow store served four stalling leaders. Reset, a starved operator helped to depose one honest leader after another, and claims stopped for over 5 s. Now the operator's own leave measures it afresh.
 - **Several attacks in the simulator had lost their teeth**, since their false blocks were unsigned. Its liars now sign them.
 
 ## What is left
