@@ -10,14 +10,16 @@ import (
 )
 
 func TestAnUpdateIsConfirmedOnlyOnceItsCertificateIsKept(t *testing.T) {
-	w := newWorld(t)
 	for want, failure := range map[string]error{"NOERROR": nil, "SERVFAIL": errors.New("the disk is full")} {
-		kept := make(chan *cert.Certified, 1)
-		addr, stop := w.serve(Config{Keep: func(c *cert.Certified) error { kept <- c; return failure }})
-		w.expect(dial(t, "tcp", addr), signed(adding("x.a.ark. 5 TXT "+want), "all"), want)
-		if stop(); len(kept) == 0 || (<-kept).Record.Digest() != w.newest().Digest() {
-			t.Error("the write's certificate was not handed over")
-		}
+		t.Run(want, func(t *testing.T) {
+			w := newWorld(t) // A second server of one name would take the secret over, by a write of its own.
+			kept := make(chan *cert.Certified, 1)
+			addr, stop := w.serve(Config{Keep: func(c *cert.Certified) error { kept <- c; return failure }})
+			w.expect(dial(t, "tcp", addr), signed(adding("x.a.ark. 5 TXT "+want), "all"), want)
+			if stop(); len(kept) == 0 || (<-kept).Record.Digest() != w.newest().Digest() {
+				t.Error("the write's certificate was not handed over")
+			}
+		})
 	}
 }
 
