@@ -46,6 +46,21 @@ func (t *Turn) recall(ctx context.Context, ch *Change) (*Result, error) {
 	return ch.oldResult(entry.Status, certified), nil
 }
 
+// Find returns the outcome of a change whose Request has been saved, and otherwise nil. It signs nothing, and gives
+// no free name away.
+func (t *Turn) Find(ctx context.Context, ch Change) (*Result, error) {
+	ch.identify()
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	current, err := t.w.Lookup(ctx, t.name)
+	if err != nil {
+		return nil, &ReadError{Name: t.name, Cause: err}
+	} else if current.Record == nil {
+		return nil, nil
+	}
+	return t.search(ctx, &ch, current.Record)
+}
+
 // search returns the outcome of the change's Request if its id is in the history up to current, and otherwise nil.
 func (t *Turn) search(ctx context.Context, ch *Change, current *record.Record) (*Result, error) {
 	own, err := t.findOwn(ctx, ch, current)

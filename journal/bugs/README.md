@@ -167,6 +167,7 @@ These are in the order of their names.
 | [import-misreads-windows-ttls](import-misreads-windows-ttls.md) | `--import` of a Windows DNS export gave records the wrong TTL |
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
 | [index-takes-the-ledgers-room](index-takes-the-ledgers-room.md) | A mirror's index of keys could take the room that its next checkpoint needed |
+| [job-claim-refused-after-a-release](job-claim-refused-after-a-release.md) | A repeated `ark claim --job` was refused once its name server's name had been released |
 | [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
 | [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
 | [job-stays-retired-on-a-busy-name](job-stays-retired-on-a-busy-name.md) | After a rescue, a repeated job still exited with 9 if a row's name had over 16 later versions |

@@ -32,7 +32,7 @@ type change struct {
 	unproven   bool                                        // nothing shows that the new owner can sign
 
 	checksServers bool  // a set meets checkServers just before it is signed, so that a retry is first told its outcome
-	objection     error // what checkServers has against a claim. It counts unless the name's pending record has saved the same data.
+	objection     error // what checkServers has against a claim. It counts unless that claim turns out to be saved.
 }
 
 // request adds to a change what the flags and the home directory say.

@@ -1,12 +1,15 @@
 package own
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/record"
@@ -70,4 +73,33 @@ func (w *writer) requestOfJob(ch change) (string, error) {
 	cmd := w.flags.command
 	text := fmt.Sprintf("%s %q %q", cmd.Name(), cmd.Flags().Args()[1:], ch.given)
 	return RequestOf(w.flags.job, fingerprint(ch, w.flags.base.Sighting, text)), nil
+}
+
+// jobMayHaveClaimed reports whether another run of the command's job can have claimed a name. If none can, a faulty
+// claim is refused at once, and not after the wait for an opening.
+func (a *App) jobMayHaveClaimed(ctx context.Context, f *claimFlags, name string) (claimed bool) {
+	if !f.has("job") {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
+	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		claimed, err = a.unlessKnown(c, c.WasClaimed)(ctx, name)
+		return err
+	})
+	return claimed || err != nil
+}
+
+// objectUnlessMade returns the objection to a claim, unless another run of its job has saved that claim.
+func (w *writer) objectUnlessMade(ch change, keys []record.Signer) (err error) {
+	request := w.request(ch, keys)
+	if request.Request, err = w.requestOfJob(ch); request.Request == "" {
+		return cmp.Or(err, ch.objection)
+	}
+	result, err := w.turn.Find(w.ctx, request)
+	if result == nil {
+		return cmp.Or(err, ch.objection)
+	}
+	w.noteAttempt(ch, keys, result, nil)
+	return w.finish(result)
 }

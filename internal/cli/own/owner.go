@@ -137,7 +137,7 @@ func (a *App) ClaimCommand() *cobra.Command {
 				return exit.Errorf(exit.Usage, "--released is only for --propose; a claim that is sent at once finds that out by itself, or takes --from")
 			}
 			ch.objection = a.checkServers(cmd.Context(), ch.Name, nil, ch.Data)
-			if ch.objection != nil && !a.isPending(ch.Name) {
+			if ch.objection != nil && !a.isPending(ch.Name) && !a.jobMayHaveClaimed(cmd.Context(), &f, ch.Name) {
 				return ch.objection
 			}
 			if at != "" {

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
@@ -22,4 +23,22 @@ func TestARetryIsToldItsOutcomeThoughItsServersNameHasBeenReleased(t *testing.T)
 			u.Want(exit.OK, command...)
 		})
 	}
+}
+
+func TestAJobsClaimIsToldItsVersionThoughItsServersNameHasBeenReleased(t *testing.T) {
+	const line = "sub NS ns1.host.ark."
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "host", "ns1 A 192.0.2.53")
+	u.Want(exit.OK, "claim", "shop", line, "--job", "first")
+	u.Want(exit.OK, "release", "host", "--yes")
+	u.Want(exit.OK, "release", "shop", "--yes")
+	for _, home := range []*clitest.User{u, u.Elsewhere()} {
+		said := home.Want(exit.OK, "claim", "shop", line, "--job", "first")
+		if !strings.Contains(said, "Saved: shop.ark version 1.") {
+			t.Errorf("the repeat says:\n%s", said)
+		}
+		home.Want(exit.Usage, "claim", "shop", line, "--job", "second")
+		home.Want(exit.Usage, "claim", "free", line, "--job", "first")
+	}
+	u.WantVersion(u.Cluster.Client(), 2)
 }

@@ -187,7 +187,7 @@ func (w *writer) settle() error {
 // carryOut makes a change, or drafts it.
 func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 	if ch.objection != nil && !bytes.Equal(w.settledData, ch.Data) {
-		return ch.objection
+		return w.objectUnlessMade(ch, keys)
 	}
 	w.takesFrom = true
 	v, request := w.client.Verifier(), w.request(ch, keys)
