@@ -308,8 +308,9 @@ func TestAnOverloadedRegistryIsSparedMostWrites(t *testing.T) {
 			})
 			time.Sleep(10 * ms)
 		}
-		if all.Wait(); len(d.offers) > writes {
-			t.Errorf("%d writes were offered %d times", writes, len(d.offers))
+		all.Wait()
+		if offers := len(d.seen()); offers > writes {
+			t.Errorf("%d writes were offered %d times", writes, offers)
 		}
 	})
 }
@@ -405,7 +406,12 @@ func TestANewClientFindsAThirdSeatWithoutASecondRace(t *testing.T) {
 		d := newDesks(t, 50*ms)
 		d.direct(silent, 0, 1)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
-		if wantSpread(t, d.seen(), 3); d.dials > 13+3 { // It dials another each 50 ms, and the farthest takes 130.
+		offers := d.seen()
+		// If the third is far, the fourth is due before that has answered.
+		wantSpread(t, offers, min(max(len(offers), 3), 4))
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.dials > 13+3 {
 			t.Errorf("it dialled %d times", d.dials)
 		}
 	})
