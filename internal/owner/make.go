@@ -44,6 +44,12 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 		}
 	}
 	result, err := t.attempt(ctx, ch)
+	if _, isUnowned := errors.AsType[*zonetext.UnownedError](err); isUnowned && ch.mayRepeat() {
+		// The name that the data refers to may have had an owner when another run saved this request.
+		if own, unread := t.Find(ctx, ch); own != nil || unread != nil {
+			return own, unread
+		}
+	}
 	if err != nil || ch.Verb != Claim || !ch.mayRepeat() || result.Status == Saved {
 		return result, err
 	}

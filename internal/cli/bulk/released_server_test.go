@@ -5,11 +5,9 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
-	"github.com/ark-registry/ark/internal/knownbug"
 )
 
 func TestASavedRowIsToldItsVersionThoughItsServersNameHasBeenReleased(t *testing.T) {
-	knownbug.Expect(t, "job-row-refused-after-a-release", "the saved row is refused")
 	const rows = "name,data\nshop,@ NS ns1.host.ark.\n"
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "host", "ns1 A 192.0.2.53")
@@ -23,4 +21,5 @@ func TestASavedRowIsToldItsVersionThoughItsServersNameHasBeenReleased(t *testing
 		t.Fatalf("the saved row is refused:\n%s", said)
 	}
 	wantText(t, said, "shop.ark,saved,1")
+	run(u.Elsewhere(), exit.Usage, "claim", "name,data\ncafe,@ NS ns1.host.ark.\n", "--job", "j")
 }

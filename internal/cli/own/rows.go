@@ -205,10 +205,23 @@ func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, er
 	return claimed, err
 }
 
-// CheckOtherNames fails if the row's data depends on a name that has no owner. It shows the row's own name to nobody.
+// CheckOtherNames fails if the row's data depends on a name that has no owner, unless another run of the job has saved
+// the row already. It gives no free name away.
 func (r *Row) CheckOtherNames(ctx context.Context) error {
 	r.writer.Client = r.batch.client
-	return r.writer.checkServers(ctx, r.change.Name, nil, r.change.Data)
+	objection := r.writer.checkServers(ctx, r.change.Name, nil, r.change.Data)
+	if objection == nil || r.batch.isNew {
+		return objection
+	}
+	turn, err := r.batch.writes.Take(ctx, r.Name())
+	if err != nil {
+		return objection
+	}
+	defer turn.Close()
+	if saved, _ := turn.Find(ctx, *r.asked()); saved == nil {
+		return objection
+	}
+	return nil
 }
 
 func (r *Row) asked() *owner.Change {
