@@ -178,6 +178,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
 | [steady](steady.md) | flaky tests, the faults behind them, a registry on a simulated clock, and convicting two-faced batches for certain |
+| [quicker-suite](quicker-suite.md) | where the time of the tests went, and one build for all mutations |
 
 ## Past runs and releases
 
