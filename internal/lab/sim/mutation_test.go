@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,11 +54,23 @@ func newBuild(t *testing.T, overlay string) build {
 	return build(program)
 }
 
+// A judge of seeds runs one on each core that it has, and each takes some 400 MB. If every such judge had every core, a large machine
+// would run out of memory. So they take turns, and share the cores.
+var seedTurns = make(chan struct{}, 4)
+
 // run returns a judge's first failure that counts, or nil. A mutation can also derail an attack's script, and that is not catching it.
 func (b build) run(j judge, mutant int) (failure [][]byte, out []byte) {
 	cmd := exec.Command(string(b), "-test.run", string(j), "-seeds", fmt.Sprint(*mutantSeeds), "-failures", "1")
 	cmd.Env = append(os.Environ(), fmt.Sprint(live.Variable, "=", mutant))
-	out, _ = cmd.CombinedOutput()
+	if j == theSeeds {
+		seedTurns <- struct{}{}
+		defer func() { <-seedTurns }()
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/cap(seedTurns))))
+	}
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		out = fmt.Appendln(out, "the judge ended with", err)
+	}
 	return verdict.FindSubmatch(out), out
 }
 
