@@ -27,7 +27,13 @@ type echoChamber struct {
 	batches map[uint64]*wire.Batch      // the operator's, by number
 	shares  map[seal.Share][]seal.Share // of some peers, by the operator's own
 
-	// The real time that the operator's turns have taken, the longest of them, and what it has done beside the core.
+	// For envelopes in doubt: the operator's columns by height, and each whole envelope by the operator's share. They may be nil.
+	columns map[uint64][]byte
+	wholes  map[seal.Share]seal.Envelope
+	openers map[int]*seal.Opener
+	watch   func() time.Duration // by which the operator is timed
+
+	// The time that the operator's turns have taken, the longest of them, and what it has done beside the core.
 	loop, longest, beside time.Duration
 }
 
@@ -35,8 +41,14 @@ type echoChamber struct {
 const grain = time.Millisecond
 
 func newEchoChamber(b *testing.B, opening roster.Opening) *echoChamber {
-	c := &echoChamber{b: b, rig: coretest.New(b, 0), now: time.Second, events: map[time.Duration][]func(){}}
+	return echoChamberOf(b, coretest.New(b, 0), opening)
+}
+
+func echoChamberOf(b *testing.B, rig *coretest.Rig, opening roster.Opening) *echoChamber {
+	c := &echoChamber{b: b, rig: rig, now: time.Second, events: map[time.Duration][]func(){}}
 	c.batches, c.shares = map[uint64]*wire.Batch{}, map[seal.Share][]seal.Share{}
+	began := time.Now()
+	c.watch = func() time.Duration { return time.Since(began) }
 	r, fs := c.rig, must(disk.OpenDir(b.TempDir()))
 	r.Roster.Rules.ClaimBytes, r.Roster.Rules.UpdateBytes, r.Roster.Rules.Opening = 16_000_000, 4_500_000, opening
 	r.RestAfter = grain // or idle ticks would be much of what is timed
@@ -70,16 +82,16 @@ func (c *echoChamber) runUntil(done func() bool) {
 }
 
 func (c *echoChamber) turn(do func()) {
-	began := time.Now()
+	began := c.watch()
 	do()
-	took := time.Since(began)
+	took := c.watch() - began
 	c.loop, c.longest = c.loop+took, max(c.longest, took)
 }
 
 func (c *echoChamber) aside(do func()) {
-	began := time.Now()
+	began := c.watch()
 	do()
-	c.beside += time.Since(began)
+	c.beside += c.watch() - began
 }
 
 func (c *echoChamber) Go(work func() func()) {
@@ -94,6 +106,9 @@ func (c *echoChamber) Send(to roster.Set, m wire.Message) {
 	c.encode(m)
 	if batch, is := m.(*wire.Batch); is {
 		c.batches[batch.Header.Number] = batch
+	}
+	if shares, is := m.(*wire.Shares); is && c.columns != nil {
+		c.columns[shares.Height] = shares.Column
 	}
 	for peer := range to.Seats() {
 		c.after(time.Duration(60+4*peer)*time.Millisecond, func() {
@@ -146,6 +161,14 @@ func (c *echoChamber) echo(peer int, m wire.Message) wire.Message {
 			theirs.Reports = append(theirs.Reports, &report)
 		}
 		return theirs
+	case *wire.WantPaths:
+		c.deliver(peer, m) // The peer is in the same doubt.
+		theirs, opener := &wire.Paths{Epoch: m.Epoch, Height: m.Height}, c.openerOf(peer)
+		for _, i := range m.Envelopes {
+			own := seal.Share(c.columns[m.Height][i*seal.ShareSize:])
+			theirs.Shares = append(theirs.Shares, wire.ProvenShare{Envelope: i, Share: c.shares[own][peer], Path: opener.Path(c.wholes[own])})
+		}
+		return theirs
 	case *wire.Shares:
 		if peer >= c.rig.Size.OneHonest() {
 			return nil
@@ -163,4 +186,11 @@ func (c *echoChamber) signAs(peer int, b *wire.Batch) *wire.Batch {
 	header := *b.Header
 	header.Seat = peer
 	return wire.NewBatch(c.rig.Verifier.ID(), c.rig.Keys[peer], header, b.Entries, b.Early...)
+}
+
+func (c *echoChamber) openerOf(seat int) *seal.Opener {
+	if c.openers[seat] == nil {
+		c.openers[seat] = seal.NewOpener(c.rig.Verifier.ID(), c.rig.Roster, 0, seat, c.rig.Keys[seat])
+	}
+	return c.openers[seat]
 }
