@@ -372,6 +372,7 @@ These are in the order of their names.
 | [waiting-claim-misses-a-released-server](waiting-claim-misses-a-released-server.md) | A claim that had waited could delegate to a server in a name that anybody could claim |
 | [watch-misses-a-manager](watch-misses-a-manager.md) | `ark watch` was silent while a thief took a name's manager |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
+| [watch-skips-a-dismissed-manager](watch-skips-a-dismissed-manager.md) | `ark watch` did not report what a manager had done, if it had been dismissed since the last look |
 | [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
 | [windows-keys-unguarded](windows-keys-unguarded.md) | On Windows, `ark` did not check who may read a key, and a new key might not outlast a power cut |

@@ -1,13 +1,13 @@
-# `ark watch` does not report what a manager did, if it has been dismissed since the last look
+# `ark watch` did not report what a manager had done, if it had been dismissed since the last look
 
-**It is open.** The appointment and the dismissal are reported, and the manager no longer serves the name by then.
+**It is fixed.** A tester, a model, found it with real processes.
 
-**Found by** a tester, a model, with real processes.
+**The symptom.** While no watch ran, or between two looks, a manager was appointed, was edited or changed hands, and was dismissed. The watch showed nothing of the manager's versions, though DNS had served them.
 
-**The symptom.** While no watch runs, or between two looks, a manager is appointed, is edited or changes hands, and is dismissed. The watch shows nothing of the manager's versions, though DNS has served them. Without the dismissal it does.
+**The cause.** A watch followed only the names that the newest version of a watched name referred to.
 
-**The cause.** A watch follows only the names that the newest version of a watched name refers to.
+**The fix.** A look also follows the names that any version which it has passed refers to, and drops them once it has read them.
 
-**A cure** would also read the references of each version that is reported. It has not been tried. Until then, see `ark history` of the manager, or give its name to the watch.
+**The cost.** That one look may also report versions that the manager wrote after its dismissal. Two names can lie in different shards, so nothing orders their versions.
 
-**The test.** `TestWatchReportsWhatAManagerDidBeforeItWasDismissed` is expected to fail.
+**The tests.** `TestWatchReportsWhatAManagerDidBeforeItWasDismissed` and `TestWatchFollowsAManagerThatCameAndWentOnlyOnce`.

@@ -56,6 +56,15 @@ func (w *watcher) look(ctx context.Context) {
 	for added := w.followTrusted(); len(added) > 0 && ctx.Err() == nil; added = w.followTrusted() {
 		w.lookUp(ctx, added)
 	}
+	for _, each := range w.list {
+		each.replaced = nil
+	}
+	w.followTrusted() // This drops a manager that has been dismissed, now that its versions have been reported.
+}
+
+// hasReadAll reports whether the last look has read every name.
+func (w *watcher) hasReadAll() bool {
+	return !slices.ContainsFunc(w.list, func(each *watched) bool { return each.unreadable })
 }
 
 // lookUp reports what has changed of some names.

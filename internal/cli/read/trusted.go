@@ -18,7 +18,7 @@ type trust struct {
 	since uint64
 }
 
-// trusted returns the names that have a say in those which the user has asked for, by their last records.
+// trusted returns the names that have a say in those which the user has asked for, or have had one since the last look.
 func (w *watcher) trusted() map[string]*trust {
 	all := map[string]*trust{}
 	add := func(target, by string) *trust {
@@ -32,31 +32,47 @@ func (w *watcher) trusted() map[string]*trust {
 		return t
 	}
 	for _, each := range w.list {
-		if !each.isAsked || each.last.Free() {
+		if !each.isAsked {
 			continue
 		}
-		references := zonetext.References(each.name, each.last.Data)
-		if include, found := zone.IncludeIn(each.last); found {
-			t := add(include.Name, each.name)
-			if t.since == 0 || include.Since < t.since {
-				t.since = include.Since
-			}
-			if manager := w.byName[include.Name]; manager != nil && manager.last.Held() {
-				references = append(references, zonetext.References(each.name, manager.last.Data)...)
+		managers := map[string]bool{}
+		for _, r := range each.held() {
+			if include, found := zone.IncludeIn(r); found {
+				managers[include.Name] = true
+				if t := add(include.Name, each.name); t.since == 0 || include.Since < t.since {
+					t.since = include.Since
+				}
 			}
 		}
-		for _, r := range references {
-			add(r.Target, each.name)
+		served := each.held()
+		for name := range managers {
+			if manager := w.byName[name]; manager != nil {
+				served = append(served, manager.held()...)
+			}
+		}
+		for _, r := range served {
+			for _, reference := range zonetext.References(each.name, r.Data) {
+				add(reference.Target, each.name)
+			}
 		}
 	}
 	delete(all, record.RosterName)
 	return all
 }
 
-// followTrusted makes the list those names and the user's own. It returns the ones that it has added.
+// held returns the last version and those that this look has passed, without releases.
+func (w *watched) held() []*record.Record {
+	return slices.DeleteFunc(append(slices.Clone(w.replaced), w.last), (*record.Record).Free)
+}
+
+// followTrusted makes the list those names and the user's own. It returns the ones that it has added. A name that cannot be read
+// stays until it can, since what it did while it had a say has not been reported.
 func (w *watcher) followTrusted() (added []*watched) {
 	trusted := w.trusted()
 	w.list = slices.DeleteFunc(w.list, func(each *watched) bool {
+		if each.unreadable && trusted[each.name] == nil {
+			return false
+		}
 		isNeedless := !each.isAsked && trusted[each.name] == nil
 		if each.serves = nil; isNeedless {
 			delete(w.byName, each.name)

@@ -62,6 +62,9 @@ type watched struct {
 	unreadable bool
 	beforeGap  *watched // what had been reported when the history could first not be read, until it can
 
+	// replaced are the versions that this look has passed. The names that they refer to had a say in this one until then.
+	replaced []*record.Record
+
 	isAsked   bool     // by the user; any other is watched only while it serves one that is
 	serves    []string // the names whose manager it is, or whose name servers it has
 	appointed uint64   // for a manager, the version to start from unless a later one has been seen here
@@ -214,7 +217,7 @@ func (a *App) reportVersion(w *watched, r *record.Record) {
 	var before record.Content
 	previous := w.last
 	if previous != nil {
-		before = previous.Content
+		before, w.replaced = previous.Content, append(w.replaced, previous)
 	}
 	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: shell.ViewRecord(r), Diff: shell.Diff(before.Data, r.Data)}
 	if previous == nil && r.Version > 1 {
