@@ -2,10 +2,7 @@ package record
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Follows checks that r is the version after prev (nil for version 1), by its hash link alone.
@@ -29,6 +26,11 @@ func (r *Record) signer(prev *Record) (Owner, error) {
 	if err := intact(r, prev); err != nil {
 		return Owner{}, err
 	}
+	return r.signerAfter(prev)
+}
+
+// signerAfter is signer for records that are known to be intact.
+func (r *Record) signerAfter(prev *Record) (Owner, error) {
 	if err := cmp.Or(r.Follows(prev), r.checkTenure(prev)); err != nil {
 		return Owner{}, err
 	}
@@ -74,13 +76,13 @@ func (r *Record) signedBy(registry Digest, signer Owner) error {
 
 // VerifyAll returns records[i].Verify(registry, prevs[i]) for each i, in less than half the time if all are good.
 func VerifyAll(registry Digest, records, prevs []*Record) []error {
-	return verifyTogether(registry, records, func(i int) (Owner, error) { return records[i].signer(prevs[i]) })
+	return Checker(Together).verify(registry, records, func(i int) (Owner, error) { return records[i].signer(prevs[i]) })
 }
 
 // VerifyClaims is VerifyAll for claims, each of which is signed by the owner that it names. Whether a claim follows a release,
 // or nothing, is left to the caller.
 func VerifyClaims(registry Digest, claims []*Record) []error {
-	return verifyTogether(registry, claims, func(i int) (Owner, error) { return claims[i].Owner, claims[i].checkClaim() })
+	return Checker(Together).verify(registry, claims, func(i int) (Owner, error) { return claims[i].Owner, claims[i].checkClaim() })
 }
 
 // VerifyClaim is VerifyClaims for one claim. It is quicker wherever a batch would hold a forgery.
@@ -96,30 +98,9 @@ func (r *Record) checkClaim() error {
 	if err := r.Intact(); err != nil {
 		return err
 	}
-	return cmp.Or(r.checkTenure(nil), r.checkShares(r.Owner))
+	return r.checkIntactClaim()
 }
 
-func verifyTogether(registry Digest, records []*Record, signerOf func(i int) (Owner, error)) []error {
-	errs, recordOf := make([]error, len(records)), make([]int, 0, len(records))
-	batch := ed25519.NewBatchVerifierWithCapacity(len(records)).ForceNoPublicKeyExpansion()
-	for i, r := range records {
-		var signer Owner
-		if signer, errs[i] = signerOf(i); errs[i] != nil {
-			continue
-		}
-		errs[i] = r.checkNewName()
-		message := r.Message(registry)
-		for j := range r.Shares {
-			batch.AddWithOptions(signer.Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)
-			recordOf = append(recordOf, i)
-		}
-	}
-	// If the batch fails, the library checks each signature alone, with the points that it has already decoded.
-	_, valid := batch.Verify(rand.Reader)
-	for signature, i := range recordOf {
-		if !valid[signature] {
-			errs[i] = cmp.Or(errs[i], ErrBadSignature)
-		}
-	}
-	return errs
+func (r *Record) checkIntactClaim() error {
+	return cmp.Or(r.checkTenure(nil), r.checkShares(r.Owner))
 }

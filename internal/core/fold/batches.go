@@ -38,18 +38,15 @@ type batch struct {
 }
 
 // verify returns the verdict on the signatures of each claim.
-func (b batch) verify(registry record.Digest, j *job) (errs []error) {
+func (b batch) verify(registry record.Digest, j *job) []error {
 	claims := make([]*record.Record, len(b.claims))
 	for i, claim := range b.claims {
 		claims[i] = j.claims[claim]
 	}
-	if !b.singly {
-		return record.VerifyClaims(registry, claims)
+	if b.singly {
+		return record.Checker(record.Apart).Claims(registry, claims)
 	}
-	for _, r := range claims {
-		errs = append(errs, r.VerifyClaim(registry))
-	}
-	return errs
+	return record.Checker(record.Together).Claims(registry, claims)
 }
 
 // batches divides some of a job's claims into those that are to be verified together.
