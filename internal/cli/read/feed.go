@@ -19,18 +19,20 @@ type watcher struct {
 	list   []*watched
 	byName map[string]*watched
 
+	reported map[string]reportedName // by an earlier run of the same watch
+
 	cursor client.Cursor  // empty if the feed cannot be relied on
 	under  *roster.Roster // the newest when all the names were last looked up
 }
 
-func (a *App) newWatcher(c *client.Client, names []string) (*watcher, error) {
-	w := &watcher{App: a, client: c, byName: map[string]*watched{}}
+func (a *App) newWatcher(c *client.Client, names []string, reported map[string]reportedName) (*watcher, error) {
+	w := &watcher{App: a, client: c, byName: map[string]*watched{}, reported: reported}
 	defer a.PreloadNotes(c.Verifier(), names)()
 	for _, name := range names {
 		if w.byName[name] != nil {
 			continue
 		}
-		begun, err := a.beginWatch(c.Verifier(), name)
+		begun, err := w.begin(name)
 		if err != nil {
 			return nil, err
 		}
@@ -40,8 +42,19 @@ func (a *App) newWatcher(c *client.Client, names []string) (*watcher, error) {
 	return w, nil
 }
 
+// begin starts from where an earlier run of this watch stopped, or else from what the home has seen.
+func (w *watcher) begin(name string) (*watched, error) {
+	if r, found := w.reported[name]; found {
+		return &watched{name: name, started: true, version: r.Version, digest: r.Digest, rescue: r.Rescue}, nil
+	}
+	return w.beginWatch(w.client.Verifier(), name)
+}
+
 // look reports what has changed since the last look.
 func (w *watcher) look(ctx context.Context) {
+	if len(w.list) == 0 {
+		return
+	}
 	// A change of roster may be a rescue, or expose a forgery. Either can take back a version that a lookup showed and the feed never had.
 	followed := w.cursor != "" && w.readFeed(ctx) && w.under == w.client.Verifier().Roster()
 	if !followed {

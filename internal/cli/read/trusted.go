@@ -81,7 +81,7 @@ func (w *watcher) followTrusted() (added []*watched) {
 	})
 	for name, t := range trusted {
 		if w.byName[name] == nil {
-			begun, err := w.beginWatch(w.client.Verifier(), name)
+			begun, err := w.begin(name)
 			if err != nil { // To start from the appointment passes over nothing.
 				begun = &watched{name: name}
 			}

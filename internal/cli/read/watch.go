@@ -1,37 +1,47 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
-	"github.com/ark-registry/ark/internal/cli/home"
-	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/record"
 )
 
+type watchFlags struct {
+	every, heartbeat time.Duration
+	like             []string
+	past             bool
+	exec             string
+}
+
 func (a *App) WatchCommand() *cobra.Command {
-	var every time.Duration
+	var f watchFlags
 	cmd := &cobra.Command{
 		Use:   "watch [NAME...]",
-		Short: "Report each change to your names, until Ctrl-C",
+		Short: "Report each change to your names, and claims of look-alikes, until Ctrl-C",
 		Long: `Report every new version of some names, or else of those that "ark list" shows when this starts. It begins
 after the version that was last seen or written with this --home, so a change made meanwhile is not missed.
 It looks the names up once, and then reads the feed of all changes, from which no server can leave one out.
 It also watches each name's manager, from its appointment on, and the .ark names of its name servers, since
-their owners can change what DNS serves. A name that cannot be read is reported too: silence means no change.`,
-		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
+their owners can change what DNS serves. A name that cannot be read is reported too: silence means no change.
+
+--like also reports each claim of a name that resembles a word. No server learns the word.
+--exec runs a shell command with each look's report as its input, again and again until it succeeds.
+With either, the watch keeps its place in --home, and the same command line goes on where it stopped.`,
+		Example: `  ark watch
+  ark watch example --json | jq -c 'select(.event == "transferred")'
+  ark watch example --like example --heartbeat 24h --exec 'mail -s "ark watch" me@example.org'`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if every <= 0 {
-				return exit.Errorf(exit.Usage, "--every must be more than 0")
+			words, err := f.check()
+			if err != nil {
+				return err
 			}
 			var names []string
 			for _, arg := range args {
@@ -44,208 +54,99 @@ their owners can change what DNS serves. A name that cannot be read is reported 
 				}
 				names = append(names, name)
 			}
-			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.watch(ctx, c, names, every) })
+			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				return a.watch(ctx, c, names, words, f)
+			})
 		},
 	}
-	cmd.Flags().DurationVar(&every, "every", 10*time.Second, "how long to wait between two looks")
+	flags := cmd.Flags()
+	flags.DurationVar(&f.every, "every", 10*time.Second, "how long to wait between two looks")
+	flags.StringSliceVar(&f.like, "like", nil, "also report claims of names that resemble this `word`; may be repeated")
+	flags.BoolVar(&f.past, "past", false, "with --like, begin at the registry's first claim, which downloads about 250 bytes for each write")
+	flags.StringVar(&f.exec, "exec", "", "give each report to this shell `command`, as its input")
+	flags.DurationVar(&f.heartbeat, "heartbeat", 0, "report at the start, and then this often, that everything has been read")
 	return cmd
 }
 
-// A watched is what has been reported of one name.
-type watched struct {
-	name       string
-	started    bool           // version is known
-	version    uint64         // the last reported, or 0 if the name was never claimed
-	last       *record.Record // that version, if it has been read
-	digest     record.Digest  // of that version, if it has not been read and the home has noted one
-	rescue     uint64         // the last rescue before that version was seen, if it has not been read
-	unreadable bool
-	beforeGap  *watched // what had been reported when the history could first not be read, until it can
-
-	// replaced are the versions that this look has passed. The names that they refer to had a say in this one until then.
-	replaced []*record.Record
-
-	isAsked   bool     // by the user; any other is watched only while it serves one that is
-	serves    []string // the names whose manager it is, or whose name servers it has
-	appointed uint64   // for a manager, the version to start from unless a later one has been seen here
-}
-
-// isLast reports whether nothing tells r from the version that was last reported.
-func (w *watched) isLast(r *record.Record) bool {
-	last := home.Sighting{Version: w.version, Digest: w.digest}
-	if w.last != nil {
-		last.Digest = w.last.Digest()
+// check returns the words of --like.
+func (f watchFlags) check() (words []lookalike.Word, _ error) {
+	switch {
+	case f.every <= 0:
+		return nil, exit.Errorf(exit.Usage, "--every must be more than 0")
+	case f.heartbeat < 0:
+		return nil, exit.Errorf(exit.Usage, "--heartbeat must not be negative")
+	case f.past && len(f.like) == 0:
+		return nil, exit.Errorf(exit.Usage, "--past needs --like")
 	}
-	return r != nil && last.Is(r.Version, r.Digest())
+	for _, text := range f.like {
+		word, err := lookalike.NewWord(text)
+		if err != nil {
+			return nil, exit.Errorf(exit.Usage, "--like takes a word that could be a name: %w", err)
+		}
+		words = append(words, word)
+	}
+	return words, nil
 }
 
-// beginWatch starts from the version of a name that was last seen here, be it before a rescue, or else from the home's certificates. It fails
-// if the home cannot say which that was, since to start from the newest would pass over any change in between.
-func (a *App) beginWatch(v *cert.Verifier, name string) (*watched, error) {
-	seen, rescue, err := a.ReadLastSeenEver(v, name)
-	if err == nil && seen.Version == 0 {
-		var kept *record.Record
-		if kept, err = a.LastKept(v, name); kept != nil { // Its digest shows whether a rescue has given it up.
-			seen, rescue = home.Sighting{Version: kept.Version, Digest: kept.Digest()}, v.LastRescue()
+func (a *App) watch(ctx context.Context, c *client.Client, names []string, words []lookalike.Word, f watchFlags) (err error) {
+	place, keepsPlace := new(watchPlace), f.exec != "" || len(words) > 0
+	if keepsPlace {
+		if place, err = a.loadWatchPlace(c.Verifier(), names, f); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the version of %s that was last seen here cannot be read: %w", name, err)
-	}
-	return &watched{name: name, started: seen.Version > 0, version: seen.Version, digest: seen.Digest, rescue: rescue}, nil
-}
-
-// A watchEvent is one thing that "ark watch" reports.
-type watchEvent struct {
-	Time   time.Time         `json:"time"` // of this machine, since the registry has no clock
-	Name   string            `json:"name"`
-	Event  string            `json:"event"`
-	Serves []string          `json:"serves,omitempty"` // the watched names that rely on this one
-	Record *shell.RecordView `json:"record,omitempty"`
-	Diff   string            `json:"diff,omitempty"`
-	Error  string            `json:"error,omitempty"`
-}
-
-func (a *App) watch(ctx context.Context, c *client.Client, names []string, every time.Duration) error {
 	if len(names) == 0 {
 		if names = a.MyNames(c.Verifier()); a.Unlisted() != nil {
 			return a.Unlisted()
 		}
 	}
-	if len(names) == 0 {
+	if len(names)+len(words) == 0 {
 		return exit.Errorf(exit.Usage, "no name is known to be yours here; say which to watch")
 	}
-	w, err := a.newWatcher(c, names)
+	w, err := a.newWatcher(c, names, place.Names)
 	if err != nil {
 		return err
 	}
-	for first := true; ; first = false {
-		if w.look(ctx); ctx.Err() != nil {
-			return nil
+	s := &scout{App: a, client: c, words: words, cursor: place.Cursor, feed: watched{name: "the feed"}}
+	if beginsNow := len(words) > 0 && !place.exists && !f.past; beginsNow {
+		brief, cancel := context.WithTimeout(ctx, a.Timeout)
+		defer cancel()
+		if s.cursor, err = c.CursorNow(brief); err != nil {
+			return err
+		}
+		a.Notef("look-alikes are reported from now on; --past also finds older ones")
+	}
+	post := &courier{command: f.exec}
+	if f.exec != "" {
+		a.Stdout = io.MultiWriter(a.Stdout, &post.waiting)
+	}
+
+	var lastBeat time.Time
+	for first := true; ctx.Err() == nil; first = false {
+		w.look(ctx)
+		isBehind := len(words) > 0 && s.readFor(ctx, max(f.every, time.Second))
+		isWhole := w.hasReadAll() && !isBehind && !s.feed.unreadable && ctx.Err() == nil
+		if isDue := f.heartbeat > 0 && time.Since(lastBeat) >= f.heartbeat; isDue && isWhole {
+			lastBeat = time.Now()
+			a.reportEvent(watchEvent{Name: "the watch", Event: "heartbeat"})
 		}
 		if a.Unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
 			return a.Unprinted
 		}
+		if a.deliver(ctx, post, f.every); ctx.Err() != nil {
+			break
+		}
+		if keepsPlace {
+			if err := place.save(w, s.cursor); err != nil {
+				return fmt.Errorf("the watch cannot keep its place: %w", err)
+			}
+		}
 		if first {
-			a.Notef("watching %d of the registry's names, every %v", len(names), every)
+			a.Notef("watching %d of the registry's names, every %v", len(names), f.every)
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(every):
+		if !isBehind {
+			sleep(ctx, f.every)
 		}
 	}
-}
-
-// reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
-func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
-	if w.last == nil && w.appointed > w.version && newest != nil { // A record may name a version that is yet to come.
-		w.version, w.digest, w.rescue = min(w.appointed, newest.Version), record.Digest{}, c.Verifier().LastRescue()
-		w.started = true
-	}
-	w.appointed = 0
-	switch {
-	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Its number may be another's now.
-		a.reportGivenUp(w, "may have been given up in a rescue")
-	case w.version > 0 && (newest == nil || newest.Version <= w.version) && !w.isLast(newest):
-		a.reportGivenUp(w, givenUp)
-	}
-	if newest == nil {
-		w.started = true
-		return nil
-	}
-	if !w.started {
-		a.Notef("no version of %s has been seen here, so only changes after version %d are reported. Its owner is %s", w.name, newest.Version, shell.DescribeOwner(&newest.Owner))
-	}
-	if !w.started || newest.Version <= w.version {
-		w.started, w.version, w.last = true, newest.Version, newest
-	}
-	if w.beforeGap == nil && (newest.Version == w.version || newest.Follows(w.last) == nil) {
-		a.reportLater(w, newest)
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-	defer cancel()
-	history, err := c.History(ctx, w.name)
-	if err != nil {
-		// A thief could make the history too long to read, so the newest version is reported without it for now.
-		w.beforeGap = cmp.Or(w.beforeGap, new(*w))
-		a.reportLater(w, newest)
-		return err
-	}
-	a.reportIfAbsent(w, history)
-	if before := w.beforeGap; before != nil { // The versions since then are all reported, so that the last event is the newest.
-		w.version, w.last, w.digest, w.beforeGap = before.version, before.last, before.digest, nil
-		a.reportIfAbsent(w, history)
-	}
-	a.reportLater(w, history...)
 	return nil
-}
-
-// reportIfAbsent reports the last version as given up, unless the name's history has it.
-func (a *App) reportIfAbsent(w *watched, history []*record.Record) {
-	if w.version > 0 && !slices.ContainsFunc(history, w.isLast) {
-		a.reportGivenUp(w, givenUp)
-	}
-}
-
-// reportLater reports those of some versions, which are in order, that come after the last.
-func (a *App) reportLater(w *watched, versions ...*record.Record) {
-	for _, r := range versions {
-		if r.Version > w.version {
-			a.reportVersion(w, r)
-			w.version = r.Version
-		}
-		w.last = r
-	}
-}
-
-const givenUp = "given up in a rescue, or forged by retired keys"
-
-// reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
-func (a *App) reportGivenUp(w *watched, event string) {
-	s := watchEvent{Time: time.Now(), Name: w.name, Event: event, Serves: w.serves}
-	if w.last != nil {
-		s.Record = shell.ViewRecord(w.last)
-	}
-	a.Report(s, func() { a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
-	w.version, w.last, w.beforeGap = 0, nil, nil
-}
-
-// reportVersion reports r, by how it differs from the last version that has been read.
-func (a *App) reportVersion(w *watched, r *record.Record) {
-	var before record.Content
-	previous := w.last
-	if previous != nil {
-		before, w.replaced = previous.Content, append(w.replaced, previous)
-	}
-	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: shell.ViewRecord(r), Diff: shell.Diff(before.Data, r.Data)}
-	if previous == nil && r.Version > 1 {
-		s.Event = "changed"
-	}
-	s.Serves = w.serves
-	a.Report(s, func() {
-		a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
-		if !r.Owner.Equal(before.Owner) {
-			a.Field("owner", shell.DescribeOwner(&r.Owner))
-		}
-		a.Field("data", s.Diff)
-		a.Field("serves", strings.Join(s.Serves, ", "))
-	})
-}
-
-// reportReadability reports when a name can no longer be read, and when it can again.
-func (a *App) reportReadability(w *watched, err error) {
-	if w.unreadable == (err != nil) {
-		return
-	}
-	w.unreadable = err != nil
-	s := watchEvent{Time: time.Now(), Name: w.name, Event: "readable again", Serves: w.serves}
-	if err != nil {
-		s.Event, s.Error = "unreadable", err.Error()
-	}
-	a.Report(s, func() {
-		a.Printf("%s %s: %s", s.Time.Format(time.DateTime), s.Name, s.Event)
-		a.Field("because", s.Error)
-	})
 }

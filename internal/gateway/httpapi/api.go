@@ -36,7 +36,7 @@ type api struct {
 	seat                      *relay.Seat // nil unless the mirror is certified
 	reader                    *zone.Reader
 	histories, forwards       *queue
-	batches                   *queue
+	batches, feeds            *queue
 	batched                   admit.Budget          // of names
 	lines                     [roster.MaxSeats]line // for forwarded claims
 	status, evidence, mirrors sharedAnswer
@@ -48,6 +48,7 @@ type api struct {
 func New(c *client.Client, seat *relay.Seat) http.Handler {
 	a := &api{client: c, seat: seat, histories: newQueue(maxHistories), forwards: newQueue(maxForwards)}
 	a.batches, a.batched = newQueue(maxBatches), admit.NewBudget(batchedPerSecond)
+	a.feeds = newQueue(max(2, maxFeedShards/c.Verifier().Shards()))
 	a.reader = zone.NewReader(billedArchive{parsedLookups{c}, a})
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
@@ -61,6 +62,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	})))
 	endpoints.Handle("/v1/names/{name}/dates/{version}", only(http.MethodGet, endpoint(a.dates)))
 	endpoints.Handle("/v1/keys/{key}/names", only(http.MethodGet, endpoint(a.namesOfKey)))
+	endpoints.Handle("/v1/changes", only(http.MethodGet, endpoint(a.changes)))
 	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
 	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(a.advise)))

@@ -178,6 +178,35 @@ paths:
                         signed: { type: boolean, description: Whether the mirror has found the key's signature in the name's versions. }
                   next: { type: string, description: The path of the next page. The last page has none. }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: The feed of all changes
+      description: |
+        Returns the records that come next in the ledger, up to about a megabyte from each shard. From one page to the next every
+        version of every name comes once, and a name's versions come in order. The mirror has checked them against certified
+        checkpoints, but sends no proof, so use a mirror of your own. A cursor holds at every mirror.
+
+        The status is 410 if the ledger does not begin with what the cursor has passed, as after a rescue. Begin again then.
+      parameters:
+        - name: after
+          in: query
+          description: The `cursor` of the page before, or `now` to skip the past. Without it the feed begins at the first write.
+          schema: { type: string }
+      responses:
+        "200":
+          description: A page of the feed.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [records, cursor, caught_up]
+                properties:
+                  records: { type: array, items: { $ref: "#/components/schemas/Record" } }
+                  cursor: { type: string }
+                  caught_up: { type: boolean, description: Whether this page ends the ledger. If so wait a second or more before the next. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/names/{name}/dates/{version}:
     get:
       operationId: dates

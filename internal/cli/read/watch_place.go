@@ -1,0 +1,73 @@
+package read
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
+)
+
+// A watchPlace is how far a watch that nobody is looking at has reported. It is saved only after the report, so a crash can repeat an
+// event and never drops one.
+type watchPlace struct {
+	Cursor client.Cursor           `json:"cursor,omitempty"` // of the search for look-alikes
+	Names  map[string]reportedName `json:"names,omitempty"`
+
+	path   string
+	exists bool
+}
+
+type reportedName struct {
+	Version uint64        `json:"version"`
+	Digest  record.Digest `json:"digest"`
+	Rescue  uint64        `json:"rescue,omitempty"`
+}
+
+// loadWatchPlace returns the place of the watch that has these names and flags. Each has its own, since two that shared one would each
+// pass over what the other had reported.
+func (a *App) loadWatchPlace(v *cert.Verifier, names []string, f watchFlags) (*watchPlace, error) {
+	identity := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(f.like)), f.exec, f.past))
+	p := &watchPlace{path: a.RegistryPath(v, fmt.Sprintf("watch-%x", identity[:8]))}
+	err := files.ReadLargeJSON(p.path, p, maxScanFile)
+	if p.exists = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("where this watch had got to cannot be read: %w\nDelete that file to begin afresh.", err)
+	}
+	return p, nil
+}
+
+// save notes what has been reported. While a name cannot be read the names' versions stay as they were, since a manager's turn to be
+// read comes only from the versions of the name that it served.
+func (p *watchPlace) save(w *watcher, cursor client.Cursor) error {
+	names := p.Names
+	if w.hasReadAll() || !p.exists {
+		names = map[string]reportedName{}
+		for _, each := range w.list {
+			if each.beforeGap != nil {
+				each = each.beforeGap
+			}
+			reported := reportedName{each.version, each.digest, each.rescue}
+			if each.last != nil {
+				reported.Digest, reported.Rescue = each.last.Digest(), w.client.Verifier().LastRescue()
+			}
+			if each.started {
+				names[each.name] = reported
+			}
+		}
+	}
+	if p.exists && cursor == p.Cursor && maps.Equal(names, p.Names) {
+		return nil
+	}
+	p.Cursor, p.Names, p.exists = cursor, names, true
+	if err := files.MakeDir(filepath.Dir(p.path)); err != nil {
+		return err
+	}
+	return files.WriteJSON(files.Replace, p.path, p)
+}

@@ -1,0 +1,116 @@
+package lookalike
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/mtibben/confusables"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// With fewer letters than these, most names that are one slip from a word, or hold such a slip, are ordinary words of their own.
+const lettersForASlip, lettersForASlipWithin = 5, 6
+
+// A Word is a brand or a title that somebody may imitate.
+type Word struct {
+	label string // as people write it
+	shape []rune
+}
+
+// NewWord takes anything that could be claimed as a name.
+func NewWord(text string) (Word, error) {
+	name, err := record.Canonical(text)
+	if err != nil {
+		return Word{}, err
+	}
+	if name == record.RosterName {
+		return Word{}, fmt.Errorf("%s is not a word", text)
+	}
+	label := labelOf(name)
+	return Word{label, shape(label)}, nil
+}
+
+func (w Word) String() string { return w.label }
+
+// Likeness says how a canonical name resembles the first of some words that it does resemble. It returns "" if there is none.
+func Likeness(name string, words []Word) string {
+	label := labelOf(name)
+	seen := shape(label)
+	text := string(seen)
+	for _, w := range words {
+		letters := utf8.RuneCountInString(w.label)
+		switch {
+		case label == w.label:
+			return "is " + w.label
+		case text == string(w.shape):
+			return "looks like " + w.label
+		case strings.Contains(text, string(w.shape)):
+			return "has " + w.label + " in it, or letters that look like it"
+		case letters >= lettersForASlip && slips(w.shape, seen, false) <= 1:
+			return "is one slip from " + w.label
+		case letters >= lettersForASlipWithin && slips(w.shape, seen, true) <= 1:
+			return "has " + w.label + " in it, with one slip"
+		}
+	}
+	return ""
+}
+
+func labelOf(name string) string {
+	if strings.HasPrefix(name, "xn--") {
+		name = Unicode(name)
+	}
+	return strings.TrimSuffix(name, record.Suffix)
+}
+
+// standIns are what imitators use in ASCII. Unicode's tables have only some of these, and spell m as rn, which would make one slip two.
+var standIns = strings.NewReplacer("-", "", "0", "o", "1", "l", "i", "l", "3", "e", "4", "a", "5", "s", "rn", "m", "vv", "w")
+
+// shape is the same for two labels that differ only in hyphens, accents and letters that pass for one another.
+func shape(label string) []rune {
+	if strings.ContainsFunc(label, func(r rune) bool { return r > unicode.MaxASCII }) {
+		label = strings.Map(func(r rune) rune {
+			if unicode.Is(unicode.Mn, r) {
+				return -1
+			}
+			return unicode.ToLower(r)
+		}, confusables.Skeleton(label))
+	}
+	return []rune(standIns.Replace(label))
+}
+
+// slips counts the letters that must be added, dropped, changed or swapped with a neighbour to turn word into label, or else into the
+// nearest stretch within it.
+func slips(word, label []rune, within bool) int {
+	// Each row has, for every start of word, the slips to the label's letters so far.
+	size := len(word) + 1
+	cells := make([]int, 3*size)
+	older, old, row := cells[:size], cells[size:2*size], cells[2*size:]
+	for i := range row {
+		row[i] = i
+	}
+	least := len(word)
+	for j, letter := range label {
+		older, old, row = old, row, older
+		if row[0] = j + 1; within {
+			row[0] = 0
+		}
+		for i, wanted := range word {
+			change := old[i]
+			if letter != wanted {
+				change++
+			}
+			row[i+1] = min(change, old[i+1]+1, row[i]+1)
+			if isSwapped := i > 0 && j > 0 && word[i-1] == letter && label[j-1] == wanted; isSwapped {
+				row[i+1] = min(row[i+1], older[i-1]+1)
+			}
+		}
+		least = min(least, row[len(word)])
+	}
+	if within {
+		return least
+	}
+	return row[len(word)]
+}
