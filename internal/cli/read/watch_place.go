@@ -38,7 +38,7 @@ func (a *App) loadWatchPlace(v *cert.Verifier, names []string, f watchFlags) (*w
 	p := &watchPlace{path: a.RegistryPath(v, fmt.Sprintf("watch-%x", identity[:8]))}
 	err := files.ReadLargeJSON(p.path, p, maxScanFile)
 	if p.exists = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("where this watch had got to cannot be read: %w\nDelete that file to begin afresh.", err)
+		return nil, fmt.Errorf("this watch cannot read where it had got to, and begins afresh if you delete the file: %w", err)
 	}
 	return p, nil
 }
