@@ -41,11 +41,7 @@ func (g *Opening) codeProven(c *codec.Codec) {
 
 // noteProven keeps, for the basis, the shares that are held of a whole envelope.
 func (g *Opening) noteProven() {
-	commitments := make([]record.Digest, g.size)
-	for seat := range commitments {
-		commitments[seat] = *g.envelope.commitment(seat)
-	}
-	tree := merkle.New(commitments)
+	tree := merkle.New(g.envelope.commitments(nil, g.size))
 	for seat := range g.held.Seats() {
 		g.proven = append(g.proven, provenShare{seat, g.shares[seat], tree.Path(seat)})
 	}

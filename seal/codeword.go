@@ -3,6 +3,7 @@ package seal
 import (
 	"encoding/binary"
 
+	"github.com/ark-registry/ark/internal/simd"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -16,14 +17,7 @@ type codeword [roster.MaxSeats]Share
 func (c *codeword) extend(known roster.Set, size roster.Size) {
 	var sums [roster.MaxSeats]words
 	missing := size.All() &^ known
-	// The weight of from at to is the product of to−other over the other known seats, divided by that of from−other. Here each product
-	// is a sum of logarithms, to which a seat adds nothing for itself.
-	var products [roster.MaxSeats]uint
-	for other := range known.Seats() {
-		for seat := range int(size) {
-			products[seat] += uint(logarithms[seat^other])
-		}
-	}
+	weights := weightsFrom(known, size)
 	for from := range known.Seats() {
 		// Any multiple of the share is the sum of one for the weight's lower four bits, and one for its upper four.
 		var multiples [2][16]words
@@ -36,7 +30,7 @@ func (c *codeword) extend(known roster.Set, size roster.Size) {
 			}
 		}
 		for to := range missing.Seats() {
-			weight := powers[(255*roster.MaxSeats+products[to]-uint(logarithms[to^from])-products[from])%255]
+			weight := weights.of(from, to)
 			sums[to] = sums[to].plus(multiples[0][weight%16]).plus(multiples[1][weight/16])
 		}
 	}
@@ -44,6 +38,53 @@ func (c *codeword) extend(known roster.Set, size roster.Size) {
 		binary.LittleEndian.PutUint64(c[to][:8], sums[to].low)
 		binary.LittleEndian.PutUint64(c[to][8:], sums[to].high)
 	}
+}
+
+// The weight of the known seat from at the seat to is the product of to−other over the other known seats, divided by that of from−other.
+// weights holds each seat's product as a sum of logarithms, to which a seat adds nothing for itself.
+type weights [roster.MaxSeats]uint
+
+func weightsFrom(known roster.Set, size roster.Size) (w weights) {
+	for other := range known.Seats() {
+		for seat := range int(size) {
+			w[seat] += uint(logarithms[seat^other])
+		}
+	}
+	return w
+}
+
+func (w *weights) of(from, to int) byte {
+	return powers[(255*roster.MaxSeats+w[to]-uint(logarithms[to^from])-w[from])%255]
+}
+
+// A decoder extends one codeword after another, with vector instructions if the processor has them. The envelopes of a block are nearly
+// all opened by the same seats, so it keeps their weights.
+type decoder struct {
+	known   roster.Set
+	size    roster.Size
+	factors [roster.MaxSeats]simd.Factors // by the known seat
+}
+
+func (d *decoder) extend(c *codeword, known roster.Set, size roster.Size) {
+	if !simd.Multiplies {
+		c.extend(known, size)
+		return
+	}
+	if known != d.known || size != d.size {
+		*d = decoder{known: known, size: size}
+		weights := weightsFrom(known, size)
+		for from := range known.Seats() {
+			d.factors[from].Set(from, 1)
+			for to := range (size.All() &^ known).Seats() {
+				d.factors[from].Set(to, weights.of(from, to))
+			}
+		}
+	}
+	var sums [roster.MaxSeats]Share
+	for from := range known.Seats() {
+		simd.AddMultiples(&sums, &d.factors[from], &c[from])
+	}
+	*c = sums
 }
 
 // words holds a share as two machine words, so that eight elements of the field are worked on at once.

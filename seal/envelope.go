@@ -130,11 +130,22 @@ func (e Envelope) idFrom(identity, registry record.Digest, shard int, size roste
 	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, identity[:])
 }
 
-// commit hashes a seat's share. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
+// commit hashes a seat's share.
 func (e Envelope) commit(seat int, share *Share) record.Digest {
-	const purpose = "ark/envelope-share\x00" // An opening makes 13 of these hashes, which is quicker without the loop in hash.
-	buf := append(make([]byte, 0, len(purpose)+x25519.Size+1+ShareSize), purpose...)
-	return sha256.Sum256(append(append(append(buf, e.point()[:]...), byte(seat)), share[:]...))
+	var m committed
+	m.set(e, seat, share)
+	return sha256.Sum256(m[:])
+}
+
+const commitPurpose = "ark/envelope-share\x00"
+
+// committed is what a commitment is the hash of. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
+type committed [len(commitPurpose) + x25519.Size + 1 + ShareSize]byte
+
+func (m *committed) set(e Envelope, seat int, share *Share) {
+	const seatAt = len(commitPurpose) + x25519.Size
+	copy(m[:len(commitPurpose)], commitPurpose)
+	*(*x25519.Key)(m[len(commitPurpose):]), m[seatAt], *(*Share)(m[seatAt+1:]) = *e.point(), byte(seat), *share
 }
 
 // wrap hides a share from all who lack the secret that the claimant shares with a seat. It is its own inverse.

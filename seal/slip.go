@@ -48,9 +48,9 @@ func (e Envelope) bodyAt(size roster.Size) int {
 	return rootEnd + ShareSize + (e.form()-bare)*sha256.Size
 }
 
-// commitments appends those of a whole envelope.
-func (e Envelope) commitments(to []record.Digest) []record.Digest {
-	for seat := range int(e.seats()) {
+// commitments appends those of an envelope that has them.
+func (e Envelope) commitments(to []record.Digest, size roster.Size) []record.Digest {
+	for seat := range int(size) {
 		to = append(to, *e.commitment(seat))
 	}
 	return to
@@ -58,7 +58,7 @@ func (e Envelope) commitments(to []record.Digest) []record.Digest {
 
 func (e Envelope) root() record.Digest {
 	if e.form() == whole {
-		return merkle.Root(e.commitments(make([]record.Digest, 0, roster.MaxSeats)))
+		return merkle.Root(e.commitments(make([]record.Digest, 0, roster.MaxSeats), e.seats()))
 	}
 	return record.Digest(e[commitmentsAt:])
 }
@@ -104,7 +104,7 @@ func Hash(envelopes ...Envelope) []*Hashed {
 	for i, e := range envelopes {
 		h := &Hashed{Envelope: e, digest: e.Digest()}
 		if all[i] = h; e.form() == whole {
-			h.tree = merkle.New(e.commitments(make([]record.Digest, 0, e.seats())))
+			h.tree = merkle.New(e.commitments(make([]record.Digest, 0, e.seats()), e.seats()))
 			h.identity = e.identityUnder(h.tree.Root())
 		} else {
 			h.identity = e.Identity()

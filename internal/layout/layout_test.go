@@ -150,8 +150,8 @@ var outside = map[string][]string{
 	module + wire: {"AgeSince"},
 }
 
-// harmless are the names of those packages that reach nothing.
-var harmless = []string{"net.SplitHostPort", "os.ErrNotExist"}
+// harmless are the names of those packages that reach nothing. The processor's features only choose among codes with the same results.
+var harmless = []string{"net.SplitHostPort", "os.ErrNotExist", "golang.org/x/sys/cpu.X86"}
 
 const (
 	disk = "internal/store/disk" // has the interface through which the core is given its files, and also the real directory behind it

@@ -1,0 +1,87 @@
+package seal
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/simd"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// abreast is how many openings are worked on together. Their hashes fill the lanes of a simd.Hasher, and stay in the processor's cache.
+const abreast = 32
+
+// A bench has the room for that work.
+type bench struct {
+	hasher  simd.Hasher
+	decoder decoder
+	hashes  [abreast][roster.MaxSeats]record.Digest
+	trees   [abreast][]record.Digest
+	fits    [abreast]bool
+}
+
+var benches = sync.Pool{New: func() any { return new(bench) }}
+
+func (b *bench) commit(into *record.Digest, e Envelope, seat int, share *Share) {
+	(*committed)(b.hasher.Next(into, len(committed{}))).set(e, seat, share)
+}
+
+// offer is Opening.Offer for each of some openings, which it overwrites in the list.
+func (b *bench) offer(some []*Opening, seat int, column []byte) {
+	share := func(i int) *Share { return (*Share)(column[i*ShareSize:]) }
+	needs := func(g *Opening) bool { return g.state == gathering && 0 <= seat && seat < int(g.size) }
+	for i, g := range some {
+		if needs(g) && g.envelope.hasCommitments() {
+			b.commit(&b.hashes[i][0], g.envelope, seat, share(i))
+		}
+	}
+	b.hasher.Flush()
+	ready := some[:0]
+	for i, g := range some {
+		if !needs(g) {
+			continue
+		}
+		credible := *share(i) != Share{}
+		if g.envelope.hasCommitments() {
+			credible = b.hashes[i][0] == *g.envelope.commitment(seat)
+		}
+		if credible && g.hold(seat, *share(i)) {
+			ready = append(ready, g)
+		}
+	}
+	for i, fits := range b.fit(ready) {
+		if g := ready[i]; g.envelope.hasCommitments() { // Each share was proven, so only the claimant can be to blame.
+			g.conclude(fits, misdealt)
+		} else {
+			g.conclude(fits, inDoubt)
+		}
+	}
+}
+
+// fit works out the other shares of some openings that hold f+1, and reports for each whether its envelope commits to them all.
+//
+// A claimant could commit to shares that are no codeword, so that operators who used different ones found different keys. Checking
+// all the commitments makes such an envelope void for everybody.
+func (b *bench) fit(some []*Opening) []bool {
+	trees := b.trees[:0]
+	for i, g := range some {
+		b.decoder.extend(&g.shares, g.held, g.size)
+		for seat := range int(g.size) {
+			b.commit(&b.hashes[i][seat], g.envelope, seat, &g.shares[seat])
+		}
+		if !g.envelope.hasCommitments() {
+			trees = append(trees, b.hashes[i][:g.size])
+		}
+	}
+	b.hasher.Roots(trees)
+	var theirs [roster.MaxSeats]record.Digest
+	for i, g := range some {
+		if e := g.envelope; e.hasCommitments() {
+			b.fits[i] = slices.Equal(b.hashes[i][:g.size], e.commitments(theirs[:0], g.size))
+		} else {
+			b.fits[i] = b.hashes[i][0] == e.root()
+		}
+	}
+	return b.fits[:len(some)]
+}
