@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
@@ -61,13 +60,7 @@ func (t *Tree) Refit(c *Change) error {
 		return nil
 	}
 	c.tree, c.top = nil, nil
-	parallel.Modestly(len(c.parts), c.versions >= manyEntries, func(i int) {
-		change, with := &c.parts[i], readers.Get().(*reader)
-		defer readers.Put(with)
-		p := &t.parts[change.number]
-		change.steps, change.names, change.err = make(steps, 0, 10*len(change.entries)), p.names, nil
-		change.hash = change.plan(p, with, p.root, wholePart(change.number), change.entries)
-	})
+	parallel.Modestly(len(c.parts), c.versions >= manyEntries, func(i int) { c.parts[i].plan(&t.parts[c.parts[i].number]) })
 	for i := range c.parts {
 		if err := c.parts[i].err; err != nil {
 			return err
@@ -95,25 +88,16 @@ func (c *Change) sum(t *Tree, at, depth int, changes []partChange) (s summary) {
 	return s
 }
 
-// plan returns what the subtree at r will hash to, with entries in it.
-func (c *partChange) plan(p *part, with *reader, r ref, b branch, entries []Entry) record.Digest {
-	if r <= 0 {
-		old, err := p.bucket(with, r, &b)
-		if err != nil {
-			c.err = err
-			return record.Digest{}
-		}
-		with.changed = merge(with.changed[:0], old, entries)
-		c.names += uint64(len(with.changed) - len(old))
-		return c.steps.plan(with.changed, b.depth, p.bucketSize())
+// plan works out the steps of the change.
+func (c *partChange) plan(p *part) {
+	pl := planners.Get().(*planner)
+	defer planners.Put(pl)
+	c.names = p.names
+	p.warmFor(c.entries)
+	_, c.err = pl.change(0, p, p.root, wholePart(c.number), c.entries, &c.names)
+	if c.steps = pl.finish(nil); c.err == nil {
+		c.hash = c.steps[0].hash
 	}
-	at, below := c.steps.fork(), *p.below(r)
-	for side, some := range halves(entries, b.depth) {
-		if len(some) > 0 {
-			below[side] = c.plan(p, with, p.fork(r)[side], b.child(side), some)
-		}
-	}
-	return c.steps.join(at, &below[0], &below[1])
 }
 
 // Apply makes a change. It neither reads nor hashes, so it is quick and cannot fail. The tree must have the contents that it had when
@@ -125,6 +109,7 @@ func (t *Tree) Apply(c *Change) {
 	parallel.For(len(c.parts), c.versions >= manyEntries, func(i int) {
 		change := &c.parts[i]
 		p := &t.parts[change.number]
+		p.warmFor(change.entries)
 		p.root, p.hash = p.apply(p.root, partBits, change.entries, new(change.steps))
 		p.sinceOutline.versions += uint64(change.versions)
 		p.sinceOutline.names += change.names - p.names
@@ -169,40 +154,4 @@ func (p *part) shape(r ref, depth int, s *steps) (ref, record.Digest) {
 		}
 	}
 	return r, step.hash
-}
-
-// steps describe the forks and buckets that change, each fork before its children.
-type steps []step
-
-type step struct {
-	hash record.Digest
-	fork bool
-}
-
-// plan adds the steps for a subtree with just these entries, in buckets of at most so many, and returns its hash.
-func (s *steps) plan(entries []Entry, depth, most int) record.Digest {
-	if len(entries) <= most {
-		hash := hashEntries(entries, depth)
-		*s = append(*s, step{hash: hash})
-		return hash
-	}
-	at, sides := s.fork(), halves(entries, depth)
-	left, right := s.plan(sides[0], depth+1, most), s.plan(sides[1], depth+1, most)
-	return s.join(at, &left, &right)
-}
-
-// fork adds a step whose hash is left to join.
-func (s *steps) fork() (at int) {
-	*s = append(*s, step{fork: true})
-	return len(*s) - 1
-}
-
-func (s *steps) join(at int, left, right *record.Digest) record.Digest {
-	(*s)[at].hash = merkle.Parent(left, right)
-	return (*s)[at].hash
-}
-
-func (s *steps) next() (first *step) {
-	first, *s = &(*s)[0], (*s)[1:]
-	return first
 }

@@ -41,7 +41,9 @@ func compare(a, b *record.NameHash) int { return bytes.Compare(a[:], b[:]) }
 
 func bySlot(a, b Entry) int { return a.Slot.Compare(b.Slot) }
 
-func bit(name *record.NameHash, depth int) int { return int(name[depth/8] >> (7 - depth%8) & 1) }
+func bit(name *record.NameHash, depth int) int {
+	return int(name[uint(depth)/8] >> (7 - uint(depth)%8) & 1)
+}
 
 // A branch is the names that share their first bits, and so a subtree.
 type branch struct {
@@ -87,7 +89,14 @@ func hashEntries(entries []Entry, depth int) record.Digest {
 
 // halves divides the sorted entries of one subtree between its children.
 func halves(entries []Entry, depth int) [2][]Entry {
-	n := sort.Search(len(entries), func(i int) bool { return bit(&entries[i].Slot.Name, depth) == 1 })
+	n := len(entries)
+	if n > largeBucket {
+		n = sort.Search(n, func(i int) bool { return bit(&entries[i].Slot.Name, depth) == 1 })
+	} else { // The processor would guess wrong at every other step of a search.
+		for i := range entries {
+			n -= bit(&entries[i].Slot.Name, depth)
+		}
+	}
 	return [2][]Entry{entries[:n], entries[n:]}
 }
 

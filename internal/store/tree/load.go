@@ -129,8 +129,9 @@ func (p *part) rehash(c Config, b branch) error {
 	if err := p.image.check(); err != nil || p.image == nil && p.root == 0 {
 		return err
 	}
-	h := rehasher{part: p, with: readers.Get().(*reader), most: p.bucketSize()}
-	defer readers.Put(h.with)
+	h := rehasher{part: p, planner: planners.Get().(*planner), most: p.bucketSize()}
+	defer planners.Put(h.planner)
+	h.with = &h.planner.reader
 	if p.unproven, h.outline = nil, p.readOutline(c.FS, h.with); h.outline != nil {
 		p.root, p.hash = h.recall(p.root, b)
 		p.names, p.unproven = p.outline.Names+p.sinceOutline.names, new(atomic.Int32)
@@ -148,6 +149,7 @@ func (p *part) rehash(c Config, b branch) error {
 
 type rehasher struct {
 	*part
+	planner *planner
 	with    *reader
 	most    int
 	steps   steps
@@ -176,7 +178,7 @@ func (h *rehasher) refresh(r ref, hash record.Digest, b branch) (ref, record.Dig
 	if h.err != nil {
 		return r, hash
 	}
-	h.counted, h.steps = h.counted+uint64(len(entries)), h.steps[:0]
-	h.steps.plan(entries, b.depth, h.most)
+	h.planner.buckets(0, entries, b.depth, h.most)
+	h.counted, h.steps = h.counted+uint64(len(entries)), h.planner.finish(h.steps[:0])
 	return h.shape(r, b.depth, new(h.steps))
 }

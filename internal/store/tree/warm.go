@@ -3,6 +3,7 @@ package tree
 import (
 	"iter"
 	"runtime"
+	"slices"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -17,12 +18,14 @@ const warmGroup = 32
 func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		var names [warmGroup]record.NameHash
+		var walks [warmGroup]walk
 		for first := 0; first < n; first += warmGroup {
 			group := names[:min(warmGroup, n-first)]
 			for i := range group {
 				group[i] = name(first + i)
+				walks[i] = t.partOf(&group[i]).walkTo(&group[i])
 			}
-			t.warm(group)
+			warm(walks[:len(group)])
 			for i := range group {
 				if !yield(first + i) {
 					return
@@ -32,25 +35,38 @@ func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 	}
 }
 
-func (t *Tree) warm(names []record.NameHash) {
-	if len(names) < 2 {
-		return
+// warmFor brings into the cache the forks and buckets on the way to some entries of a part.
+func (p *part) warmFor(entries []Entry) {
+	var walks [warmGroup]walk
+	// More would push the first out again. They are then so dense that the trie is read nearly in order.
+	for group := range slices.Chunk(entries[:min(len(entries), 64*warmGroup)], warmGroup) {
+		for i := range group {
+			walks[i] = p.walkTo(&group[i].Slot.Name)
+		}
+		warm(walks[:len(group)])
 	}
-	var at [warmGroup]ref
-	for i := range names {
-		at[i] = t.partOf(&names[i]).root
-	}
+}
+
+// A walk is how far warm has come on the way to a name.
+type walk struct {
+	part *part
+	name *record.NameHash
+	at   ref
+}
+
+func (p *part) walkTo(name *record.NameHash) walk { return walk{p, name, p.root} }
+
+func warm(walks []walk) {
 	var touched byte
-	for depth, walking := partBits, true; walking; depth++ {
+	for depth, walking := partBits, len(walks) > 1; walking; depth++ {
 		walking = false
-		for i := range names {
-			switch p := t.partOf(&names[i]); {
-			case at[i] > 0:
-				hashes := p.below(at[i])
-				at[i], touched, walking = p.fork(at[i])[bit(&names[i], depth)], touched^hashes[0][0], true
-			case at[i] < 0:
-				l := p.leaf(at[i])
-				at[i], touched, walking = l.next, touched^l.packed[0], true
+		for i := range walks {
+			switch w := &walks[i]; {
+			case w.at > 0:
+				w.at, touched, walking = w.part.fork(w.at)[bit(w.name, depth)], touched^w.part.below(w.at)[0][0], true
+			case w.at < 0:
+				l := w.part.leaf(w.at)
+				w.at, touched, walking = l.next, touched^l.packed[0], true
 			}
 		}
 	}
