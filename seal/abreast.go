@@ -1,8 +1,11 @@
 package seal
 
 import (
+	"crypto/subtle"
 	"slices"
 	"sync"
+
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/ark-registry/ark/internal/simd"
 	"github.com/ark-registry/ark/record"
@@ -19,12 +22,69 @@ type bench struct {
 	hashes  [abreast][roster.MaxSeats]record.Digest
 	trees   [abreast][]record.Digest
 	fits    [abreast]bool
+
+	unwrappings []unwrapping
+	leaves      [abreast]record.Digest
 }
 
 var benches = sync.Pool{New: func() any { return new(bench) }}
 
 func (b *bench) commit(into *record.Digest, e Envelope, seat int, share *Share) {
 	(*committed)(b.hasher.Next(into, len(committed{}))).set(e, seat, share)
+}
+
+// An unwrapping is an envelope for which Opener.mayHaveShare, and where its share goes.
+type unwrapping struct {
+	envelope Envelope
+	identity *record.Digest
+	secret   *x25519.Key
+	share    *Share
+}
+
+// unwrap sets each share, or leaves it zeros if it is not good.
+func (b *bench) unwrap(o *Opener, some []unwrapping) {
+	const id, pad, commitment = 0, 1, 2
+	size := o.roster.Size()
+	for i, u := range some {
+		if e := u.envelope; e.form() == flat {
+			b.hashes[i][id] = e.id(o.registry, o.shard, size)
+		} else {
+			b.hasher.Add(&b.hashes[i][id], idPurpose, o.registry[:], []byte{byte(o.shard)}, u.identity[:])
+		}
+	}
+	b.hasher.Flush()
+	for i, u := range some {
+		b.hasher.Add(&b.hashes[i][pad], wrapPurpose, u.secret[:], b.hashes[i][id][:], []byte{byte(o.seat)})
+	}
+	b.hasher.Flush()
+	var slips [abreast]Envelope
+	cut := 0
+	for i, u := range some {
+		e, into := u.envelope, &b.hashes[i][commitment]
+		if !e.hasCommitments() {
+			slips[cut], into = e, &b.leaves[cut]
+			cut++
+		}
+		subtle.XORBytes(u.share[:], e.wrapped(o.seat, size)[:], b.hashes[i][pad][:ShareSize])
+		b.commit(into, e, o.seat, u.share)
+	}
+	b.hasher.Climb(b.leaves[:cut], o.seat, int(size), func(i int) []byte { return slips[i][slipPathAt:] })
+	roots := b.leaves[:cut]
+	for i, u := range some {
+		var proven bool
+		if e := u.envelope; e.hasCommitments() {
+			proven = b.hashes[i][commitment] == *e.commitment(o.seat)
+		} else {
+			proven, roots = roots[0] == e.root(), roots[1:]
+		}
+		if !proven || isZero(u.secret) { // Everybody knows the secret of a point of small order.
+			*u.share = Share{}
+		}
+	}
+}
+
+func isZero(secret *x25519.Key) bool {
+	return subtle.ConstantTimeCompare(secret[:], new(x25519.Key)[:]) == 1
 }
 
 // offer is Opening.Offer for each of some openings, which it overwrites in the list.

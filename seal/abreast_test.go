@@ -6,7 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cloudflare/circl/dh/x25519"
+
 	"github.com/ark-registry/ark/internal/simd"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -14,6 +17,71 @@ func withoutVectors(do func()) {
 	defer func(hashes, multiplies bool) { simd.Hashes, simd.Multiplies = hashes, multiplies }(simd.Hashes, simd.Multiplies)
 	simd.Hashes, simd.Multiplies = false, false
 	do()
+}
+
+// shareOf is the rule for one envelope, as docs/protocol.md has it.
+func shareOf(o *Opener, e Envelope) Share {
+	size := o.roster.Size()
+	var secret x25519.Key
+	if e.CheckAnyForm(size) != nil || e.form() == bare || e.Roster() != o.roster.Version() || !x25519.Shared(&secret, &o.secrets.private, e.point()) {
+		return Share{}
+	}
+	share := wrap(e.wrapped(o.seat, size), &secret, new(e.id(o.registry, o.shard, size)), o.seat)
+	if !e.proves(o.seat, &share, e.slipPath(nil)) {
+		return Share{}
+	}
+	return share
+}
+
+func TestManySharesAreEachThatOfTheRule(t *testing.T) {
+	dice, good, exchanged := rand.New(rand.NewPCG(3, 4)), 0, 0
+	byLibrary := func(private *[32]byte, points [][32]byte) {
+		for i, point := range points {
+			x25519.Shared((*x25519.Key)(&points[i]), (*x25519.Key)(private), (*x25519.Key)(&point))
+			exchanged++
+		}
+	}
+	for _, size := range []roster.Size{4, 13} {
+		w := newWorld(size)
+		claim := w.claim("example.ark", 1, 0)
+		large, shard := w.claim("example.ark", 1, 2000), shardOf(claim)
+		// A claimant who uses a point of small order wraps each share under a secret of zeros.
+		open := &Sealer{registry: w.id, roster: w.roster, random: w.sealer.random, secrets: make([]x25519.Key, size)}
+		sealers := []*Sealer{w.sealer, NewSealerWithRand(w.id, w.roster, w.sealer.random), NewSealerWithRand(w.id, w.roster, w.sealer.random), open}
+		for seat, o := range w.openers[shard] {
+			envelopes, want := make([]Envelope, 2*abreast+dice.IntN(abreast)), []Share(nil)
+			for i := range envelopes {
+				e := sealers[dice.IntN(len(sealers))].Seal([]*record.Record{claim, claim, large}[dice.IntN(3)])
+				e = slices.Clone([]Envelope{e, e.CopyFor(seat), e.CopyFor(seat), e.CopyFor(dice.IntN(int(size))), w.bare(e)}[dice.IntN(5)])
+				switch dice.IntN(8) {
+				case 0:
+					e[dice.IntN(min(len(e), 250))] ^= 1 << dice.IntN(8)
+				case 1:
+					e = e[:dice.IntN(len(e))]
+				}
+				if envelopes[i], want = e, append(want, shareOf(o, e)); want[i] != (Share{}) {
+					good++
+				}
+			}
+			identities := Identities(envelopes)
+			if !slices.EqualFunc(identities, envelopes, func(d record.Digest, e Envelope) bool { return d == e.Identity() }) {
+				t.Fatal("an identity is wrong")
+			}
+			if seat%2 == 1 {
+				o.ExchangeBy(byLibrary)
+			}
+			check := func() {
+				if !slices.Equal(o.Shares(envelopes, identities), want) {
+					t.Fatalf("the shares of seat %d of %d are wrong", seat, size)
+				}
+			}
+			check()
+			withoutVectors(check) // Now the secrets are remembered.
+		}
+	}
+	if good < 300 || exchanged == 0 || exchanged > 8*12 {
+		t.Errorf("%d shares were good, and %d exchanges were made together", good, exchanged)
+	}
 }
 
 // Operators with and without vector instructions must make the same of every envelope, or their folds would part.

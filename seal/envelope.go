@@ -120,14 +120,11 @@ func leastLength(claim *record.Record) int {
 // id covers all of e but the wrapped shares, and says where e may be opened. The wrapping depends on it. Otherwise a liar
 // could put a claimant's wrapped shares into another envelope or another shard, have that ordered first, and learn the key.
 func (e Envelope) id(registry record.Digest, shard int, size roster.Size) record.Digest {
-	return e.idFrom(e.Identity(), registry, shard, size)
-}
-
-func (e Envelope) idFrom(identity, registry record.Digest, shard int, size roster.Size) record.Digest {
 	if e.form() == flat {
-		return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
+		return hash(idPurpose, registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
 	}
-	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, identity[:])
+	identity := e.Identity()
+	return hash(idPurpose, registry[:], []byte{byte(shard)}, identity[:])
 }
 
 // commit hashes a seat's share.
@@ -137,7 +134,12 @@ func (e Envelope) commit(seat int, share *Share) record.Digest {
 	return sha256.Sum256(m[:])
 }
 
-const commitPurpose = "ark/envelope-share\x00"
+const (
+	idPurpose       = "ark/envelope-id\x00"
+	identityPurpose = "ark/envelope-identity\x00"
+	commitPurpose   = "ark/envelope-share\x00"
+	wrapPurpose     = "ark/envelope-wrap\x00"
+)
 
 // committed is what a commitment is the hash of. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
 type committed [len(commitPurpose) + x25519.Size + 1 + ShareSize]byte
@@ -150,7 +152,7 @@ func (m *committed) set(e Envelope, seat int, share *Share) {
 
 // wrap hides a share from all who lack the secret that the claimant shares with a seat. It is its own inverse.
 func wrap(share *Share, secret *x25519.Key, id *record.Digest, seat int) (wrapped Share) {
-	pad := hash("ark/envelope-wrap\x00", secret[:], id[:], []byte{byte(seat)})
+	pad := hash(wrapPurpose, secret[:], id[:], []byte{byte(seat)})
 	subtle.XORBytes(wrapped[:], share[:], pad[:ShareSize])
 	return wrapped
 }

@@ -17,8 +17,9 @@ const (
 	whole
 	bare // A slip has this plus the length of its path.
 
-	deepest = 4 // a path among roster.MaxSeats
-	rootEnd = commitmentsAt + sha256.Size
+	deepest    = 4 // a path among roster.MaxSeats
+	rootEnd    = commitmentsAt + sha256.Size
+	slipPathAt = rootEnd + ShareSize
 )
 
 // A Path shows that a share belongs to an envelope, to an operator that has only the root.
@@ -66,7 +67,7 @@ func (e Envelope) root() record.Digest {
 // slipPath appends the path in a slip.
 func (e Envelope) slipPath(to Path) Path {
 	for i := range e.form() - bare {
-		to = append(to, record.Digest(e[rootEnd+ShareSize+i*sha256.Size:]))
+		to = append(to, record.Digest(e[slipPathAt+i*sha256.Size:]))
 	}
 	return to
 }
@@ -87,8 +88,24 @@ func (e Envelope) Identity() record.Digest {
 	return e.identityUnder(e.root())
 }
 
+// Identities returns the Identity of each envelope, and is several times quicker for those that have been cut.
+func Identities(envelopes []Envelope) []record.Digest {
+	b := benches.Get().(*bench)
+	defer benches.Put(b)
+	identities := make([]record.Digest, len(envelopes))
+	for i, e := range envelopes {
+		if e.hasCommitments() || e.CheckAnyForm(e.seats()) != nil {
+			identities[i] = e.Identity()
+		} else {
+			b.hasher.Add(&identities[i], identityPurpose, e[1:rootEnd], e.body(e.seats()))
+		}
+	}
+	b.hasher.Flush()
+	return identities
+}
+
 func (e Envelope) identityUnder(root record.Digest) record.Digest {
-	return hash("ark/envelope-identity\x00", e[1:commitmentsAt], root[:], e.body(e.seats()))
+	return hash(identityPurpose, e[1:commitmentsAt], root[:], e.body(e.seats()))
 }
 
 // A Hashed is an envelope with all the hashes that a seat needs to take it in and deal it. So those can be made once, and on any core.

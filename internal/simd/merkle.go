@@ -27,3 +27,20 @@ func (h *Hasher) Roots(lists [][]record.Digest) {
 		}
 	}
 }
+
+// Climb replaces each leaf by what merkle.Climb reaches from it, at one index among count. The path of the ith is path(i), which must
+// hold the digests of as many siblings as that place has. The leaves may be digests that the Hasher still owes.
+func (h *Hasher) Climb(leaves []record.Digest, index, count int, path func(i int) []byte) {
+	h.Flush()
+	for at := 0; count > 1; index, count = index/2, (count+1)/2 {
+		if index^1 >= count {
+			continue
+		}
+		for i := range leaves {
+			children := [2]*record.Digest{&leaves[i], (*record.Digest)(path(i)[at:])}
+			h.Parent(&leaves[i], children[index%2], children[1-index%2])
+		}
+		h.Flush()
+		at += len(record.Digest{})
+	}
+}

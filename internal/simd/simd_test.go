@@ -61,6 +61,32 @@ func TestRootsAreThoseOfPackageMerkle(t *testing.T) {
 	})
 }
 
+func TestClimbingReachesTheRoot(t *testing.T) {
+	bothWays(t, func(t *testing.T, source *rand.ChaCha8) {
+		var h Hasher
+		for place := range 16 * 16 {
+			count := 1 + place/16
+			index := place % count
+			var leaves, want [20]record.Digest
+			var paths [len(leaves)][]byte
+			for i := range leaves {
+				all := make([]record.Digest, count)
+				for at := range all {
+					source.Read(all[at][:])
+				}
+				tree := merkle.New(all)
+				leaves[i], want[i] = all[index], tree.Root()
+				for _, sibling := range tree.Path(index) {
+					paths[i] = append(paths[i], sibling[:]...)
+				}
+			}
+			if h.Climb(leaves[:], index, count, func(i int) []byte { return paths[i] }); leaves != want {
+				t.Fatalf("from %d among %d, the roots are wrong", index, count)
+			}
+		}
+	})
+}
+
 func TestEveryProductInEveryPlace(t *testing.T) {
 	if !Multiplies {
 		t.Skip("the processor lacks the instructions")
