@@ -139,6 +139,8 @@ tests:
       - {series: 'ark_operator_sponsor_quota_per_day{instance="quick", sponsor="acme"}', values: 60x40}
       - {series: 'ark_operator_sponsor_refused_total{instance="rush", sponsor="public"}', values: 0+900x40}
       - {series: 'ark_operator_sponsor_refused_total{instance="rush", sponsor="acme"}', values: 0+5x40}
+      - {series: 'ark_tls_certificate_trouble{instance="unrenewed"}', values: 1x40}
+      - {series: 'ark_tls_certificate_trouble{instance="renewing"}', values: 0x38 1x1}
     promql_expr_test:
       - expr: count by (alertname, instance, kind, seat, sponsor) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -153,4 +155,5 @@ tests:
           - {labels: '{alertname="ArkSponsorListRejected", instance="typo"}', value: 1}
           - {labels: '{alertname="ArkSponsorUseUnstored", instance="full"}', value: 1}
           - {labels: '{alertname="ArkQuotasOversold", instance="oversold"}', value: 1}
+          - {labels: '{alertname="ArkTLSCertificate", instance="unrenewed"}', value: 1}
           - {labels: '{alertname="ArkSponsorOutOfQuota", instance="rush", sponsor="acme"}', value: 1}

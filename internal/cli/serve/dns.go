@@ -153,6 +153,7 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 	return a.serve(ctx, config.Log{}, func(s *service) error {
 		f.Client, f.Roster, f.Log, f.Metrics = c, standingRoster(c.Verifier()), s.log, s.metrics
 		s.tasks.Go(func() error { headroom.KeepTuned(s.ctx); return nil })
+		s.tend(f.Certificate)
 		if dirs != nil {
 			local := mirror.NewLocal(mirror.LocalConfig{Verifier: c.Verifier(), FS: dirs.of, Log: s.log, Metrics: s.metrics})
 			s.tasks.Go(func() error { return local.Run(s.ctx) })

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"slices"
 
@@ -68,7 +67,7 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 }
 
 // read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
-func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
+func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *dns.Certificate, err error) {
 	settings = mirror.Config{Genesis: v.Genesis(), Handed: home.HandedChanges(v), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
 	if f.limits != "" {
 		settings.Limits, err = config.ReadLimits(f.limits)
@@ -86,13 +85,9 @@ func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.
 		}
 	}
 	if f.tlsCert != "" {
-		certificate, err := dns.LoadCertificate(f.tlsCert, f.tlsKey)
-		if err != nil {
-			return settings, nil, err
-		}
-		https = &tls.Config{GetCertificate: certificate.Current}
+		https, err = dns.LoadCertificate(f.tlsCert, f.tlsKey)
 	}
-	return settings, https, nil
+	return settings, https, err
 }
 
 func (a *App) mirror(ctx context.Context, f mirrorFlags) error {

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -12,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/server/mirror"
@@ -19,10 +19,10 @@ import (
 
 // A mirrorServer is a mirror's process: the mirror itself, and the web page, HTTP API and probes in front of it.
 type mirrorServer struct {
-	mirror.Config             // without FS, Listener and what a service provides
-	data, listen  string      // the directory, and the address for clients
-	http, admin   string      // addresses, which may be empty
-	https         *tls.Config // nil for plain HTTP
+	mirror.Config                  // without FS, Listener and what a service provides
+	data, listen  string           // the directory, and the address for clients
+	http, admin   string           // addresses, which may be empty
+	https         *dns.Certificate // nil for plain HTTP
 
 	health atomic.Pointer[mirror.Health] // nil while the mirror starts
 }
@@ -58,7 +58,7 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 			s.warnOfSystem()
 			m.Log, m.Metrics, m.Watch = s.log, s.metrics, func(h mirror.Health) { m.health.Store(&h) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, m.Config) })
-			if err := s.serveHTTP("web page, API and RDAP", m.http, httpapi.New(c, m.Seat), callers, m.https); err != nil {
+			if err := s.serveHTTP("web page, API and RDAP", m.http, httpapi.New(c, m.Seat), callers, s.tend(m.https)); err != nil {
 				return err
 			}
 			return s.serveProbes(m.admin, map[string]func() error{"/readyz": m.probe(mirror.Health.Serving), "/freshz": m.probe(mirror.Health.Proving)})

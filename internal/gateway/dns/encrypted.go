@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -19,58 +18,12 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/headerlines"
-	"github.com/ark-registry/ark/internal/store/files"
 )
 
 const (
 	dohPath = "/dns-query"
 	dohType = "application/dns-message"
 )
-
-// A Certificate is a TLS key pair that is read again from its files once a second at most, so a renewal needs no restart.
-type Certificate struct {
-	certFile, keyFile string
-
-	mu   sync.Mutex
-	pair *tls.Certificate
-	read time.Time
-}
-
-// LoadCertificate reads two PEM files.
-func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
-	pair, err := loadPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("the TLS certificate: %w", err)
-	}
-	return &Certificate{certFile: certFile, keyFile: keyFile, pair: &pair}, nil
-}
-
-// loadPair is tls.LoadX509KeyPair, which would read a file of any size.
-func loadPair(certFile, keyFile string) (tls.Certificate, error) {
-	chain, err := files.ReadText(certFile, files.MaxSmall)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key, err := files.ReadText(keyFile, files.MaxSmall)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(chain, key)
-}
-
-// Current is a tls.Config.GetCertificate. It keeps the last good pair while the two files do not match, as happens in the
-// middle of a renewal.
-func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Since(c.read) > time.Second {
-		c.read = time.Now()
-		if pair, err := loadPair(c.certFile, c.keyFile); err == nil {
-			c.pair = &pair
-		}
-	}
-	return c.pair, nil
-}
 
 // serveTLS serves DNS over TLS (RFC 7858).
 func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
