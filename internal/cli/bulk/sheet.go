@@ -118,7 +118,9 @@ func parseSheet(text string, l layout) (*sheet, error) {
 		s.refuseDoubtful(comments, header)
 	}
 	for _, c := range l.required {
-		if !s.has(c) {
+		if !s.has(c) && !s.hasHeader && slices.ContainsFunc(s.rows[1:min(len(s.rows), maxTitles+1)], isHeader) {
+			return nil, fmt.Errorf("has row %d above its header, which could be a name. Delete that row, or move it below", s.rows[max(0, slices.IndexFunc(s.rows, beginsWithName))].number)
+		} else if !s.has(c) {
 			return nil, fmt.Errorf("needs a header, with the columns %q and %q", nameColumn, c)
 		}
 	}
@@ -215,21 +217,33 @@ func splitAtTabs(line string) []string {
 	return cells
 }
 
+func isHeader(r *row) bool {
+	return slices.ContainsFunc(r.cells, func(cell string) bool { return columnOf(cell) == nameColumn })
+}
+
 // headerIn returns the index of the header, or -1. Titles may come before it, but no row that begins with a name, which would be lost.
 func headerIn(rows []*row) int {
 	for i, r := range rows[:min(len(rows), maxTitles+1)] {
 		if r.err != nil {
 			continue
 		}
-		if slices.ContainsFunc(r.cells, func(cell string) bool { return columnOf(cell) == nameColumn }) {
+		if isHeader(r) {
 			return i
 		}
-		first := slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })
-		if _, err := record.Readable(r.cells[first]); err == nil {
+		if beginsWithName(r) {
 			break
 		}
 	}
 	return -1
+}
+
+func beginsWithName(r *row) bool {
+	first := slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })
+	if r.err != nil || first < 0 {
+		return false
+	}
+	_, err := record.Readable(r.cells[first])
+	return err == nil
 }
 
 // readHeader refuses a column that it does not know. If that were a misspelt "from" or "data", the rows would otherwise be written without.
