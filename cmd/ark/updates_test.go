@@ -25,22 +25,8 @@ func TestUpdateRecipes(t *testing.T) {
 		for _, program := range []string{"nsupdate", "lego", "dig"} {
 			dnstest.Need(t, program)
 		}
-		t.Setenv("PATH", os.Getenv("PATH")+":"+filepath.Dir(dnstest.Need(t, "tsig-keygen")))
-		t.Chdir(t.TempDir())
-		t.Setenv("ARK_HOME", ".")
-		if err := files.WriteJSON(files.Create, "genesis.json", inproc.Start(t, inproc.Options{}).Genesis); err != nil {
-			t.Fatal(err)
-		}
-		shell := func(script string) string {
-			t.Helper()
-			out, err := exec.Command("bash", "-e", "-c", script).CombinedOutput()
-			if err != nil {
-				t.Fatalf("%s\n%v\n%s", script, err, out)
-			}
-			return string(out)
-		}
-		shell("ark keygen; ark claim example")
-		shell(dnstest.Recipe(t, "Giving the server a name of its own") + "ark add example-dns www A 192.0.2.1 --key updates.key")
+		shell := appointUpdater(t)
+		shell("ark add example-dns www A 192.0.2.1 --key updates.key")
 		dnstest.Daemon(t, "127.0.0.1:5300", "ark", "dns", "--timeout", "1m")
 		dnstest.Daemon(t, "127.0.0.1:5302", "bash", "-e", "-c", dnstest.Recipe(t, "Taking updates", "ark updates", "exec ark updates"))
 
@@ -61,6 +47,27 @@ func TestUpdateRecipes(t *testing.T) {
 			t.Errorf("the challenge is still there:\n%s", now)
 		}
 	})
+}
+
+// appointUpdater starts a registry in which example.ark includes example-dns.ark. It returns a way to run scripts that must succeed.
+func appointUpdater(t *testing.T) (shell func(script string) string) {
+	t.Setenv("PATH", os.Getenv("PATH")+":"+filepath.Dir(dnstest.Need(t, "tsig-keygen")))
+	t.Chdir(t.TempDir())
+	t.Setenv("ARK_HOME", ".")
+	if err := files.WriteJSON(files.Create, "genesis.json", inproc.Start(t, inproc.Options{}).Genesis); err != nil {
+		t.Fatal(err)
+	}
+	shell = func(script string) string {
+		t.Helper()
+		out, err := exec.Command("bash", "-e", "-c", script).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s\n%v\n%s", script, err, out)
+		}
+		return string(out)
+	}
+	shell("ark keygen; ark claim example")
+	shell(dnstest.Recipe(t, "Giving the server a name of its own"))
+	return shell
 }
 
 // startPebble runs Let's Encrypt's test authority until the test ends, has lego trust it, and returns its address.

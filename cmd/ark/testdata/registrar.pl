@@ -63,7 +63,8 @@ $acme->renew_domain({name => 'shop.ark', cur_exp_date => '2030-01-01', period =>
 gives(1000, 'renew');
 like($Net::EPP::Simple::Message, qr/do not expire/, 'which says that there is no expiry');
 my $info = $acme->domain_info('shop.ark');
-is_deeply([@$info{qw(clID registrant status exDate)}], ['acme', 'zoe-1', ['clientTransferProhibited'], undef], 'info');
+is_deeply([@$info{qw(clID registrant status)}], ['acme', 'zoe-1', ['clientTransferProhibited']], 'info');
+ok($info->{exDate} gt $info->{crDate}, 'a nominal expiry');
 
 my $code = 'Vq7!mZ2<xK9&pL4"wR8^';
 $acme->update_domain({name => 'shop.ark', rem => {status => ['clientTransferProhibited']}, chg => {authInfo => $code}});

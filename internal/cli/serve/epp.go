@@ -27,7 +27,7 @@ import (
 
 type eppFlags struct {
 	dir, copy, keyFile, listen, admin string
-	randomCodes                       bool
+	randomCodes, showCodes            bool
 	sessions                          int
 }
 
@@ -54,6 +54,7 @@ docs/registrars.md says what each command does here, and what to back up.`,
 	flags.StringVar(&f.copy, "copy", "", "a `directory` on another disk than --dir, for a second copy of contacts and messages")
 	flags.BoolVar(&f.randomCodes, "random-codes", false,
 		`declare that your software draws every transfer code at random, so that codes need not come from "ark epp code"`)
+	flags.BoolVar(&f.showCodes, "show-codes", false, "have <info> give each domain a transfer code and show it, for software that reads codes there")
 	registerAdmin(cmd, &f.admin)
 	a.RegisterSponsor(cmd)
 	cmd.AddCommand(a.eppInitCommand(&f), a.eppCodeCommand())
@@ -163,9 +164,10 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 		}
 		defer a.HandInOnHalt(ctx, c)()
 		return a.serve(ctx, config.Log{}, func(s *service) error {
+			s.tend(certificate)
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
-				Copy: second, RandomCodes: f.randomCodes, Keep: keep,
+				Copy: second, RandomCodes: f.randomCodes, ShowCodes: f.showCodes, Keep: keep,
 			})
 			if err != nil {
 				return explain(err)

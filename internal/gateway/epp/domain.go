@@ -15,6 +15,7 @@ type domain struct {
 	object
 	Name        string    `json:"name"`
 	Transferred time.Time `json:"transferred,omitzero"`
+	Expires     time.Time `json:"expires,omitzero"` // only nominal: see expiry
 	Registrant  string    `json:"registrant,omitempty"`
 	Contacts    []role    `json:"contacts,omitempty"`
 
@@ -30,6 +31,8 @@ type domain struct {
 
 	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.
 	Code *record.PublicKey `json:"code,omitempty"`
+	// Shown has the text of Code, if that was set under Config.ShowCodes.
+	Shown shownCode `json:"shown,omitzero"`
 	// MayBeSpare is set if the store has no memory of setting Code. That key may then be one that was added by hand, for recovery.
 	MayBeSpare bool `json:"may_be_spare,omitempty"`
 

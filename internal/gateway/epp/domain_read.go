@@ -84,6 +84,12 @@ func (c *command) showDomain() (*reply, error) {
 		return nil, err
 	}
 	v, pending, err := c.query(name)
+	if err == nil && pending == nil && c.lacksCode(v.domain) {
+		if err := c.drawCode(name); err != nil {
+			return nil, fmt.Errorf("%s could not be given a transfer code: %w", name, err)
+		}
+		v, pending, err = c.query(name)
+	}
 	if err != nil {
 		return nil, err
 	} else if pending.isClaim() {
@@ -148,7 +154,6 @@ func (v *view) serverStatuses(pending *write, hold *node) (statuses []*node) {
 	return append(statuses, hold)
 }
 
-// domainInfo has no <exDate>, since names do not expire.
 func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts string, statuses ...*node) *reply {
 	if len(d.Servers) == 0 {
 		statuses = append(statuses, statusNode("inactive", ""))
@@ -167,8 +172,10 @@ func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts
 	if (hosts == "all" || hosts == "sub") && c.uses(hostSpace) {
 		data.add(each(slices.Sorted(maps.Keys(d.Hosts)), func(name string) *node { return leaf("host", name) })...)
 	}
-	data.add(d.historyNodes(registrar, certified)...).add(date("trDate", d.Transferred))
-	if d.Code != nil { // An empty password says that a code is set (RFC 9154, section 5.3).
+	data.add(d.historyNodes(registrar, certified)...).add(date("exDate", d.expiry(c.now)), date("trDate", d.Transferred))
+	if code := c.codeToShow(d); code != "" {
+		data.add(element("authInfo", leaf("pw", code)))
+	} else if d.Code != nil { // An empty password says that a code is set (RFC 9154, section 5.3).
 		data.add(element("authInfo", element("pw")))
 	}
 	r := done(data)
@@ -176,21 +183,4 @@ func (c *command) domainInfo(d *domain, certified client.Dates, registrar, hosts
 		r.extension = wrapping("secDNS:infData", each(d.DS, ds.node)...)
 	}
 	return r
-}
-
-// renewDomain succeeds, so that software which renews by the calendar raises no alarm, and says that there was nothing to do.
-func (c *command) renewDomain() (*reply, error) {
-	name := c.object.one("name").domainName()
-	c.object.ignore("curExpDate", "period")
-	if err := c.check(); err != nil {
-		return nil, err
-	}
-	v, err := c.look(c.ctx, name)
-	if err != nil {
-		return nil, err
-	} else if err := v.refuseStranger(); err != nil {
-		return nil, err
-	}
-	r := &reply{Code: completed, Detail: ".ark names do not expire, so nothing was changed", Data: element("domain:renData", leaf("name", name))}
-	return r, v.domain.unless(clientRenewProhibited)
 }

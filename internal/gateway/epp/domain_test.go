@@ -20,19 +20,19 @@ func TestLifeOfADomain(t *testing.T) {
 	create := func() string {
 		return domain("create", "Shop.ARK", `<period unit="y">2</period>`+servers("a.example.net")+`<registrant>ada-1815</registrant><contact type="tech">ada-1815</contact>`, dsData("7"))
 	}
-	r.want(1000, create(), "name=shop.ark", "exDate=")
+	r.want(1000, create(), "name=shop.ark")
 	r.want(2302, create())
 	r.wantServed("shop.ark", "shop.ark. NS a.example.net.", "shop.ark. DS 7 13 2 "+digest)
 	if data := r.record("shop.ark").Data; bytes.Contains(data, []byte("ada")) {
 		t.Errorf("the ledger has the contact: %s", data)
 	}
 	r.want(1000, domain("check", "shop.ark", "<name>free.ark</name><name>shop.com</name><name>shop</name><name>a.shop.ark</name>"), "name@avail=0 1 0 0 0")
-	r.want(1000, domain("info", "shop.ark", ""), "status@s=ok", "clID=acme", "registrant=ada-1815", "hostObj=a.example.net", "keyTag=7", "exDate=")
+	r.want(1000, domain("info", "shop.ark", ""), "status@s=ok", "clID=acme", "registrant=ada-1815", "hostObj=a.example.net", "keyTag=7")
 
 	r.want(1000, domain("update", "shop.ark", add(servers("b.example.net"))+rem(servers("a.example.net"))+chg("<registrant/>"+withCode), rem("<all>true</all>")+add(dsData("8"))))
 	r.wantVersion("shop.ark", 2)
 	r.wantServed("shop.ark", "shop.ark. NS b.example.net.", "shop.ark. DS 8 13 2 "+digest)
-	r.want(1000, domain("renew", "shop.ark", "<curExpDate>2030-01-01</curExpDate>"), "exDate=")
+	r.want(1000, domain("renew", "shop.ark", "<curExpDate>2030-01-01</curExpDate>"))
 	r.want(2305, contact("delete", "ada-1815", ""))
 	r.wantVersion("shop.ark", 2)
 

@@ -47,6 +47,10 @@ func (p parts) serverNames() []string {
 	return each(p.servers, func(s server) string { return s.name })
 }
 
+func (p parts) addresses() []netip.Addr {
+	return slices.Concat(each(p.servers, func(s server) []netip.Addr { return s.addresses })...)
+}
+
 func (p parts) hostObjects() []string {
 	return parts{servers: slices.DeleteFunc(slices.Clone(p.servers), func(s server) bool { return !s.isObject })}.serverNames()
 }
@@ -132,13 +136,17 @@ func (c *command) createDomain() (*reply, error) {
 	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"))
 	registrant := c.object.maybe("registrant").text(0, 16)
 	code, _ := readCode(c.object, name)
-	c.object.ignore("period")
+	expires, notice := c.now.AddDate(0, c.object.maybe("period").months(), 0), c.reviewGlue(added.addresses())
 	if err := c.check(); err != nil {
 		return nil, err
 	} else if err := c.lookAtParents(added.hostObjects()); err != nil {
 		return c.answerFromStore(subject{Name: name}, err)
 	}
-	r := &reply{Code: completed, Detail: ".ark names do not expire", Data: element("domain:creData", leaf("name", name), date("crDate", c.now))}
+	r := &reply{Code: completed, Detail: ".ark names do not expire"}
+	r.Data = element("domain:creData", leaf("name", name), date("crDate", c.now), date("exDate", expires))
+	if notice != "" {
+		r.Detail += ". " + notice
+	}
 	// Software from before RFC 9154 must send some password with every create. As a transfer code, a weak one would give the name away.
 	if err := c.checkCode(code); code != "" && err != nil {
 		code, r.Detail = "", r.Detail+". The domain has no transfer code, since "+err.Error()
@@ -151,7 +159,7 @@ func (c *command) createDomain() (*reply, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.Created, d.Registrant, d.Owned = c.now, registrant, true
+		d.Created, d.Expires, d.Registrant, d.Owned = c.now, expires, registrant, true
 		if release := v.record(); release != nil {
 			d.Version = release.Version
 		}
@@ -180,6 +188,7 @@ func (c *command) updateDomain() (*reply, error) {
 	registrant := chg.maybe("registrant")
 	newRegistrant := registrant.text(0, 16)
 	code, changesCode := readCode(chg, name)
+	notice := c.reviewGlue(added.addresses())
 	if err := c.check(); err != nil {
 		return nil, err
 	} else if err := c.lookAtParents(added.hostObjects()); err != nil {
@@ -208,7 +217,7 @@ func (c *command) updateDomain() (*reply, error) {
 		if !d.Owned && (code != "" || slices.ContainsFunc(statuses.added, func(s status) bool { return s.name == clientTransferProhibited })) {
 			return nil, refuse(notAuthorized, "only its owner's own keys can allow or prohibit a transfer of %s", name)
 		}
-		r := done(nil)
+		r := &reply{Code: completed, Detail: notice}
 		if d.MayBeSpare && changesCode && code == "" {
 			r.Detail = "the second key " + d.Code.Checksummed() + " has been removed"
 		} else if d.MayBeSpare && (changesCode || d.has(clientTransferProhibited)) {

@@ -59,6 +59,18 @@ func (f *field) address() netip.Addr {
 	return address
 }
 
+// reviewGlue rejects the command if it adds an address that no host can have. It returns a warning for the reply, or "".
+func (c *command) reviewGlue(added []netip.Addr) (notice string) {
+	for _, address := range added {
+		warning, err := zone.CheckGlue(address)
+		if err != nil {
+			c.object.reject(againstPolicy, "cannot be saved: %v", err)
+		}
+		notice = cmp.Or(notice, warning)
+	}
+	return notice
+}
+
 func ipVersion(address netip.Addr) string {
 	if address.Is6() {
 		return "v6"
@@ -166,10 +178,11 @@ func (c *command) showHost() (*reply, error) {
 
 func (c *command) createHost() (*reply, error) {
 	name, addresses := c.object.one("name").hostName(), each(c.object.all("addr"), (*field).address)
+	r := done(element("host:creData", leaf("name", name), date("crDate", c.now)))
+	r.Detail = c.reviewGlue(addresses)
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	r := done(element("host:creData", leaf("name", name), date("crDate", c.now)))
 	return c.changeHost(r, hostChange{to: name, edit: func(h *host) (err error) {
 		h.object = c.newObject()
 		h.Addresses, err = edited(nil, nil, addresses)
@@ -181,6 +194,7 @@ func (c *command) updateHost() (*reply, error) {
 	name, newName := c.object.one("name").hostName(), c.object.maybe("chg").maybe("name").hostName()
 	add, rem := c.object.maybe("add"), c.object.maybe("rem")
 	added, removed, statuses := each(add.all("addr"), (*field).address), each(rem.all("addr"), (*field).address), c.readStatusEdit(hostStatuses)
+	r := &reply{Code: completed, Detail: c.reviewGlue(added)}
 	if err := c.check(); err != nil {
 		return nil, err
 	}
@@ -188,7 +202,7 @@ func (c *command) updateHost() (*reply, error) {
 	if (isInArk(name) || isInArk(newName)) && parentOf(name) != parentOf(newName) {
 		return nil, refuse(againstPolicy, "a host cannot be renamed into or out of a .ark name: create %s instead", newName)
 	}
-	return c.changeHost(done(nil), hostChange{from: name, to: newName, edit: func(h *host) (err error) {
+	return c.changeHost(r, hostChange{from: name, to: newName, edit: func(h *host) (err error) {
 		if err := h.update(statuses, c.now); err != nil {
 			return err
 		}

@@ -74,8 +74,8 @@ func TestAStoreOfTheFirstFormatOpensWhole(t *testing.T) {
 	r := newRegistrar(t)
 	var old firstFormat
 	r.restart(func() { old = r.restoreFirstFormat() })
-	// The dates of updates are the ledger's if those are later, and the outcome of the create joins the queue.
-	varying := regexp.MustCompile(`<svTRID>\w+|<domain:up(ID|Date)>[^>]*>|count="\d"`)
+	// The dates of updates are the ledger's if those are later, that release gave no expiry, and the create's outcome joins the queue.
+	varying := regexp.MustCompile(`<svTRID>\w+|<domain:(upID|upDate|exDate)>[^>]*>|count="\d"`)
 	for range 2 {
 		for _, exchange := range old.Exchanges {
 			if got := must(r.session.Send(exchange.Frame)).XML; varying.ReplaceAllString(got, "") != varying.ReplaceAllString(exchange.Reply, "") {

@@ -73,6 +73,11 @@ func (s *Server) refreshAndMend(ctx context.Context, name string) error {
 		turn.Close()
 		return err
 	}
+	return s.awaitUnasked(ctx, turn, w)
+}
+
+// awaitUnasked makes a write that has been stored, and waits for it.
+func (s *Server) awaitUnasked(ctx context.Context, turn *owner.Turn, w *write) error {
 	select {
 	case r := <-s.start(turn, w):
 		if r.Code != completed {

@@ -16,9 +16,6 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// memoMember is the gateway's part of a memo.
-const memoMember = "epp"
-
 // A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty store must still
 // know. Without it, such a gateway would delete a locked name, or publish outdated servers when a hold ends. So it is
 // in the record's memo, which other programs carry from version to version. It is public, and so has no contact and
@@ -91,7 +88,7 @@ func (s *Server) noteIn(r *record.Record) *note { return noteOf(r, s.label.Key, 
 // noteOf returns the note of a key in a record, or else one that has a registrar's id, or nil.
 func noteOf(r *record.Record, key record.PublicKey, id string) *note {
 	n := new(note)
-	if !memo.Get(r.Memo, memoMember, n) {
+	if !memo.Get(r.Memo, handover.MemoMember, n) {
 		return commentOf(r.Data, key, id)
 	} else if n.isValid() && (n.By == id || isHeldBy(key, r)) {
 		return n
@@ -185,6 +182,6 @@ func (s *Server) withNote(data, old []byte, n note) (_, noted []byte, err error)
 		text, err := json.Marshal(n)
 		return handover.WithNote(data, s.label.Key, text), old, err
 	}
-	noted, err = memo.With(old, memoMember, n)
+	noted, err = memo.With(old, handover.MemoMember, n)
 	return data, noted, err
 }

@@ -16,13 +16,15 @@ type transfer struct {
 	From string    `json:"from"`
 	To   string    `json:"to"`
 	At   time.Time `json:"at"`
+
+	Expires time.Time `json:"expires,omitzero"` // of a name that has come here
 }
 
 func (t transfer) node() *node { return t.nodeAs("serverApproved") }
 
 func (t transfer) nodeAs(status string) *node {
 	return element("domain:trnData", leaf("name", t.Name), leaf("trStatus", status),
-		leaf("reID", t.To), date("reDate", t.At), leaf("acID", t.From), date("acDate", t.At))
+		leaf("reID", t.To), date("reDate", t.At), leaf("acID", t.From), date("acDate", t.At), date("exDate", t.Expires))
 }
 
 // readAuthInfo returns the password in a field's <authInfo>. It is empty for a <null>.
@@ -54,14 +56,16 @@ func (s *Server) checkCode(code string) error {
 
 // setCode gives a domain a transfer code, or none if it is empty.
 func (c *command) setCode(d *domain, code string) error {
-	if d.Code, d.MayBeSpare = nil, false; code == "" {
+	if d.Code, d.Shown, d.MayBeSpare = nil, (shownCode{}), false; code == "" {
 		return nil
 	}
 	if err := c.checkCode(code); err != nil {
 		return refuse(badAuthInfo, "%v", err)
 	}
 	key, err := handover.CodeKey(c.registry(), d.Name, code)
-	d.Code = new(key.Public())
+	if d.Code = new(key.Public()); c.cfg.ShowCodes {
+		d.Shown = shownCode{code, d.Code.String()}
+	}
 	return err
 }
 
@@ -81,14 +85,18 @@ func (c *command) codeKey(v *view, code string) (record.PrivateKey, error) {
 func (c *command) transferDomain() (*reply, error) {
 	op, name := c.verb.choice("op", "", "request", "query", "approve", "reject", "cancel"), c.object.one("name").domainName()
 	code, _ := readCode(c.object, name)
-	c.object.ignore("period")
+	period := c.object.maybe("period")
+	months := period.months()
+	if !period.present {
+		months = 0
+	}
 	switch err := c.check(); {
 	case err != nil:
 		return nil, err
 	case op == "request" && code == "":
 		return nil, refuse(missingParameter, "a transfer needs the code in <authInfo>")
 	case op == "request":
-		return c.write(subject{Name: name}, func(v *view) (*write, error) { return c.gain(v, code) })
+		return c.write(subject{Name: name}, func(v *view) (*write, error) { return c.gain(v, code, months) })
 	}
 	switch v, pending, err := c.query(name); {
 	case err != nil:
@@ -110,7 +118,7 @@ func (c *command) transferDomain() (*reply, error) {
 }
 
 // gain has the key of a transfer code hand a name to the registrar.
-func (c *command) gain(v *view, code string) (*write, error) {
+func (c *command) gain(v *view, code string, months int) (*write, error) {
 	if v.record().Free() {
 		return nil, v.refuseStranger()
 	} else if v.domain != nil && v.domain.Owned {
@@ -138,6 +146,7 @@ func (c *command) gain(v *view, code string) (*write, error) {
 		return nil, err
 	}
 	d.Owned, d.Transferred, d.Plan, d.PlanDigest = true, c.now, "", record.Digest{}
+	d.Expires = d.expiry(c.now).AddDate(0, months, 0)
 	d.Version, d.Code, d.MayBeSpare = v.record().Version, nil, false
 	d.learn(records)
 	d.learnTenures(v.record(), served.Inclusion.Manager())
@@ -146,6 +155,6 @@ func (c *command) gain(v *view, code string) (*write, error) {
 	if err := c.addNote(change, &domain{HasOldNote: v.plan != nil}, d, v.record()); err != nil {
 		return nil, err
 	}
-	gained := &transfer{Name: v.name, From: idOf(v.record().Owner), To: c.account.ID, At: c.now}
+	gained := &transfer{Name: v.name, From: idOf(v.record().Owner), To: c.account.ID, At: c.now, Expires: d.Expires}
 	return &write{Change: change, After: d, Transfer: gained, Reply: done(gained.node())}, nil
 }

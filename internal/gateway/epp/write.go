@@ -20,7 +20,7 @@ type write struct {
 	Change   *change   `json:"change"` // nil if the ledger stays as it is
 	After    *domain   `json:"after"`  // nil for a delete
 	Transfer *transfer `json:"transfer,omitempty"`
-	Unasked  bool      `json:"unasked,omitempty"` // no command has asked for the write, which only mends the domain's note
+	Unasked  bool      `json:"unasked,omitempty"` // no command has asked for the write, which mends the domain's note or draws its code
 
 	ID          transaction   `json:"id"`
 	Fingerprint record.Digest `json:"fingerprint"`

@@ -177,7 +177,7 @@ func TestNsupdate(t *testing.T) {
 	for _, c := range []struct{ secret, commands, want string }{
 		{"all", add, added},
 		{"all", "zone ark|" + add, added},
-		{"all", "add X.A.ark 5 MX 1 Mail.A.ark", base + "x 5 MX 1 mail.a.ark.\n"},
+		{"all", "add X.A.ark 5 MX 1 Mail.A.ark", base + "x 5 MX 1 Mail.A.ark.\n"},
 		{"all", `add x.a.ark 5 TXT "a;\"(\010$" b`, base + `x 5 TXT "a;\"(\010$" "b"` + "\n"},
 		{"all", `add *.a.ark 5 TYPE4000 \# 2 beef`, base + `* 5 TYPE4000 \# 2 beef` + "\n"},
 		{"all", `add x.a.ark 5 TYPE4000 \# 0`, "REFUSED"},

@@ -73,7 +73,7 @@ func TestSoundTextIsLeftAsItIs(t *testing.T) {
 		"www.net.a.ark. A 192.0.2.1", "$ORIGIN eu\nwww A 192.0.2.1", "example.com._report._dmarc TXT v=DMARC1",
 		"x._ipp._tcp TXT txtvers=1 rp=queue \"note=Front Desk\"", "k TXT ( p=AAAA\n BBBB )", "@ TXT word ; a comment", `@ TXT "a" "b"; c=d`,
 		"@ TXT \"“Bienvenue”\u00a0– l’équipe\" ; caf\xe9", "@ WALLET BTC bc1q", "@ HINFO a b", "404 1h30m IN A 192.0.2.1", "in A 192.0.2.1",
-		"@ NS ns1\nns1 AAAA ::1", "x NS ns.y\ny NS ns.example.net.", "x NS ns\n* A 192.0.2.1", `x TYPE1 \# 4 c0000201`, `Front\032Desk._ipp._tcp TXT a`,
+		"@ NS ns1\nns1 AAAA 2001:db8::1", "x NS ns.y\ny NS ns.example.net.", "x NS ns\n* A 192.0.2.1", `x TYPE1 \# 4 c0000201`, `Front\032Desk._ipp._tcp TXT a`,
 		"@ TXT site-verification=abc ; owner=bob", `_dmarc TXT "v=DMARC1; p=none" ; tag=ours`, `@ TXT "v=spf1 -all"; by=bob`, `@ TXT "C:\\dir \"x\""`,
 		"@ TXT a\napi.v1.dev A 192.0.2.1", "printer.lan A 192.0.2.1", "*.dev A 192.0.2.1", "300 60 A 192.0.2.1", "db01.dev A 192.0.2.1", "s._domainkey.eu TXT a", "_sip._tcp.www.eu TXT a",
 		"@ A 192.0.2.1\n MX 10 mail\n 60 IN TXT a", "@ MX 0 .", "@ CAA 0 issue \";\"", "",

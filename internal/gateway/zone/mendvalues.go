@@ -32,7 +32,9 @@ func (m *mender) mendValue(e *typedEntry) {
 	case takesText(e.rrtype):
 		m.mendText(e, first)
 	case e.rrtype == dns.TypeCAA, e.rrtype == dns.TypeURI:
-		m.mendText(e, min(first+2, len(e.words)))
+		if m.mendText(e, min(first+2, len(e.words))); e.rrtype == dns.TypeCAA {
+			m.mendIssuer(e)
+		}
 	case e.rrtype == dns.TypeGPOS, e.rrtype == dns.TypeX25: // BIND writes these in quotes, and the library takes none.
 		for at := first; at < len(e.words); at++ {
 			if quotedNumber.MatchString(e.words[at]) {

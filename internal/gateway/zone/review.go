@@ -77,6 +77,9 @@ func (rs Records) flaws(top string) (flaws []flaw) {
 			} else if why != "" {
 				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its name server %s %s", rr.Hdr.Name, rr.Ns, why), true})
 			}
+			flaws = append(flaws, rs.glueFlaws(rr.Ns)...)
+		case *dns.CAA:
+			flaws = append(flaws, caaFlaws(rr)...)
 		case *dns.CNAME:
 			if loops(aliases, rr.Hdr.Name) {
 				flaws = append(flaws, flaw{fmt.Sprintf("%s could never be resolved: its CNAME record leads back to it", rr.Hdr.Name), true})
