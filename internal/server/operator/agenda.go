@@ -7,17 +7,22 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A party is whom the loop's time is shared among: each seat, with its certified mirrors, and then these.
+// A party is whom the loop's time is shared among: each seat, with its certified mirrors, then each seat's votes and blocks, and then these.
 type party int
 
 const (
-	ownMirrors party = roster.MaxSeats + iota
+	ownMirrors party = 2*roster.MaxSeats + iota
 	writers          // all clients together, so that no mob outweighs the peers
 	askers           // and likewise their watches and peeks
 	sponsored        // all sponsors together, whom no mob may keep waiting
 	itself           // what has finished in the background, which goes first
 	parties          // how many there are
 )
+
+// votesOf returns the party of a seat's votes and blocks. As the seat's own party, they would wait for the turns of its bundles.
+func votesOf(seat int) party { return party(roster.MaxSeats + seat) }
+
+func (p party) isVotes() bool { return p >= votesOf(0) && p < ownMirrors }
 
 // An agenda is the events that wait for the loop. The party that has had least of the loop's time goes next, and within a party
 // its senders take turns. So when the loop is full, it is those who fill it that wait. It is safe for concurrent use.
@@ -26,7 +31,7 @@ type agenda struct {
 
 	mu    sync.Mutex
 	lines [parties]agendaLine
-	turn  time.Duration // the used of the line that went last
+	turn  time.Duration // the highest used with which a line has gone
 }
 
 type agendaLine struct {
@@ -36,20 +41,28 @@ type agendaLine struct {
 	drained bool          // since the loop last asked
 }
 
-// writersWeight gives the writers, and the sponsors, as much of a full loop as so many seats.
+// writersWeight gives the writers, the sponsors and the seat's own mirrors each as much of a full loop as so many seats.
 const writersWeight = 4
+
+// votesHeadStart is how much of the loop's time a seat's votes may take ahead of all other parties. Without it, each vote in a
+// queue would wait for a long event of every other party. A liar who sends votes without end gains this once.
+const votesHeadStart = 2 * time.Millisecond
 
 // itemCost gives a sender some thirty writes or watches in each of its turns.
 const itemCost = 16
 
-func newAgenda() *agenda { return &agenda{ready: make(chan struct{}, 1)} }
+func newAgenda() *agenda { return &agenda{ready: make(chan struct{}, 1), turn: votesHeadStart} }
 
 // add queues an event that deals with so many items. It never waits: the callers bound what each sender has queued.
 func (a *agenda) add(p party, sender any, items int, event func()) {
 	a.mu.Lock()
 	line := &a.lines[p]
 	if line.events.Len() == 0 {
-		line.used, line.drained = max(line.used, a.turn), true
+		least := a.turn
+		if p.isVotes() {
+			least -= votesHeadStart
+		}
+		line.used, line.drained = max(line.used, least), true
 	}
 	line.events.Push(sender, event, itemCost*items)
 	a.mu.Unlock()
@@ -84,7 +97,7 @@ func (a *agenda) next() (party, func()) {
 		if next == itself {
 			return itself, nil
 		}
-		a.turn = a.lines[next].used
+		a.turn = max(a.turn, a.lines[next].used)
 	}
 	_, event := a.lines[next].events.Pop()
 	return next, event
@@ -94,7 +107,7 @@ func (a *agenda) next() (party, func()) {
 func (a *agenda) charge(p party, took time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p == writers || p == sponsored {
+	if p == writers || p == sponsored || p == ownMirrors {
 		took /= writersWeight
 	}
 	a.lines[p].used += took
@@ -111,7 +124,7 @@ func (a *agenda) waiting(now time.Duration) (seats int, anyone bool) {
 			line.since, line.drained = now, false
 		}
 		anyone = anyone || line.events.Len() > 0
-		if p < ownMirrors && now >= line.since+while {
+		if p < votesOf(0) && now >= line.since+while {
 			seats++
 		}
 	}

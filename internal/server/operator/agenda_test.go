@@ -33,6 +33,30 @@ func TestThoseWhoFillTheLoopAreTheOnesWhoWait(t *testing.T) {
 	}
 }
 
+func TestVotesPassAQueueOfLongEventsButCannotStarveIt(t *testing.T) {
+	const seat = 1
+	took := map[party]time.Duration{seat: time.Millisecond, writers: 4 * time.Millisecond, votesOf(seat): 50 * time.Microsecond}
+	a, done := newAgenda(), false
+	for range 100 {
+		a.add(seat, nil, 1, func() {})
+		a.add(writers, nil, 1, func() {})
+	}
+	for i := range 20 {
+		a.add(votesOf(seat), nil, 1, func() { done = i == 19 })
+	}
+	if others := ranBefore(a, took, &done) - 19; others > 0 {
+		t.Errorf("%d long events went before a seat's votes", others)
+	}
+	for range 10_000 {
+		a.add(votesOf(seat), nil, 1, func() {})
+	}
+	done = false
+	a.add(askers, nil, 1, func() { done = true })
+	if votes := ranBefore(a, took, &done); votes > 50 {
+		t.Errorf("%d events of a flood of votes went before a watch", votes)
+	}
+}
+
 func TestAPartyThatWasIdleHasSavedNothingUp(t *testing.T) {
 	const busy, idle = party(1), party(2)
 	a, done := newAgenda(), false
