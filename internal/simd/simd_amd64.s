@@ -1092,3 +1092,18 @@ TEXT ·addMultiples(SB), $0-24
 	VMOVDQU64       Z0, 192(AX)
 	VZEROUPPER
 	RET
+
+// func Prefetch(b []byte)
+// Requires: MMX+
+TEXT ·Prefetch(SB), $0-24
+	MOVQ b_base+0(FP), AX
+	MOVQ b_len+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $0x40, AX
+	CMPQ       AX, CX
+	JB         line
+	RET

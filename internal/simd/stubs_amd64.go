@@ -13,3 +13,8 @@ func sum16(digests *[16]*[32]byte, padded *byte, blocks int)
 //
 //go:noescape
 func addMultiples(sums *[16][16]byte, term *[16]byte, matrices *[16][2]uint64)
+
+// Prefetch asks for some bytes to be brought into the cache, and does not wait. It cannot fault, even in a mapped file.
+//
+//go:noescape
+func Prefetch(b []byte)

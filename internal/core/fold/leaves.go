@@ -24,11 +24,14 @@ const (
 
 // Prefetch makes Newest and Stored quick for these records' names, and then calls a function in a turn.
 func (f *Fold) Prefetch(records []*record.Record, then func()) {
-	leaves, at := make([]cert.Leaf, len(records)), f.certified
+	var leaves []cert.Leaf
+	at := f.certified
 	f.term.Background(func() error {
+		names := make([]record.NameHash, len(records))
 		for i, r := range records {
-			leaves[i] = f.term.Ledger.Newest(r.Slot().Name)
+			names[i] = r.Slot().Name
 		}
+		leaves = f.term.Ledger.NewestOf(names)
 		return nil
 	}, func() {
 		f.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })

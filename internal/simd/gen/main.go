@@ -52,6 +52,20 @@ func apply(instruction func(...Op), operands ...Op) Op {
 	return z
 }
 
+func prefetch() {
+	function("Prefetch", "func(b []byte)")
+	Doc("Prefetch asks for some bytes to be brought into the cache, and does not wait. It cannot fault, even in a mapped file.")
+	at, end := Load(Param("b").Base(), GP64()), Load(Param("b").Len(), GP64())
+	ADDQ(at, end)
+	ANDQ(I8(-64), at)
+	Label("line")
+	PREFETCHT0(Mem{Base: at})
+	ADDQ(U8(64), at)
+	CMPQ(at, end)
+	JB(LabelRef("line"))
+	RET()
+}
+
 // transposeQuarters transposes four vectors of four 128-bit quarters.
 func transposeQuarters(a, b, c, d Op) [4]Op {
 	shuffle := func(order uint8, x, y Op) Op { return apply(VSHUFI64X2, U8(order), y, x) }

@@ -22,6 +22,13 @@ func Mapped(f File) Reader {
 	return f
 }
 
+// Prefetch tells a Reader that some bytes are about to be read. If they are mapped and in memory, they then wait in the processor's cache.
+func Prefetch(r Reader, offset int64, size int) {
+	if m, ok := r.(interface{ prefetch(int64, int) }); ok {
+		m.prefetch(offset, size)
+	}
+}
+
 // RoomIn is Room for a directory that need not be locked.
 func RoomIn(dir *os.File) int64 { return Room(&Dir{dir: dir}) }
 

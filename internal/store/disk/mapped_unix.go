@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ark-registry/ark/internal/simd"
 )
 
 const (
@@ -68,6 +70,12 @@ func (m *mapping) ReadAt(p []byte, off int64) (n int, err error) {
 		_ = unix.Madvise(m.long, unix.MADV_DONTNEED)
 	}
 	return n, err
+}
+
+func (m *mapping) prefetch(offset int64, size int) {
+	if rest := m.short[min(offset, m.Size()):]; len(rest) > 0 {
+		simd.Prefetch(rest[:min(size, len(rest))])
+	}
 }
 
 func (m *mapping) Close() error {

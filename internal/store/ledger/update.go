@@ -39,22 +39,22 @@ func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error)
 	if l.rebuilding {
 		return nil, ErrStale
 	}
-	var err error
 	base := l.Checkpoint()
-	pages := binder{start: l.log.start(base.Pages), time: time}
-	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
+	pages, slots := binder{start: l.log.start(base.Pages), time: time}, make([]record.Slot, len(records))
 	for i, r := range records {
 		slots[i] = r.Slot()
 		if i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
 			return nil, errors.New("records out of order")
 		}
-		var prev tree.Entry
+	}
+	entries, err := l.priors(slots) // Each is replaced below by the entry that follows it.
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range records {
+		prev := withFirstRoster(entries[i], slots[i].Name, l.firstRoster)
 		if i > 0 && slots[i-1].Name == slots[i].Name {
 			prev = entries[i-1]
-		} else if prev, err = newestIn(l.tree, slots[i].Name, l.firstRoster); err != nil {
-			return nil, err
-		} else if l.doubt(&prev) { // Its place goes into a page.
-			return nil, errMisplaced
 		}
 		if r.Version <= prev.Slot.Version {
 			return nil, fmt.Errorf("%w: it has %s, version %d", ErrStale, r.Name, r.Version)
@@ -81,10 +81,14 @@ func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error)
 // newestIn is t.Get, but knows that the first roster is in the genesis file and not in the ledger.
 func newestIn(t *tree.Tree, name record.NameHash, firstRoster record.Digest) (tree.Entry, error) {
 	e, err := t.Get(name)
+	return withFirstRoster(e, name, firstRoster), err
+}
+
+func withFirstRoster(e tree.Entry, name record.NameHash, firstRoster record.Digest) tree.Entry {
 	if e.Place == 0 && name == rosterName {
 		e.Leaf = cert.Leaf{Slot: record.Slot{Name: name, Version: 1}, Digest: firstRoster}
 	}
-	return e, err
+	return e
 }
 
 // Commit stores an update with its certificate, which the caller has verified. It is durable if Commit returns nil. After

@@ -229,9 +229,11 @@ func (im *image) sizeOf(first, end int) int {
 	return (min(end*blockEntries, im.len()) - first*blockEntries) * entrySize
 }
 
+func offsetOf(block int) int64 { return int64(len(imageLine)) + int64(block)*blockSize }
+
 // readBlocks fills buf from one block on, and checks nothing.
 func (im *image) readBlocks(buf []byte, first int) error {
-	if n, err := im.file.ReadAt(buf, int64(len(imageLine))+int64(first)*blockSize); n < len(buf) {
+	if n, err := im.file.ReadAt(buf, offsetOf(first)); n < len(buf) {
 		return err
 	}
 	return nil

@@ -1,8 +1,10 @@
 package tree
 
 import (
+	"runtime"
 	"slices"
 
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,25 +25,37 @@ func (t *Tree) GetAll(entries []Entry, names []record.NameHash) (err error) {
 	return nil
 }
 
-// prefetch reads the forks and buckets on the way to some names. Each step of one search misses the processor's cache, and must wait for
-// the step before. Steps of different searches need not, so taking one of each in turn lets their misses overlap.
+// prefetch brings into the cache what Get will read for some names. Each step of one search misses the cache, and must wait for the step
+// before. Steps of different searches need not, so each loop here takes one step of all, and their misses overlap.
 func (t *Tree) prefetch(names []record.NameHash) {
-	var resident [abreast]bool
-	var at [abreast]ref
+	var inMemory, inImage [abreast]bool
 	for i := range names {
 		p := t.partOf(&names[i])
-		resident[i], at[i] = p.taken.mayHave(&names[i]), p.root
+		inMemory[i], inImage[i] = p.taken.mayHave(&names[i]), p.image != nil && p.image.taken.mayHave(&names[i])
 	}
-	for depth, moved := partBits, true; moved; depth++ {
-		moved = false
-		for i := range names {
-			switch p := t.partOf(&names[i]); {
-			case !resident[i]:
-			case at[i] > 0:
-				at[i], moved = p.fork(at[i])[bit(&names[i], depth)], true
-			case at[i] < 0:
-				at[i], moved = p.leaf(at[i]).next, true
-			}
+	var walkRoom [abreast]walk
+	var storedRoom [abreast]*record.NameHash
+	walks, stored := walkRoom[:0], storedRoom[:0]
+	for i := range names {
+		if inMemory[i] {
+			walks = append(walks, t.partOf(&names[i]).walkTo(&names[i]))
+		}
+		if inImage[i] {
+			stored = append(stored, &names[i])
 		}
 	}
+	var touched uint32
+	for _, name := range stored {
+		x := &t.partOf(name).image.index
+		if near := int(x.starts[scale(keyOf(name), len(x.starts)-1)]); near < len(x.blocks) {
+			touched ^= x.blocks[near].key
+		}
+	}
+	runtime.KeepAlive(touched)
+	for _, name := range stored {
+		im := t.partOf(name).image
+		first, end := im.span(&branch{*name, 8 * len(name)})
+		disk.Prefetch(im.file, offsetOf(first), min(end-first, 2)*blockSize)
+	}
+	warm(walks, false)
 }

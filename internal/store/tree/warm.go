@@ -25,7 +25,7 @@ func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 				group[i] = name(first + i)
 				walks[i] = t.partOf(&group[i]).walkTo(&group[i])
 			}
-			warm(walks[:len(group)])
+			warm(walks[:len(group)], true)
 			for i := range group {
 				if !yield(first + i) {
 					return
@@ -43,7 +43,7 @@ func (p *part) warmFor(entries []Entry) {
 		for i := range group {
 			walks[i] = p.walkTo(&group[i].Slot.Name)
 		}
-		warm(walks[:len(group)])
+		warm(walks[:len(group)], true)
 	}
 }
 
@@ -56,14 +56,18 @@ type walk struct {
 
 func (p *part) walkTo(name *record.NameHash) walk { return walk{p, name, p.root} }
 
-func warm(walks []walk) {
+// warm reads the forks and leaves on the way, and perhaps the forks' hashes.
+func warm(walks []walk, hashes bool) {
 	var touched byte
 	for depth, walking := partBits, len(walks) > 1; walking; depth++ {
 		walking = false
 		for i := range walks {
 			switch w := &walks[i]; {
 			case w.at > 0:
-				w.at, touched, walking = w.part.fork(w.at)[bit(w.name, depth)], touched^w.part.below(w.at)[0][0], true
+				if hashes {
+					touched ^= w.part.below(w.at)[0][0]
+				}
+				w.at, walking = w.part.fork(w.at)[bit(w.name, depth)], true
 			case w.at < 0:
 				l := w.part.leaf(w.at)
 				w.at, touched, walking = l.next, touched^l.packed[0], true
