@@ -210,6 +210,17 @@ func (tr tree) labInProduct() (faults []string) {
 	return faults
 }
 
+// curvesInClients finds where the project's own arithmetic on curves gets into a public package, which it must not: see package curve.
+func (tr tree) curvesInClients() (faults []string) {
+	for pkg := range tr.packages {
+		isPublic := !strings.Contains("/"+pkg+"/", "/internal/") && !within(pkg, "cmd") && !within(pkg, "spec")
+		if isPublic && slices.Contains(tr.reached(pkg), "internal/simd/curve") {
+			faults = append(faults, pkg+" links internal/simd/curve")
+		}
+	}
+	return faults
+}
+
 func check(t *testing.T, rule func(tree) []string) {
 	tr := load(t, os.DirFS("../.."))
 	if !slices.Contains(tr.reached("cmd/ark"), "internal/core/node") {
@@ -223,6 +234,7 @@ func check(t *testing.T, rule func(tree) []string) {
 func TestImportsPointDownTheLayout(t *testing.T)         { check(t, tree.upwardImports) }
 func TestTheCoreReachesNoSocketFileOrClock(t *testing.T) { check(t, tree.impurities) }
 func TestArkLinksNothingOfTheLab(t *testing.T)           { check(t, tree.labInProduct) }
+func TestNoPublicPackageLinksOurOwnCurves(t *testing.T)  { check(t, tree.curvesInClients) }
 
 func TestEachKindOfFaultIsFound(t *testing.T) {
 	source := func(text string) *fstest.MapFile {

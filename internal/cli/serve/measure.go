@@ -50,7 +50,12 @@ func (a *App) measure(ctx context.Context, v *cert.Verifier, setups []*OperatorS
 	m := &fitness.Measurements{Memory: fitness.Memory()}
 	prober := fitness.Prober{Verifier: v, Key: setups[0].PrivateKey, Note: func(doing string) { a.Notef("%s", doing) }}
 	a.Notef("measuring the processor and the disk")
-	m.Processor, err = fitness.MeasureProcessor(v.Size())
+	everyShard := !slices.ContainsFunc(setups, func(s *OperatorSetup) bool { return !s.VectorCurves })
+	curves, err := fitness.Curves(everyShard, func(warning string) { a.Notef("%s", warning) })
+	if err != nil {
+		return nil, err
+	}
+	m.Processor, err = fitness.MeasureProcessor(v.Size(), curves)
 	if err != nil {
 		return nil, err
 	}

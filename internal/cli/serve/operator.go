@@ -288,10 +288,17 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		if err := timeSyncs(data, s.metrics); err != nil {
 			return err
 		}
+		curves, err := fitness.Curves(setup.VectorCurves, func(warning string) { s.log.Warn(warning) })
+		if err != nil {
+			return err
+		}
+		if curves.Check != nil {
+			s.log.Info("vector_curves is on, and has passed its self-test")
+		}
 		var o *operator.Operator
-		o, err := operator.New(operator.Config{
+		o, err = operator.New(operator.Config{
 			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
-			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors,
+			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors, Curves: curves,
 			Intact: func() bool {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
 			},

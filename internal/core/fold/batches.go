@@ -43,10 +43,7 @@ func (b batch) verify(registry record.Digest, j *job) []error {
 	for i, claim := range b.claims {
 		claims[i] = j.claims[claim]
 	}
-	if b.singly {
-		return record.Checker(record.Apart).Claims(registry, claims)
-	}
-	return record.Checker(record.Together).Claims(registry, claims)
+	return j.curves.Checker(b.singly).Claims(registry, claims)
 }
 
 // batches divides some of a job's claims into those that are to be verified together.

@@ -18,8 +18,10 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/misdeal"
 	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/internal/simd/curve"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
@@ -29,8 +31,9 @@ import (
 )
 
 var (
-	costNames = flag.Int("names", 100_000, "how many names the ledger of BenchmarkCost begins with; a multiple of 100,000")
-	costCache = flag.String("cache", "", "a directory that keeps that ledger and the writes for later runs, since making them takes minutes")
+	costNames  = flag.Int("names", 100_000, "how many names the ledger of BenchmarkCost begins with; a multiple of 100,000")
+	costCurves = flag.Bool("vector-curves", false, "whether its operator has that switch on")
+	costCache  = flag.String("cache", "", "a directory that keeps that ledger and the writes for later runs, since making them takes minutes")
 )
 
 // A kindOfWrite is what BenchmarkCost offers.
@@ -114,6 +117,10 @@ func rigAmongNames(b *testing.B, cache string) *coretest.Rig {
 	must(0, imported[0].UnmarshalText(must(disk.ReadFile(fs, ledgertest.DigestFile))))
 	rig.Verifier = cert.NewOperatorVerifier(&roster.Genesis{Roster: rig.Roster, Imported: imported})
 	rig.Ledger = must(ledger.Open(fs, rig.Verifier, 0))
+	if *costCurves {
+		must(0, curve.SelfTest())
+		rig.Curves = world.Curves{Check: curve.Check, Exchange: curve.Exchange}
+	}
 	b.Cleanup(func() { rig.Ledger.Close(); fs.Close() })
 	return rig
 }

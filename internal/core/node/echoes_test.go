@@ -55,7 +55,7 @@ func echoChamberOf(b *testing.B, rig *coretest.Rig, opening roster.Opening) *ech
 	must(0, signer.Init(fs))
 	clock := func() time.Time { return time.Unix(1e9, 0).Add(c.now) }
 	intact := func() bool { return true }
-	c.node = must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits, Clock: clock, Intact: intact}, c))
+	c.node = must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits, Curves: r.Curves, Clock: clock, Intact: intact}, c))
 	b.Cleanup(func() { c.node.Close(); fs.Close() })
 	c.runUntil(func() bool { return c.node.term != nil && c.node.snapshot.Checkpoint.Number > 0 })
 	return c

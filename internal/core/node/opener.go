@@ -14,7 +14,9 @@ type opener struct {
 func (n *Node) openerFor(current *roster.Roster) *seal.Opener {
 	if o := n.opener.Load(); o == nil || o.roster != current {
 		w := n.world
-		n.opener.Store(&opener{seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key), current})
+		fresh := seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key)
+		fresh.ExchangeBy(w.Curves.Exchange)
+		n.opener.Store(&opener{fresh, current})
 	}
 	return n.opener.Load().Opener
 }

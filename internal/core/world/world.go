@@ -46,6 +46,7 @@ type World struct {
 	Ledger   *ledger.Ledger
 	Log      *slog.Logger
 	Dice     *rand.Rand // secret, so that liars cannot tell whom the operator will ask for help
+	Curves   Curves
 
 	// Now is when the current turn began.
 	Now      time.Duration

@@ -7,13 +7,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
 // A sample that failed early would make any processor look fast.
 func TestTheSampleTakesAllTheWorkOfEachKindOfWrite(t *testing.T) {
-	s, err := newSample(13)
+	for _, vector := range []bool{false, true} {
+		curves, err := Curves(vector, func(warning string) { t.Log(warning) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkSample(t, curves)
+	}
+}
+
+func checkSample(t *testing.T, curves world.Curves) {
+	s, err := newSample(13, curves)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +70,7 @@ func TestMeasuringADiskLeavesNothingBehind(t *testing.T) {
 }
 
 func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
-	s, err := newSample(13)
+	s, err := newSample(13, world.Curves{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
@@ -70,8 +71,8 @@ func (p Processor) loopShareFor(n Needs) float64 {
 }
 
 // MeasureProcessor runs an operator's own code on writes that it makes up, for a roster of some size.
-func MeasureProcessor(size roster.Size) (Processor, error) {
-	s, err := newSample(size)
+func MeasureProcessor(size roster.Size, curves world.Curves) (Processor, error) {
+	s, err := newSample(size, curves)
 	if err != nil {
 		return Processor{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -21,7 +22,8 @@ type sample struct {
 	roster   *roster.Roster
 	keys     []record.PrivateKey
 	openers  []*seal.Opener // of as many seats as it takes to open an envelope
-	err      error          // of making the writes
+	curves   world.Curves
+	err      error // of making the writes
 
 	good                         []*record.Record
 	regulars, strangers, largest []dealt
@@ -42,8 +44,8 @@ type result struct {
 	claims                    []*record.Record // that were opened
 }
 
-func newSample(size roster.Size) (s *sample, err error) {
-	s = new(sample)
+func newSample(size roster.Size, curves world.Curves) (s *sample, err error) {
+	s = &sample{curves: curves}
 	var operators []roster.Operator
 	for range int(size) {
 		key := record.GenerateKey()
@@ -130,24 +132,32 @@ func (s *sample) deal(claims []*record.Record, enclose func(*record.Record) seal
 
 // newOpener returns one for seat 0 that has seen no claimant's point.
 func (s *sample) newOpener() *seal.Opener {
-	return seal.NewOpener(s.registry, s.roster, 0, 0, s.keys[0])
+	opener := seal.NewOpener(s.registry, s.roster, 0, 0, s.keys[0])
+	opener.ExchangeBy(s.curves.Exchange)
+	return opener
 }
 
 // open does what the lanes and the fold do with some envelopes. With doubt, their first shares do not fit together, so that the operator
 // gives every peer the path of its own, and checks theirs.
 func (s *sample) open(opener *seal.Opener, envelopes []dealt, doubt bool) (r result) {
-	openings := make([]seal.Opening, len(envelopes))
+	slips, openings, columns := make([]seal.Envelope, len(envelopes)), make([]seal.Opening, len(envelopes)), make([][]byte, len(s.openers))
 	for i, d := range envelopes {
-		own, _ := opener.Share(d.slip)
+		slips[i], openings[i], r.cost = d.slip, opener.Begin(d.slip), r.cost+d.slip.Cost()
+	}
+	for i, own := range opener.Shares(slips, seal.Identities(slips)) {
 		if doubt {
 			own[0]++
 		}
-		g := &openings[i]
-		*g, r.cost = opener.Begin(d.slip), r.cost+d.slip.Cost()
-		g.Offer(0, own)
-		for seat, share := range d.shares[1:] {
-			g.Offer(1+seat, share)
+		columns[0] = append(columns[0], own[:]...)
+		for seat := 1; seat < len(columns); seat++ {
+			columns[seat] = append(columns[seat], envelopes[i].shares[seat][:]...)
 		}
+	}
+	for seat, column := range columns {
+		seal.OfferAll(openings, seat, column)
+	}
+	for i, d := range envelopes {
+		g := &openings[i]
 		if !g.InDoubt() {
 			continue
 		}
@@ -182,10 +192,7 @@ func (r result) judged(errs []error) result {
 // take verifies the claims one by one, as the fold does those of a lane whose forgeries keep coming.
 func (s *sample) take(envelopes []dealt) result {
 	r := s.open(s.newOpener(), envelopes, false)
-	for _, claim := range r.claims {
-		r = r.judged([]error{claim.VerifyClaim(s.registry)})
-	}
-	return r
+	return r.judged(s.curves.Checker(true).Claims(s.registry, r.claims))
 }
 
 func (s *sample) takeStrangers() result { return s.take(s.strangers) }
@@ -194,9 +201,9 @@ func (s *sample) openRegulars() result  { return s.open(s.openers[0], s.regulars
 func (s *sample) openMisdealt() result  { return s.open(s.newOpener(), s.strangers, true) }
 
 func (s *sample) verifyGood() result {
-	return result{cost: len(s.good) * seal.SignatureCost}.judged(record.VerifyClaims(s.registry, s.good))
+	return result{cost: len(s.good) * seal.SignatureCost}.judged(record.Checker(record.Together).Claims(s.registry, s.good))
 }
 
 func (s *sample) verifyRivals() result {
-	return result{cost: (&wire.Bundle{Updates: s.rivals}).Cost()}.judged(record.VerifyAll(s.registry, s.rivals, s.parents))
+	return result{cost: (&wire.Bundle{Updates: s.rivals}).Cost()}.judged(s.curves.Checker(false).Updates(s.registry, s.rivals, s.parents))
 }

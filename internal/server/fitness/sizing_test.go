@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/core/world"
 )
 
 // guidesCore is one core of the machine that docs/sizing.md describes.
@@ -16,7 +18,7 @@ func TestTheSizingGuideAgreesWithTheCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := newSample(13)
+	s, err := newSample(13, world.Curves{})
 	if err != nil {
 		t.Fatal(err)
 	}

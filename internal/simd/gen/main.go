@@ -16,6 +16,9 @@ func main() {
 	case "simd":
 		sha256()
 		reedSolomon()
+		prefetch()
+	case "curve":
+		curve()
 	}
 	Generate()
 }
