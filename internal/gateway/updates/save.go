@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -42,7 +43,8 @@ type job struct {
 
 // A queue holds a name's jobs.
 type queue struct {
-	floors floors // for the worker alone
+	floors   floors                 // for the worker alone
+	included atomic.Pointer[string] // see lookAhead
 
 	mu        sync.Mutex
 	jobs      []*job
@@ -185,7 +187,7 @@ func (s *Server) edit(ctx context.Context, name string, revise func(target, hold
 		if err != nil || bytes.Equal(data, from.Data) && bytes.Equal(noted, from.Memo) {
 			return err // The lookup is fresh, so what changes nothing needs no other.
 		}
-		if saved, err := s.write(ctx, from, data, noted); err != nil {
+		if saved, err := s.write(ctx, t.found, data, noted); err != nil {
 			return err
 		} else if saved != nil {
 			fs.look(holdersIn(saved), s.id, s.cfg.Secrets)
@@ -195,11 +197,12 @@ func (s *Server) edit(ctx context.Context, name string, revise func(target, hold
 	return fmt.Errorf("other writers of %s were first every time", name)
 }
 
-// write returns the version after from, or nil if that is another request's.
-func (s *Server) write(ctx context.Context, from *record.Record, data, noted []byte) (*record.Record, error) {
+// write returns the version after the current one, or nil if that is another request's.
+func (s *Server) write(ctx context.Context, current *client.Result, data, noted []byte) (*record.Record, error) {
+	from := current.Record
 	result, err := s.writer.Do(ctx, owner.Change{
 		Verb: owner.Set, Name: from.Name, Data: data, Memo: noted, Keys: s.cfg.Keys,
-		From: from.Version, FromDigest: from.Digest(), OnRead: s.cfg.KeepRead,
+		From: from.Version, FromDigest: from.Digest(), Current: current, OnRead: s.cfg.KeepRead,
 	})
 	switch {
 	case errors.As(err, new(*owner.StaleError)):

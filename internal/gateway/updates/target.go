@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
@@ -19,6 +21,7 @@ type target struct {
 	own      *record.Record
 	included *record.Record // nil unless an $INCLUDE line is in force
 	managed  bool           // the server edits included, and not own
+	found    *client.Result // the lookup of the edited record
 	data     []byte         // of the edited record, with the updates that have been judged since the lookups
 }
 
@@ -81,6 +84,9 @@ func (e *OwnersKeyError) Error() string {
 
 // find looks a name up, and what it includes. It fails unless the server's keys can sign for one of the two.
 func (s *Server) find(ctx context.Context, name string) (target, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lookUpIncluded := s.lookAhead(ctx, s.queues[name])
 	found, err := s.cfg.Registry.Lookup(ctx, name)
 	if err != nil {
 		return target{}, fmt.Errorf("%s cannot be read: %w", name, err)
@@ -89,22 +95,47 @@ func (s *Server) find(ctx context.Context, name string) (target, error) {
 	if own.Free() {
 		return target{}, authority.Refuse(dns.RcodeNotAuth, "%s has no owner", name)
 	}
-	t, keys := target{own: own}, record.PublicKeys(s.cfg.Keys)
+	t, keys := target{own: own, found: found}, record.PublicKeys(s.cfg.Keys)
 	if own.Owner.CanSign(keys) && !s.cfg.AsOwner {
 		return t, errors.Join(&OwnersKeyError{name}, authority.Refuse(dns.RcodeNotAuth, "run the server with a manager's key, or name the owner's with --key"))
 	}
-	inclusion, err := s.reader.Included(ctx, own)
-	if err != nil {
-		return t, err
-	}
-	if inclusion != nil && inclusion.InForce {
-		t.included, t.managed = inclusion.Record, inclusion.Record.Owner.CanSign(keys)
+	if include, _ := zone.IncludeIn(own); include != (zone.Include{}) {
+		found, err := lookUpIncluded(include.Name)
+		if err != nil {
+			return t, fmt.Errorf("%s, which %s includes, cannot be read: %w", include.Name, name, err)
+		}
+		inForce, err := s.reader.InForce(ctx, include, found.Record)
+		if err != nil {
+			return t, err
+		} else if inForce {
+			t.included, t.managed = found.Record, found.Record.Owner.CanSign(keys)
+		}
+		if t.managed {
+			t.found = found
+		}
 	}
 	if !t.edited().Owner.CanSign(keys) {
 		return t, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s, or for a name that it includes", name)
 	}
 	t.data = t.edited().Data
 	return t, nil
+}
+
+// lookAhead begins to look up the name that was last found to be included, which saves a round trip. It returns a function that
+// gives a fresh lookup of the name which is included now.
+func (s *Server) lookAhead(ctx context.Context, q *queue) func(included string) (*client.Result, error) {
+	guess := q.included.Load()
+	ahead := sync.OnceValues(func() (*client.Result, error) { return s.cfg.Registry.Lookup(ctx, *guess) })
+	if guess != nil {
+		go ahead()
+	}
+	return func(included string) (*client.Result, error) {
+		if guess != nil && *guess == included {
+			return ahead()
+		}
+		q.included.Store(&included)
+		return s.cfg.Registry.Lookup(ctx, included)
+	}
 }
 
 // An edit of an included name reaches every name that includes it, so a secret with a grant for one name would change the others. The
