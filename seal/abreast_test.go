@@ -14,8 +14,8 @@ import (
 )
 
 func withoutVectors(do func()) {
-	defer func(hashes, multiplies bool) { simd.Hashes, simd.Multiplies = hashes, multiplies }(simd.Hashes, simd.Multiplies)
-	simd.Hashes, simd.Multiplies = false, false
+	defer func(was simd.Features) { simd.Has = was }(simd.Has)
+	simd.Has = simd.Features{}
 	do()
 }
 

@@ -66,7 +66,7 @@ type decoder struct {
 }
 
 func (d *decoder) extend(c *codeword, known roster.Set, size roster.Size) {
-	if !simd.Multiplies {
+	if !simd.Has.GFNI {
 		c.extend(known, size)
 		return
 	}

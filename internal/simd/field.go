@@ -2,7 +2,7 @@ package simd
 
 import "unsafe"
 
-// Factors are 16 elements of GF(256), modulo x⁸ + x⁴ + x³ + x² + 1. They are of use only if Multiplies is true.
+// Factors are 16 elements of GF(256), modulo x⁸ + x⁴ + x³ + x² + 1. They are of use only with Has.GFNI.
 type Factors [16][2]uint64
 
 // Set sets one of them.

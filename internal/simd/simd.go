@@ -1,6 +1,6 @@
-// Package simd hashes many short messages at once, and multiplies in the field of the envelopes' code, with AVX-512 where the processor
-// has it. The results are the same on every processor. GODEBUG=cpu.avx512f=off turns the instructions off, and the build tag purego
-// leaves them out. Nothing that a verifier must trust imports this package. journal/headroom.md has the measurements.
+// Package simd hashes many short messages at once, and multiplies in the field of the envelopes' code, with whatever vector instructions the
+// processor has. The results are the same on every processor. GODEBUG=cpu.avx512f=off,cpu.avx2=off turns the instructions off, and the
+// build tag purego leaves them out. Nothing that a verifier must trust imports this package. journal/headroom.md has the measurements.
 package simd
 
 //go:generate go run -C gen . -out ../simd_amd64.s -stubs ../stubs_amd64.go -pkg simd
@@ -13,12 +13,22 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// Features are the instructions that this package can use.
+type Features struct {
+	AVX512 bool // hashes 16 messages at once
+	SHA    bool // hashes two
+	GFNI   bool // makes Factors work
+}
+
+// Has is those of this processor. Only a test may change it.
+var Has = detect()
+
 const (
 	lanes = 16
 	// mostBlocks bounds a padded message that waits for others. A longer one is hashed by itself, since few others would be of its length.
 	mostBlocks = 8
-	// fewestAbreast is the number of messages from which all the lanes together are quicker than one message after another.
-	fewestAbreast = 5
+	// fewestAbreast is the number of messages from which all the lanes together are quicker than pairs.
+	fewestAbreast = 9
 	leastPadding  = 1 + 8 // the bit that ends a message, and its length
 )
 
@@ -40,7 +50,7 @@ type queue struct {
 // Next returns room for a message, which the caller must fill before it next calls the Hasher. The digest is stored by the end of Flush.
 func (h *Hasher) Next(digest *record.Digest, length int) []byte {
 	blocks := (length + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize
-	if blocks > mostBlocks || !Hashes {
+	if blocks > mostBlocks || !Has.AVX512 && !Has.SHA {
 		return h.alone(digest, length)
 	}
 	q, stride := &h.queues[blocks], blocks*sha256.BlockSize
@@ -94,15 +104,21 @@ func (h *Hasher) Flush() {
 }
 
 func (q *queue) sum(blocks int) {
-	if q.count < fewestAbreast {
-		for i := range q.count {
-			*q.digests[i] = sha256.Sum256(q.padded[i*blocks*sha256.BlockSize:][:q.lengths[i]])
-		}
-	} else {
-		for i := q.count; i < lanes; i++ {
-			q.digests[i] = &q.unwanted
-		}
+	stride := blocks * sha256.BlockSize
+	for i := q.count; i < lanes && blocks > 0; i++ {
+		q.digests[i] = &q.unwanted
+	}
+	switch {
+	case Has.AVX512 && q.count >= fewestAbreast:
 		sum16(&q.digests, &q.padded[0], blocks)
+	case Has.SHA && blocks > 0:
+		for i := 0; i < q.count; i += 2 {
+			sum2((*[2]*[32]byte)(q.digests[i:]), &q.padded[i*stride], blocks)
+		}
+	default:
+		for i := range q.count {
+			*q.digests[i] = sha256.Sum256(q.padded[i*stride:][:q.lengths[i]])
+		}
 	}
 	q.count = 0
 }

@@ -54,6 +54,361 @@ DATA bigEndian<>+48(SB)/8, $0x0405060700010203
 DATA bigEndian<>+56(SB)/8, $0x0c0d0e0f08090a0b
 GLOBL bigEndian<>(SB), RODATA|NOPTR, $64
 
+DATA initialQuarters<>+0(SB)/8, $0x510e527f9b05688c
+DATA initialQuarters<>+8(SB)/8, $0x6a09e667bb67ae85
+DATA initialQuarters<>+16(SB)/8, $0x1f83d9ab5be0cd19
+DATA initialQuarters<>+24(SB)/8, $0x3c6ef372a54ff53a
+GLOBL initialQuarters<>(SB), RODATA|NOPTR, $32
+
+// func sum2(digests *[2]*[32]byte, padded *byte, blocks int)
+// Requires: SHA, SSE2, SSSE3
+TEXT ·sum2(SB), $128-24
+	LEAQ   63(SP), AX
+	ANDQ   $-64, AX
+	MOVQ   blocks+16(FP), CX
+	MOVQ   padded+8(FP), BX
+	IMUL3Q $0x40, CX, DX
+	ADDQ   BX, DX
+	MOVOU  initialQuarters<>+0(SB), X1
+	MOVOU  initialQuarters<>+16(SB), X2
+	MOVOU  initialQuarters<>+0(SB), X3
+	MOVOU  initialQuarters<>+16(SB), X4
+	MOVOU  bigEndian<>+0(SB), X5
+
+block:
+	MOVOU       X1, (AX)
+	MOVOU       X2, 16(AX)
+	MOVOU       X3, 32(AX)
+	MOVOU       X4, 48(AX)
+	MOVOU       (BX), X6
+	PSHUFB      X5, X6
+	MOVOU       roundConstants<>+0(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       (DX), X7
+	PSHUFB      X5, X7
+	MOVOU       roundConstants<>+0(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       16(BX), X8
+	PSHUFB      X5, X8
+	MOVOU       roundConstants<>+16(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       16(DX), X9
+	PSHUFB      X5, X9
+	MOVOU       roundConstants<>+16(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       32(BX), X10
+	PSHUFB      X5, X10
+	MOVOU       roundConstants<>+32(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       32(DX), X11
+	PSHUFB      X5, X11
+	MOVOU       roundConstants<>+32(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       48(BX), X12
+	PSHUFB      X5, X12
+	MOVOU       roundConstants<>+48(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       48(DX), X13
+	PSHUFB      X5, X13
+	MOVOU       roundConstants<>+48(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+64(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+64(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+80(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+80(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+96(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+96(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+112(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+112(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+128(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+128(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+144(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+144(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+160(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+160(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+176(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+176(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+192(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+192(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+208(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+208(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+224(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+224(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+240(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X1, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+240(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X3, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X3
+	PADDD       (AX), X1
+	PADDD       16(AX), X2
+	ADDQ        $0x40, BX
+	PADDD       32(AX), X3
+	PADDD       48(AX), X4
+	ADDQ        $0x40, DX
+	DECQ        CX
+	JNZ         block
+	MOVQ        digests+0(FP), AX
+	MOVQ        (AX), CX
+	MOVOU       X1, X0
+	PUNPCKHQDQ  X2, X0
+	PSHUFD      $0xb1, X0, X0
+	PSHUFB      X5, X0
+	MOVOU       X0, (CX)
+	MOVOU       X1, X0
+	PUNPCKLQDQ  X2, X0
+	PSHUFD      $0xb1, X0, X0
+	PSHUFB      X5, X0
+	MOVOU       X0, 16(CX)
+	MOVQ        8(AX), AX
+	MOVOU       X3, X0
+	PUNPCKHQDQ  X4, X0
+	PSHUFD      $0xb1, X0, X0
+	PSHUFB      X5, X0
+	MOVOU       X0, (AX)
+	MOVOU       X3, X0
+	PUNPCKLQDQ  X4, X0
+	PSHUFD      $0xb1, X0, X0
+	PSHUFB      X5, X0
+	MOVOU       X0, 16(AX)
+	RET
+
 // func sum16(digests *[16]*[32]byte, padded *byte, blocks int)
 // Requires: AVX, AVX512BW, AVX512F
 TEXT ·sum16(SB), $576-24
@@ -1106,4 +1461,13 @@ line:
 	ADDQ       $0x40, AX
 	CMPQ       AX, CX
 	JB         line
+	RET
+
+// func extendedFeatures() uint32
+// Requires: CPUID
+TEXT ·extendedFeatures(SB), NOSPLIT, $0-4
+	MOVL $0x00000007, AX
+	XORL CX, CX
+	CPUID
+	MOVL BX, ret+0(FP)
 	RET

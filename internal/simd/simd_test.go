@@ -11,16 +11,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// bothWays runs a test with the vector instructions, if the processor has them, and without.
-func bothWays(t *testing.T, test func(*testing.T, *rand.ChaCha8)) {
-	defer func(was bool) { Hashes = was }(Hashes)
-	for _, Hashes = range slices.Compact([]bool{Hashes, false}) {
-		t.Run(fmt.Sprint("vector=", Hashes), func(t *testing.T) { test(t, rand.NewChaCha8([32]byte{})) })
+// eachWay runs a test with each choice of the instructions that the processor has for hashing.
+func eachWay(t *testing.T, test func(*testing.T, *rand.ChaCha8)) {
+	defer func(was Features) { Has = was }(Has)
+	for _, Has = range []Features{Has, {AVX512: Has.AVX512}, {SHA: Has.SHA}, {}} {
+		t.Run(fmt.Sprintf("%+v", Has), func(t *testing.T) { test(t, rand.NewChaCha8([32]byte{})) })
 	}
 }
 
 func TestDigestsAreTheLibrarys(t *testing.T) {
-	bothWays(t, func(t *testing.T, source *rand.ChaCha8) {
+	eachWay(t, func(t *testing.T, source *rand.ChaCha8) {
 		var h Hasher
 		dice := rand.New(source)
 		// Each round has lengths near one length, so that lanes are full, part full, and used again for the same length or another.
@@ -43,7 +43,7 @@ func TestDigestsAreTheLibrarys(t *testing.T) {
 }
 
 func TestRootsAreThoseOfPackageMerkle(t *testing.T) {
-	bothWays(t, func(t *testing.T, source *rand.ChaCha8) {
+	eachWay(t, func(t *testing.T, source *rand.ChaCha8) {
 		var h Hasher
 		for count := range 40 {
 			lists, want := make([][]record.Digest, count), make([]record.Digest, count)
@@ -62,7 +62,7 @@ func TestRootsAreThoseOfPackageMerkle(t *testing.T) {
 }
 
 func TestClimbingReachesTheRoot(t *testing.T) {
-	bothWays(t, func(t *testing.T, source *rand.ChaCha8) {
+	eachWay(t, func(t *testing.T, source *rand.ChaCha8) {
 		var h Hasher
 		for place := range 16 * 16 {
 			count := 1 + place/16
@@ -88,7 +88,7 @@ func TestClimbingReachesTheRoot(t *testing.T) {
 }
 
 func TestEveryProductInEveryPlace(t *testing.T) {
-	if !Multiplies {
+	if !Has.GFNI {
 		t.Skip("the processor lacks the instructions")
 	}
 	times := func(a, b byte) (product byte) {

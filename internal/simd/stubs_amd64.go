@@ -4,6 +4,11 @@
 
 package simd
 
+// sum2 is sum16 for two messages.
+//
+//go:noescape
+func sum2(digests *[2]*[32]byte, padded *byte, blocks int)
+
 // sum16 hashes 16 padded messages of so many blocks, which stand one after another.
 //
 //go:noescape
@@ -18,3 +23,6 @@ func addMultiples(sums *[16][16]byte, term *[16]byte, matrices *[16][2]uint64)
 //
 //go:noescape
 func Prefetch(b []byte)
+
+// extendedFeatures returns EBX of CPUID's leaf 7, which the processor must have.
+func extendedFeatures() uint32

@@ -46,6 +46,8 @@ func sha256() {
 	}
 	constants, initial, bigEndian := table("roundConstants", rootBits(64, 3)), table("initialState", rootBits(8, 2)), table("bigEndian", swaps)
 
+	sha256Pairs(constants, bigEndian)
+
 	function("sum16", "func(digests *[16]*[32]byte, padded *byte, blocks int)")
 	Doc("sum16 hashes 16 padded messages of so many blocks, which stand one after another.")
 	saved, in, blocks, stride := scratch(8*64), arg("padded"), Load(Param("blocks"), GP64()), GP64()

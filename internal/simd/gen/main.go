@@ -17,6 +17,7 @@ func main() {
 		sha256()
 		reedSolomon()
 		prefetch()
+		extendedFeatures()
 	case "curve":
 		curve()
 	}

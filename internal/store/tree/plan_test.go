@@ -10,8 +10,8 @@ import (
 
 // The planner lays a leaf out by itself, so it is given versions of every length, and names that share up to 31 bytes.
 func TestThePlannerAgreesWithTheDefinitionWithAndWithoutVectors(t *testing.T) {
-	defer func(was bool) { simd.Hashes = was }(simd.Hashes)
-	for _, simd.Hashes = range []bool{simd.Hashes, false} {
+	defer func(was simd.Features) { simd.Has = was }(simd.Has)
+	for _, simd.Has = range []simd.Features{simd.Has, {}} {
 		source := rand.NewChaCha8([32]byte{})
 		for _, count := range []int{1, 2, 5, 17, 300, 3000} {
 			entries := make([]Entry, count)
@@ -24,7 +24,7 @@ func TestThePlannerAgreesWithTheDefinitionWithAndWithoutVectors(t *testing.T) {
 			entries = newest(entries)
 			change := must(new(Tree).Prepare(slices.Clone(entries)))
 			if root, _ := change.Root(); root != naiveRoot(entries, 0) {
-				t.Errorf("the root of %d entries is wrong, where simd.Hashes is %v", count, simd.Hashes)
+				t.Errorf("the root of %d entries is wrong, with %+v", count, simd.Has)
 			}
 		}
 	}
