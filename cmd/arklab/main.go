@@ -42,7 +42,7 @@ func root() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 		PersistentPreRunE: checkOutputs,
 	}
-	cmd.AddCommand(benchCommand(), dnsCommand(), upCommand(), checkCommand(), mergeCommand(), verdictCommand(), plotCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand())
+	cmd.AddCommand(benchCommand(), dnsCommand(), upCommand(), checkCommand(), mergeCommand(), verdictCommand(), plotCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand(), porterCommand())
 	return cmd
 }
 
@@ -134,6 +134,9 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	// --pin shows what an operator does when its own cores are short, and not the machine's. It is off because thirteen operators would need
 	// over a hundred cores. Give it for the workloads of four seats, as journal/votes-under-load.md does. It gains the registry nothing.
 	flags.IntVar(&cfg.Pin, "pin", 0, "give each honest operator so many `CORES` to itself, and all else the rest")
+	// --porters gives each honest operator the second process that it has in production. It is off because that has a low priority, and
+	// would starve among the other operators and the load. Give it with --pin. journal/the-porter.md has its gain.
+	flags.BoolVar(&cfg.Porters, "porters", false, "have each honest operator hand its clients to a second process, as in production")
 }
 
 func relaysFlag(cmd *cobra.Command, relays *bool, mirrors func() int) {

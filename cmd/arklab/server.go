@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/server/porter"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 	"github.com/spf13/cobra"
@@ -131,8 +132,14 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().IntVar(&f.Seat, "seat", 0, "the operator's seat, from 0")
 	cmd.Flags().IntVar(&f.Shard, "shard", 0, "the shard, from 0")
 	cmd.Flags().StringVar(&f.key, "key", "", "sign with the key in `FILE`, as an honest newcomer to the seat (default: the seat's first key)")
+	cmd.Flags().BoolVar(&f.Porter, "porter", true, "hand the clients to a second process, as in production, unless this is a liar")
 	cmd.MarkFlagRequired("seat")
 	return cmd
+}
+
+// porterCommand is the process that an operator starts for its clients.
+func porterCommand() *cobra.Command {
+	return &cobra.Command{Use: "porter", Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return porter.Run(cmd.Context()) }}
 }
 
 func mirrorCommand() *cobra.Command {

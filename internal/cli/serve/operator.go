@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
@@ -25,6 +27,7 @@ import (
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/server/porter"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -65,7 +68,14 @@ lapses as soon as the operator sees that its peers have begun without it.`,
 		a.vouchCommand(),
 		a.certifyCommand(),
 		a.statementCommand(),
+		&cobra.Command{Use: "porter", Hidden: true, Args: cobra.NoArgs, RunE: runPorter},
 		run)
+}
+
+// runPorter is the process that "run" starts for its clients' connections. It holds the key too.
+func runPorter(cmd *cobra.Command, _ []string) error {
+	_ = forbidCoreDumps() // If the system refuses, the operator has warned of it.
+	return porter.Run(cmd.Context())
 }
 
 // An OperatorSetup is a configuration file, and the files that it names.
@@ -299,6 +309,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		o, err = operator.New(operator.Config{
 			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors, Curves: curves,
+			Porter: func() *exec.Cmd { return child.Self("operator", "porter") },
 			Intact: func() bool {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
 			},

@@ -38,6 +38,7 @@ type Config struct {
 	PreloadCache    string   // where imports are kept; if "", they are built afresh
 	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine
 	Pin             int      // the cores that each honest operator has to itself, or 0
+	Porters         bool     // as Server.Porter
 	Trusted         []string // networks with no limits for each source
 	// OnClaim hears of each record that a liar submits, and when.
 	OnClaim func(Claim, time.Time)

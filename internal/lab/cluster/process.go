@@ -56,6 +56,9 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 		args = []string{"mirror", "--index", strconv.Itoa(p.Server.Mirror)}
 	}
 	args = append(args, c.workloadPath(), "--supervised", "--genesis", c.GenesisPath(), "--dir", p.Server.Dir, "--wan", c.WANPath)
+	if p.isOperator() {
+		args = append(args, fmt.Sprint("--porter=", c.Porters))
+	}
 	for _, network := range c.Trusted {
 		args = append(args, "--trusted", network)
 	}

@@ -58,14 +58,14 @@ func (c *Conn) Read(p []byte) (int, error) {
 // giveWay lets more urgent work go before that of a stranger's connection, which is about to deal with so many bytes.
 func (c *Conn) giveWay(bytes int) {
 	const smallMessage = 2048
-	if c.isStranger() {
+	if c.IsStranger() {
 		parallel.GiveWay(1 + bytes/smallMessage)
 	}
 }
 
-// isStranger is false for trusted addresses, for exempt parties, and for the addresses that those have called from, where their next
+// IsStranger is false for trusted addresses, for exempt parties, and for the addresses that those have called from, where their next
 // handshakes begin.
-func (c *Conn) isStranger() bool { return c.from != nil && !c.favoured && !c.exempt.Load() }
+func (c *Conn) IsStranger() bool { return c.from != nil && !c.favoured && !c.exempt.Load() }
 
 // NetConn returns the socket, for those who set its options.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
@@ -117,15 +117,10 @@ func (c *Conn) Exempt(party any, source *Source) {
 	if c.from == nil {
 		return
 	}
-	g := c.gate
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.remove(c, time.Now())
-	if last := g.known[party]; last != nil {
-		last.known--
-	}
-	g.known[party] = c.from
-	c.from.known++
+	c.gate.Favour(party, c.from)
+	c.gate.mu.Lock()
+	defer c.gate.mu.Unlock()
+	c.gate.remove(c, time.Now())
 }
 
 // Close also gives up the connection's place.

@@ -11,7 +11,7 @@ const turnBytes = 4 << 10
 // Write pauses while strangers together have been sent more than Gate.Replies allows. It counts the bytes as they go to the socket, so
 // it bounds replies of every kind. Sources then take turns, however many connections each has, and so one that draws little hardly waits.
 func (c *Conn) Write(p []byte) (written int, _ error) {
-	if !c.isStranger() {
+	if !c.IsStranger() {
 		return c.Conn.Write(p)
 	}
 	c.giveWay(0)
@@ -25,6 +25,7 @@ func (c *Conn) Write(p []byte) (written int, _ error) {
 			}
 		}
 		n, err := c.Conn.Write(part)
+		c.gate.Replied.Add(int64(n))
 		if written += n; err != nil {
 			return written, err
 		}

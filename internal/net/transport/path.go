@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -53,15 +54,21 @@ type socket interface {
 
 // socketOf returns the socket beneath conn, or nil if there is none that can be tuned.
 func socketOf(conn net.Conn) socket {
-	switch conn := conn.(type) {
-	case interface{ NetConn() net.Conn }:
-		return socketOf(conn.NetConn())
-	case syscall.Conn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			return systemSocket(raw)
-		}
+	if raw, err := RawConnOf(conn); err == nil {
+		return systemSocket(raw)
 	}
 	return nil
+}
+
+// RawConnOf returns the system's socket beneath a connection's wrappers.
+func RawConnOf(conn net.Conn) (syscall.RawConn, error) {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return RawConnOf(conn.NetConn())
+	case syscall.Conn:
+		return conn.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // A renewer keeps a connection on BBR, and BBR from pausing. A connection that ends within renewEvery costs it nothing.

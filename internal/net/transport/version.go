@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -47,6 +48,16 @@ var versionWarnings = rate.Sometimes{Interval: 10 * time.Second}
 func protocol(registry record.Digest, version, shard int) string {
 	return fmt.Sprintf("ark/%d/%x/%d", version, registry[:8], shard)
 }
+
+// hasKey is offered in ALPN by a caller that will show a key, and is never chosen. It proves nothing, and only spares such a caller a
+// detour by way of an operator's porter.
+const hasKey = "ark/key"
+
+// HelloBytes is how much of a caller's first bytes AnnouncesKey needs.
+const HelloBytes = 512
+
+// AnnouncesKey reports whether those say that it will show a key.
+func AnnouncesKey(hello []byte) bool { return bytes.Contains(hello, []byte(hasKey)) }
 
 // parseProtocol reads a name that protocol made. TLS agrees only on one that this end has offered.
 func parseProtocol(name string) (version, shard int) {

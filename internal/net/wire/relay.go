@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/warrant"
+	"github.com/ark-registry/ark/record"
 )
 
 // Full is all that a server says on a connection that it has no place for. It has acted on nothing that was sent.
@@ -38,12 +39,35 @@ func (m *Relay) Code(c *codec.Codec) {
 		m.Message = blank(typ)
 	}
 	switch m.Message.(type) {
-	case *Submit, *GetEvidence, *Outcome, *Refusal, *Evidence, *GetWarrants, *Warrants, *Rosters:
+	case *Submit, *GetEvidence, *Outcome, *Refusal, *Evidence, *GetWarrants, *Warrants, *Rosters, *Enclosed:
 		m.Message.Code(c)
 	default:
 		c.Fail(errNotRelayed)
 	}
 }
+
+// Enclosed is what a Relay carries between an operator and its own porter, for any request but a write and for the replies. It never
+// leaves their machine. With neither field, it says that the client's connection has ended, or must end.
+type Enclosed struct {
+	Caller *Caller // comes first from a client that has shown a key; the operator sends back an empty one if the client may stay
+	Body   []byte  // a message, encoded
+}
+
+// MaxEnclosed bounds a Body, and leaves room for what surrounds it.
+const MaxEnclosed = MaxMessage - 1024
+
+func (m *Enclosed) Code(c *codec.Codec) { codec.Optional(&m.Caller, c); c.Bytes(&m.Body, MaxEnclosed) }
+
+// IsEnd reports whether it has neither field.
+func (m *Enclosed) IsEnd() bool { return m.Caller == nil && len(m.Body) == 0 }
+
+// A Caller is what a client has proved in its handshake.
+type Caller struct {
+	Key     record.PublicKey
+	Warrant *warrant.Warrant
+}
+
+func (m *Caller) Code(c *codec.Codec) { m.Key.Code(c); codec.Optional(&m.Warrant, c) }
 
 // Taken replies to the Relay of that Number. From then on the operator answers for the request as for any client's.
 type Taken struct{ Number uint64 }

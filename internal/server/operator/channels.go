@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/fold"
@@ -108,19 +107,10 @@ func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Ch
 	return time.Since(began), err
 }
 
-// A meter counts the bytes that cross a socket.
+// A meter counts the bytes that are read from a socket.
 type meter struct {
 	*admit.Conn
-	read    int                          // Only the goroutine that reads may use it.
-	written atomic.Pointer[atomic.Int64] // where they are added up, if anywhere
-}
-
-func (m *meter) Write(p []byte) (int, error) {
-	n, err := m.Conn.Write(p)
-	if sum := m.written.Load(); sum != nil {
-		sum.Add(int64(n))
-	}
-	return n, err
+	read int // Only the goroutine that reads may use it.
 }
 
 func (m *meter) Read(p []byte) (int, error) {

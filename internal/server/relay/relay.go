@@ -43,18 +43,20 @@ type Seat struct {
 func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int, seats roster.Size) *Seat {
 	s := &Seat{Key: key, Warrant: w}
 	for number := range shards {
-		s.Shards = append(s.Shards, &Relay{
-			key:     key.Public(),
-			shard:   front.Shard{Number: number, Of: shards, Seats: seats},
-			callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{},
-		})
+		r := New(front.Shard{Number: number, Of: shards, Seats: seats})
+		r.key, s.Shards = new(key.Public()), append(s.Shards, r)
 	}
 	return s
 }
 
+// New returns a Relay for an operator's own porter, which needs no warrant.
+func New(shard front.Shard) *Relay {
+	return &Relay{shard: shard, callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{}}
+}
+
 // A Relay passes on the writes of one shard.
 type Relay struct {
-	key   record.PublicKey
+	key   *record.PublicKey // of its warrant, or nil if it needs none
 	shard front.Shard
 
 	mu       sync.Mutex
@@ -147,6 +149,12 @@ func (c *Caller) Handle(m wire.Message) bool {
 	return true
 }
 
+// Forward passes on a message for the operator to answer, and reports whether there was room for that cost. There always is for none.
+func (c *Caller) Forward(m *wire.Enclosed, cost int) (sent bool) {
+	_, sent = c.relay.send(c, m, cost)
+	return sent
+}
+
 func (c *Caller) pass(m wire.Message, cost int) {
 	if reason, sent := c.relay.send(c, m, cost); !sent {
 		front.Refuse(c.client, c.source, m, reason)
@@ -161,7 +169,7 @@ func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent b
 	switch {
 	case r.operator == nil:
 		return wire.NotReady, false
-	case r.cost+cost+own > maxUntaken:
+	case cost > 0 && r.cost+cost+own > maxUntaken:
 		return wire.Overloaded, false
 	}
 	r.numbered++
@@ -204,7 +212,9 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) (disowned bool
 	defer stop()
 	var abridger wire.Abridger
 	uplink.Send(&wire.Abridge{})
-	uplink.Send(&wire.GetWarrants{})
+	if r.key != nil {
+		uplink.Send(&wire.GetWarrants{})
+	}
 	go ping(ctx, uplink)
 	for {
 		m, err := uplink.Recv()
@@ -213,7 +223,7 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) (disowned bool
 		}
 		switch m := m.(type) {
 		case *wire.Warrants:
-			if len(m.Warrants) < wire.MaxWarrants && !slices.ContainsFunc(m.Warrants, func(w *warrant.Warrant) bool { return w.Mirror == r.key }) {
+			if r.key != nil && len(m.Warrants) < wire.MaxWarrants && !slices.ContainsFunc(m.Warrants, func(w *warrant.Warrant) bool { return w.Mirror == *r.key }) {
 				return true
 			}
 		case *wire.Status:

@@ -1,10 +1,11 @@
-package operator
+package front
 
 import (
 	"errors"
 	"math"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -24,8 +25,14 @@ const (
 
 var errSentAway = errors.New("this seat's relays serve its clients")
 
-// leavesToRelays reports whether a stranger's request is one too many of those that the seat's relays would serve.
-func (d *door) leavesToRelays(m wire.Message) bool {
+// Strays is what strangers may have of the things that a seat's relays are there for.
+type Strays struct{ budget admit.Budget }
+
+// NewStrays returns a budget that is whole.
+func NewStrays() Strays { return Strays{admit.NewBudget(strayRequests)} }
+
+// IsOneTooMany reports whether a stranger's request is beyond that budget, while relayed says that a relay could serve it.
+func (s Strays) IsOneTooMany(m wire.Message, relayed func() bool) bool {
 	var cost int
 	switch m := m.(type) {
 	case *wire.Submit:
@@ -35,16 +42,16 @@ func (d *door) leavesToRelays(m wire.Message) bool {
 	default:
 		return false
 	}
-	return d.hasRelays() && !d.strays.Take(max(cost, 1)) && len(d.mirrors.warrants()) > 0
+	return !s.budget.Take(max(cost, 1)) && relayed()
 }
 
-// sendAway ends a stranger's session. Refusing each request would cost as many packets as answering it, and so would a stranger who
+// SendAway ends a stranger's session. Refusing each request would cost as many packets as answering it, and so would a stranger who
 // called again at once. So the source is also fined all its requests of that time, and the gate closes its calls before any handshake.
-func sendAway(s *session) error {
+func SendAway(to Sender, source *admit.Source) error {
 	const lastWord = 100 * time.Millisecond // Hanging up at once would lose the message.
-	s.Send(&wire.Full{RetryMS: int(strayRetry.Milliseconds())})
-	s.Requests.Charge(s.Requests.Left())
-	s.Requests.Charge(math.MaxInt)
+	to.Send(&wire.Full{RetryMS: int(strayRetry.Milliseconds())})
+	source.Requests.Charge(source.Requests.Left())
+	source.Requests.Charge(math.MaxInt)
 	time.Sleep(lastWord)
 	return errSentAway
 }
