@@ -88,13 +88,9 @@ func (s *server) answer(q *query) (done bool) {
 	if dname := records.Redirect(q.name); dname != nil {
 		return s.redirect(q, dname)
 	}
-	// An owned name exists even with no records.
-	encloser, missing := records.Encloser(q.name, top)
-	switch {
-	case missing == "":
-		return s.answerFrom(q, records, q.name)
-	case records.Exists("*." + encloser):
-		return s.answerFrom(q, records, "*."+encloser)
+	source, missing := records.Source(q.name, top)
+	if source != "" {
+		return s.answerFrom(q, records, source)
 	}
 	s.noSuchName(q, records, missing)
 	return true

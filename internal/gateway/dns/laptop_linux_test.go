@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -30,6 +29,14 @@ var reached = map[string]string{
 	"back.example.org":        "192.0.2.9", // the upstream finds no such name
 }
 
+// statusOf returns the code for a name in reached, and the AD bit if the registry proves all of its answer.
+func statusOf(name string) string {
+	if name == "www.example.ark" || name == "www.old.old.example.ark" {
+		return "NOERROR ad"
+	}
+	return "NOERROR"
+}
+
 func TestALaptopNeedsNothingElse(t *testing.T) {
 	dnstest.Isolated(t, func(t *testing.T) {
 		in, key := startInternet(t), newKey(t)
@@ -40,9 +47,7 @@ func TestALaptopNeedsNothingElse(t *testing.T) {
 		}
 		t.Run("glibc", func(t *testing.T) {
 			for path, text := range map[string]string{"/etc/resolv.conf": dnstest.Recipe(t, "glibc"), "/etc/nsswitch.conf": "hosts: dns\n"} {
-				if err := syscall.Mount(dnstest.File(t, "file", text), path, "", syscall.MS_BIND, ""); err != nil {
-					t.Skipf("cannot cover %s: %v", path, err)
-				}
+				dnstest.Cover(t, path, dnstest.File(t, "file", text))
 			}
 			for name, want := range reached {
 				if out, _ := exec.Command(dnstest.Need(t, "getent"), "ahosts", name).Output(); !strings.Contains(string(out), want+" ") {
@@ -78,7 +83,7 @@ func TestALaptopNeedsNothingElse(t *testing.T) {
 			for range 32 {
 				clients.Go(func() {
 					for name, want := range reached {
-						resolves(t, "127.0.0.1:53", name+" A", "NOERROR", want)
+						resolves(t, "127.0.0.1:53", name+" A", statusOf(name), want)
 					}
 				})
 			}
@@ -87,7 +92,7 @@ func TestALaptopNeedsNothingElse(t *testing.T) {
 		t.Run("the laptop leaves the network", func(t *testing.T) {
 			os.WriteFile(network, []byte("nameserver 127.0.0.1\n"), 0o600)
 			expect(t, "dig", "127.0.0.1:53", "example.org", "SERVFAIL", "but the gateway itself")
-			resolves(t, "127.0.0.1:53", "www.example.ark A", "NOERROR", "192.0.2.1")
+			resolves(t, "127.0.0.1:53", "www.example.ark A", "NOERROR ad", "192.0.2.1")
 		})
 	})
 }

@@ -62,6 +62,7 @@ type query struct {
 	made     int // bytes of its answer before compression, even if that did not fit in the reply
 
 	hasOPT, wantsDNSSEC, padded bool
+	wantsAD                     bool // the request has the AD bit
 	// hasCapitals is set if the name that was asked for has any, as it does from resolvers that draw the case at random.
 	hasCapitals bool
 
@@ -118,6 +119,7 @@ func (q *query) fail(rcode int, extended uint16, text string) {
 
 func (q *query) clear() {
 	q.reply.Answer, q.reply.Ns, q.reply.Extra, q.recalled, q.memorable = nil, nil, nil, nil, false
+	q.reply.AuthenticatedData = false
 	clear(q.denials[:])
 }
 

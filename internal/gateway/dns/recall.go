@@ -38,7 +38,7 @@ func (q *query) basisOfAnswer() record.Digest {
 // answerKey stands for the question.
 func (q *query) answerKey() storeKey {
 	text := binary.BigEndian.AppendUint16(make([]byte, 0, 128), q.qtype)
-	for _, flag := range []bool{q.wantsDNSSEC, q.hasCapitals, q.reply.RecursionDesired, q.reply.RecursionAvailable, q.reply.CheckingDisabled} {
+	for _, flag := range []bool{q.wantsDNSSEC, q.wantsAD, q.hasCapitals, q.reply.RecursionDesired, q.reply.RecursionAvailable, q.reply.CheckingDisabled} {
 		if text = append(text, 0); flag {
 			text[len(text)-1] = 1
 		}

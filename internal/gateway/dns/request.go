@@ -18,10 +18,11 @@ const (
 
 // open reads the request. If it returns false, the reply is already complete.
 func (q *query) open(packet []byte, offerRecursion bool) bool {
-	const recursionBit, checkingBit = 0x01, 0x10
+	const recursionBit, checkingBit, authenticBit = 0x01, 0x10, 0x20
 	h := &q.reply.MsgHdr
 	if h.Id, h.Response, h.Opcode = binary.BigEndian.Uint16(packet), true, int(packet[2]>>3&0xf); h.Opcode == dns.OpcodeQuery {
 		h.RecursionDesired, h.CheckingDisabled = packet[2]&recursionBit != 0, packet[3]&checkingBit != 0
+		q.wantsAD = packet[3]&authenticBit != 0
 	}
 	q.reply.Compress, q.reply.RecursionAvailable, q.room = true, offerRecursion, dns.MinMsgSize
 	parts, wellFormed := split(packet)

@@ -37,7 +37,7 @@ func TestTheDefaultNameServerIsTheGateway(t *testing.T) {
 				if len(addrs) != 1 || dns.Field(addrs[0], 1) != c.want {
 					t.Fatalf("%s has the addresses %v, want %s", host, addrs, c.want)
 				}
-				resolves(t, net.JoinHostPort(c.want, "53"), "other.ark A", "NOERROR", "192.0.2.9")
+				resolves(t, net.JoinHostPort(c.want, "53"), "other.ark A", "NOERROR ad", "192.0.2.9")
 			})
 		}
 	})

@@ -63,7 +63,7 @@ func Need(t *testing.T, program string) string {
 }
 
 // File writes text to a file in a new temporary directory, and returns its path.
-func File(t *testing.T, name, text string) string {
+func File(t testing.TB, name, text string) string {
 	path := filepath.Join(t.TempDir(), name)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)

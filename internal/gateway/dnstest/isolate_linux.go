@@ -55,3 +55,14 @@ func Isolated(t *testing.T, test func(*testing.T)) {
 		t.Log(&output)
 	}
 }
+
+// Cover puts a file or a directory of the test's in the place of one of the system's. It is for a test that is Isolated.
+func Cover(t *testing.T, path, with string) {
+	t.Helper()
+	if os.Getenv(isolatedVariable) == "" {
+		t.Fatalf("only an isolated test may cover %s", path)
+	}
+	if err := syscall.Mount(with, path, "", syscall.MS_BIND, ""); err != nil {
+		t.Skipf("cannot cover %s: %v", path, err)
+	}
+}

@@ -74,6 +74,19 @@ func (rs Records) Encloser(name, top string) (encloser, missing string) {
 	return name[starts[below]:], name[starts[below-1]:]
 }
 
+// Source returns the host whose records answer for name: name itself, or the wildcard that covers it. If there is neither, it returns
+// instead the shortest ancestor that does not exist. The top exists even with no records.
+func (rs Records) Source(name, top string) (source, missing string) {
+	encloser, missing := rs.Encloser(name, top)
+	switch {
+	case missing == "":
+		return name, ""
+	case rs.Exists("*." + encloser):
+		return "*." + encloser, ""
+	}
+	return "", missing
+}
+
 // Cut returns the highest delegation at or above name, or "".
 func (rs Records) Cut(name string) (cut string) {
 	for _, rr := range rs {
