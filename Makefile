@@ -71,6 +71,7 @@ test-race:
 	$(RACE) ./internal/store/ledger -run NotRace
 	$(RACE) ./seal -run AtOnce
 	$(RACE) ./internal/gateway/export ./internal/gateway/epp -run 'Increment|Widely|Sessions|Late|Batch'
+	$(RACE) ./internal/gateway/browse ./internal/gateway/dane -skip Browsers
 	$(RACE) -short ./internal/cli/spool/... ./internal/server/catchup/... ./internal/store/namefiles/... ./internal/store/wal/...
 	$(RACE) -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/owner/... ./internal/server/mirror/...
 

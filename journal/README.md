@@ -82,6 +82,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [page-for-owners](page-for-owners.md) | a page that loses nothing, and signs only at home |
 | [index-of-keys](index-of-keys.md) | finding a key's names, in an index that is trusted for nothing |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
+| [browsing](browsing.md) | HTTPS with no authority: a local proxy, what it may connect to, and its speed |
 | [dns-speed](dns-speed.md) | a gateway that holds the ledger, and what each fresh answer costs |
 | [dns-tolerance](dns-tolerance.md) | bearing with other DNS software, and shorter signatures |
 | [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |

@@ -40,12 +40,7 @@ func runDocument(t *testing.T, path string) {
 	if rehearsal := rehearsalLine.FindSubmatch(readme); rehearsal != nil {
 		script, landmark = strings.Replace(script, "ark dev", string(rehearsal[1]), 1), "--wait"
 	}
-	for _, block := range consoleBlock.FindAllStringSubmatch(string(readme), -1) {
-		for _, step := range strings.Split("\n"+strings.TrimSpace(block[1]), "\n$ ")[1:] {
-			lines := strings.Split(step, "\n")
-			script += scriptStep(lines[0], lines[1:])
-		}
-	}
+	script += strings.Join(scriptSteps(readme), "")
 	if !strings.Contains(script, landmark) {
 		t.Fatal("the walk-through is missing")
 	}
@@ -53,6 +48,17 @@ func runDocument(t *testing.T, path string) {
 		t.Fatal(err)
 	}
 	runScripts(t, dir)
+}
+
+// scriptSteps returns the testscript for each command in a document.
+func scriptSteps(document []byte) (steps []string) {
+	for _, block := range consoleBlock.FindAllStringSubmatch(string(document), -1) {
+		for _, step := range strings.Split("\n"+strings.TrimSpace(block[1]), "\n$ ")[1:] {
+			lines := strings.Split(step, "\n")
+			steps = append(steps, scriptStep(lines[0], lines[1:]))
+		}
+	}
+	return steps
 }
 
 // scriptStep turns a command, and the lines shown after it, into testscript.
@@ -74,6 +80,8 @@ func scriptStep(command string, shown []string) string {
 		script = fmt.Sprintf("eventually ark evidence | grep %s\n", quote(patterns[0]))
 	case strings.Contains(strings.Join(shown, ""), "certified    … UTC"): // so does a date
 		script = fmt.Sprintf("eventually %s | grep %s\n", command, quote("'certified .* UTC'"))
+	case strings.HasPrefix(command, "curl -sS --fail --proxy"): // so does a reload of nginx
+		script = fmt.Sprintf("eventually %s\n", quote(command))
 	case strings.Contains(command, "is in force") || strings.HasPrefix(command, "ark operator statement"): // likewise
 		script = fmt.Sprintf("eventually %s\n", quote(command+" | grep -E "+quote(patterns[len(patterns)-1]))) + script
 	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") && !strings.HasPrefix(shown[0], "ark: warning: ") || strings.HasPrefix(shown[0], "Lost: ")):

@@ -68,8 +68,9 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		}
 	}
 	add("Try it:", serving.DevCommand())
+	add("Visit sites:", serving.BrowseCommand())
 	add("Own a name:", h.RegisterSponsor(owning.ClaimCommand()), owning.AddCommand(), owning.RemoveCommand(), owning.EditCommand(), owning.SetCommand(), owning.RevertCommand(),
-		owning.AppointCommand(), owning.DismissCommand(),
+		owning.PinCommand(), owning.AppointCommand(), owning.DismissCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Own many names:", bulk.Command(h))
 	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
@@ -80,7 +81,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	genesis := governing.GenesisCommand()
 	genesis.AddCommand(bulk.ReserveCommand(h))
 	add("Govern:", genesis, governing.RosterCommand(), governing.RescueCommand())
-	for _, path := range [][]string{{"operator", "run"}, {"mirror"}, {"dns"}, {"updates"}, {"epp"}, {"zone", "serve"}} {
+	for _, path := range [][]string{{"operator", "run"}, {"mirror"}, {"dns"}, {"browse"}, {"updates"}, {"epp"}, {"zone", "serve"}} {
 		server, _, _ := root.Find(path)
 		shell.MarkServer(server)
 	}

@@ -7,8 +7,8 @@ import (
 	"os"
 )
 
-// checkAccess fails if every user may read a file. The group's bits may only show an access list, as systemd's credentials have.
-func checkAccess(path string) error {
+// CheckAccess fails if every user may read a file. The group's bits may only show an access list, as systemd's credentials have.
+func CheckAccess(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&0o007 != 0 {
 		return fmt.Errorf("%s is open to every user of this machine; run: chmod 600 %[1]s", path)

@@ -11,8 +11,8 @@ import (
 // everybody lists the groups to which any user of a machine belongs.
 var everybody = []windows.WELL_KNOWN_SID_TYPE{windows.WinWorldSid, windows.WinAuthenticatedUserSid, windows.WinBuiltinUsersSid, windows.WinInteractiveSid}
 
-// checkAccess fails if a file's access list lets every user read it. A file with no list passes, since the FAT of a USB stick can have none.
-func checkAccess(path string) error {
+// CheckAccess fails if a file's access list lets every user read it. A file with no list passes, since the FAT of a USB stick can have none.
+func CheckAccess(path string) error {
 	var list *windows.ACL
 	if descriptor, _ := windows.GetNamedSecurityInfo(path, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION); descriptor != nil {
 		list, _, _ = descriptor.DACL()

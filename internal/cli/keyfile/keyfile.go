@@ -134,7 +134,7 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 	if f.kind != plainType && f.kind != encryptedType && f.kind != sshType {
 		return record.PrivateKey{}, fmt.Errorf("%s is not a private key, such as \"ark keygen\" writes", f.path)
 	}
-	err := checkAccess(f.path)
+	err := CheckAccess(f.path)
 	if err != nil {
 		return record.PrivateKey{}, err
 	}

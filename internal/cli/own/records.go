@@ -31,7 +31,7 @@ The change is made to the name's newest version, and shown as a diff. Several su
 once: if another write comes first, the change is made again, to that version, unless --from is given.` + rerunHelp
 
 func (a *App) AddCommand() *cobra.Command {
-	return a.revisingCommand(&cobra.Command{
+	return a.recordsCommand(&cobra.Command{
 		Use:     "add NAME RECORD...",
 		Short:   "Add DNS records to a name",
 		Long:    "Add DNS records, and leave the rest of the name's data as it is. Quote each, if there are several." + redoHelp,
@@ -40,7 +40,7 @@ func (a *App) AddCommand() *cobra.Command {
 }
 
 func (a *App) RemoveCommand() *cobra.Command {
-	return a.revisingCommand(&cobra.Command{
+	return a.recordsCommand(&cobra.Command{
 		Use:   "remove NAME HOST [TYPE [VALUE]]",
 		Short: "Remove DNS records from a name",
 		Long: "Remove one DNS record, or all of one type, or all of one host. The rest of the name's data stays as it is.\n" +
@@ -80,20 +80,31 @@ func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte
 	return data, nil
 }
 
-// revisingCommand completes a command that applies revise to the name's data and the lines that it is given.
-func (a *App) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, lines []string) ([]byte, error)) *cobra.Command {
-	var f writeFlags
-	f.register(cmd)
-	cmd.Args = cobra.MinimumNArgs(2)
+// A reviser returns a name's data with a command's change made to it.
+type reviser func(name string, data []byte, lines []string) ([]byte, error)
+
+// recordsCommand is revisingCommand for a command whose arguments are records.
+func (a *App) recordsCommand(cmd *cobra.Command, revise reviser) *cobra.Command {
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nIf that is part of a record, put that text in quotes: @ TXT 'v=spf1 -all'", err)
 	})
+	return a.revisingCommand(cmd, func(args []string) ([]string, error) { return recordLines(args), nil }, revise)
+}
+
+// revisingCommand completes a command that applies revise to the name's data, and to the lines that read makes of its other arguments.
+func (a *App) revisingCommand(cmd *cobra.Command, read func(args []string) ([]string, error), revise reviser) *cobra.Command {
+	var f writeFlags
+	f.register(cmd)
+	cmd.Args = cobra.MinimumNArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		name, err := a.OwnedName(args[0])
 		if err != nil {
 			return err
 		}
-		lines := recordLines(args[1:])
+		lines, err := read(args[1:])
+		if err != nil {
+			return err
+		}
 		ch := change{Verb: set, Name: name, redoable: true, checksServers: true}
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			data, err := revise(name, from.Data, lines)

@@ -58,11 +58,28 @@ type Question struct {
 // Resolve returns a message whose code, answer and authority sections are the whole answer to q. If the caller has the
 // gateway's reply to q already, it passes that as first, which saves a lookup.
 func (r *Resolver) Resolve(ctx context.Context, q Question, first *dns.Msg) (*dns.Msg, error) {
-	ctx, cancel := context.WithCancel(ctx) // It ends the lookups of servers that were not needed after all.
-	defer cancel()
-	t := task{Resolver: r, ctx: ctx, budget: budget{large: &r.large}}
-	defer t.budget.close()
+	t, end := r.begin(ctx)
+	defer end()
 	return t.resolve(q, first)
+}
+
+// Ask returns the reply of the one server that is responsible for q.Name, as that sent it. It follows delegations but no alias, so it is
+// for a caller that validates each link of a chain by itself.
+func (r *Resolver) Ask(ctx context.Context, q Question) (*dns.Msg, error) {
+	t, end := r.begin(ctx)
+	defer end()
+	reply, _, err := t.ask(q, nil)
+	return reply, err
+}
+
+// begin returns a task, and a function that ends its lookups of servers that were not needed after all.
+func (r *Resolver) begin(ctx context.Context) (_ *task, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	t := &task{Resolver: r, ctx: ctx, budget: budget{large: &r.large}}
+	return t, func() {
+		t.budget.close()
+		cancel()
+	}
 }
 
 // A task is the work for one query. Its lookups of name servers share its steps and its budget, and may run at once.
@@ -240,7 +257,8 @@ var unrouted = []netip.Prefix{
 // translated addresses end in the IPv4 address that they lead to (RFC 6052).
 var translated = netip.MustParsePrefix("64:ff9b::/96")
 
-func isPublic(addr netip.Addr) bool {
+// IsPublic reports whether an address is on the Internet, and not on this machine or inside a network.
+func IsPublic(addr netip.Addr) bool {
 	if translated.Contains(addr) {
 		addr, _ = netip.AddrFromSlice(addr.AsSlice()[12:])
 	}
@@ -250,15 +268,7 @@ func isPublic(addr netip.Addr) bool {
 // servers returns the first addresses in records, but for those that would let an owner aim queries at this machine or its own network.
 func servers(records []dns.RR) (addrs []netip.AddrPort) {
 	for _, rr := range records {
-		var addr netip.Addr
-		switch rr := rr.(type) {
-		case *dns.A:
-			addr, _ = netip.AddrFromSlice(rr.A)
-		case *dns.AAAA:
-			addr, _ = netip.AddrFromSlice(rr.AAAA)
-		}
-		addr = addr.Unmap()
-		if isPublic(addr) {
+		if addr := Address(rr); IsPublic(addr) {
 			addrs = append(addrs, netip.AddrPortFrom(addr, port))
 		}
 		if len(addrs) == maxServers {
@@ -266,6 +276,17 @@ func servers(records []dns.RR) (addrs []netip.AddrPort) {
 		}
 	}
 	return addrs
+}
+
+// Address returns that of an A or AAAA record, and the zero address for any other. An IPv4 address in an AAAA record is returned as IPv4.
+func Address(rr dns.RR) (addr netip.Addr) {
+	switch rr := rr.(type) {
+	case *dns.A:
+		addr, _ = netip.AddrFromSlice(rr.A)
+	case *dns.AAAA:
+		addr, _ = netip.AddrFromSlice(rr.AAAA)
+	}
+	return addr.Unmap()
 }
 
 func (t *task) askUpstream(q Question) (*dns.Msg, error) {

@@ -1,0 +1,117 @@
+package browse
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// linger is how long one side may go on sending after the other has finished.
+	linger = 10 * time.Second
+	// stall is how long a site may leave an upload unread. The proxy cannot see a browser leave while it waits to write, so without this
+	// a site could keep each of its connections for ever. A browser has no such limit, since it may pause a download.
+	stall = 2 * time.Minute
+	// batchSize is how much one system call may move. The library alone makes two calls for each record of 16 KiB, which cost a quarter
+	// of the speed (journal/browsing.md).
+	batchSize = 64 << 10
+)
+
+// An end is one side of a tunnel.
+type end struct {
+	*tls.Conn
+	under *batching
+}
+
+// relay copies both directions of a tunnel until they have ended.
+func relay(browser, site *end) {
+	var upload sync.WaitGroup
+	upload.Go(func() { pass(site, browser) }) // If that fails, the site's reply may still be on its way.
+	if pass(browser, site) != nil {
+		browser.under.Close()
+		site.under.Close()
+	}
+	upload.Wait()
+}
+
+// pass copies one direction. It passes on the end of the stream only if that was orderly, or a download that was cut would seem whole.
+func pass(to, from *end) error {
+	defer func() { to.SetReadDeadline(time.Now().Add(linger)) }()
+	from.under.beforeRead = to.under.flush // So nothing is held back while the proxy waits.
+	_, err := io.Copy(holding{to}, from.Conn)
+	if err := cmp.Or(err, to.under.flush()); err != nil {
+		return err
+	}
+	return to.CloseWrite()
+}
+
+// holding writes to an end, but leaves the bytes for its next flush.
+type holding struct{ to *end }
+
+func (h holding) Write(p []byte) (int, error) {
+	h.to.under.hold()
+	return h.to.Write(p)
+}
+
+// A batching is a connection that reads ahead, and gathers what is written between hold and flush.
+type batching struct {
+	net.Conn
+	in         *bufio.Reader
+	beforeRead func() error  // if it is set, it is called before each read that could wait
+	patience   time.Duration // of each write; zero for no limit
+
+	mu   sync.Mutex // TLS answers some messages from the goroutine that reads them
+	held bool
+	out  []byte
+}
+
+// newBatching reads the bytes of conn through in.
+func newBatching(conn net.Conn, in io.Reader, patience time.Duration) *batching {
+	return &batching{Conn: conn, in: bufio.NewReaderSize(in, batchSize), patience: patience}
+}
+
+func (b *batching) Read(p []byte) (int, error) {
+	if b.in.Buffered() == 0 && b.beforeRead != nil {
+		if err := b.beforeRead(); err != nil {
+			return 0, err
+		}
+	}
+	return b.in.Read(p)
+}
+
+func (b *batching) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.held {
+		return b.send(p)
+	}
+	b.out = append(b.out, p...)
+	return len(p), nil
+}
+
+func (b *batching) send(p []byte) (int, error) {
+	if b.patience > 0 {
+		b.SetWriteDeadline(time.Now().Add(b.patience))
+	}
+	return b.Conn.Write(p)
+}
+
+func (b *batching) hold() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held = true
+}
+
+func (b *batching) flush() (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.out) > 0 {
+		_, err = b.send(b.out)
+	}
+	b.held, b.out = false, b.out[:0]
+	return err
+}

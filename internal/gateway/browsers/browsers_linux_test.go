@@ -1,0 +1,129 @@
+package browsers
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+)
+
+// The real browsers are in the tests of package browse. These are about a user's own settings.
+
+const (
+	chromiumFile = ".config/chromium/Profile 1/Preferences"
+	userFile     = ".mozilla/firefox/a.default/user.js"
+	prefsFile    = ".mozilla/firefox/a.default/prefs.js"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// newHome changes to a home with some files. Of all programs it has only certutil, so no browser or desktop of the machine's is found.
+func newHome(t *testing.T, texts map[string]string) (root string) {
+	home, programs := t.TempDir(), t.TempDir()
+	must(0, os.Symlink(dnstest.Need(t, certutil), filepath.Join(programs, certutil)))
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "XDG_") || strings.HasSuffix(strings.ToLower(name), "_proxy") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("HOME", home)
+	t.Setenv("PATH", programs)
+	t.Chdir(home)
+	for path, text := range texts {
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, os.WriteFile(path, []byte(text), 0o600))
+	}
+	return dnstest.NewIdentity(t, "", nil).CertPath
+}
+
+func expectFiles(t *testing.T, texts map[string]string) {
+	t.Helper()
+	for path, want := range texts {
+		if got := string(must(os.ReadFile(path))); got != want {
+			t.Errorf("%s: want\n%s\ngot\n%s", path, want, got)
+		}
+	}
+}
+
+func TestUninstallingRestoresWhatWasThere(t *testing.T) {
+	before := map[string]string{
+		chromiumFile: `{"big":13400000000000001,"name":"ü"}`, userFile: "// mine\r\nuser_pref(\"a\", 1);\r\n",
+		prefsFile:                       "user_pref(\"b\", 2);\nuser_pref(\"network.proxy.type\", 0);\n",
+		".mozilla/firefox/profiles.ini": "[Profile0]\nPath=a.default\n[Profile1]\nPath=gone\n[Profile2]\nPath=../../new\n", "new/times.json": "",
+		".local/share/pki/nssdb/other": "",
+	}
+	root := newHome(t, before)
+	for _, addr := range []string{"127.0.0.1:1", "127.0.0.1:2"} {
+		profiles := must(Install(addr, root))
+		for _, p := range profiles {
+			if must(p.settings.proxy(p.Dir)) != ark || !isTrusted(p.store) {
+				t.Errorf("%v is not set up", p)
+			}
+		}
+		added := string(must(os.ReadFile(userFile)))
+		if len(profiles) != 3 || strings.Count(added, "data:") != 1 || !strings.Contains(added, Script(addr)) || exists(".pki") {
+			t.Errorf("%v\n%s", profiles, added)
+		}
+		started := "user_pref(\"b\", 2);\n" // as Firefox leaves it
+		for _, s := range firefoxSettings(Script(addr)) {
+			started += fmt.Sprintf("user_pref(%q, %s);\n", s[0], s[1])
+		}
+		must(0, os.WriteFile(prefsFile, []byte(started), 0o600))
+	}
+	for _, p := range must(Uninstall()) {
+		if isTrusted(p.store) {
+			t.Errorf("%v still trusts the authority", p)
+		}
+	}
+	expectFiles(t, before)
+	if left := must(Uninstall()); len(left) > 0 || exists("new/user.js") {
+		t.Errorf("something is left: %v", left)
+	}
+}
+
+func TestNothingIsChangedIfAnythingStandsInTheWay(t *testing.T) {
+	sleep := must(os.ReadFile(dnstest.Need(t, "sleep")))
+	for why, c := range map[string]struct {
+		file, text string
+		prepare    func(*testing.T)
+	}{
+		"Chromium has a proxy of its own": {file: chromiumFile, text: `{"proxy":{"mode":"fixed_servers","server":"socks5://127.0.0.1:9050"}}`},
+		"Firefox has a proxy of its own":  {file: prefsFile, text: "user_pref(\"network.proxy.type\", 1);\n"},
+		"Preferences":                     {file: chromiumFile, text: `{"cut`},
+		"desktop's settings":              {file: ".config/kioslaverc", text: "[Proxy Settings]\nProxyType=1\n"},
+		"$https_proxy":                    {prepare: func(t *testing.T) { t.Setenv("HTTPS_PROXY", "http://127.0.0.1:1") }},
+		"libnss3-tools":                   {prepare: func(t *testing.T) { t.Setenv("PATH", "") }},
+		"Firefox is running": {prepare: func(t *testing.T) {
+			must(0, os.WriteFile("firefox", sleep, 0o700))
+			browser := &exec.Cmd{Path: "./firefox", Args: []string{"sleep", "600"}}
+			must(0, browser.Start())
+			t.Cleanup(func() { browser.Process.Kill(); browser.Wait() })
+			must(0, os.Symlink(fmt.Sprint("127.0.1.1:+", browser.Process.Pid), filepath.Join(filepath.Dir(prefsFile), "lock")))
+			dnstest.Eventually(t, "it has its name", Profile{lock: filepath.Join(filepath.Dir(prefsFile), "lock")}.isRunning)
+		}},
+	} {
+		t.Run(why, func(t *testing.T) {
+			before := map[string]string{chromiumFile: "{}", userFile: "", prefsFile: ""}
+			if c.file != "" {
+				before[c.file] = c.text
+			}
+			root := newHome(t, before)
+			if c.prepare != nil {
+				c.prepare(t)
+			}
+			if _, err := Install("127.0.0.1:1", root); err == nil || !strings.Contains(err.Error(), why) || exists(".pki") {
+				t.Errorf("got %v", err)
+			}
+			expectFiles(t, before)
+		})
+	}
+}

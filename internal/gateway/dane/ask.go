@@ -1,0 +1,137 @@
+package dane
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/resolve"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// A reply is what the registry or an owner's server says to one question. Goroutines share it, so nothing in it may be changed.
+type reply struct {
+	name  string
+	qtype uint16
+	// cut is the registry's delegation that the name lies under. If it is "", the reply comes from the registry, and needs no further proof.
+	cut    string
+	all    zone.Records // with the signatures and the denials
+	set    []dns.RR     // the records that were asked for, or the alias that stands in their place; none for a denial
+	target string       // where that alias leads, or ""
+}
+
+// records returns those of the registered name that a host belongs to.
+func (s *search) records(host string) (zone.Records, error) {
+	name := zone.Registered(host)
+	return s.names.do(name, maxNames, func() (zone.Records, error) {
+		records, owned, err := s.Records(s.ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("%s %w: %w", name, ErrNoProof, err)
+		} else if !owned {
+			return nil, fmt.Errorf("%s %w", name, ErrUnowned)
+		}
+		return records, nil
+	})
+}
+
+// cutOver returns the delegation whose servers answer a question, or "". A delegation's own DS records are the registry's to give.
+func cutOver(records zone.Records, name string, qtype uint16) string {
+	if cut := records.Cut(name); cut != name || qtype != dns.TypeDS {
+		return cut
+	}
+	return ""
+}
+
+// answer is the resolver's Gateway. It follows no alias.
+func (s *search) answer(_ context.Context, query *dns.Msg) (*dns.Msg, error) {
+	name, qtype, m := query.Question[0].Name, query.Question[0].Qtype, new(dns.Msg)
+	records, err := s.records(name)
+	if err != nil {
+		return nil, err
+	}
+	if cut := cutOver(records, name, qtype); cut != "" {
+		m.Ns = records.Set(cut, dns.TypeNS)
+		for _, server := range m.Ns {
+			m.Extra = append(m.Extra, records.Addresses(server.(*dns.NS).Ns)...)
+		}
+		return m, nil
+	}
+	m.Authoritative = true
+	if dname := records.Redirect(name); dname != nil {
+		m.Answer = []dns.RR{&dns.CNAME{Hdr: dns.RR_Header{Name: name, Rrtype: dns.TypeCNAME}, Target: redirected(name, dname)}}
+		return m, nil
+	}
+	source, _ := records.Source(name, zone.Registered(name)+".")
+	for _, rr := range append(records.Set(source, qtype), records.Set(source, dns.TypeCNAME)...) {
+		rr = dns.Copy(rr)
+		rr.Header().Name = name
+		m.Answer = append(m.Answer, rr)
+	}
+	return m, nil
+}
+
+func redirected(name string, by *dns.DNAME) string {
+	return strings.TrimSuffix(name, by.Hdr.Name) + strings.ToLower(by.Target)
+}
+
+// ask puts a question about a name under .ark to whoever is responsible for it.
+func (s *search) ask(name string, qtype uint16) (*reply, error) {
+	return s.replies.do(dns.Question{Name: name, Qtype: qtype}, maxQuestions, func() (*reply, error) {
+		records, err := s.records(name)
+		if err != nil {
+			return nil, err
+		}
+		r := &reply{name: name, qtype: qtype, cut: cutOver(records, name, qtype)}
+		if r.cut != "" && qtype == dns.TypeTLSA { // The zone's keys will be needed next, so they travel at the same time.
+			go s.keysOf(r.cut, r.cut)
+		}
+		m, err := s.resolver.Ask(s.ctx, resolve.Question{Name: name, Type: qtype, DNSSEC: true})
+		if err != nil {
+			return nil, fmt.Errorf("%s %w: %w", plain(name), ErrNoProof, err)
+		}
+		r.read(m)
+		return r, nil
+	})
+}
+
+// read takes from a message the one link that begins at the name.
+func (r *reply) read(m *dns.Msg) {
+	for _, section := range [][]dns.RR{m.Answer, m.Ns} {
+		for _, rr := range section {
+			if rr = parsed(rr); rr != nil {
+				r.all = append(r.all, rr)
+			}
+		}
+	}
+	for _, rr := range r.all { // The CNAME that a DNAME implies is unsigned, so the DNAME is the link.
+		if dname, ok := rr.(*dns.DNAME); ok && dname.Hdr.Name != r.name && zone.Within(r.name, dname.Hdr.Name) {
+			r.set, r.target = r.all.Set(dname.Hdr.Name, dns.TypeDNAME), redirected(r.name, dname)
+			return
+		}
+	}
+	if r.set = r.all.Set(r.name, r.qtype); len(r.set) > 0 {
+		return
+	}
+	r.set = r.all.Set(r.name, dns.TypeCNAME)
+	for _, rr := range r.set {
+		if alias, ok := rr.(*dns.CNAME); ok {
+			r.target = strings.ToLower(alias.Target)
+		}
+	}
+}
+
+// parsed returns a copy of a record with its host in lower case, or nil if it is malformed. The resolver leaves most types as bytes.
+func parsed(rr dns.RR) dns.RR {
+	wire := make([]byte, dns.Len(rr)+1)
+	end, err := dns.PackRR(dns.Copy(rr), wire, 0, nil, false)
+	if err != nil {
+		return nil
+	}
+	if rr, _, err = dns.UnpackRR(wire[:end], 0); err != nil {
+		return nil
+	}
+	rr.Header().Name = strings.ToLower(rr.Header().Name)
+	return rr
+}

@@ -1,0 +1,207 @@
+// Package dane finds where a .ark site is, and which keys its server may have (RFC 6698 and RFC 7671). The keys are TLSA records, called
+// pins here. Each is proven, either by a fresh lookup in the registry or by DNSSEC from a DS record that such a lookup has proven.
+//
+// Addresses need no proof, since a false one leads to a server that lacks the key.
+package dane
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/resolve"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// Owners choose the aliases, the name servers and the signatures, so without these bounds one visit could start any amount of work.
+const (
+	maxAliases   = 8   // in one chain
+	maxNames     = 16  // that are looked up in the registry
+	maxQuestions = 64  // to the registry's records and to owners' servers
+	maxChecks    = 128 // of signatures
+)
+
+// The errors of Find match these where they apply.
+var (
+	ErrUnowned   = errors.New("has no owner")
+	ErrNoProof   = errors.New("cannot be looked up")
+	ErrNoAddress = errors.New("has no address")
+	ErrNoPin     = errors.New("has published no key")
+	ErrUnsigned  = errors.New("is not proven by DNSSEC")
+
+	errTooLong = errors.New("it takes too many steps to resolve, as aliases in a circle do")
+)
+
+// A Finder is safe for concurrent use. It remembers nothing, so a key that has been replaced is refused from then on.
+type Finder struct {
+	// Records returns what a registered name serves, proven fresh. It reports a name with no owner by owned, and not by an error.
+	Records func(ctx context.Context, name string) (records zone.Records, owned bool, err error)
+	// Upstream finds the name servers of a delegated name, if those are outside .ark.
+	Upstream resolve.Upstream
+}
+
+// A Site is where one port of a host is, and how to recognise its server.
+type Site struct {
+	Addrs []netip.Addr
+	Pins  []*dns.TLSA // at least one, and all usable
+	// Names are the host and the aliases' targets up to the one that has the pins. An authority's certificate may be for any of them.
+	Names []string
+}
+
+// Find takes a host under .ark, in lower case and with no final dot. It looks each registered name up once.
+func (f *Finder) Find(ctx context.Context, host string, port uint16) (*Site, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &search{Finder: f, ctx: ctx}
+	s.resolver = &resolve.Resolver{Gateway: s.answer, Upstream: f.Upstream}
+	var v4, v6 []netip.Addr
+	var v4Err, v6Err error
+	var finding sync.WaitGroup
+	finding.Go(func() { v4, v4Err = s.addresses(host+".", dns.TypeA) })
+	finding.Go(func() { v6, v6Err = s.addresses(host+".", dns.TypeAAAA) })
+	site, err := s.pins(host+".", port)
+	if err != nil && !errors.Is(err, ErrNoPin) {
+		return nil, err
+	}
+	if finding.Wait(); len(v4)+len(v6) == 0 {
+		return nil, cmp.Or(v4Err, v6Err, fmt.Errorf("%s %w", host, ErrNoAddress))
+	} else if err != nil {
+		return nil, err
+	}
+	for i := range max(len(v4), len(v6)) { // The families take turns, since a network may carry only one.
+		site.Addrs = append(site.Addrs, v4[min(i, len(v4)):min(i+1, len(v4))]...)
+		site.Addrs = append(site.Addrs, v6[min(i, len(v6)):min(i+1, len(v6))]...)
+	}
+	return site, nil
+}
+
+// A search is the work of one Find.
+type search struct {
+	*Finder
+	ctx      context.Context
+	resolver *resolve.Resolver
+	names    once[string, zone.Records]
+	replies  once[dns.Question, *reply]
+	keys     once[string, []*dns.DNSKEY] // by zone
+	checks   atomic.Int32
+}
+
+// PinHost returns the name of the TLSA records for a port of a host. No label can stand before a wildcard, and the wildcard answers for
+// the names of ports too, so its pins stand at the wildcard itself.
+func PinHost(host string, port uint16) string {
+	if strings.HasPrefix(host, "*.") {
+		return host
+	}
+	return fmt.Sprintf("_%d._tcp.%s", port, host)
+}
+
+// pins returns a site without its addresses. An alias has its target's pins only if it is proven to have none of its own. RFC 7671 puts
+// the target's first, but then whoever runs or claims the target could overrule the owner.
+func (s *search) pins(host string, port uint16) (*Site, error) {
+	site := new(Site)
+	for range maxAliases {
+		site.Names = append(site.Names, plain(host))
+		set, err := s.proven(PinHost(host, port), dns.TypeTLSA)
+		if err != nil {
+			return nil, err
+		}
+		if len(set) > 0 {
+			if site.Pins = usable(set); len(site.Pins) == 0 {
+				return nil, fmt.Errorf("%s %w in a form that is checked here: a TLSA record must have the usage 2 or 3", plain(host), ErrNoPin)
+			}
+			return site, nil
+		}
+		r, err := s.ask(host, dns.TypeA)
+		if err != nil {
+			return nil, err
+		}
+		if !zone.Within(r.target, zone.Apex) {
+			return nil, fmt.Errorf("%s %w for port %d", site.Names[0], ErrNoPin, port)
+		}
+		if err := s.prove(r); err != nil {
+			return nil, err
+		}
+		host = r.target
+	}
+	return nil, errTooLong
+}
+
+// proven follows aliases to a set of records, and proves each link. It returns none if their absence is proven, or if an alias leaves
+// .ark, where nothing can be.
+func (s *search) proven(name string, qtype uint16) ([]dns.RR, error) {
+	for range maxAliases {
+		r, err := s.ask(name, qtype)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.prove(r); err != nil {
+			return nil, err
+		}
+		if r.target == "" {
+			return r.set, nil
+		} else if !zone.Within(r.target, zone.Apex) {
+			return nil, nil
+		}
+		name = r.target
+	}
+	return nil, errTooLong
+}
+
+// addresses follows aliases to a host's addresses of one family.
+func (s *search) addresses(host string, qtype uint16) ([]netip.Addr, error) {
+	for range maxAliases {
+		if !zone.Within(host, zone.Apex) {
+			return net.DefaultResolver.LookupNetIP(s.ctx, map[uint16]string{dns.TypeA: "ip4", dns.TypeAAAA: "ip6"}[qtype], host)
+		}
+		r, err := s.ask(host, qtype)
+		if err != nil {
+			return nil, err
+		} else if r.target == "" {
+			return addressesIn(r.set), nil
+		}
+		host = r.target
+	}
+	return nil, errTooLong
+}
+
+func addressesIn(set []dns.RR) (addrs []netip.Addr) {
+	for _, rr := range set {
+		if addr := resolve.Address(rr); addr.IsValid() {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func plain(name string) string { return strings.TrimSuffix(name, ".") }
+
+// once does the work for each key a single time, however many goroutines want it.
+type once[K comparable, V any] struct {
+	mu   sync.Mutex
+	work map[K]func() (V, error)
+}
+
+// do fails if key would be one more than limit.
+func (o *once[K, V]) do(key K, limit int, work func() (V, error)) (_ V, err error) {
+	o.mu.Lock()
+	result := o.work[key]
+	if result == nil && len(o.work) < limit {
+		if result = sync.OnceValues(work); o.work == nil {
+			o.work = map[K]func() (V, error){}
+		}
+		o.work[key] = result
+	}
+	o.mu.Unlock()
+	if result == nil {
+		return *new(V), errTooLong
+	}
+	return result()
+}

@@ -1,0 +1,113 @@
+package dane
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// These are the usages of a TLSA record that need no public authority. The other two do, and no such authority signs for .ark.
+const (
+	ownAuthority = 2 // DANE-TA
+	serversKey   = 3 // DANE-EE
+)
+
+// ErrWrongKey is the error of Check.
+var ErrWrongKey = errors.New("the server does not have a key that the name's owner has published")
+
+func usable(set []dns.RR) []*dns.TLSA {
+	return slices.DeleteFunc(only[*dns.TLSA](set), func(pin *dns.TLSA) bool {
+		return pin.Usage != ownAuthority && pin.Usage != serversKey || pin.Selector > 1 || pin.MatchingType > 2
+	})
+}
+
+// Check returns nil if a server's certificates match a pin. If the server's own key is pinned, its certificate's names, dates and issuer
+// do not count. If an authority is pinned they do, and the server must send that authority's certificate too.
+func (s *Site) Check(chain []*x509.Certificate) error {
+	if len(chain) == 0 {
+		return ErrWrongKey
+	} else if s.isPinned(serversKey, chain[0]) {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	for _, issuer := range chain[1:] {
+		if s.isPinned(ownAuthority, issuer) {
+			options.Roots.AddCert(issuer)
+		} else {
+			options.Intermediates.AddCert(issuer)
+		}
+	}
+	for _, options.DNSName = range s.Names {
+		if _, err := chain[0].Verify(options); err == nil {
+			return nil
+		}
+	}
+	return ErrWrongKey
+}
+
+func (s *Site) isPinned(usage uint8, c *x509.Certificate) bool {
+	return slices.ContainsFunc(s.Pins, func(pin *dns.TLSA) bool {
+		data, err := dns.CertificateToDANE(pin.Selector, pin.MatchingType, c)
+		return pin.Usage == usage && err == nil && strings.EqualFold(data, pin.Certificate)
+	})
+}
+
+// Pin returns the value of the TLSA record for the key in a file, as in "3 1 1 2bb1…". The file is a certificate in PEM or DER, or a
+// signing request or a public key in PEM. Of several certificates the first counts, as it does for a web server.
+func Pin(file []byte) (string, error) {
+	key, err := publicKeyIn(file)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d 1 1 %x", serversKey, sha256.Sum256(key)), nil
+}
+
+func publicKeyIn(file []byte) ([]byte, error) {
+	if c, err := x509.ParseCertificate(file); err == nil {
+		return c.RawSubjectPublicKeyInfo, nil
+	}
+	// The library passes over a damaged block, and the next one in a chain is the authority's. So each is decoded by itself.
+	const begin = "-----BEGIN "
+	problem := errors.New("it has no certificate. Give the file that your web server uses, which has the line -----BEGIN CERTIFICATE-----")
+	for _, text := range strings.Split(string(file), begin)[1:] {
+		block, _ := pem.Decode([]byte(begin + strings.Join(trimmedLines(text), "\n")))
+		switch {
+		case block == nil:
+			return nil, errors.New("it is damaged or cut short after a line that begins with -----BEGIN")
+		case block.Type == "CERTIFICATE":
+			c, err := x509.ParseCertificate(block.Bytes)
+			if err != nil {
+				return nil, fmt.Errorf("its certificate cannot be read: %w", err)
+			}
+			return c.RawSubjectPublicKeyInfo, nil
+		case strings.HasSuffix(block.Type, "CERTIFICATE REQUEST"):
+			request, err := x509.ParseCertificateRequest(block.Bytes)
+			if err != nil {
+				return nil, fmt.Errorf("its request cannot be read: %w", err)
+			}
+			return request.RawSubjectPublicKeyInfo, nil
+		case block.Type == "PUBLIC KEY":
+			_, err := x509.ParsePKIXPublicKey(block.Bytes)
+			return block.Bytes, err
+		case strings.HasSuffix(block.Type, "PRIVATE KEY"):
+			problem = errors.New("it has a private key, and no certificate. Give the certificate that goes with that key")
+		}
+	}
+	return nil, problem
+}
+
+// trimmedLines drops the blank lines and the spaces that pasting adds, whatever the line ends are.
+func trimmedLines(text string) (lines []string) {
+	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if line = strings.TrimSpace(line); line != "" {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
