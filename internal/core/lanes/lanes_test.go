@@ -3,6 +3,7 @@ package lanes
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
@@ -164,6 +165,20 @@ func drawCopies(t *testing.T, weight func(*wire.Bundle) int) {
 	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/weight(b)
 	if greedy, modest := drawn(9, 1000), drawn(2, 1); greedy > allowed || modest != 1 {
 		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
+	}
+}
+
+func TestAWideLaneCarriesItsRateInFullBundlesOnly(t *testing.T) {
+	for _, c := range []struct{ rate, items, perSecond int }{{20e6, wire.MaxBundle, 78}, {20e6, wire.MaxBundle - 1, 50}, {100e6, wire.MaxBundle, 100}} {
+		r := newRig(t)
+		r.Roster.Rules.ClaimBytes = c.rate
+		full := &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, c.items)}
+		r.Receive(1, full)
+		r.Window.easy = true
+		takes, _ := r.fare(r.bundles[full.Key()])
+		if served := int(time.Second / takes); served != c.perSecond {
+			t.Errorf("a lane of %d bytes a second carries %d bundles of %d, and not %d", c.rate, served, c.items, c.perSecond)
+		}
 	}
 }
 
