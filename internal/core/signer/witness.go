@@ -187,6 +187,11 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	s.Checkpoint = min(max(q.Checkpoint, w.floor), w.newest)
+	prefixes := make([]cert.Prefix, 0, 512) // enough for most questions, and on the stack
+	for _, ask := range q.Asks {
+		prefixes = append(prefixes, ask.Names...)
+	}
+	w.endorsed.Warm(len(prefixes), func(i int) cert.Prefix { return prefixes[i] }) // In a rush each lookup would wait for memory.
 	for ask := range q.Asks {
 		for position, prefix := range q.Asks[ask].Names {
 			if version := w.beyond(s.Checkpoint, prefix); version > 0 {

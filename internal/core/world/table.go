@@ -3,6 +3,7 @@ package world
 import (
 	"hash/maphash"
 	"iter"
+	"runtime"
 )
 
 // A Table is a map for the core's largest indexes, which gain and lose an entry for every write. The zero Table is empty.
@@ -14,7 +15,6 @@ type Table[K comparable, V any] struct {
 	seed  maphash.Seed // secret, or a mob could choose names that crowd one place
 	parts [tableParts]tablePart[K, V]
 	count int
-	sink  uint64 // keeps the compiler from leaving out the reads of Warm
 }
 
 // tableParts is how many pieces grow by themselves, so that no turn has to move a whole Table.
@@ -147,7 +147,7 @@ func (t *Table[K, V]) Warm(n int, key func(i int) K) {
 		for _, place := range wanted {
 			sum += *place
 		}
-		t.sink = sum
+		runtime.KeepAlive(sum) // or the compiler would leave the reads out
 	}
 }
 
