@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -38,12 +39,12 @@ type batch struct {
 }
 
 // verify returns the verdict on the signatures of each claim.
-func (b batch) verify(registry record.Digest, j *job) []error {
+func (b batch) verify(t *world.Term, j *job) []error {
 	claims := make([]*record.Record, len(b.claims))
 	for i, claim := range b.claims {
 		claims[i] = j.claims[claim]
 	}
-	return j.curves.Checker(b.singly).Claims(registry, claims)
+	return t.Curves.Checker(b.singly).Claims(t.Verifier.ID(), claims)
 }
 
 // batches divides some of a job's claims into those that are to be verified together.

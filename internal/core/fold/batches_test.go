@@ -25,7 +25,7 @@ func TestALaneWithAForgeryIsVerifiedApartForAWhile(t *testing.T) {
 		t.Fatal("the first block cannot be opened")
 	}
 	for _, singly := range []bool{false, true} {
-		if errs := (batch{[]int{0, 1}, singly}).verify(l.Verifier.ID(), first); !slices.Equal(errs, []error{nil, record.ErrBadSignature}) {
+		if errs := (batch{[]int{0, 1}, singly}).verify(l.Term, first); !slices.Equal(errs, []error{nil, record.ErrBadSignature}) {
 			t.Errorf("the verdicts are %v, when singly is %t", errs, singly)
 		}
 	}

@@ -128,7 +128,7 @@ func (f *Fold) verify(j *job, contests []*contest, pick func(*contest) []int) {
 	}
 	batches := f.forgers.batches(j, picked)
 	parallel.InTurn(j.height, len(batches), true, func(at int) {
-		errs := batches[at].verify(f.term.Verifier.ID(), j)
+		errs := batches[at].verify(f.term, j)
 		for i, claim := range batches[at].claims {
 			if errs[i] != nil {
 				j.dockets[claim].forged = errs[i]
