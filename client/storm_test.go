@@ -25,9 +25,7 @@ func (d *desks) wantDials(most int) {
 
 func (d *desks) clientThat(dial func(context.Context, string) (net.Conn, error)) *client.Client {
 	d.greeting = d.checkpointAged(time.Second)
-	c := must(client.Dial(d.t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Reveal: true, Dial: dial}))
-	d.t.Cleanup(func() { c.Close() })
-	return c
+	return d.clientOf(dial)
 }
 
 func (d *desks) dialFromAfar(ctx context.Context, addr string) (net.Conn, error) {

@@ -67,7 +67,7 @@ func (p *Pool) newShard(number int, cfg Config) *Shard {
 		s.Spare = !slices.Contains(cfg.Mirrors, addr)
 		sh.Servers = append(sh.Servers, s)
 	}
-	sh.Connector.shard = sh
+	sh.Connector = Connector{shard: sh, races: raceAllowances, dials: dialAllowance, summonses: dialAllowance}
 	return sh
 }
 

@@ -118,8 +118,9 @@ func (r *reads) beginTrial(now time.Time) {
 		return
 	}
 	r.bypassed, r.trial.first = now, &lookup{hash: r.nobodysName(), ended: true}
-	for _, s := range r.panel(0, now) {
-		r.Connector.Dial(s)
+	panel := r.panel(0, now)
+	r.Connector.Summon(panel)
+	for _, s := range panel {
 		if !slices.Contains(r.sources, s) {
 			r.sources = append(r.sources, s)
 		}
