@@ -4,6 +4,21 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ark_operator_disk_free_bytes{instance="filling", dir="data"}', values: 1000000000000-60000000x30}
+      - {series: 'ark_operator_disk_free_bytes{instance="roomy", dir="data"}', values: 1000000000000-30000000x30}
+      - {series: 'ark_operator_disk_free_bytes{instance="full", dir="archive"}', values: 4000000000x30}
+      - {series: 'ark_operator_history_missing_bytes{instance="newcomer"}', values: 9000000-1000x30}
+      - {series: 'ark_operator_history_missing_bytes{instance="roomy"}', values: 9000000x10 0x19}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ArkDiskFilling", instance="filling"}', value: 1}
+          - {labels: '{alertname="ArkDiskFilling", instance="full"}', value: 1}
+          - {labels: '{alertname="ArkHistoryMissing", instance="newcomer"}', value: 1}
+
+  - interval: 1m
+    input_series:
       - {series: 'ark_operator_lane_bytes_total{instance="any", seat="3"}', values: 0+60000000x10}
       - {series: 'ark_operator_lane_bytes_total{instance="any", seat="4"}', values: 0+600000x10}
     promql_expr_test:

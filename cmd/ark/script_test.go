@@ -32,7 +32,8 @@ func runScripts(t *testing.T, dir string) {
 	testscript.Run(t, testscript.Params{
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
-			port, err := freePorts(env)
+			port, release, err := reservePorts()
+			env.Defer(release)
 			if memory, err := os.MkdirTemp("/dev/shm", "ark-test-"); err == nil {
 				env.Setenv("ARK_RUNTIME_DIR", memory)
 				env.Defer(func() { os.RemoveAll(memory) })
@@ -54,9 +55,9 @@ func runScripts(t *testing.T, dir string) {
 // Blocks of ports come from below the range that the kernel hands out, and below arklab's.
 const blockSize, firstPort, lastPort = 100, 10_000, 13_000
 
-// freePorts returns the first of a block. Listening on its last port until the script ends keeps other scripts out of it, in
+// reservePorts returns the first of a block. Listening on its last port until it is released keeps other tests out of it, in
 // this process and in any other.
-func freePorts(env *testscript.Env) (int, error) {
+func reservePorts() (first int, release func(), _ error) {
 	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 search:
 	for first := firstPort; first < lastPort; first += blockSize {
@@ -64,17 +65,17 @@ search:
 		if err != nil {
 			continue
 		}
-		env.Defer(func() { guard.Close() })
 		for port := first; port < first+blockSize-1; port++ {
 			probe, err := listen(port)
 			if err != nil {
+				guard.Close()
 				continue search
 			}
 			probe.Close()
 		}
-		return first, nil
+		return first, func() { guard.Close() }, nil
 	}
-	return 0, errors.New("no block of ports is free")
+	return 0, func() {}, errors.New("no block of ports is free")
 }
 
 // exits CODE COMMAND... runs a command that must end with that exit code.

@@ -72,7 +72,7 @@ func (l legacy) setUp(env *testscript.Env) error {
 	return cmp.Or(err, awaitPorts(env, l.port))
 }
 
-// awaitPorts is freePorts for one block, which another run of the tests may be using.
+// awaitPorts is reservePorts for one block, which another run of the tests may be using.
 func awaitPorts(env *testscript.Env, first int) error {
 	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(time.Second) {
 		guard, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+blockSize-1))

@@ -24,6 +24,8 @@ type Operator struct {
 	Keep    string `toml:"keep,omitempty"`
 	Shard   int    `toml:"shard"`
 	Listen  string `toml:"listen"`
+	// Archive is a second directory, to which the ledger's old segments are moved.
+	Archive string `toml:"archive,omitempty"`
 	// Sponsors is the file that lists the seat's sponsors, if that is not DefaultSponsors.
 	Sponsors string `toml:"sponsors,omitempty"`
 	// RevokedRelays are the public keys of this seat's mirrors whose warrants the operator ignores.
@@ -80,6 +82,10 @@ func readOperator(path string, needsKey bool) (Operator, error) {
 		c.Keep = data + ".keep"
 	}
 	p.require(!within(c.Keep, c.Data), "keep is %s, inside the data directory, which it must outlive: give another directory", c.Keep)
+	if c.Archive != "" {
+		c.Archive = p.resolve("archive", c.Archive)
+		p.require(!within(c.Archive, c.Data), "archive is %s, inside the data directory: give another directory", c.Archive)
+	}
 	p.require(c.Shard >= 0, "shard cannot be negative")
 	p.require(c.ReserveMiB >= 0 && c.ReserveMiB <= 1<<16, "reserve_mib is %d: give 0 to 65536", c.ReserveMiB)
 	p.require(isAddr(c.Listen), `listen is %q: give host:port, such as ":7400"`, c.Listen)

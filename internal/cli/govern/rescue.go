@@ -95,6 +95,9 @@ func (a *App) halt(ctx context.Context, s *serve.OperatorSetup, out string, coll
 	code := rescue.HaltCode(survey.Digest())
 	a.Report(map[string]any{"file": out, "shard": s.Shard, "halt_code": code, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
 		a.Printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
+		if s.Archive != "" {
+			a.Printf("Put the files ledger-pages* of %s among them.", s.Archive)
+		}
 		a.Printf("Take this to your offline machine, which signs only a plan of this halt: --halt-code %s", code)
 		if survey.LacksCheckpoint() {
 			a.Printf("That checkpoint is damaged or missing, so the plan needs a sound copy of the ledger. Failing that, it needs these pages.")

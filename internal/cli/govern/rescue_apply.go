@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
 )
@@ -87,7 +88,16 @@ func (a *App) applyPlan(s *serve.OperatorSetup, paths []string, flags applyFlags
 		defer dir.Close()
 		sources = append(sources, dir)
 	}
-	reached, err := rescue.Apply(data, v, s.Shard, carried, sources...)
+	archive, closeArchive, err := s.OpenArchive()
+	if err != nil {
+		return err
+	}
+	defer closeArchive()
+	whole, err := ledger.WithArchive(data, archive)
+	if err != nil {
+		return err
+	}
+	reached, err := rescue.Apply(whole, v, s.Shard, carried, sources...)
 	switch {
 	case errors.Is(err, rescue.ErrHaltedAgain):
 		return exit.Errorf(exit.Refused, "%w.\nIf that was for another rescue, apply the plan of that one. If it was a mistake, and nobody has signed a plan that has the new survey, "+

@@ -16,12 +16,14 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 )
 
 func (a *App) AuditCommand() *cobra.Command {
-	return &cobra.Command{
+	var archive string
+	cmd := &cobra.Command{
 		Use:   "audit [DATA-DIRECTORY]",
 		Short: "Re-verify every name, in the registry or on a disk",
 		Long: `Take nobody's word for anything: check every name's chain, every owner's signature, the roots,
@@ -47,7 +49,9 @@ reported as one, and is no failure.`,
 				return err
 			}
 			if len(args) == 1 {
-				return a.auditDirectory(cmd.Context(), v, before, args[0])
+				return a.auditDirectory(cmd.Context(), v, before, args[0], archive)
+			} else if archive != "" {
+				return exit.Errorf(exit.Usage, "--archive goes with a data directory")
 			}
 			reports := make([]audit.Report, v.Shards())
 			_, err = audit.EachShard(v, func(shard int) (_ *cert.CertifiedCheckpoint, err error) {
@@ -61,17 +65,25 @@ reported as one, and is no failure.`,
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&archive, "archive", "", "the `directory` with that operator's old segments, if it has one")
+	return cmd
 }
 
-func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, before audit.Memory, path string) error {
+func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, before audit.Memory, path, archive string) error {
 	if _, err := os.Stat(path); err != nil {
 		return err
 	}
-	dir, err := disk.OpenDir(path)
+	locked, err := disk.OpenDir(path)
 	if err != nil {
 		return exit.Errorf(exit.Error, "%w\nStop that process, or audit the running registry with \"ark audit\".", err)
 	}
-	defer dir.Close()
+	defer locked.Close()
+	var dir disk.FS = locked
+	if archive != "" {
+		if dir, err = ledger.WithArchive(locked, disk.ReadOnly(archive)); err != nil {
+			return err
+		}
+	}
 	report, err := audit.Directory(ctx, dir, v, before, a.Progress())
 	var warning string
 	if errors.Is(err, cert.ErrUnknownRoster) {

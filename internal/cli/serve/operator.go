@@ -279,6 +279,11 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			"If the other operators confirm that it never has, make that file empty. Only before a key's very first start, use \"ark operator init\".",
 			setup.Data, setup.Keep, setup.adviseOnRosters())
 	}
+	archive, closeArchive, err := setup.OpenArchive()
+	if err != nil {
+		return err
+	}
+	defer closeArchive()
 	listener, err := net.Listen("tcp", setup.Listen)
 	if err != nil {
 		return err
@@ -307,7 +312,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		}
 		var o *operator.Operator
 		o, err = operator.New(operator.Config{
-			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
+			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Archive: archive, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors, Curves: curves,
 			Porter: func() *exec.Cmd { return child.Self("operator", "porter") },
 			Intact: func() bool {
@@ -319,7 +324,9 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },
 		})
-		if err != nil {
+		if errors.Is(err, ledger.ErrArchived) {
+			return exit.Errorf(exit.Usage, "%w. Set \"archive\" to that directory, or to an empty one if it is lost", err)
+		} else if err != nil {
 			return err
 		}
 		// These come after the operator has accepted the ledger, so that a mistaken start leaves no false label or stamp.

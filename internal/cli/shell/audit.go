@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
 // AuditError gives the error of an audit its exit code.
@@ -19,6 +20,10 @@ func AuditError(err error) error {
 		return exit.Errorf(exit.Unavailable, "%w\nSee \"ark status\".", err)
 	case errors.Is(err, cert.ErrRetired):
 		return exit.With(exit.Retired, err)
+	case errors.Is(err, ledger.ErrArchived):
+		return exit.Errorf(exit.Usage, "%w. Give it with --archive", err)
+	case errors.Is(err, ledger.ErrNoHistory):
+		return exit.Errorf(exit.Unavailable, "%w. Let the operator run until it has them, or audit the running registry", err)
 	case local || errors.Is(err, context.Canceled):
 		return err
 	}

@@ -1,7 +1,10 @@
 package fold
 
 import (
+	"errors"
+
 	"github.com/ark-registry/ark/internal/store/bills"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
@@ -33,11 +36,18 @@ func (c *recount) add(f *Fold, j *job, openings []seal.Opening) {
 // hasWon reports whether the ledger has gained a record since the state, as the claim of a free name.
 func (c *recount) hasWon(f *Fold, claim *record.Record) bool {
 	l := f.term.Ledger
+	// A ledger that has begun from a base has every version since the state, and the one before each.
 	held, err := l.History(claim.Slot(), 2)
+	if errors.Is(err, ledger.ErrNoHistory) {
+		return false
+	}
 	if f.term.Fail(err); len(held) == 0 || held[0].Digest() != claim.Digest() {
 		return false
 	}
 	pages, err := l.PagesOf(claim.Slot(), 1)
+	if errors.Is(err, ledger.ErrNoHistory) {
+		return false
+	}
 	if f.term.Fail(err); err != nil {
 		return false
 	}

@@ -90,7 +90,7 @@ func (c *Conn) audience() int {
 func (c *Conn) Send(m wire.Message) {
 	l := c.liar
 	switch m.(type) {
-	case *wire.WantBlocks, *wire.WantBundle, *wire.WantSnapshot, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
+	case *wire.WantBlocks, *wire.WantBundle, *wire.WantSnapshot, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetBases, *wire.GetStatus, *wire.GetRosters:
 		c.Conn.Send(m) // The honest code needs the replies, to keep up.
 		return
 	}
@@ -147,6 +147,8 @@ func (c *Conn) lie(m wire.Message) {
 		c.history(m)
 	case *wire.Pages:
 		c.pages(m)
+	case *wire.Bases:
+		c.bases(m)
 	case *wire.Leaves:
 		c.leaves(m)
 	case *wire.Checkpoint:
@@ -217,7 +219,7 @@ func (l *Liar) patience(m wire.Message) time.Duration {
 		return 240 * time.Millisecond
 	case *wire.Answer, *wire.History, *wire.Outcome:
 		return 450 * time.Millisecond
-	case *wire.Pages:
+	case *wire.Pages, *wire.Bases:
 		return 4500 * time.Millisecond
 	}
 	return 180 * time.Millisecond

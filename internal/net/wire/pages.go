@@ -16,8 +16,9 @@ type Checkpoint struct{ Certified *cert.CertifiedCheckpoint }
 
 func (m *Checkpoint) Code(c *codec.Codec) { codec.Pointer(&m.Certified, c) }
 
-// GetPages requests up to Count pages from First on, proven against the log as it was when it had Size pages.
-type GetPages struct{ ID, First, Count, Size uint64 }
+// GetPages requests up to Count pages from First on, proven against the log as it was when it had Size pages. Unless
+// Base is 0, the pages are those of the base with that cut.
+type GetPages struct{ ID, First, Count, Size, Base uint64 }
 
 // Unproven is the Size that asks for an excerpt of the server's file of pages, from the byte First on, in pieces and with no proof.
 const Unproven = 0
@@ -27,6 +28,7 @@ func (m *GetPages) Code(c *codec.Codec) {
 	c.Uint64(&m.First)
 	c.Uint64(&m.Count)
 	c.Uint64(&m.Size)
+	c.Uint64(&m.Base)
 }
 
 // MaxPages bounds the pages in one reply.

@@ -23,9 +23,10 @@ const (
 type download struct {
 	*Fetcher
 	target *cert.Checkpoint
-	lacks  func() uint64 // the first of its pages that is still wanted
-	parts  []*part       // in order, from the first page that the ledger lacks
-	next   uint64        // the page after the last part
+	base   uint64 // the cut of the base whose pages they are, or 0 for the ledger's
+	into   ledger.Sink
+	parts  []*part // in order, from the first page that the ledger lacks
+	next   uint64  // the page after the last part
 
 	stirred time.Time     // when pages last came, or an appeal was made
 	lull    time.Duration // how long after that the next appeal is
@@ -39,8 +40,22 @@ type part struct {
 	doubled    bool          // it has been asked of a second peer as a straggler
 }
 
+// A sink is a ledger.Sink that is made of two functions.
+type sink struct {
+	lacks  func() uint64
+	extend func(ledger.Range) error
+}
+
+func (s sink) Lacks() uint64               { return s.lacks() }
+func (s sink) Extend(r ledger.Range) error { return s.extend(r) }
+
+// download extends the ledger, until lacks says that none of the target's pages is wanted.
 func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks func() uint64) error {
-	d := download{Fetcher: f, target: target, lacks: lacks, next: lacks(), stirred: time.Now(), lull: firstPatience}
+	return f.downloadInto(ctx, target, 0, sink{lacks, f.ledger.Extend})
+}
+
+func (f *Fetcher) downloadInto(ctx context.Context, target *cert.Checkpoint, base uint64, into ledger.Sink) error {
+	d := download{Fetcher: f, target: target, base: base, into: into, next: into.Lacks(), stirred: time.Now(), lull: firstPatience}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
@@ -50,7 +65,7 @@ func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks f
 		}
 		d.appeal(time.Now())
 		d.assign(time.Now())
-		if err := d.store(); err != nil || lacks() >= target.Pages {
+		if err := d.store(); err != nil || into.Lacks() >= target.Pages {
 			return err
 		}
 		select {
@@ -160,7 +175,7 @@ func (d *download) needy(now time.Time, patience time.Duration) *part {
 
 func (d *download) ask(p *peer, part *part, now time.Time) {
 	d.lastID++
-	get := wire.GetPages{ID: d.lastID, First: part.first, Count: part.end - part.first, Size: d.target.Pages}
+	get := wire.GetPages{ID: d.lastID, First: part.first, Count: part.end - part.first, Size: d.target.Pages, Base: d.base}
 	part.request = &request{get, d.target, now}
 	if p.link == nil {
 		p.link = d.connect(p)
@@ -191,7 +206,7 @@ func (d *download) receive(r reply) {
 	} else {
 		d.release(r.request)
 	}
-	if r.request != nil && r.err == nil {
+	if r.request != nil && r.err == nil && r.request.Base == d.base {
 		d.accept(r.request.First, r.pages)
 		if r.request.Size >= d.target.Pages { // A late reply to an earlier download does not show that the peer has this target.
 			p.served.Store(true)
@@ -232,7 +247,7 @@ func (d *download) forgetBeyond(n int) {
 func (d *download) store() error {
 	for {
 		// Once a gap is filled, the ledger may turn out to have the pages beyond it. It may also find damage in those that it had.
-		lacks := d.lacks()
+		lacks := d.into.Lacks()
 		d.parts = slices.DeleteFunc(d.parts, func(p *part) bool { return p.end <= lacks })
 		if len(d.parts) == 0 || d.parts[0].first > lacks {
 			d.parts, d.next = nil, lacks
@@ -241,7 +256,7 @@ func (d *download) store() error {
 		if d.parts[0].pages == nil {
 			return nil
 		}
-		if err := d.ledger.Extend(*d.parts[0].pages); err != nil && !errors.Is(err, ledger.ErrIncomplete) {
+		if err := d.into.Extend(*d.parts[0].pages); err != nil && !errors.Is(err, ledger.ErrIncomplete) {
 			return err
 		}
 		d.parts = slices.Delete(d.parts, 0, 1)

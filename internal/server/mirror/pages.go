@@ -75,7 +75,7 @@ func (p *pages) advanced() {
 func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPages) {
 	p.mu.Lock()
 	l := &p.bulk
-	if len(p.sizes) > 0 && m.Size != wire.Unproven && m.First >= p.sizes[0] {
+	if isOfLog := m.Size != wire.Unproven && m.Base == 0; isOfLog && len(p.sizes) > 0 && m.First >= p.sizes[0] {
 		l = &p.newest
 	}
 	p.mu.Unlock()

@@ -192,6 +192,8 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		s.followers[conn] = true
 		s.mu.Unlock()
 		s.announce(conn)
+	case *wire.GetBases:
+		conn.Send(&wire.Bases{ID: m.ID, Offered: s.Ledger.Bases()})
 	case *wire.GetPages:
 		s.pagesFor(source).enqueue(conn, source, m)
 	default:

@@ -55,7 +55,7 @@ func (e env) Go(work func() (then func())) {
 }
 
 func (e env) FetchPages(target *cert.Checkpoint, then func(error)) {
-	e.download(then, func(ctx context.Context) error { return e.fetcher.Load().Fetch(ctx, target) })
+	e.download(then, func(ctx context.Context) error { return e.fetcher.Load().FetchAsNewcomer(ctx, target) })
 }
 
 func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
@@ -81,9 +81,17 @@ const repairPatience = 20 * time.Second
 func (o *Operator) repair() {
 	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	defer fetcher.Close()
+	o.workers.Go(o.keepHistory)
 	if err := fetcher.Repair(o.ctx); err != nil {
 		o.cfg.Log.Error("the ledger cannot be mended", "err", err)
 	}
+}
+
+// keepHistory has a fetcher of its own too, since one segment can take minutes.
+func (o *Operator) keepHistory() {
+	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
+	defer fetcher.Close()
+	fetcher.KeepHistory(o.ctx, o.cfg.Limits.CatchUpBytes)
 }
 
 // whilePagesCome lets fetch run for as long as pages keep coming, from more peers than can lie. A peer that has not reached a checkpoint
@@ -93,12 +101,12 @@ func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 	defer giveUp()
 	o.fetcher.Load().Servers() // Those that served an earlier download do not count.
 	o.workers.Go(func() {
-		for held := o.ledger.Held(); ctx.Err() == nil; {
+		for held := o.ledger.Fetched(); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
 			case <-time.After(catchUpPatience):
 				before := held
-				if held = o.ledger.Held(); held == before || o.fetcher.Load().Servers() < o.verifier.Size().OneHonest() {
+				if held = o.ledger.Fetched(); held == before || o.fetcher.Load().Servers() < o.verifier.Size().OneHonest() {
 					giveUp()
 				}
 			}

@@ -57,17 +57,22 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 	newestFirst := func(a, b disk.FS) int {
 		return cmp.Or(compareAge(v, heads[b], heads[a]), compareEncodings(heads[a], heads[b]))
 	}
+	advice := ""
 	for _, dir := range slices.SortedFunc(slices.Values(dirs), newestFirst) {
 		l, err := openCopy(dir, v, shard, dirs...)
 		if err != nil {
 			continue
 		}
+		// Only the old pages show that a liar's base has its records in their true places, which go into the restart's page.
 		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
-			return l, nil
+			if !lacksHistory(l) {
+				return l, nil
+			}
+			advice = fmt.Sprintf(". %s lacks its oldest segments: add those of its archive, or name a ledger that has them", nameOf(dir))
 		}
 		l.Close()
 	}
-	return nil, errors.New("no ledger here is sound, and has a certified checkpoint from since the last rescue or the genesis")
+	return nil, errors.New("no ledger here is sound, and has a certified checkpoint from since the last rescue or the genesis" + advice)
 }
 
 // openCopy opens a ledger that may be anyone's, and changes none of its files. If it is damaged, the pages of others stand in.
@@ -87,13 +92,18 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 // mend fills a ledger's gaps with the pages in other directories, and changes none of those.
 func mend(l *ledger.Ledger, others []disk.FS) {
 	for _, other := range others {
-		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() {
+		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() && !lacksHistory(l) {
 			break
 		}
 		if view, err := disk.Scratch(other); err == nil {
 			_ = l.MendFrom(view) // If this has not helped, the ledger has no checkpoint.
 		}
 	}
+}
+
+func lacksHistory(l *ledger.Ledger) bool {
+	_, lacking := l.Size()
+	return lacking > 0
 }
 
 // usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.

@@ -7,11 +7,14 @@ import (
 
 // OpenToRead opens a file that exists and has been synced. In a real directory that takes none of the syncs of Open.
 func OpenToRead(dir FS, name string) (File, error) {
-	if d, ok := dir.(*Dir); ok {
-		return ReadOnly(d.String()).Open(name)
+	if d, ok := dir.(interface{ OpenToRead(string) (File, error) }); ok {
+		return d.OpenToRead(name)
 	}
 	return dir.Open(name)
 }
+
+// OpenToRead is what the function of that name does in a real directory.
+func (d *Dir) OpenToRead(name string) (File, error) { return ReadOnly(d.String()).Open(name) }
 
 // A Shelf lets any number of files be read, although a process may have only so many open or mapped. It opens each
 // when that is wanted, and keeps some for next time. It is safe for concurrent use.

@@ -17,7 +17,11 @@ type builder struct {
 	at    tree.Mark // how far it has got
 	// inherited says that it began with images from the disk. No root covers the places in those: see doubt.
 	inherited bool
+	// via is the base that it reads in place of the first pages, or nil. No root covers the places in that either.
+	via *base
 }
+
+func (b *builder) isInBase() bool { return b.at.Pages >= inBase }
 
 // mark returns the point in the log after so many pages.
 func (g *log) mark(pages uint64) tree.Mark {
@@ -27,18 +31,66 @@ func (g *log) mark(pages uint64) tree.Mark {
 // passes reports whether the log passes through a mark by page end, which it must have.
 func (g *log) passes(m tree.Mark, end uint64) bool { return m.Pages <= end && g.mark(m.Pages) == m }
 
-// inherit returns a builder with the images that are of the ledger's own pages, and of no more than end.
-func (l *Ledger) inherit(end uint64) *builder {
-	var total atomic.Int64
+// shortcut returns the base through which a tree may get to page end, or nil. A stranger's base could have false
+// places, so a ledger that is no server's takes one only if it lacks the pages.
+func (l *Ledger) shortcut(end uint64) *base {
+	b := l.bases.newest.Load()
+	if b == nil || !l.log.passes(b.cut(), end) || l.log.floor.Load() == 0 && (!l.tended || b.isSpoilt()) {
+		return nil
+	}
+	return b
+}
+
+// inherit returns a builder with the images that are of the ledger's own pages, and of no more than end, or of a base.
+func (l *Ledger) inherit(end uint64, via *base) *builder {
+	// An entry is smaller than its row. A stranger's directory could otherwise ask for any amount of memory, with sparse files.
+	var room atomic.Int64
+	if room.Store(l.log.start(end) - l.log.start(min(end, l.log.cut())) + MaxPage); via != nil {
+		room.Add(via.log.start(via.log.len()))
+	}
 	t, first := tree.Open(l.images, func(m tree.Mark, bytes int64) bool {
-		// An entry is smaller than its row. A stranger's directory could otherwise ask for any amount of memory, with sparse files.
-		return l.log.passes(m, end) && total.Add(bytes) <= l.log.start(end)+MaxPage
+		isOfBase := via != nil && m.Root == via.Root && m.Pages >= inBase && m.Pages-inBase <= min(via.RowPages, via.log.len())
+		return (isOfBase || l.log.passes(m, end)) && room.Add(-bytes) >= 0
 	})
-	return &builder{tree: t, first: first, at: l.log.mark(first), inherited: t.HasImages()}
+	return l.builderAt(t, first, via)
+}
+
+// builderAt returns a builder whose tree has the entries before a page, which may be one of a base.
+func (l *Ledger) builderAt(t *tree.Tree, first uint64, via *base) *builder {
+	b := &builder{tree: t, first: first, inherited: t.HasImages()}
+	if via != nil && (first == 0 || first >= inBase || first < l.log.floor.Load()) {
+		b.first, b.via, b.at = via.Cut, via, tree.Mark{Pages: max(first, inBase)}
+	} else {
+		b.at = l.log.mark(first)
+	}
+	return b
+}
+
+// loadBase takes the builder to a page of its base, and to the cut if that is the last with rows.
+func (b *builder) loadBase(end uint64) error {
+	_, err := b.via.log.scanFor(b.tree, b.at.Pages-inBase, end, func(entries []tree.Entry, end uint64) error {
+		if len(entries) == 0 {
+			return nil
+		}
+		b.tree.Queue(entries)
+		b.at = tree.Mark{Pages: inBase + end, Root: b.via.Root, Place: entries[len(entries)-1].Place + 1}
+		return b.tree.Save(b.at, unshared)
+	})
+	if err == nil && end == b.via.RowPages {
+		b.at = b.via.cut()
+	}
+	return err
 }
 
 // load takes the builder to page end, or as far as the pages are sound. It writes images on the way, which bounds its memory.
 func (b *builder) load(g *log, end uint64) error {
+	if b.isInBase() {
+		if err := b.loadBase(b.via.RowPages); errors.Is(err, ErrCorrupt) {
+			return b.via.spoil(err)
+		} else if err != nil {
+			return err
+		}
+	}
 	_, err := g.scanFor(b.tree, b.at.Pages, end, func(entries []tree.Entry, end uint64) error {
 		b.tree.Queue(entries)
 		b.at = g.mark(end)
@@ -67,20 +119,25 @@ func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error
 		try = newImages
 	}
 	for ; ; try++ {
+		via := l.shortcut(end)
 		switch try {
 		case allImages, soundImages:
-			l.aimAhead(end)
+			l.aimAhead(end, via)
 		case newImages:
 			l.dropAhead()
 			_ = tree.RemoveImages(l.fs) // Any that stay are checked again by the next start.
-			l.ahead = &builder{tree: tree.New(l.images)}
+			l.ahead = l.builderAt(tree.New(l.images), 0, via)
 		case noImages:
-			l.ahead = &builder{tree: new(tree.Tree)}
+			l.ahead = l.builderAt(new(tree.Tree), 0, via)
 		}
 		b := l.ahead
 		err := b.load(l.log, end)
 		if err == nil {
 			err = b.tree.Rehash()
+		} else if errors.Is(err, errBadBase) && l.log.floor.Load() == 0 {
+			l.dropAhead()
+			try-- // The base is spoilt, so the pages are read this time.
+			continue
 		} else if !errors.Is(err, tree.ErrDamaged) {
 			return b, err
 		}
@@ -97,6 +154,11 @@ func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error
 			l.images.Quick, try = false, try-1 // The fault may be an outline's.
 		case b.inherited:
 			try = soundImages // Every checksum is right, so nothing tells which image is false.
+		case b.via != nil && l.log.floor.Load() == 0:
+			try, err = soundImages, b.via.spoil(err)
+		case b.via != nil: // Either the base or k is false. The next start fetches the base again.
+			l.dropAhead()
+			return b, errors.Join(err, b.via.spoil(err))
 		default:
 			l.dropAhead()
 			return b, err
@@ -106,12 +168,17 @@ func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error
 	}
 }
 
-// aimAhead sees to it that l.ahead is on its way to page end.
-func (l *Ledger) aimAhead(end uint64) {
-	if l.ahead == nil || !l.log.passes(l.ahead.at, end) {
-		l.dropAhead()
-		l.ahead = l.inherit(end)
+// aimAhead sees to it that l.ahead is on its way to page end, or through a base that is still coming.
+func (l *Ledger) aimAhead(end uint64, via *base) {
+	switch b := l.ahead; {
+	case b == nil:
+	case via != nil && b.via == via && (b.isInBase() || b.at == via.cut()):
+		return
+	case l.log.passes(b.at, end) && b.at.Pages >= min(end, l.log.floor.Load()):
+		return
 	}
+	l.dropAhead()
+	l.ahead = l.inherit(end, via)
 }
 
 func (l *Ledger) dropAhead() {
@@ -123,7 +190,7 @@ func (l *Ledger) dropAhead() {
 func (l *Ledger) install(b *builder, k *cert.CertifiedCheckpoint) {
 	defer l.tree.Close()
 	l.exclusively(func() {
-		l.tree, l.inherited, l.misled = b.tree, b.inherited, false
+		l.tree, l.inherited, l.misled = b.tree, b.inherited || b.via != nil, false
 		if k != nil {
 			l.publish(k)
 		}

@@ -59,7 +59,7 @@ func (g *log) suspect(at place) bool {
 // check reads the pages from first on, and notes those that are damaged.
 func (g *log) check(first uint64) error {
 	for {
-		bad, err := g.scan(first, g.len(), nil)
+		bad, err := g.scan(max(first, g.floor.Load()), g.len(), nil)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}

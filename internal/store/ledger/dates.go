@@ -14,6 +14,9 @@ import (
 func (l *Ledger) PagesOf(from record.Slot, limit int) (pages []uint64, _ error) {
 	_, places, err := l.history(from, limit)
 	for _, at := range places {
+		if l.log.isAbsent(at) {
+			return nil, errHistoryNotReady
+		}
 		pages = append(pages, l.log.pageAt(offsetOf(at)))
 	}
 	return pages, err

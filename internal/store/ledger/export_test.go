@@ -62,3 +62,15 @@ func ImportPagesFirst(fs disk.FS, claims <-chan []*record.Record, share float64,
 
 // PageHash returns the hash of a page.
 func PageHash(rows []byte) record.Digest { return newPage(rows).hash }
+
+// MakeWithout makes the base that is due, but leaves out the row of a name's newest record, as a liar might.
+func (m *BaseMaker) MakeWithout(name record.NameHash) error {
+	end, _ := m.begin()
+	e, err := m.l.find(name)
+	if err := cmp.Or(err, m.tally(end)); err != nil {
+		return err
+	}
+	m.replaced, m.replacedDue = append(m.replaced[:m.replacedDue], e.Place), m.replacedDue+1
+	b, err := m.write()
+	return cmp.Or(err, m.l.installBase(b, m.from))
+}

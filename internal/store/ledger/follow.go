@@ -31,6 +31,8 @@ func (l *Ledger) ReadAfter(m Mark, visit func(r, prev *record.Record)) (Mark, er
 	switch {
 	case k == nil || !l.log.holds(&k.Checkpoint):
 		return m, ErrNotReady
+	case l.log.floor.Load() > 0:
+		return m, errHistoryNotReady
 	case m.Pages > k.Pages || !l.Begins(m):
 		return m, ErrDiverged
 	case m.Pages == k.Pages:

@@ -100,7 +100,7 @@ func FuzzPage(f *testing.F) {
 	r, _ := record.Content{Name: "a.ark", Version: 300, Owner: owner}.With([]record.Share{{}})
 	f.Add(row{77, r.Bytes()}.appendTo(row{0, r.Bytes()}.appendTo(nil)))
 	f.Fuzz(func(t *testing.T, rows []byte) {
-		entries, _ := appendEntries(nil, rows, 0, &noTree)
+		entries, _ := (&log{eachRow: eachRow}).appendEntries(nil, rows, 0, &noTree)
 		for _, e := range entries {
 			offset, length := offsetOf(e.Place), int(e.Place%(1<<lengthBits))
 			row, size, err := cutRow(rows[offset:][:length])

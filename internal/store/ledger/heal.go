@@ -62,6 +62,9 @@ func (l *Ledger) heal(cause error) (page uint64, _ error) {
 	l.imaging.Lock()
 	defer l.imaging.Unlock()
 	l.dropAhead()
+	if l.misled && l.log.floor.Load() == 0 { // The wrong place may have come from the base.
+		l.dropBases(nil)
+	}
 	l.tree.RemoveDamaged()
 	l.images.Quick = false // A false image that cannot be removed would otherwise be taken in again and again.
 	k := l.Checkpoint()
@@ -106,9 +109,12 @@ func (g *log) misplaces(e *tree.Entry) bool {
 		r, size, err := cutRow(buf)
 		return err == nil && placeAt(offset, size) == e.Place && record.Sum(r.raw) == e.Digest
 	}
-	from, length := g.locate(e.Place)
-	if buf := make([]byte, length); g.readAt(buf, from) == nil && isRow(buf) {
+	if buf, err := g.readRow(e.Place); err == nil && isRow(buf) {
 		return false
+	}
+	if b := g.live.Load(); b != nil && g.isAbsent(e.Place) {
+		_, err := b.row(e.Place)
+		return err == nil
 	}
 	page := g.pageAt(offset)
 	start, size, _ := g.entry(page)

@@ -70,6 +70,9 @@ func (im *Import) add(r *record.Record) error {
 	return err
 }
 
+// EndPage has the next record begin a page. It is for tests, which so get many segments from few records.
+func (im *Import) EndPage() { im.binder.close() }
+
 // Has reports whether a name has been added. If it cannot tell, the import fails.
 func (im *Import) Has(name record.NameHash) bool {
 	var e tree.Entry

@@ -97,6 +97,10 @@ func (g *log) consult(number uint64, use func(table)) {
 		return
 	}
 	s := g.sealed[number]
+	if number < g.floor.Load()>>segmentBits {
+		use(absentTable{s.first})
+		return
+	}
 	if held := s.held.Load(); held != nil {
 		use(held)
 		return
@@ -196,8 +200,8 @@ func (g *log) skipSegment(tables map[uint64]*sealed) bool {
 	if s == nil || g.open.pages() > 0 || s.first != g.open.end() {
 		return false
 	}
-	length, lastPage := s.end-s.first, (s.number+1)<<segmentBits-1
-	if length <= 0 || length > MaxPage<<segmentBits || position(s.end, lastPage) > g.file.Size() {
+	lastPage := (s.number+1)<<segmentBits - 1
+	if !s.isPossible() || position(s.end, lastPage) > g.file.Size() {
 		return false
 	}
 	if g.skipped == g.pages() {

@@ -89,8 +89,8 @@ func eachRow(rows []byte, offset int64, visit func(row, place) error) error {
 
 // appendEntries appends a page's entries to buf. It reads only each record's name and version: the rest was checked by
 // those who certified the page. Entries that t has no need of get no digest.
-func appendEntries(buf []tree.Entry, rows []byte, offset int64, t *tree.Tree) ([]tree.Entry, error) {
-	err := eachRow(rows, offset, func(r row, at place) error {
+func (g *log) appendEntries(buf []tree.Entry, rows []byte, offset int64, t *tree.Tree) ([]tree.Entry, error) {
+	err := g.eachRow(rows, offset, func(r row, at place) error {
 		slot, err := record.SlotOf(r.raw)
 		if errors.Is(err, record.ErrUnsupported) {
 			return err

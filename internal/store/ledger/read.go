@@ -64,6 +64,9 @@ func (l *Ledger) record(name record.NameHash) (*record.Record, place, error) {
 
 func (l *Ledger) read(now *state, e *tree.Entry) (*record.Record, error) {
 	r, err := now.hot.read(l.log, e)
+	if errors.Is(err, ErrNoHistory) { // To say ErrNotReady would let the fold take the name for one that has no record.
+		err = fmt.Errorf("%w: its base has lost a live record, and will be fetched again at the next start", ErrCorrupt)
+	}
 	if err != nil {
 		return nil, l.explain(e, err)
 	}
@@ -155,7 +158,8 @@ func (l *Ledger) answer(look func() error, read func(*state) error) (*cert.Certi
 	return now.checkpoint, nil
 }
 
-// History returns up to limit versions of a name, from one downwards. It returns none if it does not have that one.
+// History returns up to limit versions of a name, from one downwards. It returns none if it does not have that one. Its
+// error for versions that it has yet to copy is both ErrNoHistory and ErrNotReady.
 func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) {
 	history, _, err := l.history(from, limit)
 	return history, err
@@ -174,7 +178,9 @@ func (l *Ledger) history(from record.Slot, limit int) (history []*record.Record,
 		}
 		for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
 			r, back, err := l.log.readRecord(at, digest)
-			if err != nil {
+			if errors.Is(err, ErrNoHistory) {
+				return errHistoryNotReady
+			} else if err != nil {
 				l.log.suspect(later) // No digest covers the place that a row gives for the version before.
 				return l.explain(&start, err)
 			}

@@ -28,8 +28,16 @@ func Stored(fs disk.FS, v *cert.Verifier) (*cert.CertifiedCheckpoint, error) {
 // Replay reads the records of checkpoint k in fs without trusting those who certified it, and changes nothing. It checks
 // their form, every name's chain, and both roots. It gives visit each page's records, and the version before each.
 func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit func(records, prevs []*record.Record) error) error {
-	if names, err := fs.List(); err != nil || !slices.Contains(names, logFile) {
-		return errors.Join(err, fmt.Errorf("%w: %s is missing", ErrCorrupt, logFile))
+	switch names, err := fs.List(); {
+	case err != nil:
+		return err
+	case floorIn(names) > 0:
+		return fmt.Errorf("%w, and lacks its first %d pages", ErrNoHistory, floorIn(names))
+	case slices.Contains(names, logFile):
+	case slices.Contains(names, archivedFile):
+		return ErrArchived
+	default:
+		return fmt.Errorf("%w: %s is missing", ErrCorrupt, logFile)
 	}
 	g, err := openLog(fs, nil)
 	if err != nil {

@@ -28,7 +28,7 @@ func (g *log) scanFor(t *tree.Tree, first, end uint64, visit func(entries []tree
 		for r.entries = r.entries[:0]; r.next < r.end; r.next++ {
 			entries := r.entries
 			if r.rows, r.err = g.readPage(r.rows, r.next); r.err == nil && visit != nil {
-				entries, r.err = appendEntries(entries, r.rows, g.start(r.next), t)
+				entries, r.err = g.appendEntries(entries, r.rows, g.start(r.next), t)
 			}
 			if r.err != nil {
 				return

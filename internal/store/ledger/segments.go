@@ -33,9 +33,13 @@ type segments struct {
 	fs    disk.FS
 	shelf *disk.Shelf // of all files but the last
 
-	mu     sync.RWMutex // is held over a read, and by the writer only to replace these two
+	mu     sync.RWMutex // is held over a read of the last, and by the writer only to replace these two
 	pieces []piece
 	last   disk.File
+
+	// bottom is the position of the log's floor. A file begins there, even if it is empty. The files before it are not
+	// the log's yet, and may hold anything.
+	bottom int64
 }
 
 // A piece is one of the real files. Its part of the log ends where the next begins.
@@ -44,17 +48,28 @@ type piece struct {
 	start int64
 }
 
-func pieceAt(start int64) piece { return piece{fmt.Sprintf("%s%019d", laterFiles, start), start} }
+func pieceAt(start int64) piece {
+	if start == 0 {
+		return piece{name: logFile}
+	}
+	return piece{fmt.Sprintf("%s%019d", laterFiles, start), start}
+}
 
-// openSegments creates the first file if there is none at all.
-func openSegments(dir disk.FS, names []string) (_ *segments, err error) {
-	s := &segments{fs: dir, pieces: []piece{{name: logFile}}}
+// piecesIn returns the pieces among some files, in order. The first is there even if its file is not.
+func piecesIn(names []string) []piece {
+	pieces := []piece{pieceAt(0)}
 	for _, name := range names {
 		start, _ := strconv.ParseInt(strings.TrimPrefix(name, laterFiles), 10, 62)
 		if start > 0 && pieceAt(start).name == name {
-			s.pieces = append(s.pieces, piece{name, start})
+			pieces = append(pieces, piece{name, start})
 		}
 	}
+	return pieces
+}
+
+// openSegments creates the first file if there is none at all.
+func openSegments(dir disk.FS, names []string) (_ *segments, err error) {
+	s := &segments{fs: dir, pieces: piecesIn(names)}
 	s.shelf = disk.NewShelf(mostOpenSegments, func(name string) (disk.Reader, error) {
 		return disk.OpenToRead(dir, name)
 	})
@@ -92,20 +107,24 @@ func (s *segments) ReadAt(buf []byte, position int64) (read int, err error) {
 	if position < 0 {
 		return 0, io.EOF
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
 	for read < len(buf) && err == nil {
-		at := position + int64(read)
-		i, held := s.find(at, len(buf)-read)
 		var n int
-		if part := buf[read:][:held]; i == len(s.pieces)-1 {
-			n, err = s.last.ReadAt(part, at-s.pieces[i].start)
-		} else {
-			n, err = s.readSealed(s.pieces[i], part, at)
-		}
+		n, err = s.readPiece(buf[read:], position+int64(read))
 		read += n
 	}
 	return read, err
+}
+
+// readPiece reads as much as one piece holds. It holds no lock over a sealed one, which may lie on a slow disk.
+func (s *segments) readPiece(buf []byte, position int64) (int, error) {
+	s.mu.RLock()
+	i, held := s.find(position, len(buf))
+	if p := s.pieces[i]; i < len(s.pieces)-1 {
+		s.mu.RUnlock()
+		return s.readSealed(p, buf[:held], position)
+	}
+	defer s.mu.RUnlock()
+	return s.last.ReadAt(buf, position-s.tail().start)
 }
 
 func (s *segments) readSealed(p piece, buf []byte, position int64) (n int, err error) {
@@ -149,6 +168,63 @@ func (s *segments) endWith(pieces []piece) error {
 	s.pieces, s.last = pieces, file
 	s.shelf.Drop(name)
 	return old.Close()
+}
+
+// standAt moves the bottom to a position. Unless a file begins there, it sets aside those after it and begins one.
+func (s *segments) standAt(bottom int64) error {
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	pieces := piecesIn(names)
+	for _, p := range pieces {
+		s.shelf.Drop(p.name) // It may be the archive's by now.
+	}
+	if err := s.endWith(pieces); err != nil {
+		return err
+	}
+	if !slices.Contains(pieces, pieceAt(bottom)) {
+		if err := s.dropFilesFrom(bottom, disk.SetAside); err != nil {
+			return err
+		}
+		err = s.endWith(append(s.pieces, pieceAt(bottom)))
+	}
+	s.bottom = bottom
+	return err
+}
+
+func (s *segments) hasFileAt(position int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	i, _ := s.find(position, 0)
+	return s.pieces[i].start == position
+}
+
+// insert renames a file to be the piece from a position up to the bottom, and sets aside whatever was there.
+func (s *segments) insert(name string, start int64) error {
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	isReplaced := func(p piece) bool { return start <= p.start && p.start < s.bottom }
+	for _, p := range s.pieces {
+		if isReplaced(p) && slices.Contains(names, p.name) {
+			if err := discard(s.fs, p.name); err != nil {
+				return err
+			}
+		}
+	}
+	added := pieceAt(start)
+	if err := s.fs.Rename(name, added.name); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pieces = slices.DeleteFunc(slices.Clone(s.pieces), isReplaced)
+	at := sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].start > start })
+	s.pieces = slices.Insert(s.pieces, at, added)
+	s.shelf.Drop(added.name)
+	return nil
 }
 
 // mend durably puts data in place of as many bytes, and sets those aside.
@@ -205,7 +281,7 @@ func (s *segments) setAside(size int64) error {
 // dropFilesFrom does away with the later files that begin at or after a position. The last goes first, so that a crash
 // leaves a shorter log, and not one with a hole.
 func (s *segments) dropFilesFrom(position int64, drop func(disk.FS, string) error) error {
-	for len(s.pieces) > 1 && s.tail().start >= position {
+	for s.tail().start >= max(position, s.bottom+1) {
 		name, drop := s.tail().name, drop
 		if s.last.Size() == 0 { // A crash has come just after a cut, and nothing is damaged.
 			drop = disk.FS.Remove

@@ -76,6 +76,9 @@ func newSealed(number uint64, first, end int64, root record.Digest) *sealed {
 	return &sealed{number: number, first: first, end: end, root: root, file: string(name)}
 }
 
+// isPossible reports whether a segment's pages could have its size.
+func (s *sealed) isPossible() bool { return s.first < s.end && s.end-s.first <= MaxPage<<segmentBits }
+
 // sealedIn returns the segments whose tables are among some files, by number.
 func sealedIn(names []string) map[uint64]*sealed {
 	found := map[uint64]*sealed{}

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/ark-registry/ark/internal/store/tree"
+import (
+	"errors"
+
+	"github.com/ark-registry/ark/internal/store/tree"
+)
 
 // This file is the work that a server does beside its checkpoints, for a ledger from OpenToServe.
 
@@ -106,6 +110,10 @@ func (l *Ledger) indexAhead() bool {
 	defer l.imaging.Unlock()
 	l.paging.RLock()
 	defer l.paging.RUnlock()
+	if b := l.bases.coming.Load(); b != nil && !l.closed && l.MayTakeBase() {
+		l.aimAhead(0, b)
+		return l.indexBase()
+	}
 	first, end := uint64(0), l.log.lacks(0)
 	if k := l.Checkpoint(); k != nil {
 		first = k.Pages
@@ -114,12 +122,31 @@ func (l *Ledger) indexAhead() bool {
 		l.dropAhead()
 		return false
 	}
-	l.aimAhead(l.log.len())
+	if l.aimAhead(l.log.len(), l.shortcut(l.log.len())); l.ahead.isInBase() {
+		return l.indexBase()
+	}
 	at := l.ahead.at.Pages
 	if l.log.start(end)-l.log.start(at) <= l.maxStep/4 { // Fewer would not keep the cores busy.
 		return false
 	}
-	err := l.ahead.load(l.log, max(at+1, l.log.fit(at, end, l.maxStep)))
+	return l.goesOn(l.ahead.load(l.log, max(at+1, l.log.fit(at, end, l.maxStep))))
+}
+
+// indexBase is indexAhead for the pages of a base.
+func (l *Ledger) indexBase() bool {
+	if !l.ahead.isInBase() {
+		return false
+	}
+	b := l.ahead.via
+	at, end := l.ahead.at.Pages-inBase, min(b.log.lacks(0), b.RowPages)
+	if end < b.RowPages && (end <= at || b.log.start(end)-b.log.start(at) <= l.maxStep/4) {
+		return false
+	}
+	return l.goesOn(l.ahead.loadBase(max(min(at+1, end), b.log.fit(at, end, l.maxStep))))
+}
+
+// goesOn reports whether more may be indexed ahead, after a step that has ended so.
+func (l *Ledger) goesOn(err error) bool {
 	if l.ahead.tree.Damaged() {
 		l.ahead.tree.RemoveDamaged()
 		l.dropAhead()
@@ -132,9 +159,10 @@ func (l *Ledger) indexAhead() bool {
 func (l *Ledger) CheckPages() bool {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
+	l.checked = max(l.checked, l.log.floor.Load())
 	first, end := l.checked, min(l.unchecked, l.log.len())
 	if first >= end {
-		return false
+		return l.checkBase()
 	}
 	var rows []byte
 	for end = l.log.fit(first, end, 16*MaxPage); l.checked < end; l.checked++ {
@@ -144,5 +172,20 @@ func (l *Ledger) CheckPages() bool {
 	return true
 }
 
+// checkBase is CheckPages for the newest base. A BaseMaker replaces one that is damaged.
+func (l *Ledger) checkBase() bool {
+	b := l.bases.newest.Load()
+	if b == nil || l.baseChecked >= b.Pages {
+		return false
+	}
+	end := min(b.Pages, l.baseChecked+16)
+	if _, err := b.log.scan(l.baseChecked, end, nil); errors.Is(err, ErrCorrupt) {
+		l.images.Log.Warn("check the disk", "err", b.spoil(err))
+		end = b.Pages
+	}
+	l.baseChecked = end
+	return true
+}
+
 // Recheck has CheckPages go through all the pages once more. It is for the goroutine that calls CheckPages.
-func (l *Ledger) Recheck() { l.checked, l.unchecked = 0, l.log.len() }
+func (l *Ledger) Recheck() { l.checked, l.baseChecked, l.unchecked = 0, 0, l.log.len() }

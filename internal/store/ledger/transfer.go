@@ -22,23 +22,35 @@ func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
+	if request.Base != 0 {
+		return l.basePages(request)
+	}
 	if size == wire.Unproven {
 		reply.Pages = slices.Collect(slices.Chunk(l.log.excerpt(int64(first)), MaxPage))
 		return reply
 	}
-	if k := l.current.Load().stored; k == nil || size > k.Pages || first >= size || !l.log.holds(&k.Checkpoint) {
+	if k := l.current.Load().stored; k == nil || size > k.Pages || !l.log.holds(&k.Checkpoint) {
 		return reply
 	}
-	end := l.log.fit(first, first+min(request.Count, wire.MaxPages, size-first), MaxRange)
+	return l.log.serve(request)
+}
+
+// serve is Pages for a log that has as many pages as the request's size.
+func (g *log) serve(request *wire.GetPages) *wire.Pages {
+	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
+	if first >= size {
+		return reply
+	}
+	end := g.fit(first, first+min(request.Count, wire.MaxPages, size-first), MaxRange)
 	for i := first; i < end; i++ {
-		rows, err := l.log.readPage(nil, i)
+		rows, err := g.readPage(nil, i)
 		if err != nil {
 			break
 		}
 		reply.Pages = append(reply.Pages, rows)
 	}
 	if len(reply.Pages) > 0 {
-		reply.Proof = l.log.prove(size, first, first+uint64(len(reply.Pages)))
+		reply.Proof = g.prove(size, first, first+uint64(len(reply.Pages)))
 	}
 	return reply
 }
@@ -116,19 +128,24 @@ func (l *Ledger) Extend(r Range) error {
 }
 
 // fill puts pages, of which the first has the number given, wherever the log has a damaged one or none.
-func (l *Ledger) fill(first uint64, pages []page) (err error) {
+func (l *Ledger) fill(first uint64, pages []page) error {
+	return l.fillLog(l.log, max(l.indexed, l.log.cut()), first, pages)
+}
+
+// fillLog is fill for any of the ledger's logs. The index of its first pages, so many, is known to be true.
+func (l *Ledger) fillLog(g *log, known, first uint64, pages []page) (err error) {
 	end := first + uint64(len(pages))
-	for i := l.log.lacks(first); i < end && err == nil; i = l.log.lacks(i + 1) {
+	for i := g.lacks(first); i < end && err == nil; i = g.lacks(i + 1) {
 		switch p := pages[i-first]; {
-		case l.log.fits(i, p):
-			err = l.log.mend(i, p)
-		case i == l.log.len() && l.log.beyond() == 0:
-			return l.log.append(pages[i-first:])
-		case i >= l.indexed: // The damage has reached the header, so whatever was read of the later ones may be nonsense too.
+		case g.fits(i, p):
+			err = g.mend(i, p)
+		case i == g.len() && g.beyond() == 0:
+			return g.append(pages[i-first:])
+		case i >= known: // The damage has reached the header, so whatever was read of the later ones may be nonsense too.
 			l.paging.Lock()
 			defer l.paging.Unlock()
-			l.log.forget(i)
-			return l.log.append(pages[i-first:])
+			g.forget(i)
+			return g.append(pages[i-first:])
 		}
 	}
 	return err
@@ -156,6 +173,8 @@ func (l *Ledger) advance(target *cert.CertifiedCheckpoint) error {
 		return nil
 	case target.Pages < l.indexed:
 		return ErrStale
+	case target.Pages < l.log.cut(): // The base is further on. Liars could otherwise take it away with an old checkpoint.
+		return nil
 	case target.Pages > l.Held():
 		return ErrIncomplete
 	}
@@ -163,7 +182,7 @@ func (l *Ledger) advance(target *cert.CertifiedCheckpoint) error {
 	switch {
 	case !l.log.holds(&target.Checkpoint):
 		err = l.refetch(target)
-	case l.rebuilding || target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > l.maxStep:
+	case l.rebuilding, l.indexed < l.log.cut(), target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > l.maxStep:
 		err = l.rebuild(target)
 	default:
 		err = l.follow(target)
@@ -187,6 +206,9 @@ func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
 // rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
 // keys have forged the ledger's checkpoint. A forgery that only the pages show is left to refetch.
 func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
+	if l.indexed == 0 && target.Pages < l.log.cut() && l.verifier.LastRestart(target.Shard) > 0 { // The base may be of pages that the rescue gave up.
+		return l.giveUp(0)
+	}
 	now := l.current.Load().stored
 	if now == nil || now.Checkpoint == target.Checkpoint {
 		return nil
@@ -246,7 +268,17 @@ func (l *Ledger) giveUp(kept uint64) error {
 func (l *Ledger) setAside(kept uint64) error {
 	l.paging.Lock()
 	defer l.paging.Unlock()
-	return l.log.setAside(kept)
+	b := l.bases.newest.Load()
+	if b == nil || kept >= b.Cut {
+		return l.log.setAside(kept)
+	}
+	if l.log.floor.Load() > 0 { // Without the base, nothing can be done with the pages above the floor.
+		l.log.forget(0)
+		l.log.floor.Store(0)
+		l.log.file.bottom, kept = 0, 0
+	}
+	l.dropBases(nil)
+	return cmp.Or(l.log.setAside(kept), storeFloor(l.fs, 0))
 }
 
 // follow moves to target in one step.

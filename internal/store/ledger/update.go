@@ -103,7 +103,7 @@ func (l *Ledger) commit(u *Update, certificate *cert.Quorum) error {
 	switch {
 	case l.failed != nil:
 		return l.failed
-	case l.rebuilding || u.base != l.Checkpoint():
+	case l.rebuilding, u.base != l.Checkpoint(), u.base.Pages < l.log.cut():
 		return ErrStale
 	}
 	if err := l.tree.Refit(u.change); err != nil {

@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/tree"
+)
+
+// A base is the log up to some page, its cut, without the rows that later rows before the cut have replaced. It can
+// stand in for those pages wherever only the names' newest records matter, and so for all that a vote needs.
+//
+// It is stored as a log of its own, so that its pages are proven, fetched and resumed as the ledger's are. They hold
+// the rows in their first order, and then a guide. A row with no record gives the offset of the next in the ledger.
+type base struct {
+	wire.Base
+	fs    disk.FS
+	log   *log
+	guide atomic.Pointer[guide] // nil until rows are wanted by their places
+}
+
+const (
+	baseFiles = "ledger-base-"
+	// inBase is added to the number of a base's page in the mark of an image that was written on the way through it.
+	inBase = 1 << 63
+)
+
+var (
+	// A base has a head once it is complete and durable, and until it is found damaged.
+	baseHead = disk.Format{Kind: "ledger-head", Version: 1, MaxSize: 1 << 10}
+
+	errBadBase = errors.New("the ledger's base is damaged")
+)
+
+// baseDir is the files of one base. It shows "ledger-base-CUT-NAME" as "ledger-NAME".
+type baseDir struct {
+	disk.FS
+	prefix string
+}
+
+func dirOfBase(fs disk.FS, cut uint64) baseDir {
+	return baseDir{fs, fmt.Sprintf("%s%012d-", baseFiles, cut)}
+}
+
+func (d baseDir) real(name string) string { return strings.Replace(name, "ledger-", d.prefix, 1) }
+
+func (d baseDir) Open(name string) (disk.File, error) { return d.FS.Open(d.real(name)) }
+func (d baseDir) Rename(from, to string) error        { return d.FS.Rename(d.real(from), d.real(to)) }
+func (d baseDir) Remove(name string) error            { return d.FS.Remove(d.real(name)) }
+func (d baseDir) Room() int64                         { return disk.Room(d.FS) }
+
+func (d baseDir) OpenToRead(name string) (disk.File, error) {
+	return disk.OpenToRead(d.FS, d.real(name))
+}
+
+func (d baseDir) List() (own []string, _ error) {
+	names, err := d.FS.List()
+	for _, name := range names {
+		if strings.Contains(name, d.prefix) {
+			own = append(own, strings.Replace(name, d.prefix, "ledger-", 1))
+		}
+	}
+	return own, err
+}
+
+// removeBases removes the files of all bases but some. Whatever stays costs only room.
+func removeBases(fs disk.FS, but ...*base) {
+	names, _ := fs.List()
+	for _, name := range names { // A head sorts before its base's other files, so a crash leaves no head without those.
+		isKept := func(b *base) bool { return b != nil && strings.HasPrefix(name, dirOfBase(fs, b.Cut).prefix) }
+		if strings.HasPrefix(name, baseFiles) && !slices.ContainsFunc(but, isKept) {
+			_ = fs.Remove(name)
+		}
+	}
+}
+
+// openBase opens the pages that the directory has of a base, which may be none. It takes the tables' word for so many.
+func (l *Ledger) openBase(of wire.Base, skip uint64) (*base, error) {
+	b := &base{Base: of, fs: dirOfBase(l.fs, of.Cut)}
+	halt := func(cause error) { l.halt(b.spoil(cause)) }
+	g, err := openLog(b.fs, &keeper{log: l.images.Log, halt: halt, skip: skip})
+	if err != nil {
+		return nil, err
+	}
+	b.log, g.eachRow = g, eachKeptRow
+	return b, nil
+}
+
+// storedBase opens the newest complete base among some files, or returns nil. It does not show that this is of the log.
+func (l *Ledger) storedBase(names []string) *base {
+	for _, name := range slices.Backward(names) {
+		var cut uint64
+		var head wire.Base
+		if _, err := fmt.Sscanf(name, baseFiles+"%d-head", &cut); err != nil {
+			continue
+		}
+		if found, _ := baseHead.Read(dirOfBase(l.fs, cut), &head); !found || head.Cut != cut || cut == 0 {
+			continue
+		}
+		if b, err := l.openBase(head, head.Pages); err == nil && b.isComplete() {
+			return b
+		} else if err == nil {
+			b.close()
+		}
+	}
+	return nil
+}
+
+// proofOf returns what a base's own pages are verified against.
+func proofOf(b wire.Base) *cert.Checkpoint { return &cert.Checkpoint{Pages: b.Pages, LogRoot: b.Root} }
+
+func (b *base) isComplete() bool {
+	return b.RowPages < b.Pages && b.log.lacks(0) == b.Pages && b.log.holds(proofOf(b.Base))
+}
+
+// seal makes a complete base durable.
+func (b *base) seal() error {
+	if err := b.log.sync(); err != nil {
+		return err
+	}
+	return baseHead.Write(b.fs, &b.Base)
+}
+
+// spoil sees to it that no later start relies on a base that has failed, and returns the error for whoever needed it.
+func (b *base) spoil(cause error) error {
+	b.log.spoil(0)
+	_ = b.fs.Remove(baseHead.Kind) // It may be gone already.
+	return fmt.Errorf("%w, and will be replaced: %v", errBadBase, cause)
+}
+
+func (b *base) isSpoilt() bool { return b.log.lacks(0) < b.log.len() }
+
+func (b *base) close() {
+	if b != nil {
+		_ = b.log.close() // Whatever matters of it has been synced.
+	}
+}
+
+// cut returns the point in the ledger's log that the base reaches.
+func (b *base) cut() tree.Mark {
+	return tree.Mark{Pages: b.Cut, Root: b.CutRoot, Place: placeAt(b.End, 0)}
+}
+
+// eachKeptRow is eachRow for a page of a base.
+func eachKeptRow(rows []byte, _ int64, visit func(row, place) error) error {
+	for offset := int64(0); len(rows) > 0; {
+		r, size, err := cutRow(rows)
+		if err != nil {
+			return err
+		}
+		if rows = rows[size:]; len(r.raw) == 0 {
+			offset = int64(r.back)
+			continue
+		}
+		if err := visit(r, placeAt(offset, size)); err != nil {
+			return err
+		}
+		offset += int64(size)
+	}
+	return nil
+}
+
+// bases are those that a ledger has. Each may be nil. They are replaced only under the ledger's writing.
+type bases struct {
+	newest atomic.Pointer[base]
+	// earlier is the one before, which a newcomer may still be fetching. It goes when the work on the next begins.
+	earlier atomic.Pointer[base]
+	// coming is the one that the ledger is fetching. It has no others meanwhile.
+	coming atomic.Pointer[base]
+}
+
+// dropBases closes all the bases, and removes their files, but for those of one.
+func (l *Ledger) dropBases(but *base) {
+	l.closeBases()
+	removeBases(l.fs, but)
+}
+
+func (l *Ledger) closeBases() {
+	l.log.live.Store(nil)
+	for _, b := range []*atomic.Pointer[base]{&l.bases.newest, &l.bases.earlier, &l.bases.coming} {
+		b.Swap(nil).close()
+	}
+}
+
+// Bases returns the bases that the ledger offers, newest first. It offers none unless it holds the whole history.
+func (l *Ledger) Bases() (offered []wire.Base) {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	k := l.Checkpoint()
+	if k == nil || l.log.floor.Load() > 0 {
+		return nil
+	}
+	for _, b := range []*base{l.bases.newest.Load(), l.bases.earlier.Load()} {
+		if b != nil && !b.isSpoilt() && l.log.passes(b.cut(), k.Pages) {
+			offered = append(offered, b.Base)
+		}
+	}
+	return offered
+}
+
+// basePages is Pages for the pages of a base.
+func (l *Ledger) basePages(request *wire.GetPages) *wire.Pages {
+	for _, b := range []*base{l.bases.newest.Load(), l.bases.earlier.Load()} {
+		if b != nil && b.Cut == request.Base && b.Pages == request.Size {
+			return b.log.serve(request)
+		}
+	}
+	return &wire.Pages{ID: request.ID}
+}

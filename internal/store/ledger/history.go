@@ -1,0 +1,196 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file is how a ledger that stands on a base gets the pages before it. It copies one segment at a time, from the
+// newest down, so that it always holds all the pages from one on: its floor.
+
+// ErrNoHistory means that the ledger has begun from a base, and has yet to copy the old pages that are wanted.
+var ErrNoHistory = errors.New("the ledger has yet to copy its history")
+
+var errHistoryNotReady = fmt.Errorf("%w: %w", ErrNotReady, ErrNoHistory)
+
+// historyFile is a segment that counts for nothing until it is renamed. It lies in the archive, if there is one.
+const historyFile = "ledger-history"
+
+// Size returns how many bytes the log's pages have, and how many of those the ledger has yet to copy.
+func (l *Ledger) Size() (bytes, lacking int64) {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	return l.log.start(l.log.len()), l.log.start(l.log.floor.Load())
+}
+
+// A Fetch gives a sink the pages that it lacks of a log. Only the number and the root of those pages are set in proof.
+type Fetch func(proof *cert.Checkpoint, into Sink) error
+
+// CopyHistory adds the newest segment that the ledger lacks, and reports whether it did. It fetches the pages, unless
+// the directory has them all already, as it does if it was seeded. It waits for a checkpoint, which shows that the
+// base's hashes are true. One goroutine at a time may call it, and not during Archive. An error loses nothing.
+func (l *Ledger) CopyHistory(fetch Fetch) (copied bool, _ error) {
+	c := l.beginHistory()
+	if c == nil {
+		return false, nil
+	}
+	seeded := c.readSeed()
+	if !seeded {
+		if l.tended && l.roomForHistory() < c.bytes+baseReserve {
+			return false, errors.New("the disk has no room for the history")
+		}
+		c.table = heldTable{starts: []int64{c.offset}}
+		err := disk.Replace(l.fs, historyFile, func(file io.Writer) error {
+			c.file = file
+			return fetch(&c.proof, c)
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	err := l.lowerFloor(c, seeded)
+	return err == nil, err
+}
+
+func (l *Ledger) roomForHistory() int64 {
+	if l.archive != nil {
+		return disk.Room(l.archive.far)
+	}
+	return disk.Room(l.fs)
+}
+
+// A historyCopy is the Sink for the pages from the start of a segment to the floor.
+type historyCopy struct {
+	log    *log
+	under  *base
+	first  uint64
+	offset int64 // of that page
+	bytes  int64 // in all the pages
+	proof  cert.Checkpoint
+	table  heldTable // of the pages so far
+	file   io.Writer
+}
+
+func (l *Ledger) beginHistory() *historyCopy {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	g, floor := l.log, l.log.floor.Load()
+	if floor == 0 || l.failed != nil || l.indexed < floor {
+		return nil
+	}
+	first := (floor - 1) >> segmentBits << segmentBits
+	proof := cert.Checkpoint{Pages: floor, LogRoot: g.rootWith(floor, nil)}
+	return &historyCopy{log: g, under: g.live.Load(), first: first, offset: g.start(first), bytes: g.start(floor) - g.start(first), proof: proof}
+}
+
+func (c *historyCopy) Lacks() uint64 { return c.first + uint64(c.table.pages()) }
+
+func (c *historyCopy) Extend(r Range) error {
+	if r.first > c.Lacks() {
+		return ErrIncomplete
+	}
+	for page := c.Lacks(); page < min(r.End(), c.proof.Pages); page++ {
+		p := r.pages[page-r.first]
+		if _, err := c.file.Write(encode(page, p)); err != nil {
+			return err
+		}
+		c.table.add(int64(len(p.rows)), p.hash)
+	}
+	return nil
+}
+
+// start returns the position of the first page's file.
+func (c *historyCopy) start() int64 {
+	if c.first == 0 {
+		return 0
+	}
+	return position(c.offset, c.first-1)
+}
+
+// readSeed reports whether the directory has the true pages already. They must begin a file, since one that held
+// older segments too might have to be replaced for the sake of those.
+func (c *historyCopy) readSeed() bool {
+	if !c.log.file.hasFileAt(c.start()) || c.first == 0 && logFormat.CheckFile(logFile, c.log.file) != nil {
+		return false
+	}
+	c.table = heldTable{starts: []int64{c.offset}}
+	for seed := (pageReader{read: c.log.excerpt}); c.Lacks() < c.proof.Pages; {
+		p, sound := seed.page(position(c.table.end(), c.Lacks()) - headerSize)
+		if !sound {
+			return false
+		}
+		c.table.add(int64(len(p.rows)), p.hash)
+	}
+	return c.isTrue()
+}
+
+// isTrue reports whether the copy has just the pages that the index lists up to the floor.
+func (c *historyCopy) isTrue() bool {
+	g, floor := c.log, c.proof.Pages
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if c.Lacks() != floor || g.floor.Load() != floor || c.table.end() != g.startOf(floor) {
+		return false
+	}
+	return subtrees(c.table.hashes.subtree).root(0, floor-c.first) == subtrees(g.subtree).root(c.first, floor)
+}
+
+// lowerFloor has the log use a complete copy. A crash before the floor is stored leaves the copy as a seed.
+func (l *Ledger) lowerFloor(c *historyCopy, seeded bool) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	g := l.log
+	switch {
+	case l.failed != nil || g.live.Load() != c.under:
+		return cmp.Or(l.failed, ErrStale)
+	case !c.isTrue():
+		return fmt.Errorf("%w: pages %d to %d are not where the base says", cert.ErrInvalid, c.first, c.proof.Pages)
+	case !seeded:
+		if err := g.file.insert(historyFile, c.start()); err != nil {
+			return err
+		}
+	}
+	if c.table.pages() == segmentPages() {
+		s := g.sealed[c.first>>segmentBits]
+		s.held.Store(&c.table)
+		g.storeTable(s, &c.table)
+	}
+	if err := storeFloor(l.fs, c.first); err != nil {
+		return err
+	}
+	g.file.bottom = c.start()
+	g.floor.Store(c.first)
+	return nil
+}
+
+// copyHistoryFrom is CopyHistory for as many segments as another log has.
+func (l *Ledger) copyHistoryFrom(source *log) {
+	fetch := func(proof *cert.Checkpoint, into Sink) error {
+		for first := into.Lacks(); first < proof.Pages; first = into.Lacks() {
+			if !source.holds(proof) {
+				return ErrIncomplete
+			}
+			r, err := Verify(proof, first, source.serve(&wire.GetPages{First: first, Count: wire.MaxPages, Size: proof.Pages}))
+			if err := cmp.Or(err, into.Extend(r)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for copied := true; copied; {
+		copied, _ = l.CopyHistory(fetch) // The other may lack them too, or be a liar's.
+	}
+}
+
+// An absentTable stands in for the table of a segment below the floor. All its pages are empty, and have no true hash.
+type absentTable struct{ first int64 }
+
+func (t absentTable) start(int) int64                     { return t.first }
+func (absentTable) subtree(_, _ int) (none record.Digest) { return none }
