@@ -34,7 +34,7 @@ func (l Lot) Round() uint64 { return hasLot | uint64(l)<<listBits }
 
 // Rank returns a claim's place in the draw. The valid claim with the lowest wins.
 func (l Lot) Rank(claim *record.Record) record.Digest {
-	digest := claim.Digest()
+	digest := claim.AsSigned().Digest()
 	return sha256.Sum256(append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), "ark/rank\x00"...), uint64(l)), digest[:]...))
 }
 

@@ -2,8 +2,10 @@ package cert
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -35,13 +37,37 @@ func (w *world) format2Vectors() (vectors []vector) {
 	claim := add("a claim", ok, nil, func(c *record.Content) { c.Data, c.Memo = []byte("; data"), []byte("memo") })
 	update := add("an update of a claim", ok, claim, same)
 	add("an update of an update", ok, update, same)
-	released := add("a release", ok, update, release)
+	undated := add("a release", ok, update, release)
+	released := undated.Dated(300)
 	again := add("a claim after a release", ok, released, same)
 	add("an update of that", ok, again, same)
 	upgraded := add("an update of format 1", ok, w.chain[0], same)
 	add("the update after that", ok, upgraded, same)
 	oldRelease := add("a release in format 1", ok, w.chain[0], func(c *record.Content) { release(c); inFormat1(c) })
 	add("a claim after a release in format 1", ok, oldRelease, same)
+	add("a claim after a release in format 1 that has a date", ok, oldRelease.Dated(7), same)
+
+	since := func(checkpoint uint64) func(*record.Content) { return func(c *record.Content) { c.Since = checkpoint } }
+	freed := func(checkpoint uint64) func(*record.Content) { return func(c *record.Content) { c.Freed = checkpoint } }
+	blind := add("a claim that names a checkpoint", ok, nil, since(301))
+	moved := addRaw("that claim, moved after an older release", ok, released, blind.PlacedAfter(released).Bytes())
+	add("an update of the moved claim", ok, moved, same)
+	last := add("a release of the moved claim", ok, moved, release)
+	later := last.Dated(300)
+	// No signature covers a date, so only a later version or a certificate proves it.
+	whole := history{claim, update, released, moved, later, add("a claim after two releases in one checkpoint", ok, later, same)}
+	vectors = append(vectors, vector{Type: "history", Name: "format 2: two dated releases", Verdict: ok, Value: 6, Bytes: codec.Append(nil, &whole)})
+	addRaw("the moved claim, played again after its own release", invalid, later, blind.PlacedAfter(later).Bytes())
+	addRaw("a claim that names no checkpoint, moved after a release with no date", invalid, oldRelease, claim.PlacedAfter(oldRelease).Bytes())
+	add("a claim as old as its release", invalid, released, since(300))
+	add("a claim with another date of its release", invalid, released, freed(299))
+	add("an update with another date of the release", invalid, moved, freed(0))
+	add("an update with the tenure that its claim would have as version 1", invalid, moved, under(blind.HeldUnder()))
+	add("version 1 with the date of a release", malformed, nil, freed(1))
+	addRaw("a release whose date is 0", malformed, update, append(slices.Clone(undated.Bytes()), 0))
+	addRaw("a release with the date of the one before", malformed, moved, binary.AppendUvarint(slices.Clone(last.Bytes()), 300))
+	addRaw("a claim with a date", malformed, nil, append(slices.Clone(claim.Bytes()), 9))
+	addRaw("an update with a date", malformed, claim, append(slices.Clone(update.Bytes()), 9))
 
 	add("a first claim with a tenure", invalid, nil, under(record.Format1Tenure()))
 	add("a claim with the tenure that was released", invalid, released, under(claim.HeldUnder()))
@@ -77,6 +103,8 @@ func (w *world) format2Vectors() (vectors []vector) {
 		return slices.Replace(slices.Clone(update.Bytes()), at, at+len(with), with...)
 	}
 	addRaw("a tenure of zeros", malformed, claim, replaced(tenureAt, make([]byte, len(update.Tenure))...))
+	asClaim := slices.Insert(replaced(tenureAt, make([]byte, len(update.Tenure))...), tenureAt, 0)
+	addRaw("a tenure of zeros, and a checkpoint", malformed, claim, asClaim)
 	addRaw("a tenure whose flag is 2", malformed, claim, replaced(tenureAt-1, 2))
 	return vectors
 }

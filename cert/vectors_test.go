@@ -156,7 +156,7 @@ var checks = map[string]check{
 		if batched := record.VerifyAll(v.ID(), []*record.Record{r}, []*record.Record{previous})[0]; (alone == nil) != (batched == nil) {
 			panic("the two ways to verify a record disagree")
 		}
-		isClaim := r.Follows(previous) == nil && (previous == nil || previous.Owner.IsNobody())
+		isClaim := r.Follows(previous) == nil && (previous == nil || previous.Released() && r.Freed == previous.ReleasedIn)
 		if isClaim && (alone == nil) != (record.VerifyClaims(v.ID(), []*record.Record{r})[0] == nil) {
 			panic("the two ways to verify a claim disagree")
 		}

@@ -129,7 +129,7 @@ func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
 				func() (*client.Outcome, error) { return c.Transfer(ctx, newest(), sole(bob), alice) },
 				func() (*client.Outcome, error) { return c.Release(ctx, newest(), bob) },
 				// The same content as version 1, whose old certificate must not pass for this claim's.
-				func() (*client.Outcome, error) { return c.Reclaim(ctx, name, 4, sole(alice), []byte("a"), alice) },
+				func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
 			} {
 				expect(t, cluster, true, uint64(i+1))(step())
 				expect(t, cluster, true, uint64(i+1))(step())

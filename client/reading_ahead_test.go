@@ -32,7 +32,7 @@ func TestAForgedPageThatIsReadAheadDoesNotHideARelease(t *testing.T) {
 		forgery := must(first.Next().Sign(cluster.Genesis.ID(), first, alice))
 		forged.Store(&[]*record.Record{forgery, first})
 		must(c.Release(ctx, first, alice))
-		newest := must(c.Reclaim(ctx, "plan.ark", 2, sole(bob), nil, bob)).Certified.Record
+		newest := must(c.Claim(ctx, "plan.ark", sole(bob), nil, bob)).Certified.Record
 		for newest.Version < 3+wire.MaxHistory {
 			newest = must(c.Set(ctx, newest, fmt.Append(nil, newest.Version), bob)).Certified.Record
 		}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -11,18 +12,37 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 func TestAPlainClaimOfAReleasedNameEntersTheSameDrawAsOneThatNamesTheRelease(t *testing.T) {
-	raceForAReleasedName(t, 12, 0)
+	raceForAReleasedName(t, 12, 0, func(ctx context.Context, c *client.Client) error {
+		time.Sleep(3 * time.Second) // for the release's checkpoint
+		_, err := c.Claim(ctx, "prize", sole(bob), nil, bob)
+		return err
+	})
 }
 
-func TestAPlainClaimOfAReleasedNameEntersThatDrawThoughItsFirstLookupIsRefused(t *testing.T) {
-	raceForAReleasedName(t, 30, 6*time.Second)
+// A claim that may be a repetition has no Since. Its caller must hear of the release in time for the same draw.
+func TestARequestsClaimOfAReleasedNameEntersThatDrawThoughItsFirstLookupIsRefused(t *testing.T) {
+	raceForAReleasedName(t, 30, 6*time.Second, func(ctx context.Context, c *client.Client) error {
+		next := must(client.DraftClaim("prize", nil, sole(bob), nil))
+		next.Request = record.NewRequestID()
+		_, err := c.SignAndSave(ctx, nil, next, bob)
+		if lost, _ := errors.AsType[*client.LostError](err); errors.Is(err, client.ErrReleased) {
+			return claimAfter(ctx, c, lost.Certified.Record, bob)
+		}
+		return err
+	})
+}
+
+func claimAfter(ctx context.Context, c *client.Client, release *record.Record, key record.PrivateKey) error {
+	_, err := c.SignAndSave(ctx, release, must(client.DraftClaim(release.Name, release, sole(key), nil)), key)
+	return err
 }
 
 // raceForAReleasedName has every server refuse private lookups for some time from the start of the race, in a window of so many checkpoints.
-func raceForAReleasedName(t *testing.T, window int, busyFor time.Duration) {
+func raceForAReleasedName(t *testing.T, window int, busyFor time.Duration, claim func(context.Context, *client.Client) error) {
 	simulate(t, func(t *testing.T) {
 		var busy atomic.Bool
 		rules := withDraws(0)
@@ -37,13 +57,14 @@ func raceForAReleasedName(t *testing.T, window int, busyFor time.Duration) {
 			}}
 		})})
 		c := cluster.Client()
-		must(c.Release(ctx, must(c.Claim(ctx, "prize", sole(alice), []byte("; first"), alice)).Certified.Record, alice)) // A window has just begun.
+		first := must(c.Claim(ctx, "prize", sole(alice), []byte("; first"), alice)).Certified.Record
+		release := must(c.Release(ctx, first, alice)).Certified.Record // A window has just begun.
 		busy.Store(busyFor > 0)
 		time.AfterFunc(busyFor, func() { busy.Store(false) })
 		var race sync.WaitGroup
 		var plain, informed error
-		race.Go(func() { _, plain = cluster.Client().Claim(ctx, "prize", sole(bob), nil, bob) })
-		race.Go(func() { _, informed = c.Reclaim(ctx, "prize", 2, sole(alice), nil, alice) })
+		race.Go(func() { plain = claim(ctx, cluster.Client()) })
+		race.Go(func() { informed = claimAfter(ctx, c, release, alice) })
 		race.Wait()
 		lost, ok := errors.AsType[*client.LostError](errors.Join(plain, informed))
 		if !ok || plain != nil && informed != nil {

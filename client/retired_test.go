@@ -201,7 +201,7 @@ func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T)
 		honest.Reach(g.ctx, 3)
 		first := must(honest.Claim(g.ctx, "b.ark", sole(alice), nil, alice)).Certified.Record
 		release := must(honest.Release(g.ctx, first, alice)).Certified.Record
-		again := must(honest.Reclaim(g.ctx, "b.ark", 2, sole(alice), nil, alice)).Certified.Record
+		again := must(honest.Claim(g.ctx, "b.ark", sole(alice), nil, alice)).Certified.Record
 		must(honest.Transfer(g.ctx, again, sole(bob), alice))
 
 		var shown, silent atomic.Bool
@@ -222,7 +222,7 @@ func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T)
 			}
 			return silent.Load()
 		})
-		_, err := c.Reclaim(g.ctx, "b.ark", 2, sole(alice), nil, alice)
+		_, err := c.Claim(g.ctx, "b.ark", sole(alice), nil, alice)
 		if !silent.Load() {
 			t.Fatal("the release was not believed, so this test shows nothing")
 		}

@@ -39,6 +39,9 @@ func DraftRelease(from *record.Record) (record.Content, error) {
 //
 // A nil error means that the record is its version of the name, for good. The record may have been saved long ago, and
 // the name may have later versions. An error is a *LostError, a *RefusedError or an *UnknownError.
+//
+// The certified record may have another digest than r, since operators date a release, and put a claim that has a Since
+// after the name's release. Make the next version from the Outcome's record.
 func (c *Client) Save(ctx context.Context, r *record.Record) (*Outcome, error) {
 	return c.SaveAfter(ctx, nil, r)
 }

@@ -91,6 +91,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
 | [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |
 | [hiding-by-default](hiding-by-default.md) | what the Go client shows servers of a free name, and what hiding it costs |
+| [claims-without-a-link](claims-without-a-link.md) | claiming a released name with no look at it, and why such a claim cannot be played again |
 | [references](references.md) | a delegation or a manager is pinned to its target's tenure, so that a release hands nothing to a stranger |
 | [epp](epp.md) | a registrar's gateway: one command in two stores, and transfer codes that are keys |
 | [gateways-against-rfcs](gateways-against-rfcs.md) | a second reading of the DNS and EPP gateways, and where EPP departs from its RFCs |

@@ -21,11 +21,15 @@ func (t *Content) SameAsked(u *Content) bool {
 
 // SameChange reports whether two records ask the same of one version, whichever requests they are of.
 func (t *Content) SameChange(u *Content) bool {
-	return t.Name == u.Name && t.Version == u.Version && t.Prev == u.Prev && t.SameAsked(u)
+	return t.Name == u.Name && t.SameSlot(u) && t.SameAsked(u)
 }
 
-// SameRequest reports whether two records are one request's for one version. Format 1 has no id, so there only the
+// SameRequest reports whether two records are one request's, but for what operators fill in.
+// Format 1 has no id, so there only the
 // signatures can tell two requests apart.
 func (r *Record) SameRequest(other *Record) bool {
-	return r.digest == other.digest || !r.Request.IsZero() && r.SameContent(&other.Content)
+	if !r.Request.IsZero() {
+		return r.SameContent(&other.Content)
+	}
+	return r.AsSigned().digest == other.AsSigned().digest
 }

@@ -15,7 +15,10 @@ func After(name string, prev *Record, format Format) Content {
 		next.Extensions = slices.Clone(prev.Extensions)
 	}
 	if next.Format == Format2 {
-		next.Request, next.Tenure = NewRequestID(), prev.HeldUnder()
+		next.Request, next.Tenure, next.Freed = NewRequestID(), prev.HeldUnder(), prev.lastFreed()
+		if prev.Released() {
+			next.Since = prev.ReleasedIn + 1
+		}
 	}
 	return next
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,8 +12,12 @@ import (
 // ErrWrongTenure is the kind of ErrWrongParent in which a record does not carry on the tenure of the version before it.
 var ErrWrongTenure = fmt.Errorf("%w: it must be in format 2, with that version's tenure", ErrWrongParent)
 
-// A Tenure identifies one unbroken holding of a name, from a claim to the next release. A transfer does not end it. It is the
-// start of the claim's digest, so nobody who claims the name later can choose the same one. The zero Tenure is nobody's.
+// ErrReplayed is the kind of ErrWrongParent in which a claim follows a release that is later than its Since allows for.
+var ErrReplayed = fmt.Errorf("%w: the claim is older than that release", ErrWrongParent)
+
+// A Tenure identifies one unbroken holding of a name, from a claim to the next release. A transfer does not end it. It is a
+// hash of the claim and of the date of the release before, so nobody who claims the name later can have the same one.
+// The zero Tenure is nobody's.
 type Tenure [16]byte
 
 // Format1Tenure is shared by all the claims of format 1, whose later versions had no field to say which claim they came from.
@@ -27,9 +32,25 @@ func (r *Record) HeldUnder() Tenure {
 	case r.Format == Format1:
 		return Format1Tenure()
 	case r.Tenure.IsZero(): // r is the claim
-		return Tenure(r.digest[:])
+		return r.tenureAfter(r.Freed)
 	}
 	return r.Tenure
+}
+
+// tenureAfter returns the tenure that the claim t begins, if it follows a release of that date.
+func (t *Content) tenureAfter(freed uint64) Tenure {
+	claim := t.unplaced()
+	claim.Freed = freed
+	sum := sha256.Sum256(codec.Append(append(make([]byte, 0, 256), "ark/tenure\x00"...), &claim))
+	return Tenure(sum[:])
+}
+
+// lastFreed returns the Freed of the version after r, which may be nil.
+func (r *Record) lastFreed() uint64 {
+	if r == nil {
+		return 0
+	}
+	return max(r.Freed, r.ReleasedIn)
 }
 
 // checkTenure checks t against the record that it follows, which is nil or a release for a claim.
@@ -37,6 +58,15 @@ func (t *Content) checkTenure(prev *Record) error {
 	isDowngrade := t.Format == Format1 && prev != nil && prev.Format == Format2
 	if isDowngrade || t.Format == Format2 && t.Tenure != prev.HeldUnder() {
 		return ErrWrongTenure
+	}
+	if t.Format == Format1 || prev == nil {
+		return nil
+	}
+	if t.Freed != prev.lastFreed() {
+		return ErrWrongTenure
+	}
+	if prev.Released() && !t.MayFollow(prev) {
+		return ErrReplayed
 	}
 	return nil
 }

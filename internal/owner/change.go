@@ -77,6 +77,7 @@ type Change struct {
 	Hold func(ctx context.Context, store func() error) error
 
 	id      record.RequestID
+	isRetry bool // the Store has a claim that asked the same, and whose caller has not heard that it is saved
 	checked bool // Writer.Check has passed the change for Current
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/zonetext"
@@ -12,6 +13,9 @@ import (
 
 // maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
 const maxRedos = 100
+
+// draftPatience is how long the draft of a claim waits for a checkpoint.
+const draftPatience = 5 * time.Second
 
 // Make carries a change out. The caller passes the Result on, and then calls Reported or Keep.
 func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
@@ -25,9 +29,17 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 		}
 		t.entry = Entry{Name: t.name, ID: ch.id, Worded: ch.Request != "", ReplacesData: ch.ReplacesData}
 		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
+		untold, err := t.findUntold(&ch)
+		if err != nil {
+			return nil, &UnknownError{Name: t.name, Version: 1, Earlier: true, Cause: err}
+		}
+		ch.isRetry = untold != nil
 		result, err := t.resolve(ctx, ch)
 		if err != nil {
 			return nil, err
+		}
+		if ch.isRetry && result.Status != Lost {
+			_ = t.store.Delete(t.name, untold.ID) // If it stays, a later claim only has to name the release.
 		}
 		if t.unreported = (&outcome{entry: t.entry, result: result}); result.Status != Lost || !mayRedo {
 			return result, nil
@@ -50,26 +62,38 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 			return own, unread
 		}
 	}
-	if err != nil || ch.Verb != Claim || !ch.mayRepeat() || result.Status == Saved {
+	if err != nil || ch.Verb != Claim || ch.From != 0 || result.Status == Saved {
 		return result, err
 	}
+	shown := result.Certified.Record
+	if !ch.mayRepeat() && (shown.Held() || ch.isRetry) {
+		return result, nil
+	}
+	if ch.mayRepeat() {
+		if own, err := t.searchBehind(ctx, &ch, result); own != nil || err != nil {
+			return own, err
+		}
+	}
+	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The release is later than the claim's Since.
+	return t.attempt(ctx, ch)
+}
+
+// searchBehind ends a claim that may be a repetition, and that has not won. It returns nil if the claim is new and its
+// name has been released.
+func (t *Turn) searchBehind(ctx context.Context, ch *Change, result *Result) (*Result, error) {
 	// A claim could not search first, since that would have given a free name away.
 	reading, cancel := t.w.limit(ctx)
 	defer cancel()
 	shown := result.Certified.Record
-	if own, err := t.search(reading, &ch, shown); own != nil {
-		return own, nil
-	} else if _, tooLong := errors.AsType[*RepeatError](err); tooLong || err == nil && !shown.Released() {
+	own, err := t.search(reading, ch, shown)
+	if _, tooLong := errors.AsType[*RepeatError](err); tooLong || own == nil && err == nil && shown.Held() {
 		return result, nil
-	} else if err != nil {
-		return nil, err
 	}
-	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The client took the claim for a possible repetition.
-	return t.attempt(ctx, ch)
+	return own, err
 }
 
 // Draft returns what Make would sign, and the version that it follows, for keys that are kept elsewhere. A claim is drafted as
-// version 1, with no lookup, unless it has a From or released is set.
+// version 1, with no lookup of its name, unless it has a From or released is set.
 func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record.Content, from *record.Record, err error) {
 	if err := t.begin(ctx); err != nil {
 		return next, nil, err
@@ -100,6 +124,13 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.Record) error {
 	blank := record.After(t.name, from, t.w.Registry.Verifier().Roster().Rules.RecordFormat())
 	next.Format, next.Request, next.Tenure = blank.Format, blank.Request, blank.Tenure
+	next.Since, next.Freed = blank.Since, blank.Freed
+	if from == nil && next.Format == record.Format2 {
+		// A draft can be made with no network. It then has no Since, and takes only a name that has never been claimed.
+		brief, cancel := context.WithTimeout(ctx, draftPatience)
+		defer cancel()
+		next.Since, _ = t.w.Registry.Since(brief, t.name)
+	}
 	return zonetext.Pin(next, from, func(name string) (*record.Record, error) {
 		found, err := t.w.Lookup(ctx, name)
 		if err != nil {
@@ -258,6 +289,12 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 		// A claim reads nothing first. If it repeats a saved one, it must not fail for a reference that has lapsed since.
 		if earlier := t.settled.result; from == nil && earlier != nil && earlier.Certified.Record.SameAsked(&next) {
 			next.Extensions = earlier.Certified.Record.Extensions
+		}
+	}
+	// A repetition must not undo a release, so it gets no Since.
+	if from == nil && !ch.mayRepeat() && !ch.isRetry {
+		if next.Since, err = t.w.Registry.Since(ctx, t.name); err != nil {
+			return nil, t.failed(t.entry.ID, next.Version, err)
 		}
 	}
 	version, hasSigned := next.Version, false

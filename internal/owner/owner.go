@@ -28,6 +28,7 @@ type Registry interface {
 	History(ctx context.Context, name string) ([]*record.Record, error)
 	Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error)
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
+	Since(ctx context.Context, name string) (uint64, error)
 	SignAndSave(
 		ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer,
 	) (*client.Outcome, error)

@@ -266,6 +266,7 @@ These are in the order of their names.
 | [rehearsal-hides-a-crash](rehearsal-hides-a-crash.md) | The rehearsal of an upgrade passed though the older program crashed once on the way back |
 | [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
 | [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
+| [claim-shows-a-released-name](claim-shows-a-released-name.md) | Claiming a released name showed it to a server in time to claim it first |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
 | [remove-skips-two-patterns](remove-skips-two-patterns.md) | `ark remove` of a host and a record removed neither, and exited with 0 |
 | [renew-appoints-a-stranger](renew-appoints-a-stranger.md) | After a rescue, `ark renew` put back an appointment whose manager's name a stranger had claimed |

@@ -1,6 +1,6 @@
 # Claiming a released name, or looking it up, shows it to a server in time to claim it first
 
-**It is open.**
+**It is fixed** for a claim, which now [links to no release](../claims-without-a-link.md). That page has what still shows such a name, and a lookup does. The rest of this one describes the code before.
 
 **Found by** a model that read the code, while fixing [released-name-leaks](released-name-leaks.md).
 
@@ -23,6 +23,6 @@ So it was not kept then, nor carried over to `--from`, JavaScript and the page.
 
 **Why reading less would not help.** A server that acts on the request for the branch alone won just the same. A claim must hold the digest of the release, so a claimant has to read that, and whatever it asks for narrows the choice. Only a claimant that reads all releases shows nothing. A whole fix needs a claim that links to no release, which is a new format of records and gives up the rule that an old claim cannot be played again.
 
-A second attempt, with shared branches, [did no better](../hiding-by-default.md#claims-read-nothing-first). That claim without a link is to be built next, before format 2 is released.
+A second attempt, with shared branches, [did no better](../hiding-by-default.md#claims-read-nothing-first).
 
-**The test.** `TestAPlainClaimOfAReleasedNameDoesNotSingleItOut`.
+**The test.** `TestAPlainClaimOfAReleasedNameSendsOneEnvelopeAndReadsNothing`.

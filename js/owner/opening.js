@@ -3,6 +3,7 @@
 import { decode, hash, tag, unhex } from '../src/codec.js';
 import { parseFile } from '../src/file.js';
 import * as layout from '../src/layout.js';
+import { digestAsSigned, isMovable } from '../src/record.js';
 
 /** @typedef {{rules?: import('../src/opening.js').Opening}} Roster */
 /** @typedef {{lot: string, winnerRank: string, loserRank: string, outranked: boolean}} Draw */
@@ -47,12 +48,13 @@ export function pauseBeforeBell(roster, agreed) {
 /**
  * Ranks a claim that has lost against the winner in a verified certificate. It returns null if that states no lot. The lowest rank wins, so a
  * claim that is not `outranked` was not in that draw.
- * @type {(file: string, loser: {version: number, digest: string}) => Draw | null}
+ * @type {(file: string, loser: import('../types/index.d.ts').NameRecord) => Draw | null}
  */
 export function drawOf(file, loser) {
   const { record, later, certificate } = decode(parseFile(file).certificates[0], layout.certified);
-  if (certificate?.entry.kind !== layout.WINNERS || certificate.entry.round < HAS_LOT || later.length > 0 || record.version !== loser.version) return null;
+  const isRival = record.version === loser.version || (loser.version === 1 && isMovable(record) && record.freed < loser.since);
+  if (certificate?.entry.kind !== layout.WINNERS || certificate.entry.round < HAS_LOT || later.length > 0 || !isRival) return null;
   const lot = Math.floor((certificate.entry.round - HAS_LOT) / 2 ** 16).toString(16).padStart(9, '0');
-  const [winnerRank, loserRank] = [record, loser].map(({ digest }) => hash(tag('ark/rank'), unhex(lot.padStart(16, '0')), unhex(digest)));
+  const [winnerRank, loserRank] = [record, loser].map((claim) => hash(tag('ark/rank'), unhex(lot.padStart(16, '0')), unhex(digestAsSigned(claim))));
   return { lot, winnerRank, loserRank, outranked: winnerRank < loserRank };
 }

@@ -1,6 +1,6 @@
 // Section 2 of docs/protocol.md: names and records.
 
-import { decode, hash, hex, need, tag, tagged, unhex, utf8, verifySignature, wellFormed } from './codec.js';
+import { concat, decode, encodeBytes, encodeInt, encodeList, hash, hex, need, tag, tagged, unhex, utf8, verifySignature, wellFormed } from './codec.js';
 
 export const ROSTER = '@roster';
 
@@ -60,28 +60,81 @@ function content(r) {
   const prev = version > 1 ? r.digest() : null;
   const owner = { threshold: r.int(2 ** 31 - 1), keys: r.list(255, () => r.key()) };
   const fields = { format, name, version, prev, owner, data: r.bytes(65536) };
-  if (format === 1) return { ...fields, request: null, tenure: null, memo: new Uint8Array(), extensions: [] };
+  if (format === 1) return { ...fields, request: null, tenure: null, since: 0, freed: 0, memo: new Uint8Array(), extensions: [] };
   const request = hex(r.fixed(8));
   const tenure = r.option(() => hex(r.fixed(16)));
   wellFormed(tenure !== '00'.repeat(16), 'a tenure of zeros must be left out');
-  return { ...fields, request, tenure, memo: r.bytes(65536), extensions: r.extensions() };
+  return { ...fields, request, tenure, since: tenure ? 0 : r.int(), freed: r.int(), memo: r.bytes(65536), extensions: r.extensions() };
 }
+
+/**
+ * Encodes the fields of a record that come before its signatures.
+ *
+ * @param {import('../types/index.d.ts').Content} content
+ * @returns {Uint8Array}
+ */
+export function encodeContent({ format, name, version, prev, owner, data, request, tenure, since, freed, memo, extensions }) {
+  const place = prev ? concat(encodeInt(version), unhex(prev)) : encodeInt(1);
+  const keys = encodeList(owner.keys, (/** @type {string} */ key) => concat(encodeInt(1), unhex(key)));
+  const start = concat(encodeInt(format), encodeBytes(utf8(name)), place, encodeInt(owner.threshold), keys, encodeBytes(data));
+  if (format === 1) return start;
+  const origin = tenure ? concat(encodeInt(1), unhex(tenure)) : concat(encodeInt(0), encodeInt(since));
+  const rest = encodeList(extensions, (/** @type {{tag: number, value: Uint8Array}} */ each) => concat(encodeInt(each.tag), encodeBytes(each.value)));
+  return concat(start, unhex(request ?? ''), origin, encodeInt(freed), encodeBytes(memo), rest);
+}
+
+/**
+ * Reports whether a record is a claim of format 2. Its owner signs it as version 1, and operators may put it after a release.
+ * @type {(content: import('../types/index.d.ts').Content) => boolean}
+ */
+export const isMovable = ({ format, tenure, owner }) => format === 2 && !tenure && owner.keys.length > 0;
+
+/**
+ * Returns the bytes of a record that its owner signs.
+ * @type {(content: import('../types/index.d.ts').Content) => Uint8Array}
+ */
+export const signedContent = (content) => encodeContent(isMovable(content) ? { ...content, prev: null, freed: 0 } : content);
+
+/**
+ * Returns the digest that a claim had before operators gave it its place.
+ * @type {(claim: import('../types/index.d.ts').NameRecord) => string}
+ */
+export function digestAsSigned(claim) {
+  const shares = encodeList(claim.shares, (/** @type {{key: number, signature: Uint8Array}} */ each) => concat(encodeInt(each.key), encodeInt(1), each.signature));
+  return hash(tag('ark/digest'), signedContent(claim), shares);
+}
+
+/**
+ * Returns the tenure that a claim of format 2 begins, if it follows a release of that date.
+ * @type {(claim: import('../types/index.d.ts').Content, freed: number) => string}
+ */
+export const tenureAfter = (claim, freed) => hash(tag('ark/tenure'), encodeContent({ ...claim, prev: null, freed })).slice(0, 32);
+
+/**
+ * Returns the `freed` of the version after a record.
+ * @type {(record: import('../types/index.d.ts').NameRecord | null | undefined) => number}
+ */
+export const lastFreed = (record) => (record ? Math.max(record.freed, record.releasedIn) : 0);
 
 /** The tenure that all claims of format 1 share. */
 export const FORMAT_1_TENURE = hex(utf8('\x01ark/format-one\x01'));
 
 /**
- * Returns the tenure under which a record holds its name: the start of the digest of the claim that it comes from. A free name has none.
+ * Returns the tenure under which a record holds its name: a hash of the claim that it comes from. A free name has none.
  *
  * @param {import('../types/index.d.ts').NameRecord | null | undefined} record
  * @returns {string | null}
  */
 export function heldUnder(record) {
   if (!record?.owner.keys.length) return null;
-  return record.format === 1 ? FORMAT_1_TENURE : (record.tenure ?? record.digest.slice(0, 32));
+  return record.format === 1 ? FORMAT_1_TENURE : (record.tenure ?? tenureAfter(record, record.freed));
 }
 
-const carriesOnTenure = (record, prev) => (record.format === 1 ? prev?.format !== 2 : record.tenure === heldUnder(prev));
+function carriesOnTenure(record, prev) {
+  if (record.format === 1) return prev?.format !== 2;
+  const isReplayed = prev?.owner.keys.length === 0 && prev.releasedIn >= record.since;
+  return record.tenure === heldUnder(prev) && record.freed === lastFreed(prev) && !isReplayed;
+}
 
 export function share(r) {
   const key = r.int(15);
@@ -94,7 +147,11 @@ export function parseRecord(bytes) {
   const record = decode(bytes, (r) => ({
     ...r.keeping(content),
     shares: r.list(16, share),
+    releasedIn: r.at < bytes.length ? r.int() : null,
   }));
+  wellFormed(record.releasedIn === null || (record.owner.keys.length === 0 && record.releasedIn > record.freed), 'only a release has a date, which is later than the last');
+  wellFormed(record.version > 1 || record.freed === 0, 'version 1 follows no release');
+  record.releasedIn ??= 0;
   const { format, name, version, data, memo, extensions, shares, owner: { threshold, keys } } = record;
   wellFormed(bytes.length <= 65536 && version >= 1, 'a record is too large, or has version 0');
   wellFormed(isName(name), 'a record has a bad name');
@@ -114,7 +171,7 @@ export const follows = (record, prev) =>
 /** Reports whether record follows prev (null for version 1) and is signed by the right owner. */
 export function isAuthorised(registry, record, prev) {
   const { threshold, keys } = prev?.owner.keys.length ? prev.owner : record.owner;
-  const message = tagged('ark/record', registry, record.raw);
+  const message = tagged('ark/record', registry, signedContent(record));
   const good = ({ key, signature }) => key < keys.length && verifySignature(keys[key], message, signature);
   return follows(record, prev) && carriesOnTenure(record, prev) && threshold > 0 && record.shares.length === threshold && record.shares.every(good);
 }

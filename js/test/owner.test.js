@@ -13,6 +13,7 @@ import { signRecord } from '../owner/sign.js';
 import { concat, decode, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
 import { parseRecord } from '../src/index.js';
 import * as layout from '../src/layout.js';
+import { encodeContent } from '../src/record.js';
 
 const newKey = async () => readKeyFile((await newKeyFile()).text);
 const [owner, ...operators] = await Promise.all(Array.from({ length: 14 }, newKey));
@@ -571,4 +572,49 @@ test('the same call finds a saved claim, although the seats turn it away', async
   const { client, claim } = simulate(t, ({ path }) => (path === 'names' ? proof(mine) : refusal(402)));
   t.mock.method(client, 'lookup', async () => mine);
   assert.equal((await claim()).record?.digest, mine.digest);
+});
+
+/** Is simulate for a registry of revision 3 at checkpoint 9. `serve` is also given the records that the client has signed so far. */
+function simulateDated(t, serve, history = []) {
+  const signed = [];
+  const { client, calls, finish } = simulate(t, (call) => serve(call, signed), { history });
+  client.verifier.roster.rules = { revision: 3 };
+  client.verifier.answer = (_, bytes) => ({ record: parseRecord(bytes), checkpoint: 9 });
+  const beforeSend = (bytes) => signed.push({ ...parseRecord(bytes), bytes });
+  return { calls, signed, claim: (options) => finish(client.claim('coveted', me, utf8(''), [owner], { beforeSend, ...options })) };
+}
+
+const withBytes = (bytes) => ({ ...parseRecord(bytes), bytes });
+const dated = (record, checkpoint) => withBytes(concat(record.bytes, encodeInt(checkpoint)));
+
+/** Does to a claim what the fold does. */
+function placed(claim, { version, digest, releasedIn }) {
+  const content = encodeContent({ ...claim, version: version + 1, prev: digest, freed: releasedIn });
+  return withBytes(concat(content, claim.bytes.subarray(claim.raw.length)));
+}
+
+test('a claim takes a released name with one envelope, and reads nothing', async (t) => {
+  const { claim, calls, signed } = simulateDated(t, (_, [own]) => proof(placed(own, dated(release, 9))));
+  assert.equal((await claim()).record.version, 3);
+  assert.deepEqual([calls.map(({ path }) => path), signed[0].since], [['claims'], 10]);
+});
+
+test('a new claim follows a release that is later than its checkpoint, and one with a request does not', async (t) => {
+  const late = dated(release, 10);
+  const { claim, signed } = simulateDated(t, (_, own) => proof(own.at(-1).version === 3 ? own.at(-1) : late), [release, mine]);
+  assert.equal((await claim()).record.digest, signed[1].digest);
+  const repeated = await claim({ request: 'word' });
+  assert.ok(repeated instanceof ReleasedError, repeated);
+  assert.deepEqual(signed.map(({ since }) => since), [10, 11, 0]);
+});
+
+test('a claim that is called again after an unknown outcome finds its moved record, and does not undo the release of that', async (t) => {
+  const history = [];
+  let newest = null;
+  const { claim, signed } = simulateDated(t, () => (newest ? proof(newest) : silence()), history);
+  assert.ok((await claim()) instanceof UnknownError);
+  history.push(placed(signed[0], dated(release, 9)));
+  newest = dated(await sign('coveted.ark', release.owner, history[0]), 10);
+  assert.equal((await claim()).record.digest, history[0].digest);
+  assert.deepEqual(signed.map(({ version }) => version), [1, 1]);
 });

@@ -31,6 +31,7 @@ const EXCUSES = {
     'layout.js record: raise', // a record's form has tighter limits than its layout
     'codec.js extensions: raise this.bytes',
     'record.js content: raise',
+    'record.js isMovable: drop owner.keys.length > 0', // a release that states no tenure is invalid
     'record.js parseRecord: raise',
     'roster.js data: raise r.list(16', // a roster has as many seats as its record has keys
     'roster.js parseRoster: drop record.name', // a change must follow the current roster's record

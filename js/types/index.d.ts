@@ -7,7 +7,8 @@ export interface Owner {
 }
 
 /** One version of a name. */
-export interface NameRecord {
+/** The fields of a record that come before its signatures. */
+export interface Content {
   name: string;
   version: number;
   /** The digest of the version before. */
@@ -15,18 +16,27 @@ export interface NameRecord {
   owner: Owner;
   /** Zone-file text, in UTF-8. */
   data: Uint8Array;
-  /** A record of format 1 has no request, tenure, memo or extensions. */
+  /** A record of format 1 has no request, tenure, since, freed, memo or extensions. */
   format: 1 | 2;
   /** Says which request made this version, in 8 bytes. */
   request: string | null;
-  /** The start of the digest of the claim that this version comes from. The claim itself has none. */
+  /** A hash of the claim that this version comes from. The claim itself has none. */
   tenure: string | null;
+  /** A claim may follow a release whose `releasedIn` is lower. It is 0 in any other record. */
+  since: number;
+  /** The `releasedIn` of the release before this version's tenure, or 0. */
+  freed: number;
   /** For the program that keeps the name. An update keeps it, and a transfer drops it. */
   memo: Uint8Array;
   extensions: { tag: number; value: Uint8Array }[];
+}
+
+export interface NameRecord extends Content {
+  /** The number of a checkpoint, by which the operators have dated a release, or 0. */
+  releasedIn: number;
   nameHash: string;
   digest: string;
-  /** What the owner has signed. */
+  /** The encoding of the fields of Content. */
   raw: Uint8Array;
   shares: { key: number; signature: Uint8Array }[];
 }
@@ -79,6 +89,8 @@ export interface Answer {
   record: NameRecord | null;
   /** The seats that prove it fresh. */
   vouchers: number[];
+  /** The number of the checkpoint that the answer rests on. */
+  checkpoint: number;
 }
 
 export type Verdict = 'malformed' | 'unsupported' | 'invalid' | 'not-fresh' | 'retired' | 'rescued' | 'unknown-roster' | 'forked';

@@ -130,13 +130,21 @@ class Reader:
         form = self.int()
         require(form in (1, 2), "a record's format needs an upgrade", "unsupported")
         name, version = self.bytes(255), self.int()
-        content = Struct(format=form, name=name, version=version, prev=self.digest() if version > 1 else None,
+        prev = self.digest() if version > 1 else None
+        start = self.at
+        content = Struct(format=form, name=name, version=version, prev=prev,
                          threshold=self.int(INT31), keys=self.list(255, self.key), data=self.bytes(65536),
-                         request=None, tenure=None, memo=b"", extensions={})
+                         request=None, tenure=None, since=0, freed=0, memo=b"", extensions={})
         if form == 2:
             content.request, content.tenure = self.take(8), self.option(lambda: self.take(16))
             expect(content.tenure != bytes(16), "a tenure of zeros must be left out")
+            content.since = 0 if content.tenure else self.int()
+            content.before_freed = self.data[start:self.at]
+            content.freed = self.int()
+            start = self.at
             content.memo, content.extensions = self.bytes(65536), self.extensions()
+            content.after_freed = self.data[start:self.at]
+            expect(version > 1 or content.freed == 0, "version 1 follows no release")
         return content
 
     def share(self):
@@ -149,6 +157,10 @@ class Reader:
         expect(len(self.data) <= 65536, "a record is too large")
         record = self.keeping_bytes(self.content)
         record.shares = self.list(16, self.share)
+        record.released_in = 0
+        if self.at < len(self.data):
+            record.released_in = self.int()
+            expect(not record.keys and record.released_in > record.freed, "only a release has a date, which is later than the last")
         record.slot = Slot(name_hash(record.name), record.version)
         record.digest = hash_for("ark/digest", self.data)
         keys = record.keys
@@ -288,11 +300,23 @@ class Reader:
         return Struct(said=None, headers=[self.header(), self.header()])
 
 
+def as_version_1(claim: Struct, freed: int) -> bytes:
+    """Returns the content of a claim of format 2, without the place that operators have given it."""
+    return b"".join([put_int(2), put_bytes(claim.name), put_int(1), claim.before_freed, put_int(freed), claim.after_freed])
+
+
+def signed_content(record: Struct) -> bytes:
+    is_movable = record.format == 2 and record.keys and not record.tenure
+    return as_version_1(record, 0) if is_movable else bytes(record.bytes)
+
+
 def held_under(record: Struct | None) -> bytes | None:
-    """Returns the tenure under which a record holds its name: the start of its claim's digest. A free name has none."""
+    """Returns the tenure under which a record holds its name: a hash of its claim. A free name has none."""
     if record is None or not record.keys:
         return None
-    return FORMAT_1_TENURE if record.format == 1 else record.tenure or record.digest[:16]
+    if record.format == 1:
+        return FORMAT_1_TENURE
+    return bytes(record.tenure or hash_for("ark/tenure", as_version_1(record, record.freed))[:16])
 
 
 def ask_for(name, nonce):

@@ -29,7 +29,9 @@ func (ws *writes) encode(w *write) {
 	w.digest = w.record.Digest()
 	if w.isClaim {
 		var sealer *seal.Sealer
-		sealer, w.sealedFor = ws.sender.sealer()
+		if sealer, w.sealedFor = ws.sender.sealer(); w.isBlank {
+			return
+		}
 		w.envelope = sealer.Seal(w.record)
 		w.digest = w.envelope.Digest()
 	}

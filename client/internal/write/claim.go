@@ -23,84 +23,120 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 	return wr.claimAny(ctx, record.Content{Name: name, Owner: owner, Data: data}, keys)
 }
 
+// Since returns the Content.Since of a claim that is first made now.
+func (wr *Writer) Since(ctx context.Context, name string) (uint64, error) {
+	name, err := record.Canonical(name)
+	if err != nil {
+		return 0, &fault.RefusedError{Reason: err}
+	}
+	// The Client may not have heard of the amendment that brings format 2. A claim would wait for this lookup anyway.
+	isOld := func() bool { return wr.Verifier.Roster().Rules.RecordFormat() == record.Format1 }
+	if isOld() {
+		if _, err := wr.reader.LookupPatiently(ctx, record.RosterName); err != nil || isOld() {
+			return 0, err
+		}
+	}
+	seen, err := wr.sender.SeenCheckpoint(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	return seen + 1, nil
+}
+
 // claimAny claims a name that may never have been claimed, or may have been released.
 func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []record.Signer) (*Outcome, error) {
 	cl, err := wr.newClaim(wanted, keys)
 	if err != nil {
 		return nil, err
 	}
-	// The Client may not have heard of the amendment that brings format 2. The claim would wait for this lookup anyway.
-	if wr.Verifier.Roster().Rules.RecordFormat() == record.Format1 {
-		if _, err := wr.reader.LookupPatiently(ctx, record.RosterName); err != nil {
-			return nil, err
-		}
+	if wanted.Request.IsZero() {
+		cl.isNew, cl.signed = !isRepeated(ctx), wr.unsettled.of(&cl.wanted)
 	}
-	first, err := cl.signAfter(ctx, nil)
+	isRetry := len(cl.signed) > 0
+	if isRetry {
+		cl.wanted.Request = cmp.Or(cl.signed[0].Request, cl.wanted.Request)
+	} else if err := cl.signFirst(ctx); err != nil {
+		return nil, err
+	}
+	outcome, err := cl.send(ctx)
+	_, isRefused := errors.AsType[*fault.RefusedError](err)
+	switch isUnknown := errors.Is(err, fault.ErrOutcomeUnknown); {
+	case isUnknown && wanted.Request.IsZero():
+		wr.unsettled.add(cl.signed)
+	case isRetry && !isRefused:
+		wr.unsettled.remove(cl.signed)
+	}
+	return outcome, err
+}
+
+func (cl *claim) signFirst(ctx context.Context) error {
+	now, err := cl.Since(ctx, cl.wanted.Name)
+	if err != nil {
+		return err
+	}
+	if cl.isNew {
+		cl.wanted.Since = now
+	}
+	_, err = cl.signAfter(ctx, nil)
+	return err
+}
+
+// send delivers the claim's version 1, and goes on until the claim has an outcome.
+func (cl *claim) send(ctx context.Context) (*Outcome, error) {
+	first := cl.signed[0]
+	if err := cl.permitCall(ctx, first); err != nil {
+		return nil, err
+	}
+	ctx, cancel := cl.sender.ThroughDraw(ctx, first.Slot().Name)
+	defer cancel()
+	shown, err := cl.decideFirst(ctx, first)
 	if err != nil {
 		return nil, err
 	}
-	if err := wr.permitCall(ctx, first); err != nil {
-		return nil, err
-	}
-	ctx, cancel := wr.sender.ThroughDraw(ctx, first.Slot().Name)
-	defer cancel()
-	shown, err := wr.decideFirst(ctx, first)
-	switch {
-	case err != nil:
-		return nil, err
-	case shown.Record.SameRequest(first) && cl.isTelling(first) && wr.Stands(shown):
+	return cl.conclude(ctx, shown)
+}
+
+// conclude ends a claim that was sent as version 1, and for which a seat has shown a certificate of the name.
+func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome, error) {
+	first := cl.signed[0]
+	if shown.Record.SameRequest(first) && cl.isTelling(first) && cl.Stands(shown) {
 		return &Outcome{Certified: shown}, nil
 	}
 	// The certificate may be of any age. Only a lookup says who has the name now.
-	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return wr.newestSince(ctx, first, shown) })
+	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return cl.newestSince(ctx, first, shown) })
 	// Only the winner's first certificate states the lot of a draw, and a quick edit must not keep that from the losers.
-	if lost, ok := errors.AsType[*fault.LostError](err); ok && cl.isRival(shown) && wr.Stands(shown) && lost.Certified.Record.Owner.Equal(shown.Record.Owner) {
+	if lost, ok := errors.AsType[*fault.LostError](err); ok && cl.isRival(shown) && cl.Stands(shown) && lost.Certified.Record.Owner.Equal(shown.Record.Owner) {
 		return nil, &fault.LostError{Certified: shown, Loser: first}
 	}
 	return outcome, err
 }
 
-// isRival reports whether a certificate shows that a stranger has won version 1 of a name in a registry that holds draws.
-func (cl *claim) isRival(shown *cert.Certified) bool {
-	isOurs := func(key record.PublicKey) bool { return slices.Contains(cl.wanted.Owner.Keys, key) }
-	statesLot := shown.Certificate != nil && shown.Record.Version == 1 && len(shown.Later) == 0
-	return statesLot && cl.isDrawing(shown.Record.Slot().Name) && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
+// concludeSigned is conclude for a claim that has been signed elsewhere.
+func (wr *Writer) concludeSigned(ctx context.Context, r *record.Record, shown *cert.Certified) (*Outcome, error) {
+	cl := &claim{Writer: wr, wanted: r.Content, signed: []*record.Record{r}}
+	outcome, err := cl.conclude(ctx, shown)
+	if err == nil && !outcome.Certified.Record.SameContent(&r.Content) {
+		return nil, &fault.LostError{Certified: outcome.Certified, Loser: cl.rivalOf(outcome.Certified.Record)}
+	}
+	return outcome, err
 }
 
-// Reclaim is Claim for a name whose version released is a release.
-func (wr *Writer) Reclaim(ctx context.Context, name string, released uint64, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
-	if released == 0 {
-		return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
-	}
-	if err := zonetext.CheckAddresses(name, nil, data); err != nil {
-		return nil, &fault.RefusedError{Reason: err}
-	}
-	cl, err := wr.newClaim(record.Content{Name: name, Owner: owner, Data: data}, keys)
-	if err != nil {
-		return nil, err
-	}
-	cl.released = released
-	return cl.pursue(ctx, func() (*cert.Certified, error) {
-		now, err := wr.reader.LookupPatiently(ctx, name)
-		switch {
-		case err != nil && len(cl.signed) > 0:
-			return nil, fault.Undetermined("the name's newest version could not be read", err)
-		case err != nil:
-			return nil, err
-		case now.Record == nil:
-			return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
-		}
-		return now.Certified(), nil
-	})
+// isRival reports whether a certificate shows that a stranger's claim has won in a registry that holds draws.
+func (cl *claim) isRival(shown *cert.Certified) bool {
+	isOurs := func(key record.PublicKey) bool { return slices.Contains(cl.wanted.Owner.Keys, key) }
+	statesLot := shown.Certificate != nil && shown.Record.SameSlot(&cl.signed[0].Content) && len(shown.Later) == 0
+	return statesLot && cl.isDrawing(shown.Record.Slot().Name) && !slices.ContainsFunc(shown.Record.Owner.Keys, isOurs)
 }
 
 // A claim is one call's attempt on a name.
 type claim struct {
 	*Writer
-	wanted   record.Content // as for Writer.sign
-	released uint64         // the version of the only release that it may follow, or 0 if the caller has named none
-	keys     []record.Signer
-	signed   []*record.Record // by this call
+	wanted record.Content // as for Writer.sign
+	// isNew says that no earlier call can have saved the request, so that it may follow any release. A repetition may
+	// follow only those that its Since allows for, or it would undo what the owner has done in between.
+	isNew  bool
+	keys   []record.Signer
+	signed []*record.Record // by this call, beginning with version 1
 }
 
 func (wr *Writer) newClaim(wanted record.Content, keys []record.Signer) (_ *claim, err error) {
@@ -142,11 +178,11 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 		}
 		now := current.Record
 		isHeld := now.SameAsked(&cl.wanted)
-		if isHeld && slices.ContainsFunc(cl.signed, func(r *record.Record) bool { return r.Prev == now.Prev }) {
+		if isHeld && slices.ContainsFunc(cl.signed, func(r *record.Record) bool { return r.SameSlot(&now.Content) }) {
 			return &Outcome{Certified: current, Duplicate: !slices.ContainsFunc(cl.signed, now.SameRequest)}, nil
 		}
 		overtaken, err := cl.savedBefore(ctx, current)
-		mayFollow := err == nil && overtaken == nil && now.Released() && cl.mayFollow(ctx, current)
+		isOpen := cl.signed[0].MayFollow(now) // A seat has shown an old certificate.
 		switch {
 		case cl.Reconsider() != began && !cl.Stands(current): // The history has brought news of the roster.
 			continue
@@ -158,17 +194,22 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 			return &Outcome{Certified: current, Unchanged: true}, nil
 		case overtaken != nil:
 			return nil, fault.Undetermined("this claim or an older one is saved, and overtaken", record.ErrNeedsFormat2)
-		case !mayFollow:
+		case !isOpen && !(cl.isNew && now.Released()):
 			return nil, &fault.LostError{Certified: current, Loser: cl.rivalOf(now)}
 		}
 
-		again, err := cl.signAfter(ctx, now)
-		if err != nil {
+		var again *record.Record
+		if isOpen {
+			again = cl.signed[0].PlacedAfter(now)
+		} else if again, err = cl.signAfter(ctx, now); err != nil {
 			return nil, err
 		}
 		// The name was free during this call, so whichever record has the next version got it during this call too. That does not
 		// follow if the roster has changed since the lookup, for retired keys may have passed an old release off as the newest version.
 		outcome, err := cl.saveOwn(ctx, now, again)
+		if _, refused := errors.AsType[*fault.RefusedError](err); refused && isOpen && !errors.Is(err, record.ErrBadSignature) {
+			return nil, fault.Undetermined("it has been sent once, and could not be sent again", err)
+		}
 		if _, unknown := errors.AsType[*fault.UnknownError](err); unknown || cl.Reconsider() == began {
 			return outcome, err
 		}
@@ -178,45 +219,11 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 // rivalOf returns this call's record for the same version as another, or nil if it has signed none.
 func (cl *claim) rivalOf(other *record.Record) *record.Record {
 	for _, r := range slices.Backward(cl.signed) {
-		if r.Version == other.Version {
+		if r.SameSlot(&other.Content) {
 			return r
 		}
 	}
 	return nil
-}
-
-// mayFollow reports whether the claim may take the version after a release. A call that repeats an earlier one must not, or it would
-// undo what the owner has done since. So the caller must have named the release, or else the history must show that no earlier
-// call has been saved. An owner can make a history as long as it likes, and only one that fits a page is read.
-func (cl *claim) mayFollow(ctx context.Context, release *cert.Certified) bool {
-	if version := release.Record.Version; cl.released != 0 || version > wire.MaxHistory {
-		return version == cl.released
-	}
-	search := func(ctx context.Context) (bool, error) { return cl.wasMadeBefore(ctx, release.Record) }
-	made, err := conn.UnderOneRoster(ctx, cl.Pool, search)
-	for attempt := 0; fault.RetryAfter(err) > 0 && cl.Stands(release) && cl.PauseAfter(ctx, attempt, err); attempt++ {
-		made, err = conn.UnderOneRoster(ctx, cl.Pool, search)
-	}
-	return err == nil && !made
-}
-
-// wasMadeBefore reports whether a version before a release is a claim with this owner and this data. It holds one page at a time, so
-// that readers of long histories, who share a budget, cannot keep a claim from its name.
-func (cl *claim) wasMadeBefore(ctx context.Context, release *record.Record) (bool, error) {
-	w, later := read.BeginWalk(ctx), release
-	for later.Version > 1 {
-		page, err := cl.reader.Page(ctx, w, record.Slot{Name: later.Slot().Name, Version: later.Version - 1}, later.Prev)
-		if err != nil {
-			return false, err
-		}
-		for _, r := range page {
-			if r.Released() && later.SameAsked(&cl.wanted) {
-				return true, nil
-			}
-			later = r
-		}
-	}
-	return later.SameAsked(&cl.wanted), nil
 }
 
 // savedBefore returns the certificate of a record of this call's that is an earlier version than current, or nil if none is.
@@ -225,16 +232,42 @@ func (cl *claim) savedBefore(ctx context.Context, current *cert.Certified) (*cer
 		if r.Version >= current.Record.Version {
 			continue
 		}
-		certified, err := cl.linkBackTo(ctx, current, r)
+		certified, err := cl.traceBack(ctx, current, r)
 		// The history may have to wait for a checkpoint, which can be slow to come while operators restart.
 		for attempt := 0; fault.RetryAfter(err) > 0 && cl.Stands(current) && cl.PauseAfter(ctx, attempt, err); attempt++ {
-			certified, err = cl.linkBackTo(ctx, current, r)
+			certified, err = cl.traceBack(ctx, current, r)
 		}
 		if certified != nil || err != nil {
 			return certified, err
 		}
 	}
 	return nil, nil
+}
+
+// traceBack turns the certificate of the name's newest version into that of a claim. It returns nil if the claim has not
+// won. Each record says which claim it comes from, and when the name was last freed before that. So a loser reads no
+// history, unless the name has been released and claimed again since it signed.
+func (wr *Writer) traceBack(ctx context.Context, newest *cert.Certified, claim *record.Record) (*cert.Certified, error) {
+	if claim.Since == 0 || claim.Version > 1 {
+		return wr.linkBackTo(ctx, newest, claim)
+	}
+	w, r := read.BeginWalk(ctx), newest.Record
+	for page := []*record.Record(nil); !r.SameContent(&claim.Content); r, page = page[0], page[1:] {
+		if r.Freed < claim.Since && !r.ComesFrom(claim) {
+			return nil, nil
+		}
+		if len(page) > 0 {
+			continue
+		}
+		var err error
+		page, err = conn.UnderOneRoster(ctx, wr.Pool, func(ctx context.Context) ([]*record.Record, error) {
+			return wr.reader.Page(ctx, w, record.Slot{Name: r.Slot().Name, Version: r.Version - 1}, r.Prev)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return wr.reader.LinkBack(ctx, newest, r.Version)
 }
 
 // linkBackTo turns the certificate of a later version into r's. It returns nil if another record has r's version.
@@ -274,7 +307,7 @@ func (wr *Writer) newestSince(ctx context.Context, claim *record.Record, shown *
 	}
 	switch {
 	case err != nil:
-		return nil, fault.Undetermined("version 1 is decided, but the name's newest version could not be read", err)
+		return nil, fault.Undetermined("the name has been claimed, but its newest version could not be read", err)
 	case now.Record.Version == shown.Record.Version:
 		return shown, nil
 	}

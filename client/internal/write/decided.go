@@ -21,9 +21,11 @@ func Repeated(ctx context.Context) context.Context {
 	return context.WithValue(ctx, repeatedKey{}, true)
 }
 
+func isRepeated(ctx context.Context) bool { return ctx.Value(repeatedKey{}) != nil }
+
 // deliverClaim is deliver for a patient caller's claim.
 func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Certified, error) {
-	if ctx.Value(repeatedKey{}) != nil && r.Version == 1 {
+	if isRepeated(ctx) && r.Version == 1 {
 		if shown, err := wr.readOutcomePatiently(ctx, r); err != nil {
 			return nil, fault.Undetermined("whether the name has been claimed could not be read", err)
 		} else if shown != nil {
@@ -36,19 +38,22 @@ func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Cer
 			return decided, nil
 		}
 	}
-	if _, tooDear := errors.AsType[*send.PriceError](err); tooDear && ctx.Value(repeatedKey{}) != nil {
+	if _, tooDear := errors.AsType[*send.PriceError](err); tooDear && isRepeated(ctx) {
 		return nil, fault.Undetermined("it may have been sent before, and the rules may change", err)
 	}
 	return shown, err
 }
 
-// readOutcome returns the certificate of the name's newest version, or nil if r's version has not been decided.
+// readOutcome returns the certificate of the name's newest version, or nil if r can still win.
 func (wr *Writer) readOutcome(ctx context.Context, r *record.Record) (*cert.Certified, error) {
-	if newest, err := wr.newestPrivately(ctx, r.Name); newest == nil || newest.Version < r.Version {
+	isUndecided := func(newest *record.Record) bool {
+		return newest == nil || newest.Version < r.Version || r.Version == 1 && r.MayFollow(newest)
+	}
+	if newest, err := wr.newestPrivately(ctx, r.Name); isUndecided(newest) {
 		return nil, err
 	}
 	now, err := wr.reader.Lookup(ctx, r.Name)
-	if err != nil || now.Record == nil || now.Record.Version < r.Version {
+	if err != nil || isUndecided(now.Record) {
 		return nil, err
 	}
 	return now.Certified(), nil
@@ -69,9 +74,12 @@ func (wr *Writer) isDrawing(name record.NameHash) bool {
 	return rules.DrawUntil != 0 && rules.DrawWait(wr.ShardOf(name).AgreedTime()) > 0
 }
 
-// decideFirst is decide for the version 1 with which every Claim begins. If the name has been released, that version would wait out the
-// window of a draw in vain, while rivals entered the right one. So during draws the name is read while the claim is sent.
+// decideFirst is decide for the version 1 with which every Claim begins. One that can follow no release might wait out the window of a
+// draw in vain, while rivals entered the right one. So during draws its name is read while the claim is sent.
 func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.Certified, error) {
+	if first.Since != 0 {
+		return wr.decide(ctx, nil, first, true)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	released := make(chan *cert.Certified, 1)

@@ -14,7 +14,8 @@ import (
 )
 
 // sign makes the version after from, in the registry's format. Wanted gives the name, the state that the name is to
-// have, and perhaps the request's id, which is otherwise random. References are pinned, unless the caller has
+// have, and perhaps a claim's Since and the request's id, which is otherwise random.
+// References are pinned, unless the caller has
 // changed the extensions.
 func (wr *Writer) sign(
 	ctx context.Context, wanted record.Content, from *record.Record, keys []record.Signer,
@@ -26,6 +27,9 @@ func (wr *Writer) sign(
 		if err := wr.pin(ctx, &next, from); err != nil {
 			return nil, &fault.RefusedError{Reason: err, RetryAfter: fault.RetryAfter(err)}
 		}
+	}
+	if from == nil && next.Format == record.Format2 {
+		next.Since = wanted.Since
 	}
 	if next.Format == record.Format1 {
 		keys = randomised(keys)

@@ -32,7 +32,7 @@ func (wr *Writer) SubmitAfter(ctx context.Context, prev, r *record.Record) (*Out
 // SubmitAfterAsync is SubmitAfter without the wait.
 func (wr *Writer) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, done func(*Outcome, error)) {
 	if claim, known := isClaim(prev, r); known {
-		wr.deliverAsync(r, claim, deadline, done)
+		wr.deliverAsync(undated(r), claim, deadline, done)
 		return
 	}
 	wr.inBackground(deadline, done, fault.RefusedClosed, func(ctx context.Context) (*Outcome, error) { return wr.SubmitAfter(ctx, nil, r) })
@@ -43,7 +43,7 @@ func (wr *Writer) deliverAsync(r *record.Record, isClaim bool, deadline time.Tim
 		switch {
 		case err != nil:
 			done(nil, err)
-		case shown.Record.Version == r.Version:
+		case isVerdict(r, shown):
 			done(verdict(r, shown))
 		default:
 			closed := &fault.UnknownError{Reasons: []error{fault.ErrClosed}}
@@ -67,6 +67,14 @@ func (wr *Writer) inBackground(deadline time.Time, done func(*Outcome, error), i
 	if !started {
 		done(nil, ifClosed)
 	}
+}
+
+// undated returns a record as operators take it. A release that has been certified before has their date.
+func undated(r *record.Record) *record.Record {
+	if r.Released() {
+		return r.AsSigned()
+	}
+	return r
 }
 
 // isClaim reports whether r is a claim, if that is known from r itself or from prev, which may be nil or any record at all.
@@ -147,7 +155,7 @@ func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bo
 // another, and each may just have restarted, and be folding its log again. So a patient caller gives up only if a fresh lookup agrees.
 func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
 	for attempt := 0; ; attempt++ {
-		shown, err := wr.sender.Deliver(ctx, r, isClaim, patient)
+		shown, err := wr.sender.Deliver(ctx, undated(r), isClaim, patient)
 		// Operators do not say what is wrong with a sealed claim.
 		if errors.Is(err, wire.Void.Err()) && !errors.Is(err, fault.ErrOutcomeUnknown) {
 			if why := wr.Verifier.Roster().Rules.TakesClaim(&r.Content); why != nil {
@@ -179,8 +187,10 @@ func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patien
 // judge says whether r was saved, given what decide has shown. If that is a later version, judge first follows the hash
 // links back to the version that r competed for.
 func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certified) (*Outcome, error) {
-	if shown.Record.Version == r.Version {
+	if isVerdict(r, shown) {
 		return verdict(r, shown)
+	} else if mayMove(r) {
+		return wr.concludeSigned(ctx, r, shown)
 	}
 	certified, err := wr.reader.LinkBack(ctx, shown, r.Version)
 	if !wr.Stands(shown) { // The walk may have been the first thing to reach an honest server.
@@ -190,6 +200,17 @@ func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certi
 		return nil, fault.Undetermined(fmt.Sprintf("the name is at version %d or later, and version %d could not be read", shown.Record.Version, r.Version), err)
 	}
 	return verdict(r, certified)
+}
+
+// mayMove reports whether operators may make r a later version than it states.
+func mayMove(r *record.Record) bool { return r.Version == 1 && r.Since != 0 }
+
+// isVerdict reports whether a certificate of any age shows what has become of r.
+func isVerdict(r *record.Record, shown *cert.Certified) bool {
+	if mayMove(r) {
+		return shown.Record.SameContent(&r.Content)
+	}
+	return shown.Record.Version == r.Version
 }
 
 // verdict compares r with the certified record of its slot.

@@ -17,6 +17,7 @@ import (
 
 // A Writer makes a Client's writes, and says what became of each.
 type Writer struct {
+	unsettled unsettled
 	*conn.Pool
 	reader     *read.Reader
 	sender     *send.Sender

@@ -44,8 +44,10 @@ func TestASlowClaimIsNeitherMadeTwiceNorCalledLost(t *testing.T) {
 				if output := u.Want(exit.OK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
 					t.Errorf("it does not say what became of its record:\n%s", output)
 				}
-				u.Want(test.newClaim, "claim", "shop")
-				u.WantVersion(c, 2)
+				if u.WantVersion(c, 2); name != "released" { // That run has had its outcome, so the next would be a new claim.
+					u.Want(test.newClaim, "claim", "shop")
+					u.WantVersion(c, 2)
+				}
 			})
 			t.Run(name+place+", in a run that has ended", func(t *testing.T) {
 				u := newUser(t)
@@ -86,7 +88,7 @@ func overtakeClaim(u *clitest.User, change func(next *record.Content, owner reco
 	return c
 }
 
-func TestAReleasedNameIsClaimedInOneRunIfThatCannotBeARepetition(t *testing.T) {
+func TestAReleasedNameIsClaimedInOneRun(t *testing.T) {
 	for _, place := range []string{"a file", "an agent"} {
 		t.Run("with a key in "+place, func(t *testing.T) {
 			u := clitest.NewUser(t)
@@ -100,8 +102,7 @@ func TestAReleasedNameIsClaimedInOneRunIfThatCannotBeARepetition(t *testing.T) {
 			key := clitest.Must(keyfile.Read(u.File("owner.key")))
 			clitest.Must(c.Save(t.Context(), clitest.Must(clitest.Must(client.DraftClaim("ours", nil, record.Sole(key.Public()), nil)).Sign(u.Cluster.Genesis.ID(), nil, key))))
 			u.Want(exit.OK, "release", "ours", "--yes", "--from", "1")
-			u.Want(exit.Lost, "claim", "ours")
-			u.Want(exit.OK, "claim", "ours", "--from", "2")
+			u.Want(exit.OK, "claim", "ours")
 			u.Want(exit.OK, "release", "ours", "--yes", "--from", "3")
 			u.Want(exit.OK, "claim", "ours", "; with other data")
 		})

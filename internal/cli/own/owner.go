@@ -154,13 +154,11 @@ func (a *App) ClaimCommand() *cobra.Command {
 	// 271 to 277 ms (journal/bugs/sealed-for-an-old-roster.md); the gain in a real race was not measured. It is off because most claims
 	// should go at once. Give it for a race that starts at a known time.
 	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, on connections that are opened beforehand")
-	// --released makes a draft that can follow a release, which one of version 1 cannot. It is off because its lookup shows the name to
-	// servers before the claim is sealed. Give it only for a name that has had an owner. No gain was measured, and no journal entry
-	// discusses it.
-	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: the name has been released, so look it up and draft its next version")
-	// --from takes back a released name with a claim that has been made before, which a blind retry must not do. It is off because its
-	// lookup shows the name to servers before the claim is sealed. Give it when the command asks for it. No gain was measured;
-	// journal/bugs/repeated-or-new.md has the reasoning.
+	// --released makes a draft that follows the newest release, however recent. It is off because its lookup shows the name to servers
+	// before the claim is sealed. Give it when a plain draft has lost to a release. See journal/claims-without-a-link.md.
+	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: look the name up, and follow its release however recent that is")
+	// --from takes back a released name with a claim that may be a repetition, which a blind retry must not do. It is off because its
+	// lookup shows the name to servers before the claim is sealed. Give it when the command asks for it. See the same page.
 	cmd.Flags().Var((*versionFlag)(&f.base.Sighting), "from", "claim a name whose newest `version` is a release")
 	f.registerWait(cmd)
 	cmd.MarkFlagsMutuallyExclusive("at", "wait", "propose")

@@ -51,6 +51,6 @@ func TestAPlanThatHasLapsedDoesNotCountAsEntrusted(t *testing.T) {
 	first := clitest.Must(c.Claim(t.Context(), plan, theirs, nil, registrar)).Certified.Record
 	u.Want(exit.OK, "claim", "shop", "$INCLUDE "+plan+" 1")
 	clitest.Must(c.Release(t.Context(), first, registrar))
-	clitest.Must(c.Reclaim(t.Context(), plan, 2, theirs, nil, registrar))
+	clitest.Must(c.Claim(t.Context(), plan, theirs, nil, registrar))
 	u.Want(exit.Refused, "entrust", "shop", registrar.Public().Checksummed())
 }

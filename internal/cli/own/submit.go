@@ -80,9 +80,9 @@ func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	}
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
-	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since version 1 is certified.
+	current, err := w.client.Lookup(ctx, w.target) // That reveals nothing, since the claim has been opened.
 	if err != nil && (isTwin || mayBeTwin) {
-		return exit.Errorf(exit.Unknown, "outcome unknown: the claim is saved as version 1, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
+		return exit.Errorf(exit.Unknown, "outcome unknown: the claim is saved, but who has %s now cannot be read.\n(%v)\n%s", w.target, err, again)
 	}
 	if err := w.client.Verifier().Certified(result.Certified); err != nil { // The lookup has brought news of a rescue, or of retired keys.
 		return exit.Errorf(exit.Unknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\n%s", err, again)
@@ -90,12 +90,11 @@ func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	if err == nil && current.Record != nil && !current.Record.SameAsked(&d.next.Content) {
 		switch now := current.Record; {
 		case now.Released():
-			w.Notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
-		case result.Status == owner.Lost:
+			w.Notef("warning: %s has been released, and has no owner now. To claim it, make the draft again with --released", w.target)
 		case now.Owner.Equal(d.next.Owner):
-			w.Notef("warning: %s has been changed since version 1, and has other data now", w.target)
-		default:
-			w.Notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
+			w.Notef("warning: %s has the draft's owner, but has other data now", w.target)
+		case result.Status != owner.Lost:
+			w.Notef("warning: %s has been transferred since the claim, and has another owner now", w.target)
 		}
 		if isTwin {
 			result.Status = owner.Lost

@@ -199,6 +199,9 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 		if err != nil {
 			return err
 		}
+		if from == nil && next.Format == record.Format2 && next.Since == 0 {
+			w.Notef("warning: the registry could not be reached, so this draft can take %s only if that has never been claimed", ch.Name)
+		}
 		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
 	result, err := w.turn.Make(w.sending(ch.Verb), request)

@@ -2,6 +2,7 @@ package fold
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -11,14 +12,25 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A contest is the claims of a block that follow the same record, by rank.
+// A contest is claims of a block, by rank, that stand or fall together: if one could be its name's next version, any could.
 type contest struct {
+	subject
 	entries []int // indexes into the job's claims
 	winner  *record.Record
-	won     int    // its index
-	isNext  bool   // they follow the ledger's leaf
-	lost    bool   // their slot has a winner already
-	first   [1]int // has room for the entries of nearly every contest
+	won     int            // its index
+	before  *record.Record // the ledger's newest of that name, if it could be a release that they follow
+	place   int            // among the block's winners
+	isNext  bool           // they follow the ledger's leaf
+	isTaken bool           // the slot that they were sent for has a winner already
+	first   [1]int         // has room for the entries of nearly every contest
+}
+
+// A subject is what the claims of a contest have in common, besides their name.
+type subject struct {
+	format  record.Format
+	version uint64
+	prev    record.Digest
+	since   uint64 // is 0 if the ledger has every release that they could follow
 }
 
 // decidedRaces holds some of the slots that a claim has lately lost. The claims of a race fall due in many blocks, and each block would
@@ -45,67 +57,101 @@ func (d *decidedRaces) has(slot record.Slot) bool {
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
 // that checking signatures, which is most of the fold's work, is spread over all cores.
 func (f *Fold) nominate(j *job) error {
-	contests := f.contests(j) // It reads the ledger, and so must not take a turn.
+	contests, hasTies, err := f.contests(j) // It reads the ledger, and so must not take a turn.
+	if err != nil {
+		return err
+	}
 	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
 	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
 	for from := 0; from < len(j.claims); from = 8*from + 1 {
 		f.verify(j, contests, func(c *contest) []int { return c.entries[min(from, len(c.entries)):min(8*from+1, len(c.entries))] })
 	}
-	j.candidates = make([]candidate, 0, len(contests))
-	for _, c := range contests {
-		if c.winner == nil {
-			continue
-		}
-		next := candidate{winner: newWinner(c.winner), isNext: c.isNext, entry: c.won}
-		if c.winner.Version > 1 {
-			var err error
-			if next.before, err = f.stored(c.winner.Slot().Name); err != nil {
-				return err
+	contests = slices.DeleteFunc(contests, func(c *contest) bool { return c.winner == nil })
+	if hasTies { // The draw takes the first candidate that can have the name.
+		slices.SortFunc(contests, func(a, b *contest) int {
+			if a.place != b.place {
+				return a.place - b.place
 			}
-		}
-		j.candidates = append(j.candidates, next)
+			return j.compareRanks(a.won, b.won)
+		})
+	}
+	j.candidates, j.ranks = make([]candidate, len(contests)), nil
+	for i, c := range contests {
+		j.candidates[i] = candidate{winner: newWinner(c.winner), before: c.before, isNext: c.isNext, entry: c.won}
 	}
 	return nil
 }
 
-// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims of slots that are
-// known to have a winner, which would lose in any case.
-func (f *Fold) contests(j *job) (contests []*contest) {
-	type subject struct {
-		slot record.Slot
-		prev record.Digest
-	}
+// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims that are known to have
+// lost. How a name's claims are grouped depends on how far the ledger has come, so its groups tie for one place.
+func (f *Fold) contests(j *job) (contests []*contest, hasTies bool, _ error) {
 	if k := f.term.Ledger.Checkpoint(); k != nil { // In a backlog, several land while a job waits for a core.
 		j.ledgerAt = max(j.ledgerAt, k.Number)
 	}
-	bySubject := make(map[subject]*contest, len(j.claims))
+	type later struct {
+		name record.NameHash
+		subject
+	}
+	firsts, laters := make(map[record.NameHash]*contest, len(j.claims)), map[later]*contest{}
 	j.dockets, contests = make([]docket, len(j.claims)), make([]*contest, 0, len(j.claims))
 	for i, r := range j.claims {
 		if r == nil {
 			continue
 		}
-		s := subject{r.Slot(), r.Prev}
-		c := bySubject[s]
+		name, s := r.Slot().Name, subject{format: r.Format, version: r.Version, prev: r.Prev}
+		if r.Version > 1 || r.Since > j.ledgerAt+1 {
+			s.since = r.Since
+		}
+		first := firsts[name]
+		c := first
+		if first != nil && first.subject != s {
+			c = laters[later{name, s}]
+		}
 		if c == nil {
-			leaf := f.term.Ledger.Newest(s.slot.Name)
-			c = &contest{isNext: isNext(r, leaf), lost: leaf.Slot.Version >= r.Version || f.decidedRaces.has(s.slot)}
-			c.entries = c.first[:0]
-			if bySubject[s] = c; !c.lost {
-				contests = append(contests, c)
+			c = &contest{subject: s, place: i}
+			if err := f.survey(c, r); err != nil {
+				return nil, false, err
+			}
+			if contests = append(contests, c); first == nil {
+				firsts[name] = c
+			} else if laters[later{name, s}] = c; f.movesClaims() {
+				c.place, hasTies = first.place, true
 			}
 		}
-		c.entries, j.dockets[i] = append(c.entries, i), docket{slot: s.slot, lost: c.lost}
+		mayMove := r.Version == 1 && (s.since != 0 || r.MayFollow(c.before))
+		if j.dockets[i] = (docket{slot: r.Slot(), lost: c.isTaken && !mayMove}); !j.dockets[i].lost {
+			c.entries = append(c.entries, i)
+		}
 	}
-	ranks := make([]record.Digest, len(j.claims))
+	contests = slices.DeleteFunc(contests, func(c *contest) bool { return len(c.entries) == 0 })
 	for _, c := range contests {
-		if len(c.entries) > 1 {
-			for _, i := range c.entries {
-				ranks[i] = j.rank(i)
-			}
-			slices.SortStableFunc(c.entries, func(a, b int) int { return bytes.Compare(ranks[a][:], ranks[b][:]) })
+		slices.SortFunc(c.entries, j.compareRanks)
+	}
+	return contests, hasTies, nil
+}
+
+// survey notes what the ledger has for a new contest, whose first claim is r.
+func (f *Fold) survey(c *contest, r *record.Record) (err error) {
+	leaf := f.term.Ledger.Newest(r.Slot().Name)
+	c.entries, c.isNext = c.first[:0], isNext(r, leaf)
+	c.isTaken = leaf.Slot.Version >= r.Version || f.decidedRaces.has(r.Slot())
+	if leaf.Slot.Version > 1 && (c.isNext || r.Version == 1 && f.movesClaims()) {
+		c.before, err = f.stored(leaf.Slot.Name)
+	}
+	return err
+}
+
+// compareRanks orders two of a job's claims by the lot. Of two entries of one record, the first wins.
+func (j *job) compareRanks(a, b int) int {
+	if j.ranks == nil {
+		j.ranks = make([]record.Digest, len(j.claims))
+	}
+	for _, claim := range [...]int{a, b} {
+		if j.ranks[claim].IsZero() {
+			j.ranks[claim] = j.rank(claim)
 		}
 	}
-	return contests
+	return cmp.Or(bytes.Compare(j.ranks[a][:], j.ranks[b][:]), a-b)
 }
 
 // rank returns a claim's place in its contest. An upgraded operator folds its last blocks of protocol 3 again, and must find the same winners.

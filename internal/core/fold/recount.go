@@ -23,7 +23,7 @@ func (c *recount) add(f *Fold, j *job, openings []seal.Opening) {
 	claims := f.opener.Open(openings)
 	for i, via := range j.sealed() {
 		f.bills.Enter(via.Bundle.Bundle, via.Index)
-		if r := claims[i]; r != nil && !c.counted[r.Slot()] && c.hasWon(f, r) {
+		if r := c.winnerOf(f, claims[i]); r != nil && !c.counted[r.Slot()] {
 			c.counted[r.Slot()] = true
 			f.bills.Win(via.Bundle.Bundle, via.Index)
 		}
@@ -33,26 +33,33 @@ func (c *recount) add(f *Fold, j *job, openings []seal.Opening) {
 	}
 }
 
-// hasWon reports whether the ledger has gained a record since the state, as the claim of a free name.
-func (c *recount) hasWon(f *Fold, claim *record.Record) bool {
-	l := f.term.Ledger
+// winnerOf returns the record that a claim, which may be nil, has added to the ledger since the state, or else nil.
+func (c *recount) winnerOf(f *Fold, claim *record.Record) *record.Record {
+	if claim == nil {
+		return nil
+	}
+	l, digest := f.term.Ledger, claim.AsSigned().Digest()
 	// A ledger that has begun from a base has every version since the state, and the one before each.
-	held, err := l.History(claim.Slot(), 2)
-	if errors.Is(err, ledger.ErrNoHistory) {
-		return false
+	for slot := l.Newest(claim.Slot().Name).Slot; slot.Version > 0; slot.Version-- {
+		pages, err := l.PagesOf(slot, 1)
+		if errors.Is(err, ledger.ErrNoHistory) {
+			return nil
+		}
+		if f.term.Fail(err); len(pages) == 0 || pages[0] < c.firstPage {
+			return nil
+		}
+		held, err := l.History(slot, 2)
+		if errors.Is(err, ledger.ErrNoHistory) {
+			return nil
+		}
+		if f.term.Fail(err); len(held) == 0 || held[0].AsSigned().Digest() != digest {
+			continue
+		}
+		listedAt, err := l.PageTime(pages[0])
+		f.term.Fail(err)
+		if wasFree, isImported := len(held) == 1 || held[1].Released(), listedAt == 0; wasFree && !isImported {
+			return held[0]
+		}
 	}
-	if f.term.Fail(err); len(held) == 0 || held[0].Digest() != claim.Digest() {
-		return false
-	}
-	pages, err := l.PagesOf(claim.Slot(), 1)
-	if errors.Is(err, ledger.ErrNoHistory) {
-		return false
-	}
-	if f.term.Fail(err); err != nil {
-		return false
-	}
-	listedAt, err := l.PageTime(pages[0])
-	f.term.Fail(err)
-	wasFree, isImported := len(held) == 1 || held[1].Owner.IsNobody(), listedAt == 0
-	return wasFree && !isImported && pages[0] >= c.firstPage
+	return nil
 }

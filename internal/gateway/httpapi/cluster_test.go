@@ -67,7 +67,7 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 			rand.Read(nonce[:])
 			call(t, g, fmt.Sprintf("GET /v1/names/pаypal?nonce=%x", nonce), "", 200, &view)
 			got, err := fresh(cluster.Genesis, name, nonce, view)
-			if err != nil || view.State != state || !view.Fresh || view.Warning == "" || (got == nil) != (want == nil) || got != nil && got.Digest() != want.Digest() {
+			if err != nil || view.State != state || !view.Fresh || view.Warning == "" || (got == nil) != (want == nil) || got != nil && got.AsSigned().Digest() != want.Digest() {
 				t.Fatalf("want %s, got %+v, %v", state, view, err)
 			}
 			if _, err := fresh(cluster.Genesis, name, [16]byte{}, view); err == nil {
@@ -76,7 +76,7 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 		}
 		submit := func(path, body string, status int, winner *record.Record) {
 			t.Helper()
-			if got := outcome(t, g, v, path, body, status); got.Digest() != winner.Digest() {
+			if got := outcome(t, g, v, path, body, status); got.AsSigned().Digest() != winner.Digest() {
 				t.Fatalf("got %+v", got.Content)
 			}
 		}

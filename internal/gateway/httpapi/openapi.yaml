@@ -244,8 +244,8 @@ paths:
 
         During draws, reach five seats at pauses of 250 ms, and allow 1.5 s more for each of the rules' `draw_checkpoints`.
 
-        A later version does not mean that you have lost. Follow its history back, and compare digests, before you say so or
-        claim a released name. "What a client does" in docs/protocol.md says how to know your record from an older one.
+        A later version does not mean that you have lost, since operators put a claim after its name's release.
+        "What a client does" in docs/protocol.md says how to know your record from an older one.
 
         In a browser, send the JSON as `text/plain`, which spares a preflight.
       parameters:

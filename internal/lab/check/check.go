@@ -72,6 +72,7 @@ type chain struct {
 type Slot struct {
 	Version      uint64
 	Digest, Prev Digest
+	AsSigned     Digest           // as in Op
 	Owner        record.PublicKey // if it is one key, and the record itself was seen
 	Imported     bool
 
@@ -180,13 +181,13 @@ func (ch *chain) find(version uint64) (int, bool) {
 }
 
 func (c *Checker) certified(ch *chain, op *Op) {
-	if op.Version == 0 || op.Record != nil && op.Record.Name != op.Name || op.Op == Write && (op.Outcome == Saved) != (op.Sent == op.Digest) {
+	if op.Version == 0 || op.Record != nil && op.Record.Name != op.Name || op.Op == Write && (op.Outcome == Saved) != op.gotWhatItSent() {
 		c.Violate(WrongAnswer, "a %s of %s ended as %s with version %d, %v", op.Op, op.Name, op.Outcome, op.Version, op.Digest)
 		return
 	}
 	i, known := ch.find(op.Version)
 	if !known {
-		ch.slots = slices.Insert(ch.slots, i, Slot{Version: op.Version, Digest: op.Digest, Prev: op.Prev, Imported: op.End == 0, seen: op.End})
+		ch.slots = slices.Insert(ch.slots, i, Slot{Version: op.Version, Digest: op.Digest, Prev: op.Prev, AsSigned: op.AsSigned, Imported: op.End == 0, seen: op.End})
 		c.linked(ch, i, op.Name)
 		c.signed(ch, i, op.Record)
 	}
@@ -302,8 +303,12 @@ func (c *Checker) Finish() {
 	compare := func(a, b Digest) int { return bytes.Compare(a[:], b[:]) }
 	c.each(func(name string, ch *chain) bool {
 		slices.SortFunc(ch.submitted, compare)
+		wasSubmitted := func(d Digest) bool {
+			_, found := slices.BinarySearchFunc(ch.submitted, d, compare)
+			return found && d != Digest{}
+		}
 		for _, s := range ch.slots {
-			if _, ok := slices.BinarySearchFunc(ch.submitted, s.Digest, compare); !ok {
+			if !wasSubmitted(s.Digest) && !wasSubmitted(s.AsSigned) {
 				c.Violate(NeverSubmitted, "%s version %d is certified as %v, which no owner sent", name, s.Version, s.Digest)
 			}
 		}

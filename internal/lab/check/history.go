@@ -57,6 +57,7 @@ type Op struct {
 	Outcome      string
 	Version      uint64
 	Digest, Prev Digest
+	AsSigned     Digest // of that record without what operators have filled in, if that is another
 
 	// A live run has these too, where it knows them.
 	SentRecord, Record *record.Record
@@ -73,15 +74,20 @@ func (op *Op) Got(r *record.Record) {
 		return
 	}
 	op.Record, op.Version, op.Digest, op.Prev = r, r.Version, Digest(r.Digest()), Digest(r.Prev)
+	if op.AsSigned = (Digest{}); r.AsSigned() != r {
+		op.AsSigned = Digest(r.AsSigned().Digest())
+	}
 	switch {
 	case op.Op == Lookup:
 		op.Outcome = Found
-	case op.Digest == op.Sent:
+	case op.gotWhatItSent():
 		op.Outcome = Saved
 	default:
 		op.Outcome = Lost
 	}
 }
+
+func (op *Op) gotWhatItSent() bool { return op.Sent == op.Digest || op.Sent == op.AsSigned }
 
 // Imported returns the write, saved at time 0, that stands for a preloaded record.
 func Imported(r *record.Record) *Op {
@@ -175,7 +181,7 @@ func (h *History) Close() error {
 func (op *Op) event() history.Event {
 	e := history.Event{
 		Kind: history.Kind(op.Op), Name: op.Name, Start: op.Start, End: op.End, Outcome: history.Outcome(op.Outcome),
-		Digests: history.Digests{Sent: op.Sent.hex(), Version: op.Version, Got: op.Digest.hex(), Prev: op.Prev.hex()},
+		Digests: history.Digests{Sent: op.Sent.hex(), Version: op.Version, Got: op.Digest.hex(), Prev: op.Prev.hex(), AsSigned: op.AsSigned.hex()},
 	}
 	if op.Outcome == Found || op.Outcome == Absent {
 		e.Outcome = history.Answered
@@ -212,7 +218,7 @@ func ReadHistory(in io.Reader) (ops []Op, err error) {
 		case e.Outcome == history.Answered:
 			op.Outcome = Absent
 		}
-		err := errors.Join(op.Sent.parse(e.Digests.Sent), op.Digest.parse(e.Digests.Got), op.Prev.parse(e.Digests.Prev))
+		err := errors.Join(op.Sent.parse(e.Digests.Sent), op.Digest.parse(e.Digests.Got), op.Prev.parse(e.Digests.Prev), op.AsSigned.parse(e.Digests.AsSigned))
 		ops = append(ops, op)
 		return err
 	})

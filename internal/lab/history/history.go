@@ -86,6 +86,7 @@ type Digests struct {
 	Sent      string
 	Version   uint64
 	Got, Prev string
+	AsSigned  string // the digest of Got without what operators have filled in, if that is another
 }
 
 // Imported reports whether e stands for a record that the registry began with.

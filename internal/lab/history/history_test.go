@@ -30,7 +30,7 @@ func TestEveryLineIsAnOperationAndNothingIsLost(t *testing.T) {
 	got := Digests{Version: 2, Got: "bb", Prev: "aa"}
 	events := []Event{
 		{Kind: Fault, Note: "before any operation"},
-		{Kind: Write, Name: "a.ark", Outcome: Saved, Digests: Digests{"bb", 2, "bb", "aa"}, Sent: []byte{2}, Got: [][]byte{{2}}, Proof: []byte{9}},
+		{Kind: Write, Name: "a.ark", Outcome: Saved, Digests: Digests{"bb", 2, "bb", "aa", "cc"}, Sent: []byte{2}, Got: [][]byte{{2}}, Proof: []byte{9}},
 		{Kind: Write, Name: "a.ark", Outcome: Undocumented, Error: "?"},
 		{Kind: Stale, Name: "a.ark", Outcome: Answered, Digests: got, Client: 2},
 		{Kind: Lookup, Name: "b.ark", Outcome: Answered, Fresh: true},

@@ -21,6 +21,7 @@ type line struct {
 	Digest  string        `json:"digest"`
 	Prev    string        `json:"prev"`
 
+	AsSigned     string     `json:"as_signed,omitempty"`
 	AllVersions  bool       `json:"all_versions,omitempty"` // the lookup is of Kind Versions
 	Undocumented bool       `json:"undocumented,omitempty"`
 	Client       int        `json:"client,omitempty"`
@@ -53,7 +54,7 @@ func (l *line) isOperation() bool { return outcomes[l.Op] != nil }
 func lineOf(e *Event) line {
 	l := line{
 		Op: e.Kind, Name: e.Name, Start: e.Start, End: e.End, Outcome: e.Outcome,
-		Sent: e.Digests.Sent, Version: e.Digests.Version, Digest: e.Digests.Got, Prev: e.Digests.Prev,
+		Sent: e.Digests.Sent, Version: e.Digests.Version, Digest: e.Digests.Got, Prev: e.Digests.Prev, AsSigned: e.Digests.AsSigned,
 		AllVersions: e.Kind == Versions, Undocumented: e.Outcome == Undocumented, Client: e.Client, ByClaim: e.ByClaim, Note: e.Note, Error: e.Error,
 		SentRecord: e.Sent, Records: e.Got, Proof: e.Proof, KnownRoster: e.KnownRoster, Fresh: e.Fresh, Operators: e.Operators, Accused: e.Accused,
 	}
@@ -75,7 +76,7 @@ func lineOf(e *Event) line {
 
 func (l *line) event() Event {
 	e := Event{
-		Kind: l.Op, Name: l.Name, Start: l.Start, End: l.End, Outcome: l.Outcome, Digests: Digests{l.Sent, l.Version, l.Digest, l.Prev},
+		Kind: l.Op, Name: l.Name, Start: l.Start, End: l.End, Outcome: l.Outcome, Digests: Digests{l.Sent, l.Version, l.Digest, l.Prev, l.AsSigned},
 		Client: l.Client, ByClaim: l.ByClaim, Note: l.Note, Error: l.Error,
 		Sent: l.SentRecord, Got: l.Records, Proof: l.Proof, KnownRoster: l.KnownRoster, Fresh: l.Fresh, Operators: l.Operators, Accused: l.Accused,
 	}

@@ -2,6 +2,7 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ type judge struct {
 	*history.History
 	registry *proof.Registry
 	requests map[string][]request           // by name
-	offered  map[proof.Digest]time.Duration // when each record was first sent
+	offered  map[proof.Digest]time.Duration // when each record was first sent, by its digest as signed
 }
 
 // Check judges a history. An error means that it could not be understood.
@@ -118,8 +119,8 @@ func (j *judge) decode(e *history.Event) (err error) {
 		if err != nil {
 			return err
 		}
-		if first, ok := j.offered[r.sent.Digest]; !ok || e.Start < first {
-			j.offered[r.sent.Digest] = e.Start
+		if first, ok := j.offered[r.sent.AsSigned]; !ok || e.Start < first {
+			j.offered[r.sent.AsSigned] = e.Start
 		}
 	}
 	if e.Digests != (history.Digests{}) && e.Digests != r.digests() {
@@ -127,6 +128,17 @@ func (j *judge) decode(e *history.Event) (err error) {
 	}
 	j.requests[e.Name] = append(j.requests[e.Name], r)
 	return nil
+}
+
+// offeredAt returns when a certified record was first sent, or 0. Of a liar's claim only the digest as sent is known.
+func (j *judge) offeredAt(r *proof.Record) time.Duration {
+	return cmp.Or(j.offered[r.AsSigned], j.offered[r.Digest])
+}
+
+func (j *judge) wasOffered(r *proof.Record) bool {
+	_, asSigned := j.offered[r.AsSigned]
+	_, asItIs := j.offered[r.Digest]
+	return asSigned || asItIs
 }
 
 // sentRecord makes do with a digest for a write that has no outcome, which is all that is known of a liar's own claims.
@@ -138,7 +150,7 @@ func sentRecord(e *history.Event) (*proof.Record, error) {
 	if err != nil || len(digest) != len(proof.Digest{}) {
 		return nil, errors.New("it names no record")
 	}
-	return &proof.Record{Name: e.Name, Digest: proof.Digest(digest)}, nil
+	return &proof.Record{Name: e.Name, Digest: proof.Digest(digest), AsSigned: proof.Digest(digest)}, nil
 }
 
 // digests works out what the other checker is told of r, so that the two cannot be shown different things.
@@ -151,6 +163,9 @@ func (r request) digests() (d history.Digests) {
 	}
 	last := r.got[len(r.got)-1]
 	d.Version, d.Got = last.Version, hex.EncodeToString(last.Digest[:])
+	if last.AsSigned != last.Digest {
+		d.AsSigned = hex.EncodeToString(last.AsSigned[:])
+	}
 	if last.Version > 1 {
 		d.Prev = hex.EncodeToString(last.Prev[:])
 	}

@@ -49,7 +49,7 @@ func (j *judge) linearizable(name string, requests []request, records chain) {
 	steps := reads(requests)
 	for _, r := range records {
 		step := swap{r.Prev, state{r.Version, r.Digest}}
-		steps = append(steps, porcupine.Operation{Input: step, Call: int64(j.offered[r.Digest]), Return: math.MaxInt64})
+		steps = append(steps, porcupine.Operation{Input: step, Call: int64(j.offeredAt(r)), Return: math.MaxInt64})
 	}
 	result := porcupine.CheckOperationsTimeout(register, steps, time.Minute)
 	j.require(Linearizable, result == porcupine.Ok, "%s: Porcupine's verdict on %d requests is %q", name, len(requests), result)

@@ -24,6 +24,16 @@ func (j *judge) name(name string, requests []request) {
 	j.linearizable(name, requests, records)
 }
 
+// find returns the version that operators have made of a record, or nil.
+func (c chain) find(sent *proof.Record) *proof.Record {
+	for _, r := range c {
+		if r.AsSigned == sent.AsSigned {
+			return r
+		}
+	}
+	return nil
+}
+
 func (j *judge) oneRecord(requests []request) chain {
 	records := chain{}
 	for _, r := range requests {
@@ -45,7 +55,7 @@ func (j *judge) ownerSigned(records chain) {
 		if prev == nil && version > 1 {
 			continue // durable reports the gap
 		}
-		_, sent := j.offered[r.Digest]
+		sent := j.wasOffered(r)
 		err := j.registry.Valid(r, prev)
 		j.require(OwnerSigned, err == nil, "%s version %d is certified, but %v", r.Name, version, err)
 		if ours && !prev.Unowned() && !sent {
@@ -80,7 +90,11 @@ func (j *judge) certified(requests []request, records chain) {
 			winner = records[1]
 		}
 		sameSlot := shown.Name == r.sent.Name && winner.Version == r.sent.Version && shown.Digest == r.newest().digest
-		if !sameSlot || (winner.Digest == r.sent.Digest) != (r.Outcome == history.Saved) {
+		if r.sent.Version == 1 && r.sent.Since > 0 { // It may have any version of its name.
+			winner, sameSlot = cmp.Or(records.find(r.sent), shown), shown.Name == r.sent.Name && shown.Digest == r.newest().digest
+			sameSlot = sameSlot && (r.Outcome != history.Saved || shown.Digest == winner.Digest)
+		}
+		if !sameSlot || (winner.AsSigned == r.sent.AsSigned) != (r.Outcome == history.Saved) {
 			j.require(Certified, false, "%v sent %v, and the certificate is for %v", r, r.sent.Digest, shown.Digest)
 		}
 	}
@@ -90,16 +104,15 @@ func (j *judge) refusals(requests []request, records chain) {
 	mayLand := map[proof.Digest]bool{}
 	for _, r := range requests {
 		if r.Kind == history.Write && r.Outcome != history.Refused {
-			mayLand[r.sent.Digest] = true
+			mayLand[r.sent.AsSigned] = true
 		}
 	}
 	for _, r := range requests {
 		switch {
 		case r.Outcome == history.Undocumented:
 			j.require(Refusal, false, "%v failed with neither a refusal nor an unknown outcome: %s", r, r.Error)
-		case r.Kind == history.Write && !mayLand[r.sent.Digest]:
-			winner := records[r.sent.Version]
-			j.require(Refusal, winner == nil || winner.Digest != r.sent.Digest, "%v was certified all the same (%s)", r, r.Error)
+		case r.Kind == history.Write && !mayLand[r.sent.AsSigned]:
+			j.require(Refusal, records.find(r.sent) == nil, "%v was certified all the same (%s)", r, r.Error)
 		case r.Kind == history.Stale && r.Outcome == history.Answered:
 			j.require(StaleReads, !r.Fresh, "%v claims to be fresh", r)
 		}

@@ -90,6 +90,10 @@ type Record struct {
 	Version      uint64
 	Prev, Digest Digest
 	Request      [8]byte // zeros in format 1
+	// AsSigned is the digest that the record has without what operators fill in: a claim's place, or a release's date.
+	AsSigned Digest
+	// A claim may follow a release whose ReleasedIn is below its Since. Freed is that of the release before the tenure.
+	Since, Freed, ReleasedIn uint64
 
 	format    uint64
 	tenure    []byte // nil in a claim, and in format 1
@@ -97,7 +101,8 @@ type Record struct {
 	threshold int
 	keys      [][]byte
 	data      []byte
-	content   []byte
+	content   []byte // as it is signed
+	begins    []byte // the tenure, if it is a claim of format 2
 	shares    []share
 }
 
@@ -114,6 +119,7 @@ func ParseRecord(raw []byte) (*Record, error) {
 	if rec.Version > 1 {
 		rec.Prev = r.digest()
 	}
+	fromOwner := r.rest
 	rec.threshold = int(r.int(16))
 	for range r.int(16) {
 		r.one() // the algorithm
@@ -124,17 +130,38 @@ func ParseRecord(raw []byte) (*Record, error) {
 		copy(rec.Request[:], r.take(8))
 		if r.bool() {
 			rec.tenure = r.take(16)
+		} else {
+			rec.Since = r.number()
 		}
+		beforeFreed := r.since(fromOwner)
+		rec.Freed = r.number()
+		fromMemo := r.rest
 		rec.memo = r.bytes(4096)
 		r.extensions()
+		asFirst := func(freed uint64) []byte {
+			name := binary.AppendUvarint([]byte{2}, uint64(len(rec.Name)))
+			return slices.Concat(name, []byte(rec.Name), []byte{1}, beforeFreed, binary.AppendUvarint(nil, freed), r.since(fromMemo))
+		}
+		if rec.tenure == nil && !rec.Unowned() {
+			tenure := hash([]byte("ark/tenure\x00"), asFirst(rec.Freed))
+			rec.content, rec.begins = asFirst(0), tenure[:16]
+		}
 	}
-	rec.content = r.since(raw)
+	if rec.begins == nil {
+		rec.content = r.since(raw)
+	}
+	fromShares := r.rest
 	for range r.int(16) {
 		key := int(r.int(15))
 		r.one() // the algorithm
 		rec.shares = append(rec.shares, share{key, r.take(64)})
 	}
-	if !r.done() || rec.Version == 0 || format == 0 {
+	rec.AsSigned = hash([]byte("ark/digest\x00"), rec.content, r.since(fromShares))
+	if len(r.rest) > 0 {
+		rec.ReleasedIn = r.number()
+		r.bad = r.bad || !rec.Unowned() || rec.ReleasedIn <= rec.Freed
+	}
+	if !r.done() || rec.Version == 0 || format == 0 || rec.Version == 1 && rec.Freed != 0 {
 		return nil, errMalformed
 	}
 	return rec, nil
@@ -164,7 +191,7 @@ func (r *Record) heldUnder() []byte {
 	case r.format == 1:
 		return []byte("\x01ark/format-one\x01")
 	case r.tenure == nil:
-		return r.Digest[:16]
+		return r.begins
 	}
 	return r.tenure
 }
@@ -176,6 +203,12 @@ func (g *Registry) Valid(r, prev *Record) error {
 	}
 	if prev != nil && r.format < prev.format || r.format == 2 && !bytes.Equal(r.tenure, prev.heldUnder()) {
 		return errors.New("it does not carry on the tenure of the version before")
+	}
+	if prev != nil && r.format == 2 && r.Freed != max(prev.Freed, prev.ReleasedIn) {
+		return errors.New("it does not state the date of the last release")
+	}
+	if prev != nil && r.format == 2 && prev.Unowned() && prev.ReleasedIn >= r.Since {
+		return errors.New("it is a claim from before the release that it follows")
 	}
 	signer := prev
 	if prev.Unowned() {

@@ -362,6 +362,8 @@ func (a *adversary) steal(claim *record.Record) {
 		var prev *record.Record
 		if k := a.referee.records[claim.Prev]; k != nil {
 			prev = k.Record
+		} else if newest := a.referee.newest[claim.Slot().Name]; newest.Released() {
+			prev = newest
 		}
 		a.submit(a.sign(claim.Name, prev), a.size.All())
 	}

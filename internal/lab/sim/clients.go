@@ -211,14 +211,14 @@ func (w *world) unanswered() string {
 	return ""
 }
 
-// save has a record certified and put into every ledger.
+// save has a record certified and put into every ledger. It returns the record as the fold has filled it in.
 func (w *world) save(r *record.Record) *record.Record {
 	c := w.insist(r)
 	w.await(w.unanswered)
-	if w.await(w.referee.unsaved); c.outcome == nil || c.outcome.Digest() != r.Digest() {
+	if w.await(w.referee.unsaved); c.outcome == nil || !c.outcome.SameRequest(r) {
 		w.violate("version %d of %s has lost, though it had no rival", r.Version, r.Name)
 	}
-	return r
+	return c.outcome
 }
 
 // A caller is a client's connection to one machine. It is a desk.Client.

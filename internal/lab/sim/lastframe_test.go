@@ -110,7 +110,7 @@ func TestAttackOnTheLastFrameOfATerm(t *testing.T) {
 			w.until(func() bool { return victim.checkpoint > at })
 			w.pass(50 * ms)
 		}
-		victim.storedList(cert.NewWinners([]*record.Record{release}).Digest()) // A resumption would need it too.
+		victim.storedList(cert.NewWinners([]*record.Record{w.referee.winners[release.Slot()]}).Digest()) // A resumption would need it too.
 		victim.crash(0)
 		w.until(func() bool { return victim.status().State == wire.Live })
 		w.pass(time.Second)

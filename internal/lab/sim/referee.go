@@ -48,6 +48,7 @@ type referee struct {
 	shown  map[record.Slot]showing
 	reads  []*read
 	gate   gateLog
+	filling
 
 	forgeries    []*wire.Snapshot
 	forgedStates map[record.Digest]*fold.State // by checkpoint
@@ -105,6 +106,7 @@ func newReferee(w *world) referee {
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
 		horizons: map[record.Slot]uint64{}, gate: newGateLog(),
+		filling:   filling{map[record.Digest]*record.Record{}, map[record.Digest]time.Duration{}, map[string][]*record.Record{}},
 		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
 }
@@ -124,7 +126,7 @@ func (r *referee) meet(made *record.Record, valid bool) *record.Record {
 // hasWon reports whether a record that the simulator has made is certified.
 func (r *referee) hasWon(digest record.Digest) bool {
 	winner := r.winners[r.records[digest].Slot()]
-	return winner != nil && winner.Digest() == digest
+	return winner != nil && winner.Digest() == digest || r.filled[digest] != nil
 }
 
 // isDoomed reports whether a record, or one that it follows, has lost to a rival.
@@ -288,7 +290,7 @@ func (r *referee) endorsed(m *machine, e cert.Entry) (records []*record.Record) 
 
 // certify takes a record for which a certificate could be made. It keeps promises 2 and 5, and notes what promise 1 demands.
 func (r *referee) certify(winner *record.Record, how string) {
-	slot, k := winner.Slot(), r.records[winner.Digest()]
+	slot := winner.Slot()
 	if earlier := r.winners[slot]; earlier != nil {
 		if earlier.Digest() != winner.Digest() {
 			r.violate("version %d of %s has two certificates", slot.Version, winner.Name)
@@ -300,6 +302,7 @@ func (r *referee) certify(winner *record.Record, how string) {
 		before = r.roster().Record
 		r.rosters = append(r.rosters, must(r.roster().Successor(winner)))
 	}
+	k := r.meetWinner(winner)
 	switch shown, was := r.shown[slot]; {
 	case k == nil || !k.valid:
 		r.violate("version %d of %s is certified, and is not valid", slot.Version, winner.Name)
@@ -308,6 +311,7 @@ func (r *referee) certify(winner *record.Record, how string) {
 	case was && k.made >= shown.at:
 		r.violate("%s is stolen by a claim that was made after the liars could read another", winner.Name)
 	}
+	r.judgeTenure(winner, before, k.made)
 	r.note("certified by "+how, winner.Name, slot.Version)
 	if before != nil && before.Owner.IsNobody() {
 		r.note("released names claimed")
@@ -346,7 +350,7 @@ func (r *referee) agree(at place, checkpoint record.Digest) {
 func (r *referee) expose(from *machine, m *wire.Shares) {
 	for share := range slices.Chunk(m.Column, seal.ShareSize) {
 		claim := r.shares[seal.Share(share)]
-		if claim == nil || r.shown[claim.Slot()].at != 0 {
+		if claim == nil || r.shown[r.slotOf(claim)].at != 0 {
 			continue
 		}
 		block := place{from.shard, m.Epoch, m.Height}
@@ -356,7 +360,7 @@ func (r *referee) expose(from *machine, m *wire.Shares) {
 		if r.decided[block].IsZero() {
 			r.violate("%v shows the claim of %s before its block is decided", from, claim.Name)
 		}
-		r.shown[claim.Slot()], r.owed = showing{r.now, m.Epoch}, append(r.owed, claim.Slot())
+		r.shown[r.slotOf(claim)], r.owed = showing{r.now, m.Epoch}, append(r.owed, r.slotOf(claim))
 		r.adversary.steal(claim)
 	}
 }

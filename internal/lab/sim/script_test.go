@@ -185,7 +185,7 @@ func (w *world) mustWin(c *client) {
 		}
 		return ""
 	})
-	if c.outcome.Digest() != c.record.Digest() {
+	if !c.outcome.SameRequest(c.record) {
 		w.violate("%s is lost to another record", c.record.Name)
 	}
 }

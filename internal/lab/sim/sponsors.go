@@ -117,7 +117,7 @@ func (r *referee) judgeBills(m *machine) {
 		}
 		var won uint64
 		for digest, slot := range r.gate.sponsored[p] {
-			if winner := r.winners[slot]; winner != nil && winner.Digest() == digest {
+			if winner := r.winners[slot]; winner != nil && winner.Digest() == digest || r.filled[digest] != nil {
 				won++
 			}
 		}

@@ -166,6 +166,12 @@ func (w *world) write(name string) {
 	newest := w.referee.newest[record.HashName(name)]
 	for range oneOf(w, 1, 1, 1, 2, 2, 3) {
 		prev := newest
+		if w.referee.roster().Rules.RecordFormat() == record.Format2 && w.chance(0.3) {
+			w.insist(w.signBlind(name))
+			if prev.Free() {
+				continue
+			}
+		}
 		for range oneOf(w, 1, 1, 1, 2, 4) {
 			if prev != nil && !prev.Owner.IsNobody() && w.chance(0.15) {
 				prev = w.release(prev)

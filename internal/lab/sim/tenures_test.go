@@ -13,7 +13,9 @@ import (
 // misshapen makes a record that its owner has signed and that follows prev, but in another format or under another tenure than it must have.
 func (w *world) misshapen(prev *record.Record, format record.Format, tenure record.Tenure) *record.Record {
 	content := w.content(prev.Name, prev)
-	content.Format, content.Tenure = format, tenure
+	if content.Format, content.Tenure = format, tenure; format == record.Format1 {
+		content.Since, content.Freed = 0, 0
+	}
 	return w.referee.meet(must(content.Sign(w.cast.id, prev, w.cast.owners...)), false)
 }
 
@@ -47,7 +49,7 @@ func TestAttackByPassingForTheTenureOfAReleasedName(t *testing.T) {
 
 		// With no tenure, a thief's update is a well-signed claim in all but that the name has an owner.
 		theft, thief := w.forge(held.Name, held).Content, w.cast.offline[0]
-		theft.Tenure = none
+		theft.Tenure, theft.Since = none, 1<<40
 		asClaim := w.referee.meet(must(theft.Sign(w.cast.id, nil, thief)), false)
 		shared := record.Format1Tenure()
 		w.liarsPush(

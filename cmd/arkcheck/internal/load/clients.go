@@ -115,6 +115,9 @@ func (l *Load) request(ctx context.Context, e history.Event, timeout time.Durati
 	for _, r := range got {
 		e.Got = append(e.Got, r.Bytes())
 		e.Digests.Version, e.Digests.Got = r.Version, r.Digest().String()
+		if e.Digests.AsSigned = ""; r.AsSigned() != r {
+			e.Digests.AsSigned = r.AsSigned().Digest().String()
+		}
 		if r.Version > 1 {
 			e.Digests.Prev = r.Prev.String()
 		}

@@ -1,0 +1,38 @@
+package send
+
+import (
+	"context"
+	"time"
+
+	"github.com/ark-registry/ark/client/internal/async"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/record"
+)
+
+// SeenCheckpoint returns the number of the checkpoint that proves the roster in a name's shard. A claim states that
+// number, and could not leave without the proof, so the wait for it costs nothing.
+//
+// If there is no proof, a write that has nothing to send goes through the steps that bring one.
+func (sn *Sender) SeenCheckpoint(ctx context.Context, name string) (uint64, error) {
+	ws := sn.writesOf(record.HashName(name))
+	for {
+		if p := ws.Proof(); p.LifeLeft(ws.Verifier.Roster(), time.Now()) > 0 {
+			return p.Checkpoint.Number, nil
+		}
+		blank, err := record.Content{Name: name, Version: 1, Owner: record.Sole(nobodysKey)}.With(nil)
+		if err != nil {
+			return 0, &fault.RefusedError{Reason: err}
+		}
+		if _, err := ws.await(ctx, write{record: blank, delivery: delivery{isClaim: true}, patient: true, isBlank: true}); err != nil {
+			return 0, err
+		}
+	}
+}
+
+var nobodysKey = record.KeyFromSeed([32]byte{}).Public()
+
+// endBlank ends a write that has waited only for the proof. The Client's first claim makes up for that wait: see askAnother.
+func (ws *writes) endBlank(w *write, now time.Time, then *async.Callbacks) {
+	ws.firstWait = max(ws.firstWait, now.Sub(w.began))
+	ws.end(w, nil, nil, then)
+}

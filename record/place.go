@@ -1,0 +1,79 @@
+package record
+
+import "github.com/ark-registry/ark/internal/codec"
+
+// To read a name before claiming it would tell a server what is wanted. So the signatures of a claim in format 2 leave
+// out its place in the name's history, and the operators fill that in. Such a claim could be played again after every
+// release, so it states a checkpoint, and follows only a release from before that. The operators date each release.
+// This file has the parts of a record that they fill in. See journal/claims-without-a-link.md.
+
+// isMovable reports whether t is a claim whose signatures leave out its Version, Prev and Freed.
+func (t *Content) isMovable() bool {
+	return t.Format == Format2 && t.Tenure.IsZero() && !t.Owner.IsNobody()
+}
+
+// unplaced returns t as its owner signs it.
+func (t Content) unplaced() Content {
+	if t.isMovable() {
+		t.Version, t.Prev, t.Freed = 1, Digest{}, 0
+	}
+	return t
+}
+
+// MayFollow reports whether a record, which may be nil, is a release that is older than the claim t allows for.
+func (t *Content) MayFollow(release *Record) bool {
+	return t.isMovable() && release.Released() && release.ReleasedIn < t.Since
+}
+
+// PlacedAfter returns a claim as the version after a release that it MayFollow. Its signatures stay good.
+func (r *Record) PlacedAfter(release *Record) *Record {
+	placed := *r
+	placed.Version, placed.Prev, placed.Freed = release.Version+1, release.digest, release.ReleasedIn
+	return placed.encoded()
+}
+
+// Dated returns a release as the operators certify it, for the checkpoint that will list it. Two releases of a name in
+// one checkpoint get different numbers, or the claim between them could follow both.
+func (r *Record) Dated(checkpoint uint64) *Record {
+	dated := *r
+	dated.ReleasedIn = max(checkpoint, r.Freed+1)
+	return dated.encoded()
+}
+
+// AsSigned returns r without what operators fill in: a claim of format 2 as version 1, and a release with no date.
+func (r *Record) AsSigned() *Record {
+	if r.ReleasedIn == 0 && (r.Version == 1 || !r.isMovable()) {
+		return r
+	}
+	signed := Record{Content: r.unplaced(), Shares: r.Shares, name: r.name}
+	return signed.encoded()
+}
+
+// encoded brings the bytes and the digest of r up to date with its fields.
+func (r *Record) encoded() *Record {
+	r.raw = codec.Append(make([]byte, 0, len(r.raw)+2*len(r.Prev)), codec.Func(r.layout))
+	r.digest = Sum(r.raw)
+	return r
+}
+
+// SameSlot reports whether two records of one name compete for one version. A claim that is sent as version 1 also
+// competes with each claim that has followed a release which it MayFollow.
+func (t *Content) SameSlot(u *Content) bool {
+	if t.Version > u.Version {
+		t, u = u, t
+	}
+	if t.Version == 1 && u.Version > 1 {
+		return t.isMovable() && u.isMovable() && u.Freed < t.Since
+	}
+	return t.Version == u.Version && t.Prev == u.Prev
+}
+
+// ComesFrom reports whether r is that claim, wherever it was placed, or a later version of its tenure, or the release
+// that ends it. It takes no history to tell, and is false for a claim of format 1.
+func (r *Record) ComesFrom(claim *Record) bool {
+	tenure := r.Tenure
+	if r.isMovable() {
+		tenure = r.HeldUnder()
+	}
+	return claim.isMovable() && tenure == claim.tenureAfter(r.Freed)
+}
