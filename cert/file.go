@@ -18,6 +18,7 @@ const (
 	certificateBlock = "ARK CERTIFICATE V2"
 	lookupBlock      = "ARK LOOKUP V2"
 	evidenceBlock    = "ARK EVIDENCE V2"
+	datedBlock       = "ARK DATED V2"
 )
 
 // otherBlock matches the types of block that another version may write, and captures that version.
@@ -30,6 +31,7 @@ type File struct {
 	Certificates []*Certified
 	Lookups      []*Lookup
 	Evidence     []*Evidence
+	Dated        []*Dated
 }
 
 // MarshalText returns the file's text.
@@ -40,6 +42,7 @@ func (f *File) MarshalText() ([]byte, error) {
 		writeBlocks(&text, certificateBlock, f.Certificates),
 		writeBlocks(&text, lookupBlock, f.Lookups),
 		writeBlocks(&text, evidenceBlock, f.Evidence),
+		writeBlocks(&text, datedBlock, f.Dated),
 	)
 	return text.Bytes(), err
 }
@@ -86,6 +89,9 @@ func (f *File) add(block *pem.Block) error {
 		f.Lookups, value = append(f.Lookups, lookup), lookup
 	case evidenceBlock:
 		f.Evidence, value = append(f.Evidence, evidence), evidence
+	case datedBlock:
+		dated := new(Dated)
+		f.Dated, value = append(f.Dated, dated), dated
 	default:
 		return unknownBlock(block.Type)
 	}
@@ -102,7 +108,7 @@ func unknownBlock(kind string) error {
 	return fmt.Errorf("a block of type %q is %w", kind, record.ErrUnsupported)
 }
 
-// File follows the file's changes to the roster, and checks each certificate, lookup and piece of evidence. It also checks
+// File follows the file's changes to the roster, and checks each certificate, lookup, dated proof and piece of evidence. It also checks
 // the certificates against each other: none may be another's rival, and a record must bear its owner's signature wherever
 // it is a first claim or the record before it is at hand. Like Certified, it does not show that any record is the newest.
 func (v *Verifier) File(f *File) error {
@@ -136,8 +142,15 @@ func (v *Verifier) File(f *File) error {
 			records = append(records, certified)
 		}
 	}
+	var verdicts []error
 	for _, e := range f.Evidence {
-		err := v.Evidence(e)
+		verdicts = append(verdicts, v.Evidence(e))
+	}
+	for _, d := range f.Dated {
+		_, err := v.Dated(d)
+		verdicts = append(verdicts, err)
+	}
+	for _, err := range verdicts {
 		if err != nil && !errors.Is(err, ErrRetired) {
 			return err
 		}

@@ -62,6 +62,29 @@ func (c *Client) VersionDates(ctx context.Context, from record.Slot, count int) 
 	return c.reader.VersionDates(ctx, from, count)
 }
 
+// ProveAt returns a proof of what a name was at some past time, by the dates that Dates gives. Anyone can check it with
+// cert.Verifier.Dated. It is refused if the version that held then has no date. This shows the name's hash.
+func (c *Client) ProveAt(ctx context.Context, name string, at time.Time) (*cert.Dated, error) {
+	canonical, err := record.Readable(name)
+	if err == nil && canonical == record.RosterName {
+		err = record.CheckName(canonical)
+	}
+	if err != nil {
+		return nil, &RefusedError{Reason: err}
+	}
+	return c.reader.ProveAt(ctx, canonical, at)
+}
+
+// NewestCheckpoint returns a shard's newest checkpoint, from a fresh lookup.
+func (c *Client) NewestCheckpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
+	return c.reader.NewestCheckpoint(ctx, shard)
+}
+
+// Consistency returns the proof of RFC 6962, section 2.1.2, that a checkpoint's pages begin with those of an earlier one.
+func (c *Client) Consistency(ctx context.Context, k *cert.Checkpoint, earlierPages uint64) ([]record.Digest, error) {
+	return c.reader.Consistency(ctx, k, earlierPages)
+}
+
 // A Cursor is a place in the registry's ledger, as text that can be stored. It holds at every server. The empty one is the beginning.
 // Its method CaughtUp reports whether it was the end of the ledger when it was returned, which is how to tell when to pause.
 type Cursor = read.Cursor

@@ -89,6 +89,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [update-replays](update-replays.md) | a dynamic update that is refused stays refused |
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
+| [outside-tools](outside-tools.md) | Terraform, dnscontrol and registrars' billing software |
+| [proofs-for-outsiders](proofs-for-outsiders.md) | Who owned a name on a date, an audit that follows, and transparency witnesses |
 | [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |
 | [hiding-by-default](hiding-by-default.md) | what the Go client shows servers of a free name, and what hiding it costs |
 | [claims-without-a-link](claims-without-a-link.md) | claiming a released name with no look at it, and why such a claim cannot be played again |

@@ -74,7 +74,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Own many names:", bulk.Command(h))
 	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
-	add("Read and check:", reading.LookupCommand(), bulk.AvailableCommand(h), reading.HistoryCommand(), reading.VerifyCommand(), reading.RenewCommand(),
+	add("Read and check:", reading.LookupCommand(), bulk.AvailableCommand(h), reading.HistoryCommand(), reading.ProveCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())
 	add("Registrars and their customers:", serving.EPPCommand(), owning.RedeemCommand(), owning.EntrustCommand())

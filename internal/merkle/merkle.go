@@ -13,6 +13,14 @@ import (
 // LeafPrefix starts the bytes hashed for a leaf.
 const LeafPrefix = 0
 
+// Leaf hashes some data as a leaf.
+func Leaf(data []byte) record.Digest {
+	h := sha256.New()
+	h.Write([]byte{LeafPrefix})
+	h.Write(data)
+	return record.Digest(h.Sum(nil))
+}
+
 // Parent hashes two children.
 func Parent(left, right *record.Digest) record.Digest {
 	var buf [65]byte

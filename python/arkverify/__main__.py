@@ -3,11 +3,12 @@
 import argparse
 import json
 import sys
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
 from .client import Client
-from .files import CERTIFICATE, LOOKUP, read
+from .files import CERTIFICATE, DATED, LOOKUP, read
 from .spelling import canonical, checksummed, claimable
 from .verdicts import Rejected, require
 
@@ -26,6 +27,8 @@ def describe_block(kind, block):
         return {"certified": describe(block.record.name.decode(), block.record)}
     if kind == LOOKUP:
         return {"was": describe(block.name.decode(), block.answer.items[0].record), "nonce": block.nonce.hex()}
+    if kind == DATED:
+        return {"was": describe(block.name.decode(), block.record), "at": datetime.fromtimestamp(block.at / 1000, timezone.utc).isoformat()}
     return {"convicts": block.headers[0].seat}
 
 
@@ -37,6 +40,8 @@ def check_owners(client: Client, blocks: list[tuple[str, Any]]) -> None:
     shown = [(block.record.name, block.record) for kind, block in blocks if kind == CERTIFICATE]
     shown += [(block.name, block.answer.items[0].record) for kind, block in blocks if kind == LOOKUP]
     try:
+        # This brings any change of roster that has retired the signers of a dated proof.
+        client.lookup_all(block.name.decode() for kind, block in blocks if kind == DATED)
         newest = dict(zip(dict(shown), client.lookup_all(name.decode() for name in dict(shown))))
     except ConnectionError as error:
         raise ConnectionError(f"only a lookup shows who owns a name now; to check what it once was, add --offline: {error}") from error

@@ -7,11 +7,13 @@ import re
 import string
 from dataclasses import replace
 
+from .dated import check_dated, read_dated
 from .verdicts import Rejected, as_invalid, outdated, require
 from .wire import NAME, Reader, ask_for, decode, expect
 
 CHANGE, CERTIFICATE, LOOKUP, EVIDENCE = "ARK ROSTER V2", "ARK CERTIFICATE V2", "ARK LOOKUP V2", "ARK EVIDENCE V2"
-STRUCTURES = {CHANGE: Reader.certified, CERTIFICATE: Reader.certified, LOOKUP: Reader.lookup, EVIDENCE: Reader.evidence}
+DATED = "ARK DATED V2"
+STRUCTURES = {CHANGE: Reader.certified, CERTIFICATE: Reader.certified, LOOKUP: Reader.lookup, EVIDENCE: Reader.evidence, DATED: read_dated}
 
 
 def read(path, limit=384 << 20):
@@ -65,6 +67,8 @@ def check_file(registry, text):
                 checkpoints.append(block.answer.checkpoint)
         elif kind == EVIDENCE:
             reservations.append(outdated(registry.check_evidence, block))
+        elif kind == DATED:
+            reservations.append(outdated(check_dated, registry, block))
     check_together(registry, records + [roster.record for roster in registry.rosters], checkpoints)
     if any(reservations):
         raise next(filter(None, reservations))

@@ -121,12 +121,17 @@ type calendar struct {
 	reads      *reads
 	name       record.NameHash
 	checkpoint *cert.Checkpoint
+	certified  *cert.CertifiedCheckpoint
+	path       cert.Path
 	filed      uint64 // the newest version that the checkpoint has, so no server can deny one
 }
 
 type datedRecord struct {
 	*record.Record
 	at time.Time // zero if its page has no date
+
+	page  uint64
+	reply *wire.Pages // with that page
 }
 
 func (rd *Reader) calendarOf(ctx context.Context, name record.NameHash) (calendar, error) {
@@ -135,7 +140,7 @@ func (rd *Reader) calendarOf(ctx context.Context, name record.NameHash) (calenda
 	if err != nil {
 		return c, err
 	}
-	c.checkpoint = &result.answer.Checkpoint.Checkpoint
+	c.certified, c.checkpoint, c.path = result.answer.Checkpoint, &result.answer.Checkpoint.Checkpoint, result.item.Path
 	if leaf := result.item.Path.End; leaf != nil && leaf.Slot.Name == name {
 		c.filed = leaf.Slot.Version
 	}
@@ -163,6 +168,7 @@ func (c calendar) prove(ctx context.Context, newest uint64, count int) ([]datedR
 				reply, err := c.fetchPage(ctx, s, page)
 				for i := first; i < count && m.Pages[i] == page && err == nil; i++ {
 					slot := record.Slot{Name: c.name, Version: newest - uint64(i)}
+					dated[i].page, dated[i].reply = page, reply
 					dated[i].Record, dated[i].at, err = ledger.ReadDate(c.checkpoint, page, reply, slot)
 				}
 				return err

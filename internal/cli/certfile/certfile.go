@@ -32,10 +32,10 @@ func WriteCertificate(v *cert.Verifier, path string, certified *cert.Certified) 
 }
 
 // A Kind says what a file holds besides changes to the roster.
-type Kind struct{ Certificates, lookups, Evidence bool }
+type Kind struct{ Certificates, lookups, Evidence, Dated bool }
 
 func kindOf(file cert.File) Kind {
-	return Kind{len(file.Certificates) > 0, len(file.Lookups) > 0, len(file.Evidence) > 0}
+	return Kind{len(file.Certificates) > 0, len(file.Lookups) > 0, len(file.Evidence) > 0, len(file.Dated) > 0}
 }
 
 func (k Kind) recognise(text []byte) bool {
@@ -109,6 +109,7 @@ func ReadAll(v *cert.Verifier, paths ...string) (all cert.File, err error) {
 		all.Certificates = append(all.Certificates, file.Certificates...)
 		all.Lookups = append(all.Lookups, file.Lookups...)
 		all.Evidence = append(all.Evidence, file.Evidence...)
+		all.Dated = append(all.Dated, file.Dated...)
 	}
 	return all, Verify(v, strings.Join(paths, " with "), &all)
 }

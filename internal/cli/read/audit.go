@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,8 @@ import (
 
 func (a *App) AuditCommand() *cobra.Command {
 	var archive string
+	var follow bool
+	var every time.Duration
 	cmd := &cobra.Command{
 		Use:   "audit [DATA-DIRECTORY]",
 		Short: "Re-verify every name, in the registry or on a disk",
@@ -36,9 +39,15 @@ changes of roster in the directory.
 
 The home directory keeps the checkpoint that was audited, and the next audit must extend it. If that
 finds a second history, it exits with 8 and saves both checkpoints, for "ark verify". A rescue is
-reported as one, and is no failure.`,
+reported as one, and is no failure.
+
+With --follow it keeps a copy of the ledger in the home directory, and goes on auditing what is new until
+Ctrl-C or a fault. Each report then counts only the new records, and 9 operators must answer.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if follow && (len(args) > 0 || every <= 0) {
+				return exit.Errorf(exit.Usage, "--follow takes no directory, and an --every of more than 0")
+			}
 			v, err := a.Locate(cmd.Context())
 			if err != nil {
 				return err
@@ -52,6 +61,8 @@ reported as one, and is no failure.`,
 				return a.auditDirectory(cmd.Context(), v, before, args[0], archive)
 			} else if archive != "" {
 				return exit.Errorf(exit.Usage, "--archive goes with a data directory")
+			} else if follow {
+				return a.followAudit(cmd.Context(), v, before, every)
 			}
 			reports := make([]audit.Report, v.Shards())
 			_, err = audit.EachShard(v, func(shard int) (_ *cert.CertifiedCheckpoint, err error) {
@@ -66,6 +77,8 @@ reported as one, and is no failure.`,
 		},
 	}
 	cmd.Flags().StringVar(&archive, "archive", "", "the `directory` with that operator's old segments, if it has one")
+	cmd.Flags().BoolVar(&follow, "follow", false, "go on auditing each new page of the ledger")
+	cmd.Flags().DurationVar(&every, "every", 10*time.Second, "with --follow, how long to wait between two audits")
 	return cmd
 }
 

@@ -122,5 +122,19 @@ func TestVerifyHeedsAChangeOfKeyThatItsLookupBrings(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop", "--out", u.File("shop.cert"))
 	u.Rekey()
-	u.Want(exit.Retired, "verify", u.File("shop.cert"))
+	if output := u.Want(exit.OK, "verify", u.File("shop.cert")); !strings.Contains(output, "proven it again") {
+		t.Errorf("the retired key passes unnoticed:\n%s", output)
+	}
+	u.Want(exit.Retired, "verify", "--offline", u.File("shop.cert"))
+}
+
+func TestVerifyDoesNotProveAgainWhatARescueHasGivenUp(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "kept", "--out", u.File("kept.cert"))
+	auditUntil(u, "1 names")
+	u.Cluster.Stop(0)
+	u.Want(exit.OK, "claim", "shop", "--out", u.File("shop.cert"))
+	u.Rescued("shop")
+	u.Elsewhere().Want(exit.Retired, "verify", u.File("shop.cert"))
+	u.Elsewhere().Want(exit.OK, "verify", u.File("kept.cert"))
 }

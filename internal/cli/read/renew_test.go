@@ -37,9 +37,9 @@ func TestRenewingAHomeTakesRoomInProportionToItsVersions(t *testing.T) {
 		}
 	}
 
-	u.Want(exit.Retired, "verify", certificate(1))
+	u.Want(exit.Retired, "verify", "--offline", certificate(1))
 	u.Want(exit.OK, "renew", certificate(1))
-	u.Want(exit.OK, "verify", certificate(1))
+	u.Want(exit.OK, "verify", "--offline", certificate(1))
 }
 
 func TestTheNewestCertificateInAHomeIsRenewedHoweverOldItIs(t *testing.T) {

@@ -30,6 +30,8 @@ func (a *App) VerifyCommand() *cobra.Command {
 A certificate proves that a record is the one record of its version, and stays valid after
 the name is sold. So this also looks each name up, and exits with 12 if its owner is no longer
 the one in the file. With --offline it needs no network, and says nothing of who owns a name now.
+A proof whose signers' keys have been retired is proven again by today's operators, but not with --offline.
+A file from "ark prove" shows who owned a name at its time, whoever owns it now.
 
 The certificates are also checked against each other. Two for one version of a name are
 refused, and so is a record that its owner did not sign, if it is version 1 or the
@@ -109,7 +111,7 @@ func (a *App) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
 	if err != nil {
 		return nil, found, err
 	}
-	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence) == 0 {
+	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence)+len(found.Dated) == 0 {
 		return nil, found, exit.Errorf(exit.Invalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
 	}
 	a.Remember(v.Heard())
@@ -119,21 +121,31 @@ func (a *App) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
 // verifyAgainstRegistry is verify, but fails unless every name in the files still has the owner that they show.
 func (a *App) verifyAgainstRegistry(ctx context.Context, paths []string) error {
 	_, found, err := a.readProofs(paths)
-	if err != nil {
+	if err != nil && exit.Of(err) != exit.Retired {
 		return err
 	}
-	shown := shownIn(found)
-	names := make([]string, len(shown))
-	for i, s := range shown {
-		names[i] = s.name
+	var names []string
+	for _, s := range shownIn(found) {
+		names = append(names, s.name)
+	}
+	for _, d := range found.Dated {
+		names = append(names, d.Name)
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		records, errs := a.lookupAll(ctx, c, names)
 		// The lookups may have brought a change of roster that retires the files' signers.
-		if err := certfile.Verify(c.Verifier(), strings.Join(paths, " with "), &found); err != nil {
+		err := certfile.Verify(c.Verifier(), strings.Join(paths, " with "), &found)
+		if exit.Of(err) == exit.Retired && cmp.Or(errs...) == nil {
+			if found, err = a.proveAgain(ctx, c, found); err == nil {
+				a.Notef("a key that had signed has been retired, so today's operators have proven it again. " +
+					"For a file that passes with --offline, use \"ark renew\" or \"ark prove\".")
+			}
+		}
+		if err != nil {
 			return err
 		}
+		shown := shownIn(found)
 		if err := cmp.Or(errs...); err != nil {
 			return exit.Errorf(exit.Unavailable, "%s is in order, but only a lookup can show who owns a name now, and that failed: %w\n"+
 				"See \"ark status\". To check only what the name once was, add --offline.", strings.Join(paths, " with "), err)
@@ -210,6 +222,7 @@ func (a *App) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 		Certificates []shell.CertificateView `json:"certificates,omitempty"`
 		Lookups      []lookupView            `json:"lookups,omitempty"`
 		Evidence     []evidenceView          `json:"evidence,omitempty"`
+		Dated        []datedView             `json:"dated,omitempty"`
 		Now          []standingView          `json:"now,omitempty"`
 		Warning      string                  `json:"warning,omitempty"`
 	}{Evidence: viewEvidence(v, found.Evidence), Now: standings}
@@ -217,6 +230,9 @@ func (a *App) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 	for _, certified := range found.Certificates {
 		result.Certificates = append(result.Certificates, shell.ViewCertificate(v, certified, ""))
 		result.Warning = notCurrent
+	}
+	for _, d := range found.Dated {
+		result.Dated = append(result.Dated, viewDated(v, d))
 	}
 	moment := "at some moment after the challenge was known"
 	for _, l := range found.Lookups {
@@ -256,6 +272,9 @@ func (a *App) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 			a.Printf("%s: %s version %d is certified.", word, c.Record.Name, c.Record.Version)
 			a.PrintCertificate(c)
 			printNow()
+		}
+		for _, d := range result.Dated {
+			a.printDated("Valid", d)
 		}
 		for _, e := range result.Evidence {
 			a.Printf("Valid: %s", e)

@@ -18,6 +18,7 @@ import (
 )
 
 type mirrorFlags struct {
+	witnesses                         []string
 	listen, http, admin, data, limits string
 	key, warrant, tlsCert, tlsKey     string
 	shards                            []int
@@ -60,6 +61,7 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	// Give them to a public mirror that has no proxy to do that.
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "a PEM `file` with that certificate's key")
+	flags.StringSliceVar(&f.witnesses, "witness", nil, "have the transparency witness at this `URL` countersign each checkpoint")
 	cmd.MarkFlagsRequiredTogether("key", "warrant")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	registerAdmin(cmd, &f.admin)
@@ -77,6 +79,9 @@ func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *dns.
 	}
 	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
 		return settings, nil, fmt.Errorf("the registry's shards are 0 to %d", v.Shards()-1)
+	}
+	if i := slices.IndexFunc(f.witnesses, func(url string) bool { return !isWebAddress(url) }); i >= 0 {
+		return settings, nil, fmt.Errorf("--witness %q is not like https://witness.example.org", f.witnesses[i])
 	}
 	if f.warrant != "" {
 		settings.Seat, err = readWarrant(v, f.key, f.warrant)
@@ -109,5 +114,5 @@ func (a *App) mirror(ctx context.Context, f mirrorFlags) error {
 		return exit.Errorf(exit.Usage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
 	}
 	settings.KeepChanges = a.KeepChanges
-	return a.runMirror(ctx, v, &mirrorServer{Config: settings, data: f.data, listen: f.listen, http: f.http, admin: f.admin, https: https})
+	return a.runMirror(ctx, v, &mirrorServer{Config: settings, data: f.data, listen: f.listen, http: f.http, admin: f.admin, https: https, witnesses: f.witnesses})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
@@ -23,6 +24,7 @@ type mirrorServer struct {
 	data, listen  string           // the directory, and the address for clients
 	http, admin   string           // addresses, which may be empty
 	https         *dns.Certificate // nil for plain HTTP
+	witnesses     []string         // URLs
 
 	health atomic.Pointer[mirror.Health] // nil while the mirror starts
 }
@@ -58,7 +60,12 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 			s.warnOfSystem()
 			m.Log, m.Metrics, m.Watch = s.log, s.metrics, func(h mirror.Health) { m.health.Store(&h) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, m.Config) })
-			if err := s.serveHTTP("web page, API and RDAP", m.http, httpapi.New(c, m.Seat), callers, s.tend(m.https)); err != nil {
+			site := http.NewServeMux()
+			site.Handle("/", httpapi.New(c, m.Seat))
+			if err := m.publishLog(s, c, site); err != nil {
+				return err
+			}
+			if err := s.serveHTTP("web page, API and RDAP", m.http, site, callers, s.tend(m.https)); err != nil {
 				return err
 			}
 			return s.serveProbes(m.admin, map[string]func() error{"/readyz": m.probe(mirror.Health.Serving), "/freshz": m.probe(mirror.Health.Proving)})

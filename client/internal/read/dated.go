@@ -1,0 +1,122 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client/internal/conn"
+	"github.com/ark-registry/ark/client/internal/fault"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file makes proofs from the ledger's pages, for somebody else to check.
+
+// ProveAt finds the version of a canonical name that held at some time, by halving its history.
+func (rd *Reader) ProveAt(ctx context.Context, name string, at time.Time) (*cert.Dated, error) {
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*cert.Dated, error) {
+		c, err := rd.calendarOf(ctx, record.HashName(name))
+		if err != nil {
+			return nil, err
+		}
+		d := &cert.Dated{Name: name, At: uint64(max(0, at.UnixMilli())), Checkpoint: c.certified, Path: c.path}
+		if c.checkpoint.Time <= d.At {
+			return nil, &fault.RefusedError{Reason: errors.New("the ledger has not reached that time yet")}
+		}
+		undated := uint64(0) // the version of d.Held, if its page has no date
+		for later := c.filed + 1; d.Version+1 < later; {
+			version := (d.Version + later) / 2
+			page, stamp, err := c.datedPage(ctx, version)
+			if err != nil {
+				return nil, err
+			} else if stamp > d.At {
+				later, d.Next = version, page
+			} else if d.Version, d.Held = version, page; stamp == 0 {
+				undated = version
+			}
+		}
+		if undated > 0 && undated == d.Version {
+			return nil, &fault.RefusedError{Reason: fmt.Errorf("version %d has no date, since it was imported, carried over by a rescue, "+
+				"or certified before the registry kept time", undated)}
+		}
+		_, err = rd.Verifier.Dated(d)
+		return d, err
+	})
+}
+
+// datedPage returns the page of a version that is filed, and its time, or 0.
+func (c calendar) datedPage(ctx context.Context, version uint64) (_ *cert.Page, stamp uint64, _ error) {
+	dated, err := c.prove(ctx, version, 1)
+	if err != nil {
+		return nil, 0, err
+	}
+	page := pageOf(c.checkpoint, dated[0].page, dated[0].reply)
+	_, stamp, err = ledger.ParsePage(page.Rows)
+	return page, stamp, err
+}
+
+// pageOf takes a verified reply with one page. Its proof lists the subtrees from left to right, and a path has them from the lowest up.
+func pageOf(k *cert.Checkpoint, number uint64, reply *wire.Pages) *cert.Page {
+	p := &cert.Page{Number: number, Rows: reply.Pages[0]}
+	left, right := reply.Proof[:bits.OnesCount64(number)], reply.Proof[bits.OnesCount64(number):]
+	for at, count := number, k.Pages; count > 1; at, count = at/2, (count+1)/2 {
+		if at%2 == 1 {
+			p.Path, left = append(p.Path, left[len(left)-1]), left[:len(left)-1]
+		} else if at+1 < count {
+			p.Path, right = append(p.Path, right[0]), right[1:]
+		}
+	}
+	return p
+}
+
+// NewestCheckpoint returns a shard's newest checkpoint.
+func (rd *Reader) NewestCheckpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
+	if shard < 0 || shard >= len(rd.reads) {
+		return nil, &fault.RefusedError{Reason: fmt.Errorf("the registry has no shard %d", shard)}
+	}
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*cert.CertifiedCheckpoint, error) {
+		horizon, err := rd.reads[shard].horizon(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return horizon.answer.Checkpoint, nil
+	})
+}
+
+// Consistency returns the proof of RFC 6962, section 2.1.2, that a checkpoint's log begins with that of fewer pages.
+func (rd *Reader) Consistency(ctx context.Context, k *cert.Checkpoint, pages uint64) ([]record.Digest, error) {
+	if pages > k.Pages || uint(k.Shard) >= uint(len(rd.reads)) {
+		return nil, &fault.RefusedError{Reason: fmt.Errorf("checkpoint %d of shard %d has no %d pages", k.Number, k.Shard, pages)}
+	} else if pages == 0 || pages == k.Pages {
+		return nil, nil
+	}
+	c := calendar{reads: rd.reads[k.Shard], checkpoint: k}
+	last, err := fetchWhole(ctx, c.reads, stalledAfter, func(ctx context.Context, s *conn.Server) (*cert.Page, error) {
+		reply, err := c.fetchPage(ctx, s, pages-1)
+		if err == nil {
+			_, err = ledger.Verify(k, pages-1, reply)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return pageOf(k, pages-1, reply), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The proof is the path of the largest whole subtree that ends with the last old page, and that subtree unless it is the old log.
+	height, subtree := bits.TrailingZeros64(pages), merkle.Leaf(last.Rows)
+	for _, sibling := range last.Path[:height] {
+		subtree = merkle.Parent(&sibling, &subtree)
+	}
+	if pages == 1<<height {
+		return last.Path[height:], nil
+	}
+	return append([]record.Digest{subtree}, last.Path[height:]...), nil
+}

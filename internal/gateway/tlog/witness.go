@@ -1,0 +1,82 @@
+package tlog
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/ark-registry/ark/cert"
+)
+
+// maxReply has room for a few signatures of the largest kinds.
+const maxReply = 16 << 10
+
+// signatureLines is the form of a witness's reply. Whoever relies on a witness checks its signature, with a key that the mirror lacks.
+var signatureLines = regexp.MustCompile(`^(— [!-*,-~]+ [A-Za-z0-9+/]{8,}={0,2}\n){1,4}$`)
+
+// A witness is what the mirror knows of one witness of one log.
+type witness struct {
+	url       string
+	pages     uint64 // of the last checkpoint that it has signed, as far as is known
+	isFailing bool
+}
+
+var errOtherSize = errors.New("it has signed another checkpoint meanwhile")
+
+// countersign returns the witness's lines for a signed checkpoint.
+func (w *witness) countersign(ctx context.Context, registry Registry, k *cert.Checkpoint, signed []byte) ([]byte, error) {
+	lines, err := w.add(ctx, registry, k, signed)
+	if err == errOtherSize { // Another mirror, or this one before a restart, has taken it further.
+		return w.add(ctx, registry, k, signed)
+	}
+	return lines, err
+}
+
+func (w *witness) add(ctx context.Context, registry Registry, k *cert.Checkpoint, signed []byte) ([]byte, error) {
+	if seen := w.pages; seen > k.Pages {
+		w.pages = 0 // The next round asks again, which finds the start of a new log too.
+		return nil, fmt.Errorf("it has signed %d pages, and the registry shows %d", seen, k.Pages)
+	}
+	proof, err := registry.Consistency(ctx, k, w.pages)
+	if err != nil {
+		return nil, err
+	}
+	body := fmt.Appendf(nil, "old %d\n", w.pages)
+	for _, hash := range proof {
+		body = append(base64.StdEncoding.AppendEncode(body, hash[:]), '\n')
+	}
+	body = append(append(body, '\n'), signed...)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(w.url, "/")+"/add-checkpoint", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := witnesses.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReply))
+	switch size, noSize := strconv.ParseUint(strings.TrimSpace(string(reply)), 10, 63); {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusConflict && noSize == nil:
+		w.pages = size
+		return nil, errOtherSize
+	case response.StatusCode == http.StatusUnprocessableEntity:
+		return nil, errors.New("it has signed ANOTHER HISTORY, which this one does not extend")
+	case response.StatusCode != http.StatusOK || !signatureLines.Match(reply):
+		return nil, fmt.Errorf("it answers %d: %.200q", response.StatusCode, reply)
+	}
+	w.pages = k.Pages
+	return reply, nil
+}
+
+// witnesses follows no redirection, with which a witness could have the mirror post to an address of its choice.
+var witnesses = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
