@@ -165,11 +165,12 @@ func bodyCipher(key record.Digest) cipher.Stream {
 }
 
 func bodyKey(shares *codeword, size roster.Size) record.Digest {
-	seed := make([]byte, 0, len(shares)*ShareSize)
+	const purpose = "ark/envelope-key\x00" // Each opening makes this hash, which is quicker without the loop in hash.
+	seed := append(make([]byte, 0, len(purpose)+len(shares)*ShareSize), purpose...)
 	for _, share := range shares[:size.OneHonest()] {
 		seed = append(seed, share[:]...)
 	}
-	return hash("ark/envelope-key\x00", seed)
+	return sha256.Sum256(seed)
 }
 
 var zeroCounter [aes.BlockSize]byte

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/simd"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -117,15 +118,18 @@ type Hashed struct {
 
 // Hash takes envelopes that have passed CheckAnyForm.
 func Hash(envelopes ...Envelope) []*Hashed {
-	all := make([]*Hashed, len(envelopes))
+	b := benches.Get().(*bench)
+	defer benches.Put(b)
+	all, wholes, leaves := make([]*Hashed, len(envelopes)), make([]*Hashed, 0, abreast), make([][]record.Digest, 0, abreast)
 	for i, e := range envelopes {
-		h := &Hashed{Envelope: e, digest: e.Digest()}
-		if all[i] = h; e.form() == whole {
-			h.tree = merkle.New(e.commitments(make([]record.Digest, 0, e.seats()), e.seats()))
-			h.identity = e.identityUnder(h.tree.Root())
+		if all[i] = (&Hashed{Envelope: e, digest: e.Digest()}); e.form() == whole {
+			wholes, leaves = append(wholes, all[i]), append(leaves, e.commitments(make([]record.Digest, 0, simd.TreeSize(int(e.seats()))), e.seats()))
 		} else {
-			h.identity = e.Identity()
+			all[i].identity = e.Identity()
 		}
+	}
+	for i, tree := range b.hasher.Trees(leaves) {
+		wholes[i].tree, wholes[i].identity = tree, wholes[i].identityUnder(tree.Root())
 	}
 	return all
 }

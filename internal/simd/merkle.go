@@ -1,6 +1,11 @@
 package simd
 
-import "github.com/ark-registry/ark/record"
+import (
+	"math/bits"
+
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+)
 
 // Parent is merkle.Parent, by the end of Flush. It reads the children at once, so parent may be one of them.
 func (h *Hasher) Parent(parent, left, right *record.Digest) {
@@ -16,14 +21,8 @@ func (h *Hasher) Roots(lists [][]record.Digest) {
 		h.Flush()
 		climbing = false
 		for at, level := range lists {
-			pairs := len(level) / 2
-			for i := range pairs {
-				h.Parent(&level[i], &level[2*i], &level[2*i+1])
-			}
-			if len(level)%2 == 1 {
-				level[pairs] = level[2*pairs]
-			}
-			lists[at], climbing = level[:len(level)-pairs], climbing || pairs > 0
+			h.parents(level, level)
+			lists[at], climbing = level[:(len(level)+1)/2], climbing || len(level) > 1
 		}
 	}
 }
@@ -42,5 +41,38 @@ func (h *Hasher) Climb(leaves []record.Digest, index, count int, path func(i int
 		}
 		h.Flush()
 		at += len(record.Digest{})
+	}
+}
+
+// Trees returns merkle.New of each list of leaves. Each list needs room for TreeSize digests, and the levels above it go there.
+func (h *Hasher) Trees(lists [][]record.Digest) []merkle.Tree {
+	trees := make([]merkle.Tree, len(lists))
+	for i, leaves := range lists {
+		trees[i] = append(make(merkle.Tree, 0, 1+bits.Len(uint(len(leaves)))), leaves)
+	}
+	for climbing := true; climbing; h.Flush() {
+		climbing = false
+		for i, tree := range trees {
+			if level := tree[len(tree)-1]; len(level) > 1 {
+				above := level[len(level):][:(len(level)+1)/2]
+				h.parents(above, level)
+				trees[i], climbing = append(tree, above), true
+			}
+		}
+	}
+	return trees
+}
+
+// TreeSize bounds the digests in a tree of so many leaves.
+func TreeSize(leaves int) int { return 2*leaves + bits.Len(uint(leaves)) }
+
+// parents is merkle.AppendParents, by the end of Flush. The level above may begin where this one does.
+func (h *Hasher) parents(above, level []record.Digest) {
+	pairs := len(level) / 2
+	for i := range pairs {
+		h.Parent(&above[i], &level[2*i], &level[2*i+1])
+	}
+	if len(level)%2 == 1 {
+		above[pairs] = level[2*pairs]
 	}
 }

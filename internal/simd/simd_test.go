@@ -42,17 +42,23 @@ func TestDigestsAreTheLibrarys(t *testing.T) {
 	})
 }
 
-func TestRootsAreThoseOfPackageMerkle(t *testing.T) {
+func TestTreesAndRootsAreThoseOfPackageMerkle(t *testing.T) {
 	eachWay(t, func(t *testing.T, source *rand.ChaCha8) {
 		var h Hasher
 		for count := range 40 {
 			lists, want := make([][]record.Digest, count), make([]record.Digest, count)
 			for i := range lists {
-				lists[i] = make([]record.Digest, 1+source.Uint64()%70)
+				leaves := 1 + int(source.Uint64()%70)
+				lists[i] = make([]record.Digest, leaves, TreeSize(leaves))
 				for at := range lists[i] {
 					source.Read(lists[i][at][:])
 				}
 				want[i] = merkle.Root(slices.Clone(lists[i]))
+			}
+			for i, tree := range h.Trees(lists) {
+				if !slices.EqualFunc(tree, merkle.New(lists[i]), slices.Equal) {
+					t.Fatalf("the tree of %d leaves differs", len(lists[i]))
+				}
 			}
 			if h.Roots(lists); !slices.Equal(slices.Concat(lists...), want) {
 				t.Fatalf("the roots of %d lists differ", count)
