@@ -163,6 +163,12 @@ var checks = map[string]check{
 		if isClaim && (alone == nil) != (r.VerifyClaim(v.ID()) == nil) {
 			panic("a claim has another verdict outside a batch")
 		}
+		for _, check := range []record.Checker{record.Together, record.Apart} {
+			asUpdate, asClaim := check.Updates(v.ID(), []*record.Record{r}, []*record.Record{previous})[0], check.Claims(v.ID(), []*record.Record{r})[0]
+			if (alone == nil) != (asUpdate == nil) || isClaim && (alone == nil) != (asClaim == nil) {
+				panic("a record has another verdict at an operator")
+			}
+		}
 		return r.Version, alone
 	},
 	"genesis": func(_ *Verifier, vec *vector) (uint64, error) {
