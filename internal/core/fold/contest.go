@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
@@ -93,6 +94,7 @@ func (f *Fold) contests(j *job) (contests []*contest, hasTies bool, _ error) {
 		subject
 	}
 	firsts, laters := make(map[record.NameHash]*contest, len(j.claims)), map[later]*contest{}
+	leaves := f.leavesOf(j.claims)
 	j.dockets, contests = make([]docket, len(j.claims)), make([]*contest, 0, len(j.claims))
 	for i, r := range j.claims {
 		if r == nil {
@@ -109,7 +111,7 @@ func (f *Fold) contests(j *job) (contests []*contest, hasTies bool, _ error) {
 		}
 		if c == nil {
 			c = &contest{subject: s, place: i}
-			if err := f.survey(c, r); err != nil {
+			if err := f.survey(c, r, leaves[i]); err != nil {
 				return nil, false, err
 			}
 			if contests = append(contests, c); first == nil {
@@ -131,8 +133,7 @@ func (f *Fold) contests(j *job) (contests []*contest, hasTies bool, _ error) {
 }
 
 // survey notes what the ledger has for a new contest, whose first claim is r.
-func (f *Fold) survey(c *contest, r *record.Record) (err error) {
-	leaf := f.term.Ledger.Newest(r.Slot().Name)
+func (f *Fold) survey(c *contest, r *record.Record, leaf cert.Leaf) (err error) {
 	c.entries, c.isNext = c.first[:0], isNext(r, leaf)
 	c.isTaken = leaf.Slot.Version >= r.Version || f.decidedRaces.has(r.Slot())
 	if leaf.Slot.Version > 1 && (c.isNext || r.Version == 1 && f.movesClaims()) {

@@ -27,11 +27,7 @@ func (f *Fold) Prefetch(records []*record.Record, then func()) {
 	var leaves []cert.Leaf
 	at := f.certified
 	f.term.Background(func() error {
-		names := make([]record.NameHash, len(records))
-		for i, r := range records {
-			names[i] = r.Slot().Name
-		}
-		leaves = f.term.Ledger.NewestOf(names)
+		leaves = f.leavesOf(records)
 		return nil
 	}, func() {
 		f.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })
@@ -41,6 +37,17 @@ func (f *Fold) Prefetch(records []*record.Record, then func()) {
 		}
 		then()
 	})
+}
+
+// leavesOf returns what the ledger has for the name of each record. That of a nil record means nothing. It is safe for concurrent use.
+func (f *Fold) leavesOf(records []*record.Record) []cert.Leaf {
+	names := make([]record.NameHash, len(records))
+	for i, r := range records {
+		if r != nil {
+			names[i] = r.Slot().Name
+		}
+	}
+	return f.term.Ledger.NewestOf(names)
 }
 
 // Stored returns a name's leaf in the ledger, as of the last checkpoint that has landed or the next.
