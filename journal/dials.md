@@ -22,3 +22,20 @@ After 20 s of each of the first four, a write was saved within 2.2 s of the trou
 **What was tried.** The panel first shared the allowance of single dials, which saved about 40 more. But bad mirrors could then have used it up, and the panel is the one rule that must not depend on them.
 
 **A calm newcomer still dials 13 times.** It cannot know which seats are near, and [fewer were slower](the-collapse.md).
+
+## Readers who are connected to every seat
+
+Once `Connect` reached all 13 seats, [readers.json](../workloads/readers.json) on links of 6 MB/s refused 40% of its lookups, where it had refused 12%. It was not the dials.
+A refusal sends a client's whole stream to the next server for 250 ms, so the busiest clients went round all 13. Each burst queued on an operator's link, and the allowances swung between 0.6 and 26 MB/s.
+
+These are single runs on the simulated clock at a scale of 0.05, with 14 s of readers. At 0.04 nothing is refused, so the workload is at the edge.
+
+| | Refused | Median, ms |
+|---|--:|--:|
+| As it was, twice | 40%, 46% | 639, 664 |
+| No hedges while five seats are full | 41% | 561 |
+| Lookups go only to the five nearest seats | 18% | 418 |
+| Both | 25% | 514 |
+| **The five nearest, while any seat is full: chosen** | 23% | 455 |
+
+The last leaves a calm registry as it was. **12% is not regained.** The operator's steering still swings, since its allowance grows whenever one heavy source is refused, even while little is drawn.

@@ -151,6 +151,29 @@ func (r *reads) candidates(servers []*conn.Server, now time.Time) (list []candid
 	return list
 }
 
+// sparingFarSeats returns the servers that lookups may go to. While a seat is full, those are all but the seats beyond the five nearest that
+// serve or are full. A Client that writes is connected to every seat. If its lookups went on to each in turn, their bursts would queue
+// on every operator's link, and fewer would be answered in all. See journal/dials.md.
+func (r *reads) sparingFarSeats(now time.Time) []*conn.Server {
+	if !slices.ContainsFunc(r.Operators, func(s *conn.Server) bool { return r.standing(s).isFull(now) }) {
+		return r.sources
+	}
+	var seats []candidate
+	for _, s := range r.Operators {
+		roundTrip, connected := s.Distance()
+		c := candidate{Server: s, standing: r.standing(s), roundTrip: roundTrip}
+		serves := c.standing.isReliable(now) && !now.Before(c.standing.busyUntil) && !c.silent(now, quietLimit)
+		if connected && (serves || c.standing.isFull(now)) {
+			seats = append(seats, c)
+		}
+	}
+	slices.SortFunc(seats, func(a, b candidate) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	far := seats[min(len(seats), r.Verifier.Size().OneHonest()):]
+	return slices.DeleteFunc(slices.Clone(r.sources), func(s *conn.Server) bool {
+		return slices.ContainsFunc(far, func(c candidate) bool { return c.Server == s })
+	})
+}
+
 // promoteBest moves the candidate that has done best in races to the front, if any has proved itself.
 func promoteBest(list []candidate) {
 	score := func(c candidate) time.Duration {

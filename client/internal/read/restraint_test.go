@@ -1,6 +1,7 @@
 package read
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,25 @@ func TestAServerIsLeftAloneForTheTimeThatItNames(t *testing.T) {
 	clear(r.asks)
 	r.speak(0, 1)
 	r.step(800*time.Millisecond, 1, 1, 2)
+}
+
+// Two of the rig's four seats are more than can lie.
+func TestLookupsThatTheNearestSeatsHaveNoRoomForGoNoFarther(t *testing.T) {
+	r := newRig(t, 4)
+	full := func(seat int) {
+		*r.standing(r.Servers[seat]) = standing{overloaded: true, busyUntil: r.now.Add(time.Second)}
+	}
+	full(0)
+	if got := r.sparingFarSeats(r.now); !slices.Equal(got, r.Servers[:2]) {
+		t.Errorf("%d servers are asked beside one that is full", len(got))
+	}
+	r.standing(r.Servers[1]).strike(r.now, firstBan)
+	if got := r.sparingFarSeats(r.now); !slices.Contains(got, r.Servers[2]) {
+		t.Error("no seat takes the place of one that is banned")
+	}
+	if got := r.sparingFarSeats(r.now.Add(time.Second)); len(got) != 4 {
+		t.Errorf("%d servers are asked when none is full", len(got))
+	}
 }
 
 func TestABanOutweighsBeingNearest(t *testing.T) {
