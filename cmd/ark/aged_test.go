@@ -34,9 +34,9 @@ import (
 // An agedRegistry is real operators, whose import stands in for years of updates.
 type agedRegistry struct {
 	testing.TB
-	dir, memory string
-	genesis     *roster.Genesis
-	seats       []*agedSeat
+	dir, imported, memory string
+	genesis               *roster.Genesis
+	seats                 []*agedSeat
 }
 
 type agedSeat struct {
@@ -58,9 +58,10 @@ var agedOwner = record.KeyFromSeed([32]byte{7})
 
 func agedName(i int) string { return fmt.Sprintf("aged-%d.ark", i) }
 
-// newAgedRegistry founds a registry in a directory, with its import in "import". It starts nothing.
-func newAgedRegistry(t testing.TB, dir string, seats int, a age) *agedRegistry {
-	r := &agedRegistry{TB: t, dir: dir, memory: clitest.Must(os.MkdirTemp("/dev/shm", "ark-test-"))}
+// newAgedRegistry founds a registry whose import is in a directory, and makes that unless it is there. It starts nothing.
+func newAgedRegistry(t testing.TB, imported string, seats int, a age) *agedRegistry {
+	dir := t.TempDir()
+	r := &agedRegistry{TB: t, dir: dir, imported: imported, memory: clitest.Must(os.MkdirTemp("/dev/shm", "ark-test-"))}
 	t.Cleanup(func() { rig.Kill(r.seats...); os.RemoveAll(r.memory) })
 	port, release, err := reservePorts()
 	clitest.Must(0, err)
@@ -79,8 +80,11 @@ func newAgedRegistry(t testing.TB, dir string, seats int, a age) *agedRegistry {
 }
 
 func (r *agedRegistry) importAll(a age) record.Digest {
-	dir := clitest.Must(disk.OpenDir(filepath.Join(r.dir, "import")))
+	dir := clitest.Must(disk.OpenDir(r.imported))
 	defer dir.Close()
+	if text := clitest.Must(disk.ReadFile(dir, "digest")); text != nil {
+		return record.Digest(text)
+	}
 	im, digests := ledger.NewImport(dir, 0), make([]record.Digest, a.names)
 	next := func(i int, version uint64) *record.Record {
 		content := record.Content{Name: agedName(i), Version: version, Prev: digests[i], Owner: record.Sole(agedOwner.Public())}
@@ -104,7 +108,9 @@ func (r *agedRegistry) importAll(a age) record.Digest {
 			}
 		}
 	}
-	return new(clitest.Must(im.Finish())).Digest()
+	digest := new(clitest.Must(im.Finish())).Digest()
+	clitest.Must(0, disk.WriteFile(dir, "digest", digest[:]))
+	return digest
 }
 
 func (s *agedSeat) path(what string) string {
@@ -127,7 +133,7 @@ func (r *agedRegistry) ark(args ...string) *exec.Cmd {
 // prepare runs "init", and puts the import's files in the data directory with copyFile.
 func (s *agedSeat) prepare(copyFile func(from, to string) error) {
 	clitest.Must(0, rig.Run(s.ark("operator", "init", "--config", s.path("config"))))
-	for _, from := range clitest.Must(filepath.Glob(filepath.Join(s.dir, "import", "ledger-*"))) {
+	for _, from := range clitest.Must(filepath.Glob(filepath.Join(s.imported, "ledger-*"))) {
 		clitest.Must(0, copyFile(from, filepath.Join(s.path("data"), filepath.Base(from))))
 	}
 }

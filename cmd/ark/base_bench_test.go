@@ -3,11 +3,13 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,16 +27,21 @@ var (
 	agedNames    = flag.Int("names", 200_000, "for BenchmarkReturn")
 	agedVersions = flag.Float64("versions", 10, "how many each of those names has, on average")
 	agedSeats    = flag.Int("seats", 4, "how many operators it runs")
+	agedImport   = flag.String("import", "", "a directory in which it keeps the import for later runs of the same size")
+	agedRounds   = flag.Int("rounds", 3, "how often it restarts an operator, and how often it wipes that")
 	agedLink     = flag.Float64("link", 125e6, "the bytes a second that all of them together serve to the one that returns")
 )
 
-// BenchmarkReturn restarts one real operator three times and wipes it three times, while the others take updates. The
+// BenchmarkReturn restarts one real operator and wipes it, while the others take updates. The
 // operators share the import's files, so the disk needs room for one ledger and the returning operator's download.
 //
 //	go test ./cmd/ark -run - -bench Return -benchtime 1x -timeout 1h -v -names 4000000 -versions 10
 func BenchmarkReturn(b *testing.B) {
-	r := newAgedRegistry(b, b.TempDir(), *agedSeats, age{names: *agedNames, versions: int(*agedVersions * float64(*agedNames)), dataBytes: 130})
+	r := newAgedRegistry(b, cmp.Or(*agedImport, b.TempDir()), *agedSeats, age{names: *agedNames, versions: int(*agedVersions * float64(*agedNames)), dataBytes: 130})
 	end := r.tendImport()
+	if *agedRounds == 0 {
+		return
+	}
 	for _, s := range r.seats {
 		s.configure(*agedLink/float64(*agedSeats-1), "")
 		s.prepare(os.Link)
@@ -46,7 +53,7 @@ func BenchmarkReturn(b *testing.B) {
 	}
 	stop, s := r.keepWriting(16, *agedNames), r.seats[0]
 	s.configure(1000, "") // The disk has no room for its copy of the history.
-	for _, wiped := range []bool{false, false, false, true, true, true} {
+	for _, wiped := range slices.Repeat([]bool{false, true}, *agedRounds) {
 		time.Sleep(5 * time.Second)
 		if rig.Kill(s); wiped {
 			s.wipe()
@@ -65,7 +72,7 @@ func BenchmarkReturn(b *testing.B) {
 
 // tendImport gives the import the tables, outlines and base of a running operator. It returns where the pages' files end.
 func (r *agedRegistry) tendImport() (end int64) {
-	dir := clitest.Must(disk.OpenDir(filepath.Join(r.dir, "import")))
+	dir := clitest.Must(disk.OpenDir(r.imported))
 	defer dir.Close()
 	l := clitest.Must(ledger.OpenToServe(dir, cert.NewOperatorVerifier(r.genesis), 0, nil))
 	defer l.Close()

@@ -439,7 +439,11 @@ func (r *referee) audit() {
 			if slot.Name.Shard(r.shards) != m.shard || !m.holds(slot) {
 				continue
 			}
-			if held := must(m.ledger.History(slot, 1)); r.winners[slot] == nil || held[0].Digest() != r.winners[slot].Digest() {
+			held, err := m.ledger.History(slot, 1)
+			if isOld := slot.Version < m.ledger.Newest(slot.Name).Slot.Version; isOld && m.lacksHistory() && err != nil {
+				continue
+			}
+			if r.winners[slot] == nil || must(held, err)[0].Digest() != r.winners[slot].Digest() {
 				r.violate("%v holds a record of %v that is not the certified one", m, slot)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 
@@ -145,6 +146,19 @@ func (b *base) close() {
 // cut returns the point in the ledger's log that the base reaches.
 func (b *base) cut() tree.Mark {
 	return tree.Mark{Pages: b.Cut, Root: b.CutRoot, Place: placeAt(b.End, 0)}
+}
+
+// pageOf returns a page of the base before which it has no row from an offset of the ledger on.
+func (b *base) pageOf(offset int64) uint64 {
+	if offset == 0 {
+		return 0
+	}
+	after := sort.Search(int(b.RowPages), func(page int) bool {
+		rows, err := b.log.readPage(nil, uint64(page))
+		first, _ := cutStamp(rows)
+		return err != nil || int64(first) > offset
+	})
+	return uint64(max(0, after-1))
 }
 
 // eachKeptRow is eachRow for a page of a base.

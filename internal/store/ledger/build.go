@@ -49,6 +49,9 @@ func (l *Ledger) inherit(end uint64, via *base) *builder {
 		room.Add(via.log.start(via.log.len()))
 	}
 	t, first := tree.Open(l.images, func(m tree.Mark, bytes int64) bool {
+		if isOutline := bytes == 0; isOutline && via != nil && m.Pages < via.Cut { // It needs every later claim, to count the names.
+			return false
+		}
 		isOfBase := via != nil && m.Root == via.Root && m.Pages >= inBase && m.Pages-inBase <= min(via.RowPages, via.log.len())
 		return (isOfBase || l.log.passes(m, end)) && room.Add(-bytes) >= 0
 	})
@@ -58,11 +61,14 @@ func (l *Ledger) inherit(end uint64, via *base) *builder {
 // builderAt returns a builder whose tree has the entries before a page, which may be one of a base.
 func (l *Ledger) builderAt(t *tree.Tree, first uint64, via *base) *builder {
 	b := &builder{tree: t, first: first, inherited: t.HasImages()}
-	if via != nil && (first == 0 || first >= inBase || first < l.log.floor.Load()) {
-		b.first, b.via, b.at = via.Cut, via, tree.Mark{Pages: max(first, inBase)}
-	} else {
+	switch {
+	case via == nil || via.Cut <= first && first < inBase:
 		b.at = l.log.mark(first)
+		return b
+	case first < inBase:
+		first = inBase + via.pageOf(l.log.start(first))
 	}
+	b.first, b.via, b.at = via.Cut, via, tree.Mark{Pages: first}
 	return b
 }
 
