@@ -19,3 +19,15 @@ A new mirror, or one that is far behind, still fetches from all the operators. F
 
 In one run of `arklab bench` with `--wan wan.json`, 39 mirrors, two liars and 100 claims a second, a temporary patch logged where each mirror fetched each checkpoint.
 The operators sent 23 copies of the first with records, and 15 or 16 of each after that. The tree that was made by hand had given 16 beside four liars. No run has filled a centre's link.
+
+## It fell apart when a rush began
+
+On separate machines at the full rate, all 31 mirrors that had a neighbour left it within seconds of the first claim. The operators then sent 15.5 MB/s of pages each, which was 42% of their links and about 39 copies in all. [Those runs](where-the-time-goes.md) had three causes.
+
+| Cause | Cure |
+|---|---|
+| A city's centre tried every operator in turn, so its first megabytes came over far and cold connections | A relay that is a centre asks its own operator |
+| Two checkpoints are one second. A centre that was once that late was left for a minute | Three checkpoints, and four lapses are forgiven, with one more in each 30 s |
+| A server that had been late was not asked for four times as long, though it was the only one. One lapse thus became several | An only upstream is always asked |
+
+A lying centre can now make its city fetch about four checkpoints in each 30 s from the operators, besides keeping it three behind.

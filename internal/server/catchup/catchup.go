@@ -60,7 +60,7 @@ func New(l *ledger.Ledger, dial func(ctx context.Context, seat int) (transport.C
 func NewUpstream(l *ledger.Ledger, dial func(ctx context.Context, mirror int) (transport.Conn, error), mirrors int, log *slog.Logger) *Fetcher {
 	f := New(l, dial, mirrors, -1, log)
 	for _, p := range f.peers {
-		p.mostRest = mostUpstreamRest
+		p.mostRest, p.alone = mostUpstreamRest, mirrors == 1
 	}
 	return f
 }

@@ -31,6 +31,7 @@ const (
 // A peer is what the Fetcher knows of one server.
 type peer struct {
 	seat     int
+	alone    bool          // the Fetcher has no other
 	link     *link         // nil when there is none
 	pending  []*request    // oldest first
 	window   int           // how many requests may be pending
@@ -44,7 +45,8 @@ type peer struct {
 
 // free reports whether p may be sent a request.
 func (p *peer) free(now time.Time, patience time.Duration) bool {
-	slow := p.took > patience && now.Sub(p.replied) < 4*p.took // its ranges would be fetched twice
+	// A slow peer's ranges would be fetched twice, unless there is nobody else to ask.
+	slow := !p.alone && p.took > patience && now.Sub(p.replied) < 4*p.took
 	return !slow && !now.Before(p.resting) && len(p.pending) < p.window && p.silence(now) < patience
 }
 

@@ -8,14 +8,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/catchup"
 	"github.com/ark-registry/ark/record"
 )
 
 // Every mirror needs every record, and in a landrush the operators' links have no room for a copy to each. So a mirror that was given no
 // upstream looks for one among the mirrors of the genesis file and the relays of the roster. It takes one that is near, and that fetches
 // from the operators itself, so no chain or loop lasts. Among several it takes the one with the lowest key, so that a city agrees on one.
+// A relay that finds none takes its own operator. If it tried all the operators, a far one would hold up the whole city when a rush begins.
 //
 // A neighbour's word decides only who is asked first. Pages are verified, and the operators are asked if they do not come.
 
@@ -27,13 +31,17 @@ const (
 	surveyTimeout                    = 2 * time.Second
 	// A neighbour that has let this mirror fall behind is passed over for firstShun, and each time after that for twice as long.
 	firstShun, longestShun = time.Minute, time.Hour
+	// A neighbour is usually late because the operators' links are full, and a city that left it for them would multiply what they have to
+	// send. So one that has sent pages within fedLately is forgiven so many lapses at once, and then one in each lapseEvery.
+	fedLately, lapses, lapseEvery = 10 * time.Second, 4, 30 * time.Second
 )
 
-// A neighbour is a mirror that could serve as an upstream.
+// A neighbour is a mirror that could serve as an upstream, or a relay's own operator.
 type neighbour struct {
-	addr string
-	key  record.PublicKey
-	near bool
+	addr   string
+	key    record.PublicKey
+	near   bool
+	seated bool // it is the operator
 }
 
 type shun struct {
@@ -67,6 +75,8 @@ func (m *standalone) chooseNeighbours(ctx context.Context, f *follower) {
 		var next *neighbour
 		if len(found) > 0 {
 			next = slices.MinFunc(found, func(a, b *neighbour) int { return compareKeys(a.key, b.key) })
+		} else if own := m.ownOperator(f.Shard); own != nil && !time.Now().Before(shunned[own.addr].until) {
+			next = own
 		}
 		if !next.is(current) && f.neighbour.CompareAndSwap(current, next) {
 			if gap = firstSurveyGap / 2; next != nil {
@@ -74,6 +84,35 @@ func (m *standalone) chooseNeighbours(ctx context.Context, f *follower) {
 			}
 		}
 	}
+}
+
+// ownOperator returns the operator that has certified this mirror, or nil if no seated one has.
+func (m *standalone) ownOperator(shard int) *neighbour {
+	if m.Seat == nil {
+		return nil
+	}
+	current := m.verifier.Roster()
+	seat, seated := current.Seat(m.Seat.Warrant.Operator)
+	if !seated {
+		return nil
+	}
+	return &neighbour{addr: current.Operators[seat].Addrs[shard], key: m.Seat.Warrant.Operator, seated: true}
+}
+
+// fetcherFromNeighbour shows the relay's warrant to its operator, which gives strangers too little of the ledger for a rush.
+func (m *standalone) fetcherFromNeighbour(f *follower, n *neighbour) *catchup.Fetcher {
+	if !n.seated {
+		return f.fetcherFrom([]string{n.addr})
+	}
+	dialSeat := m.dialer(f.Shard, transport.Generous)
+	dial := func(ctx context.Context, _ int) (transport.Conn, error) {
+		seat, seated := m.verifier.Roster().Seat(n.key)
+		if !seated {
+			return nil, errUnseated
+		}
+		return dialSeat(ctx, seat)
+	}
+	return catchup.NewUpstream(f.Ledger, dial, 1, f.Log.With("upstream", true))
 }
 
 // is reports whether two neighbours have one address, or are both nil.
@@ -108,7 +147,7 @@ func (m *standalone) survey(ctx context.Context, shard int) (found []*neighbour,
 			if key := conn.Remote().Key; key == m.key {
 				listed = true
 			} else if status != nil && status.State == wire.Live && !status.HasUpstream {
-				found = append(found, &neighbour{addr, key, near})
+				found = append(found, &neighbour{addr: addr, key: key, near: near})
 			}
 		})
 	}
@@ -135,18 +174,30 @@ func (f *follower) adoptNeighbour() {
 	if chosen := f.neighbour.Load(); chosen != f.adopted {
 		f.closeUpstream()
 		if f.adopted = chosen; chosen != nil {
-			f.upstream = f.fetcherFrom([]string{chosen.addr})
+			f.upstream, f.lapses = f.connectTo(chosen), rate.NewLimiter(rate.Every(lapseEvery), lapses)
 		}
 	}
 }
 
-// leaveNeighbour gives up the adopted neighbour, if there is one.
+// leaveNeighbour gives up the adopted neighbour, unless there is none or its lapse is forgiven.
 func (f *follower) leaveNeighbour() {
-	if f.adopted != nil && f.neighbour.CompareAndSwap(f.adopted, nil) {
+	if f.adopted == nil || f.forgivesLapse() {
+		return
+	}
+	if f.neighbour.CompareAndSwap(f.adopted, nil) {
 		select {
 		case f.letDown <- f.adopted:
 		default:
 		}
+	}
+}
+
+func (f *follower) forgivesLapse() bool { return time.Since(f.fedAt) < fedLately && f.lapses.Allow() }
+
+// noteFed ends a fetch from the upstream, before which the ledger held so many pages.
+func (f *follower) noteFed(held uint64) {
+	if f.Ledger.Held() > held {
+		f.fedAt = time.Now()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestACitysMirrorsShareOneFeedAndLeaveOneThatFailsThem(t *testing.T) {
@@ -77,4 +78,74 @@ func TestACitysMirrorsShareOneFeedAndLeaveOneThatFailsThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A feedWatch notes which operators each mirror asks for pages, and can hold up the mirrors' pages.
+type feedWatch struct {
+	mu    sync.Mutex
+	asked map[int]roster.Set // by mirror
+	until time.Time          // when the pages that mirrors send are let go
+}
+
+func (w *feedWatch) wrap(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+	return func(conn transport.Conn) transport.Conn {
+		return &filter{conn, func(m wire.Message) wire.Message {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			switch m.(type) {
+			case *wire.Pages:
+				if s.Mirror >= 0 && time.Now().Before(w.until) {
+					time.AfterFunc(time.Until(w.until), func() { conn.Send(m) })
+					return nil
+				}
+			case *wire.GetPages:
+				if seat, seated := c.Genesis.Roster.Seat(conn.Remote().Key); seated && s.Mirror >= 0 {
+					w.asked[s.Mirror] = w.asked[s.Mirror].With(seat)
+				}
+			}
+			return m
+		}}
+	}
+}
+
+// rush claims names for a while, at whose start the mirrors' pages are held up for some time. It returns whom each mirror has asked meanwhile.
+func (w *feedWatch) rush(r *reader, length, held time.Duration) map[int]roster.Set {
+	asked := map[int]roster.Set{}
+	w.mu.Lock()
+	w.asked, w.until = asked, time.Now().Add(held)
+	w.mu.Unlock()
+	writer, key := r.cluster.Client(), record.GenerateKey()
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		must(writer.Claim(r.Context(), fmt.Sprintf("name-%d.ark", time.Now().UnixMilli()), record.Sole(key.Public()), nil, key))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maps.Clone(asked)
+}
+
+func TestACityKeepsItsFeedThroughALapseButNotThroughMany(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := &feedWatch{asked: map[int]roster.Set{}}
+		r := &reader{T: t, cluster: inproc.StartSimulated(t, inproc.Options{Mirrors: 4, Certified: true, Wrap: w.wrap})}
+		time.Sleep(30 * time.Second)
+		first := w.rush(r, 5*time.Second, 0)
+		for mirror, seats := range first {
+			if len(first) != 1 || seats != roster.Set(0).With(mirror) {
+				t.Fatalf("one relay should ask its own operator, but the relays have asked %v", first)
+			}
+		}
+		const lapse = 2500 * time.Millisecond
+		if during := w.rush(r, 2*lapse, lapse); len(during) != 4 {
+			t.Fatalf("only %v have turned to the operators for late pages", during)
+		}
+		if after := w.rush(r, 5*time.Second, 0); !maps.Equal(after, first) {
+			t.Fatalf("after one lapse the relays have asked %v, and before it %v", after, first)
+		}
+		for range 7 {
+			w.rush(r, 2*lapse, lapse)
+		}
+		if after := w.rush(r, 5*time.Second, 0); len(after) < 2 {
+			t.Fatalf("after many lapses the relays have asked only %v", after)
+		}
+	})
 }
