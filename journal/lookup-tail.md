@@ -63,3 +63,10 @@ after the first gave 420, 549 and 512. `blip.json` at 0.1, twice: no lookup was 
 - **One-shot lookups miss 450 ms.** A newcomer whose own city's operator lies makes three round trips to the next city, for TCP, TLS and the ask. From Ashburn or Singapore the median is then 420 to 430.
   It asks both of its two servers at once, so a lying first mirror costs no timeout, and the p99 is within 700 ms unless the machine is full.
 - None of this has been measured on separate machines, or under cubic.
+
+## One copy of a certificate
+
+A mirror asked one operator for the certificate of a name that was being written, then two, then five, and after 400 ms all. Beside determined liars certificates and checkpoints are late, so it nearly always came to all, and each sent 3 kB.
+[At the full rate](where-the-time-goes.md) that was 8.5 to 9.8 MB/s of each honest operator's link, against 2.2 in a calm. It was most during a stall, when the link was needed to end it.
+
+Now only the first operator is asked for the certificate. The others are asked to say when they have it, and a mirror that still lacks it then asks that one. Where the first has failed, that costs a round trip, of which asking five at once saves 100 ms.

@@ -116,6 +116,8 @@ func TestEveryFieldTravels(t *testing.T) {
 		case *GetStatus:
 			raw = encode(&GetStatus{ID: m.ID, Ping: m.Ping})
 			raw = raw[:len(raw)-1] // An older sender has not even an empty list.
+		case *Watch:
+			raw = raw[:len(raw)-1] // An older sender has no Hedge.
 		case *Answer:
 			older := *m
 			older.Age = 0

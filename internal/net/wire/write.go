@@ -36,9 +36,23 @@ func (m *Submit) Code(c *codec.Codec) {
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
-type Watch struct{ Slots []record.Slot }
+type Watch struct {
+	Slots []record.Slot
+	// Hedge means that another operator was asked first. This one is to reply with a Decided, which is a sixtieth of an Outcome.
+	Hedge bool
+}
 
-func (m *Watch) Code(c *codec.Codec) { codec.List(c, &m.Slots, MaxSubmit, (*record.Slot).Code) }
+func (m *Watch) Code(c *codec.Codec) {
+	codec.List(c, &m.Slots, MaxSubmit, (*record.Slot).Code)
+	if c.More() {
+		c.Bool(&m.Hedge)
+	}
+}
+
+// Decided is an operator's word that it could send the Outcome of a slot.
+type Decided struct{ Slot record.Slot }
+
+func (m *Decided) Code(c *codec.Codec) { m.Slot.Code(c) }
 
 // An Outcome is the certified record of Slot, or of a later version if the name has moved on.
 type Outcome struct {

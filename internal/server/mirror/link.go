@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // keepAlive is well within the time after which an operator closes an idle connection.
@@ -42,6 +44,12 @@ func (l *link) current() *transport.Conn { return l.conn.Load() }
 func (l *link) send(m wire.Message) {
 	if conn := l.current(); conn != nil {
 		(*conn).Send(m)
+	}
+}
+
+func (l *link) watch(slots []record.Slot, hedge bool) {
+	for part := range slices.Chunk(slots, wire.MaxSubmit) {
+		l.send(&wire.Watch{Slots: part, Hedge: hedge})
 	}
 }
 
@@ -110,6 +118,8 @@ func (l *link) receive(m wire.Message) (err error) {
 		l.forward(m.ID, reply{seat: l.seat, reason: m.Reason})
 	case *wire.Outcome:
 		err = s.recent.offer(s.Verifier, m)
+	case *wire.Decided: // The operator that was asked first should have been quicker, and may never send it.
+		l.watch(s.recent.demand(l.seat, m.Slot), false)
 	case *wire.Checkpoint:
 		l.budget.Charge(checkpointCost)
 		s.followRoster()

@@ -25,11 +25,9 @@ const (
 	// overloadPatience is how long a question is repeated to overloaded operators. Liars may all say so, and then one honest
 	// operator's passing refusal must not be the end of it, however late it comes.
 	overloadPatience = 5 * retryEvery
-	// firstHelpers is how many of the quickest operators are asked for a certificate that holds a name up. After
-	// retryEvery it is enough of them to include an honest one.
-	firstHelpers = 2
-	// After everyoneAfter all are asked. An operator drops the endorsements that come before their bundle, so liars who send a bundle late to
-	// one part of the world leave all the operators there without its certificates.
+	// At first only so many operators are asked about a certificate that one is honest. After everyoneAfter all are. An operator drops the
+	// endorsements that come before their bundle, so liars who send a bundle late to one part of the world leave all the operators there
+	// without its certificates.
 	everyoneAfter = 4 * retryEvery
 	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
 	maxItems = 512
@@ -155,7 +153,8 @@ func (q *question) refuse(lookups []*lookup, reason wire.Reason) {
 // answer answers names as statements come in. It returns when no name is open, and its result then means nothing, or else
 // with the reason to refuse those that still are.
 func (q *question) answer(ctx context.Context) wire.Reason {
-	size, helpers := q.Verifier.Size(), firstHelpers
+	size := q.Verifier.Size()
+	helpers := size.OneHonest()
 	ticker := time.NewTicker(retryEvery)
 	defer ticker.Stop()
 	for {
@@ -189,8 +188,6 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 			q.send()
 			if quorum && now.Sub(q.began) >= everyoneAfter {
 				helpers = int(size)
-			} else if quorum {
-				helpers = size.OneHonest()
 			}
 		case <-ctx.Done():
 			return wire.NotReady
@@ -360,7 +357,7 @@ func (q *question) hear(r reply) {
 		}
 	}
 	if len(lacking) > 0 {
-		q.watch(s.Seat, q.recent.request(s.Seat, lacking))
+		q.links[s.Seat].watch(q.recent.request(s.Seat, lacking), false)
 	}
 }
 
@@ -380,13 +377,8 @@ func (q *question) fits(s *cert.Statement) bool {
 		!slices.ContainsFunc(s.Exceptions, func(x cert.Exception) bool { return x.Ask >= len(q.asks) || x.Position >= len(q.byAsk[x.Ask]) })
 }
 
-func (q *question) watch(seat int, slots []record.Slot) {
-	for part := range slices.Chunk(slots, wire.MaxSubmit) {
-		q.links[seat].send(&wire.Watch{Slots: part})
-	}
-}
-
-// seek asks the quickest operators for the certificates that hold names up.
+// seek asks the quickest operators to say when they have the certificates that hold names up. If each sent the certificate itself, a slow
+// registry would fill its own links with copies: the later its checkpoints and certificates, the more of them mirrors would ask for.
 func (q *question) seek(helpers int) {
 	if q.sought == [2]int{len(q.statements), helpers} {
 		return // liars can make an exception of every name, so this must not be done at every event
@@ -406,7 +398,7 @@ func (q *question) seek(helpers int) {
 		}
 	}
 	for _, s := range q.statements[:min(helpers, len(q.statements))] {
-		q.watch(s.Seat, q.recent.widen(s.Seat, slots))
+		q.links[s.Seat].watch(q.recent.hedge(s.Seat, slots), true)
 	}
 }
 

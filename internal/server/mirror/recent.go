@@ -41,8 +41,9 @@ type recent struct {
 // A want is a slot whose certificate has been asked for.
 type want struct {
 	cause
-	asked roster.Set
-	since time.Time
+	asked  roster.Set // for the certificate, or to say when they have it
+	hedges roster.Set // those of them that have yet to be asked for the certificate itself
+	since  time.Time
 }
 
 // A cause is whose exception a want rests on, and whose ask drew that.
@@ -98,7 +99,7 @@ func (r *recent) request(seat int, lacks []lack) (news []record.Slot) {
 		if c := (cause{seat, l.source}); !r.has(l.slot) && r.wants[l.slot] == nil && r.hasRoom(c) {
 			r.wantsOf[seat]++
 			r.caused[c]++
-			r.wants[l.slot], news = &want{c, roster.Set(0).With(seat), now}, append(news, l.slot)
+			r.wants[l.slot], news = &want{cause: c, asked: roster.Set(0).With(seat), since: now}, append(news, l.slot)
 		}
 	}
 	return news
@@ -114,16 +115,28 @@ func (r *recent) hasRoom(c cause) bool {
 	return r.wantsOf[c.seat] < room && len(r.records) < maxRecent
 }
 
-// widen returns those of slots that are wanted and have not been asked of seat yet.
-func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
+// hedge returns those of slots that are wanted, and that seat has not been asked about yet.
+func (r *recent) hedge(seat int, slots []record.Slot) (ask []record.Slot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, slot := range slots {
 		if w := r.wants[slot]; w != nil && !w.asked.Has(seat) {
-			w.asked, ask = w.asked.With(seat), append(ask, slot)
+			w.asked, w.hedges, ask = w.asked.With(seat), w.hedges.With(seat), append(ask, slot)
 		}
 	}
 	return ask
+}
+
+// demand takes a seat's word that it has a slot's certificate. It returns that slot if the seat is now to be asked for it.
+func (r *recent) demand(seat int, slot record.Slot) []record.Slot {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := r.wants[slot]
+	if w == nil || !w.hedges.Has(seat) {
+		return nil
+	}
+	w.hedges = w.hedges.Without(seat)
+	return []record.Slot{slot}
 }
 
 func (r *recent) drop(slot record.Slot) {

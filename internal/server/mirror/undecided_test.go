@@ -100,3 +100,43 @@ func TestACertificateIsSoughtFromEveryOperatorInTheEnd(t *testing.T) {
 		}
 	})
 }
+
+// The log decides nothing, and the operators reply so late that the mirror has asked them all by then.
+func TestAMirrorIsSentOneCopyOfALateCertificate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var stalled atomic.Bool
+		var asked, copies atomic.Int64
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Proposal:
+				if stalled.Load() {
+					return nil
+				}
+			case *wire.Watch:
+				asked.Add(1)
+			case *wire.Decided:
+				time.Sleep(700 * time.Millisecond)
+			case *wire.Outcome:
+				if m.Slot.Version == 2 && asked.Load() > 0 {
+					copies.Add(1)
+					time.Sleep(600 * time.Millisecond)
+				}
+			}
+			return m
+		})})
+		writer, key := r.cluster.Client(), record.GenerateKey()
+		claim := must(writer.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key)).Certified.Record
+		time.Sleep(2 * time.Second)
+		stalled.Store(true)
+		must(writer.Set(t.Context(), claim, []byte("new"), key))
+		time.Sleep(100 * time.Millisecond)
+		asked.Store(0)
+		if answers, refusal := r.ask("a.ark"); refusal != nil || answers[0].Items[0].Version() != 2 {
+			t.Fatalf("%+v, %+v", answers, refusal)
+		}
+		time.Sleep(time.Second)
+		if asked.Load() != int64(r.verifier.Size()) || copies.Load() != 1 {
+			t.Fatalf("%d operators were asked, and %d sent the certificate", asked.Load(), copies.Load())
+		}
+	})
+}
