@@ -42,10 +42,12 @@ func linesOf(name string, data []byte) iter.Seq[line] {
 	}
 }
 
-func isTTLOrClass(word string) bool { return word == "in" || '0' <= word[0] && word[0] <= '9' }
+func isTTLOrClass(word string) bool {
+	return word == "in" || strings.HasPrefix(word, "class") || '0' <= word[0] && word[0] <= '9'
+}
 
 func (l line) absolute(host string) string {
-	switch {
+	switch host = respelt(host); {
 	case host == "@":
 		return l.origin
 	case strings.HasSuffix(host, "."):
@@ -60,15 +62,15 @@ type Reference struct {
 	Text   string // the name server, or the whole $INCLUDE line
 }
 
-// References returns those in a name's data. It misses a server that is spelt with escapes or in hexadecimal.
+// References returns those in a name's data.
 func References(name string, data []byte) (found []Reference) {
 	for l := range linesOf(name, data) {
 		var r Reference
 		switch {
 		case l.kind == "$include" && len(l.values) == 2:
 			r = Reference{l.values[0], "$INCLUDE " + strings.Join(l.values, " ")}
-		case l.kind == "ns" && len(l.values) == 1:
-			host := l.absolute(l.values[0])
+		case isNS(l.kind):
+			host := l.server()
 			labels := strings.Split(strings.TrimSuffix(host, "."), ".")
 			r = Reference{strings.Join(labels[max(0, len(labels)-2):], "."), host}
 		}

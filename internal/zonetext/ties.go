@@ -37,12 +37,14 @@ func Ties(own, included *record.Record) (ties []Tie) {
 
 func (r Reference) isInclude() bool { return strings.HasPrefix(r.Text, "$INCLUDE ") }
 
-// MayName reports whether text has "ark" so many times, in any case. Most data refers to no other name, and this shows it quickly.
+// MayName reports whether text has "ark" so many times, in any case, or an escape that could hide it. Most data refers to no other name, and this shows it quickly.
 func MayName(text []byte, times int) bool {
 	const lowerCase = 0x20
 	for at := 2; at < len(text) && times > 0; at++ {
 		if text[at]|lowerCase == 'k' && text[at-1]|lowerCase == 'r' && text[at-2]|lowerCase == 'a' {
 			times--
+		} else if text[at-1] == '\\' && strings.IndexByte("#01arkARK", text[at]) >= 0 {
+			return true
 		}
 	}
 	return times == 0

@@ -84,6 +84,20 @@ export function absolute(word, origin) {
   return name === '@' ? origin : name.endsWith('.') ? name : `${name}.${origin}`;
 }
 
+/**
+ * Returns the absolute host of an NS record, whose values may be in the generic form of RFC 3597.
+ * @type {(values: string[], origin: string) => string}
+ */
+export function serverOf(values, origin) {
+  if (values[0] !== '\\#' || values.length < 3) return absolute(values.join(' '), origin);
+  const wire = (values.slice(2).join('').match(/../g) ?? []).map((pair) => parseInt(pair, 16));
+  let host = '';
+  for (let at = 0; wire[at] > 0; at += 1 + wire[at]) {
+    host += `${wire.slice(at + 1, at + 1 + wire[at]).map((byte) => `\\${String(byte).padStart(3, '0')}`).join('')}.`;
+  }
+  return absolute(host, origin);
+}
+
 /** @type {(host: string, ancestor: string) => boolean} */
 const within = (host, ancestor) => `.${host}`.endsWith(`.${ancestor}`);
 
@@ -123,7 +137,7 @@ function read(domain, { text, invalid = [] }) {
     if (start) host = absolute(start, origin);
     if (!type || /(?<!\\)\($/.test(words[words.length - 1]) || invalid.includes(first) || !within(host, `${domain}.`)) continue;
     const clashes = records.some((r) => r.host === host && (r.type === 'CNAME' || type === 'CNAME' || (r.type === type && (type === 'DNAME' || r.value === value))));
-    if (!clashes) records.push({ host, type, value, server: type === 'NS' ? absolute(value, origin) : undefined });
+    if (!clashes) records.push({ host, type, value, server: type === 'NS' ? serverOf(value.split(' '), origin) : undefined });
   }
   return visible(records);
 }

@@ -2,7 +2,7 @@
 
 import { concat, encodeBytes, hex, unhex, utf8 } from '../src/codec.js';
 import { FORMAT_1_TENURE, heldUnder, isName } from '../src/record.js';
-import { absolute, entries, typeAndValues } from './include.js';
+import { absolute, entries, serverOf, typeAndValues } from './include.js';
 
 /** @typedef {import('../types/index.d.ts').NameRecord} NameRecord */
 /** @typedef {{target: string, text: string}} Reference `text` is the name server, or the whole $INCLUDE line */
@@ -26,8 +26,8 @@ export function references(domain, text) {
     const { type, values } = typeAndValues(words);
     if (type === '$ORIGIN') origin = absolute(values.join(' '), origin);
     if (type === '$INCLUDE' && values.length === 2) found.push({ target: values[0], text: `$INCLUDE ${values.join(' ')}` });
-    if (type !== 'NS' || values.length !== 1) continue;
-    const host = absolute(values[0], origin);
+    if (type !== 'NS' || (values.length !== 1 && values[0] !== '\\#')) continue;
+    const host = serverOf(values, origin);
     found.push({ target: host.split('.').slice(-3, -1).join('.'), text: host });
   }
   return found.filter(({ target }) => target.endsWith('.ark') && isName(target) && target !== domain);

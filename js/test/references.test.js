@@ -3,6 +3,7 @@ import { test } from 'node:test';
 import { base64 } from '@scure/base';
 
 import { Client, LostError, newKeyFile, readKeyFile, RefusedError, ReleasedError, soleOwner } from '../owner/index.js';
+import { references } from '../owner/references.js';
 import { signRecord } from '../owner/sign.js';
 import { utf8, ZERO } from '../src/codec.js';
 import { parseRecord } from '../src/index.js';
@@ -124,4 +125,10 @@ test('a reclaim of a name that was never claimed does not show the name', async 
   for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(500);
   const asked = fetch.mock.calls.map(({ arguments: [url] }) => url);
   assert.ok(asked.length > 0 && !asked.some((url) => url.includes('secret')), asked.join());
+});
+
+test('a name server is a reference however it is spelt', () => {
+  for (const text of ['@ NS \\110s.\\072ost.ark.', '@ TYPE2 \\# 13 026e7304686f737403 41524b00']) {
+    assert.deepEqual(references('shop.ark', text), [{ target: 'host.ark', text: 'ns.host.ark.' }]);
+  }
 });

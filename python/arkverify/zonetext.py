@@ -66,6 +66,17 @@ def absolute(word: str, origin: str) -> str:
     return origin if name == "@" else name if name.endswith(".") else f"{name}.{origin}"
 
 
+def server_of(values: list[str], origin: str) -> str:
+    """Returns the absolute host of an NS record, whose values may be in the generic form of RFC 3597."""
+    digits = "".join(values[2:])
+    if values[:1] != ["\\#"] or not re.fullmatch("([0-9a-fA-F]{2})+", digits):
+        return absolute(" ".join(values), origin)
+    wire, host = bytes.fromhex(digits), ""
+    while wire and wire[0]:
+        host, wire = host + "".join(f"\\{byte:03}" for byte in wire[1:1 + wire[0]]) + ".", wire[1 + wire[0]:]
+    return absolute(host, origin)
+
+
 def entries(domain: str, data: bytes) -> list[Entry]:
     found, origin, host = [], f"{domain}.", f"{domain}."
     for first, *rest in split(data.decode(errors="replace"))[:MAX_ENTRIES]:
@@ -118,5 +129,5 @@ def records_in(domain: str, data: bytes) -> list[DNSRecord]:
         beside = [other for other in records if other.host == entry.host]
         clashes = any("CNAME" in (other.type, kind) or (other.type == kind and (kind == "DNAME" or other.value == value)) for other in beside)
         if is_readable(entry) and within(entry.host, f"{domain}.") and not clashes:
-            records.append(DNSRecord(entry.host, kind, value, absolute(value, entry.origin) if kind == "NS" else ""))
+            records.append(DNSRecord(entry.host, kind, value, server_of(entry.values, entry.origin) if kind == "NS" else ""))
     return records

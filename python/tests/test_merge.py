@@ -22,3 +22,7 @@ class Merge(unittest.TestCase):
             with self.subTest(case["why"]):
                 served = merge("a.ark", case["own"].encode(), case["included"].encode())
                 self.assertEqual([f"{each.host.removesuffix('a.ark.').rstrip('.') or '@'} {each.type}" for each in served], case["served"])
+
+    def test_a_name_server_is_known_however_it_is_spelt(self) -> None:
+        for text in [rb"@ NS \110s.\072ost.ark.", rb"@ TYPE2 \# 13 026e7304686f737403 41524b00"]:
+            self.assertEqual([each.server for each in merge("a.ark", text, b"")], ["ns.host.ark."])
