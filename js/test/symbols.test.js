@@ -1,7 +1,7 @@
 // Only five seats' own mirrors can prove that the operators refuse a name. Where there are fewer, a claim that they refuse never has an outcome.
 
 import assert from 'node:assert/strict';
-import { test } from 'node:test';
+import { mock, test } from 'node:test';
 
 import { Client, newKeyFile, readKeyFile, RefusedError, soleOwner } from '../owner/index.js';
 import { ZERO } from '../src/codec.js';
@@ -9,8 +9,11 @@ import { ZERO } from '../src/codec.js';
 const key = await readKeyFile((await newKeyFile()).text);
 const aboutToSend = new Error('the claim was about to be sent');
 
+mock.method(globalThis, 'fetch', async () => Response.json({ answer: '' })); // the proof of the roster
+
 function claim(name) {
-  const client = new Client({ verifier: { id: ZERO }, gateway: 'https://gateway', memory: false });
+  const verifier = { id: ZERO, seats: 4, liars: 1, shards: 1, roster: { version: 1, operators: [] }, answer: () => ({ record: null }) };
+  const client = new Client({ verifier, gateway: 'https://gateway', memory: false });
   return client.claim(name, soleOwner(key.publicKey), new Uint8Array(), [key], { beforeSend: () => Promise.reject(aboutToSend) });
 }
 

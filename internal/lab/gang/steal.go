@@ -17,6 +17,7 @@ import (
 // A thief pools the gang's shares of every envelope that it sees, and tries each share that an honest operator lets out on them. So
 // it reads a claim at the first moment at which anybody can, without waiting to learn what the log has decided.
 type thief struct {
+	read [256]*record.Record // the last claims, by the first byte of their names' hashes
 	*player
 	entries *entries
 
@@ -45,7 +46,7 @@ func peek(p *player) {
 				t.watch(&wire.Bundle{Envelopes: []seal.Envelope{e}}, false)
 			}
 		case *wire.Bundle:
-			if !c.Fellow() && len(m.Envelopes) > 0 { // Each member is dealt only its own shares, and passes them on to the others.
+			if t.replay(m.Updates); !c.Fellow() && len(m.Envelopes) > 0 { // Each member is dealt only its own shares, and passes them on to the others.
 				t.watch(m, true)
 				p.Tell(p.fellows(), &wire.Copy{Key: m.Key(), Bundle: m})
 			}
@@ -121,9 +122,28 @@ func (t *thief) rob(opening seal.Opening) {
 		return
 	}
 	t.entries.add(t.Rival(r.Name, r.Version, r.Prev))
+	t.read[r.Slot().Name[0]] = r
 	if r.Version > 1 {
 		for _, impostor := range t.Impostors(r.Name, r.Version, r.Prev) {
 			t.entries.add(impostor)
+		}
+	}
+}
+
+// replay enters again the claim that this member has last read of each name that is being released.
+func (t *thief) replay(updates []*record.Record) {
+	for _, r := range updates {
+		if !r.Released() {
+			continue
+		}
+		t.mu.Lock()
+		claim := t.read[r.Slot().Name[0]]
+		t.mu.Unlock()
+		if claim == nil || claim.Name != r.Name {
+			continue
+		}
+		for _, pause := range []time.Duration{0, core.TickAfter / 2, 3 * core.TickAfter} { // around the release's checkpoint
+			time.AfterFunc(pause, func() { t.entries.add(claim.AsSigned()) })
 		}
 	}
 }

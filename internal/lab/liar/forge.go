@@ -9,7 +9,11 @@ import (
 
 // Rival returns the claim that gives a name to the liars.
 func (l *Liar) Rival(name string, version uint64, prev record.Digest) *record.Record {
-	return l.seize(record.Content{Format: l.verifier.Roster().Rules.RecordFormat(), Name: name, Version: version, Prev: prev})
+	if l.verifier.Roster().Rules.RecordFormat() == record.Format1 {
+		return l.seize(record.Content{Name: name, Version: version, Prev: prev})
+	}
+	// It fits after any release, and no operator's ledger can show that it has lost.
+	return l.seize(record.Content{Format: record.Format2, Name: name, Version: 1, Since: 1 << 40})
 }
 
 // Impostors returns claims of a released name that would pass for a former holder's: one in format 1, and one that states a tenure.
