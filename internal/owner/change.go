@@ -44,6 +44,9 @@ type Change struct {
 	Request string
 	// New says that Request has just been drawn at random, so that no history can have its id.
 	New bool
+	// Retry says that an earlier run may have saved this claim with no id to show it. The claim then takes no released
+	// name. Make sets it by itself if the Store has such a claim.
+	Retry bool
 	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
 	Current *client.Result
 	// Kept spares the read of the history. It returns the caller's copy of an earlier version, or nil, and is not trusted.
@@ -77,7 +80,6 @@ type Change struct {
 	Hold func(ctx context.Context, store func() error) error
 
 	id      record.RequestID
-	isRetry bool // the Store has a claim that asked the same, and whose caller has not heard that it is saved
 	checked bool // Writer.Check has passed the change for Current
 }
 

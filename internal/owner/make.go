@@ -33,12 +33,12 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 		if err != nil {
 			return nil, &UnknownError{Name: t.name, Version: 1, Earlier: true, Cause: err}
 		}
-		ch.isRetry = untold != nil
+		ch.Retry = ch.Retry || untold != nil
 		result, err := t.resolve(ctx, ch)
 		if err != nil {
 			return nil, err
 		}
-		if ch.isRetry && result.Status != Lost {
+		if untold != nil && result.Status != Lost {
 			_ = t.store.Delete(t.name, untold.ID) // If it stays, a later claim only has to name the release.
 		}
 		if t.unreported = (&outcome{entry: t.entry, result: result}); result.Status != Lost || !mayRedo {
@@ -66,7 +66,7 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 		return result, err
 	}
 	shown := result.Certified.Record
-	if !ch.mayRepeat() && (shown.Held() || ch.isRetry) {
+	if !ch.mayRepeat() && (shown.Held() || ch.Retry) {
 		return result, nil
 	}
 	if ch.mayRepeat() {
@@ -75,7 +75,7 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 		}
 	}
 	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The release is later than the claim's Since.
-	return t.attempt(ctx, ch)
+	return t.signAndSend(ctx, &ch, shown)
 }
 
 // searchBehind ends a claim that may be a repetition, and that has not won. It returns nil if the claim is new and its
@@ -292,7 +292,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 		}
 	}
 	// A repetition must not undo a release, so it gets no Since.
-	if from == nil && !ch.mayRepeat() && !ch.isRetry {
+	if from == nil && !ch.mayRepeat() && !ch.Retry {
 		if next.Since, err = t.w.Registry.Since(ctx, t.name); err != nil {
 			return nil, t.failed(t.entry.ID, next.Version, err)
 		}

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/record"
@@ -137,4 +140,28 @@ func TestPackedNamesAreListedAndTheirCertificatesRenewed(t *testing.T) {
 	}
 	wantText(t, u.Want(exit.OK, "renew", "--timeout", "2m"), "3 renewed, and 0")
 	wantText(t, u.Want(exit.OK, "renew", "--timeout", "2m"), "0 renewed, and 3")
+}
+
+func TestNoCommandShowsAServerTheReleasedNameThatItClaims(t *testing.T) {
+	u := clitest.NewUser(t)
+	c, stranger := u.Cluster.Client(), record.GenerateKey()
+	var last *record.Record
+	for _, name := range []string{"one", "row", "drafted"} {
+		first := clitest.Must(c.Claim(t.Context(), name, record.Sole(stranger.Public()), nil, stranger)).Certified.Record
+		last = clitest.Must(c.Release(t.Context(), first, stranger)).Certified.Record
+	}
+	// Any operator may be the one to show a command its checkpoint.
+	isBehind := func(s client.Status) bool { return s.Checkpoint == nil || s.Checkpoint.Number <= last.ReleasedIn }
+	for slices.ContainsFunc(c.Status(t.Context()), isBehind) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	u.Want(exit.OK, "claim", "drafted", "--key", u.File("owner.key"), "--propose", u.File("draft.json"))
+	wantText(t, u.Want(exit.OK, "claim", "one"), "one.ark version 3")
+	wantText(t, run(u, exit.OK, "claim", "row\n"), "row.ark,saved,3")
+	for _, name := range []string{"one.ark", "row.ark", "drafted.ark"} {
+		if _, asked := u.Asked.Load(record.HashName(name)); asked {
+			t.Errorf("a server has been asked for %s", name)
+		}
+	}
+	wantText(t, u.Want(exit.OK, "submit", u.File("draft.json")), "drafted.ark version 3")
 }

@@ -87,3 +87,12 @@ func TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger(t *testing.T) {
 		t.Error("the name is delegated to the stranger")
 	}
 }
+
+// The release gets another date, and so another digest than its old certificate has.
+func TestAReleaseThatARescueHasLostIsSubmittedAgain(t *testing.T) {
+	u := losing(t, func(u *clitest.User) { u.Want(exit.OK, "release", "shop", "--yes") })
+	u.SubmitLost()
+	u.Want(exit.OK, "renew")
+	u.Want(exit.OK, "claim", "shop")
+	u.WantVersion(u.Cluster.Client(), 3)
+}

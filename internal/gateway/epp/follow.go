@@ -69,7 +69,6 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 			for _, r := range some {
 				s.markNews(t, r)
 				s.addSightings(t, r)
-				s.markRelease(t, r)
 			}
 			return nil
 		})

@@ -129,6 +129,8 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
 		Memo: stored.Memo, Extensions: stored.Extensions,
 		Request: cmp.Or(w.Request, w.ID.Server), New: !w.resumed || !s.hasMemos(),
+		// A stored write may come from a backup, and be the very create that a delete has followed. Without memos it has no id to show that.
+		Retry:   w.resumed && !s.hasMemos(),
 		Current: stored.current, Keys: []record.Signer{s.cfg.Key},
 	}
 	stored.current = nil
@@ -140,14 +142,8 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 		ch.Revise = func(*record.Record) ([]byte, error) { return stored.Data, nil }
 	}
 	result, err := turn.Make(s.life, ch)
-	if err == nil && ch.Verb == owner.Claim && result.Status == owner.Lost && result.Certified.Record.Released() {
-		// A name that has been deleted is to be created just as it was before. A live command means that. A stored write may come from a
-		// backup, and be the very create that the delete followed.
-		if w.resumed {
-			return nil, refuse(failed, "nothing was changed, since the gateway has restarted and %s was deleted before: send the command again", w.Name)
-		}
-		ch.From = result.Certified.Record.Version
-		result, err = turn.Make(s.life, ch)
+	if err == nil && ch.Verb == owner.Claim && result.Status == owner.Lost && result.Certified.Record.Released() && w.resumed {
+		return nil, refuse(failed, "nothing was changed, since the gateway has restarted and %s was deleted before: send the command again", w.Name)
 	}
 	_, isStale := errors.AsType[*owner.StaleError](err)
 	switch notOpen, isEarly := errors.AsType[*client.NotOpenError](err); {

@@ -2,7 +2,6 @@ package epp_test
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -103,23 +102,32 @@ func TestACreateOfANameThatAStrangerHasReleasedIsOneClaim(t *testing.T) {
 	var claims atomic.Int64
 	rules, stranger := roster.DefaultRules(), record.GenerateKey()
 	rules.ClaimsPerDay, rules.ClaimsBurst = 1000, 1000
-	r := join(t, inproc.Start(t, inproc.Options{Rules: &rules}), "acme", func(r *registrar) {
+	var asked sync.Map
+	var wasShown atomic.Bool
+	nosy := func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return nosyConn{conn, &asked} }
+	}
+	r := join(t, inproc.Start(t, inproc.Options{Rules: &rules, Wrap: nosy}), "acme", func(r *registrar) {
 		r.cfg.Client = r.cluster.ClientWith(client.Config{BeforeSend: func(signed *record.Record) error {
 			if signed.Name == "shop.ark" {
+				_, isAsked := asked.Load(signed.Slot().Name)
+				wasShown.Store(isAsked)
 				claims.Add(1)
 			}
 			return nil
 		}})
 	})
-	must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(stranger.Public()), nil, stranger))
-	must(r.reader.Release(t.Context(), r.record("shop.ark"), stranger))
-	dnstest.Eventually(t, "the feed has the release", func() bool {
-		records, _, _ := r.reader.Changes(t.Context(), "")
-		return slices.ContainsFunc(records, (*record.Record).Released)
+	first := must(r.reader.Claim(t.Context(), "shop.ark", record.Sole(stranger.Public()), nil, stranger)).Certified.Record
+	release := must(r.reader.Release(t.Context(), first, stranger)).Certified.Record
+	dnstest.Eventually(t, "the gateway has seen the release's checkpoint", func() bool {
+		since, _ := r.cfg.Client.Since(t.Context(), "shop.ark")
+		return since > release.ReleasedIn+1
 	})
-	r.want(1000, domain("create", "blog.ark", ""))
-	r.want(1000, domain("delete", "blog.ark", "")) // This waits for the feed.
+	asked.Clear()
 	if r.want(1000, domain("create", "shop.ark", "")); claims.Load() != 1 {
 		t.Errorf("the gateway has sent %d claims, and each is billed", claims.Load())
+	}
+	if wasShown.Load() {
+		t.Error("the gateway has looked the name up before it signed the claim")
 	}
 }

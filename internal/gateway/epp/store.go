@@ -31,7 +31,6 @@ const (
 	transfers     key = "transfer\x00"       // name: its last transfer
 	departures    key = "departure\x00"      // name: departure
 	deletions     key = "deletion\x00"       // name: the transaction that last deleted it
-	releases      key = "release\x00"        // a name of anybody's that the feed has shown to be released: in which version
 	writes        key = "write\x00"          // name: its unfinished write
 	receipts      key = "receipt\x00"        // the key of an object: receipt
 	messages      key = "message\x00"        // number: message

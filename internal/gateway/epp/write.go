@@ -207,25 +207,17 @@ func (s *Server) enter(w *write, v *view) error {
 }
 
 // viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
-// would only delay it.
+// would show a released name to servers.
 //
-// A name that has a receipt or a release is looked up too, so that the claim follows that.
-// Otherwise version 1 would be sent and billed in vain.
+// A name that has a receipt is looked up too, since the create may be the repetition of one that a delete has followed.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
 		isKnown, err := consult(c.store, func(t *tx) bool {
-			return t.has(domains.of(name)) || t.has(receipts+domains.of(name)) || t.has(releases.of(name))
+			return t.has(domains.of(name)) || t.has(receipts+domains.of(name))
 		})
 		if !isKnown {
 			return &view{name: name, found: new(client.Result)}, err
 		}
 	}
 	return c.refresh(c.ctx, name)
-}
-
-// markRelease is shown each record of the feed. Only where claims are rationed does one that is sent in vain cost anything.
-func (s *Server) markRelease(t *tx, r *record.Record) {
-	if r.Released() && s.cfg.Client.Verifier().Roster().Rules.Rationed() {
-		t.put(releases.of(r.Name), r.Version)
-	}
 }
