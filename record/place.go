@@ -49,6 +49,12 @@ func (r *Record) AsSigned() *Record {
 	return signed.encoded()
 }
 
+// SameButForDate reports whether two records are the same, or are one release. That gets a new date if a rescue has lost
+// it, and it is submitted again.
+func (r *Record) SameButForDate(other *Record) bool {
+	return r.digest == other.digest || r.Released() && r.AsSigned().digest == other.AsSigned().digest
+}
+
 // encoded brings the bytes and the digest of r up to date with its fields.
 func (r *Record) encoded() *Record {
 	r.raw = codec.Append(make([]byte, 0, len(r.raw)+2*len(r.Prev)), codec.Func(r.layout))

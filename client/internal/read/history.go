@@ -112,9 +112,7 @@ func (rd *Reader) Versions(ctx context.Context, name string, version uint64, dig
 // Renew returns a certificate from today's operators for a record that was certified earlier.
 func (rd *Reader) Renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
 	certified, err := rd.Certificate(ctx, r.Name, r.Version)
-	// A release that a rescue has lost, and that has been submitted again, has a new date.
-	isRedated := err == nil && r.Released() && certified.Record.SameRequest(r)
-	if err == nil && certified.Record.Digest() != r.Digest() && !isRedated {
+	if err == nil && !certified.Record.SameButForDate(r) {
 		return nil, &fault.LostError{Certified: certified}
 	}
 	return certified, err

@@ -275,7 +275,7 @@ func (r *renewal) certify(ctx context.Context, old *record.Record) (*cert.Certif
 	if skipped := old.Version - c.Record.Version; skipped > 0 {
 		renewed.Record, renewed.Later = c.Later[skipped-1], c.Later[skipped:]
 	}
-	if renewed.Record.Digest() != old.Digest() {
+	if !renewed.Record.SameButForDate(old) {
 		return nil, &client.LostError{Certified: &renewed}
 	}
 	return &renewed, nil

@@ -306,8 +306,10 @@ func (s *stage) save(within time.Duration, c *client.Client, prev, r *record.Rec
 	defer cancel()
 	if winner := s.write(ctx, c, prev, r); winner == nil {
 		s.t.Errorf("%s version %d had no outcome in %v", r.Name, r.Version, within)
-	} else if winner.Digest() != r.Digest() {
+	} else if winner.AsSigned().Digest() != r.AsSigned().Digest() {
 		s.t.Errorf("%s version %d was stolen", r.Name, r.Version)
+	} else {
+		return winner
 	}
 	return r
 }

@@ -16,7 +16,7 @@ import (
 func TestAttackOnAClaimWhoseReleaseOneLedgerLacks(t *testing.T) {
 	attack(t, setOf(3), func(w *world) {
 		var held []*record.Record
-		for n := range 4 {
+		for n := range 8 {
 			held = append(held, w.claimed(fmt.Sprintf("n%d.ark", n)))
 		}
 		victim := w.at(1)
@@ -30,7 +30,7 @@ func TestAttackOnAClaimWhoseReleaseOneLedgerLacks(t *testing.T) {
 		var envelopes []seal.Envelope
 		for _, c := range releases {
 			w.mustWin(c)
-			w.until(func() bool { return w.at(0).holds(c.record.Slot()) })
+			w.until(func() bool { return w.at(0).checkpoint >= c.outcome.ReleasedIn+2 }) // Its peers then group all of version 1 together.
 		}
 		for _, c := range releases {
 			date := c.outcome.ReleasedIn
