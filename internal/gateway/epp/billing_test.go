@@ -38,7 +38,7 @@ func TestANominalExpiryMovesOnceWithEachRenewal(t *testing.T) {
 	second := renew(`<period unit="m">6</period>`)
 	expires = expires.AddDate(0, 6, 0)
 	wantDate(second)
-	r.want(2004, renew(`<period unit="y">0</period>`))
+	r.want(2004, renew(`<period unit="y">100</period>`))
 	r.want(2306, renew(`<period unit="y">99</period>`))
 	wantDate(domain("info", "shop.ark", ""))
 	r.wantVersion("shop.ark", 1)

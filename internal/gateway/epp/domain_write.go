@@ -136,7 +136,7 @@ func (c *command) createDomain() (*reply, error) {
 	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"))
 	registrant := c.object.maybe("registrant").text(0, 16)
 	code, _ := readCode(c.object, name)
-	expires, notice := c.now.AddDate(0, c.object.maybe("period").months(), 0), c.reviewGlue(added.addresses())
+	expires, notice := c.now.AddDate(0, c.object.maybe("period").months(12), 0), c.reviewGlue(added.addresses())
 	if err := c.check(); err != nil {
 		return nil, err
 	} else if err := c.lookAtParents(added.hostObjects()); err != nil {

@@ -25,16 +25,18 @@ func (d *domain) expiry(now time.Time) time.Time {
 	return at.AddDate(years, 0, 0)
 }
 
-// months reads a <period>, which is a year if it is not given.
-func (f *field) months() int {
-	if !f.present {
-		return 12
+// months reads a <period>. Net::EPP sends one of 0 if its caller has given none.
+func (f *field) months(byDefault int) int {
+	count, unit := 0, f.choice("unit", "y", "y", "m")
+	if f.token() != "" {
+		count = int(f.number(16))
 	}
-	count, unit := int(f.number(16)), f.choice("unit", "", "y", "m")
-	if count < 1 || count > maxYears {
+	switch {
+	case count == 0:
+		return byDefault
+	case count > maxYears:
 		f.reject(outOfRange, "must be from 1 to %d", maxYears)
-	}
-	if unit == "y" {
+	case unit == "y":
 		return 12 * count
 	}
 	return count
@@ -43,7 +45,7 @@ func (f *field) months() int {
 // renewDomain moves the nominal date. One that names another date than the present one succeeds and moves nothing, since it may be
 // a repeat, and nothing depends on the date.
 func (c *command) renewDomain() (*reply, error) {
-	name, months := c.object.one("name").domainName(), c.object.maybe("period").months()
+	name, months := c.object.one("name").domainName(), c.object.maybe("period").months(12)
 	current := c.object.maybe("curExpDate").token()
 	if err := c.check(); err != nil {
 		return nil, err

@@ -85,11 +85,7 @@ func (c *command) codeKey(v *view, code string) (record.PrivateKey, error) {
 func (c *command) transferDomain() (*reply, error) {
 	op, name := c.verb.choice("op", "", "request", "query", "approve", "reject", "cancel"), c.object.one("name").domainName()
 	code, _ := readCode(c.object, name)
-	period := c.object.maybe("period")
-	months := period.months()
-	if !period.present {
-		months = 0
-	}
+	months := c.object.maybe("period").months(0)
 	switch err := c.check(); {
 	case err != nil:
 		return nil, err
