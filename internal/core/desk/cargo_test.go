@@ -146,6 +146,21 @@ func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
 	}
 }
 
+func TestARepairGetsAnItemOnlyOnceItIsOverdue(t *testing.T) {
+	r := newRig(t)
+	update := r.Update(r.Claim("example"), "a")
+	b := r.store(nil, update)
+	r.desk.Repair(early.Repair{Record: update, Item: lanes.Item{Bundle: b}})
+	for r.Now < b.Receipted+r.BackupAfter*2/3 { // The bundle is young for a part of this.
+		if r.Pass(r.BundleEvery); r.bundled() != 0 || r.desk.items.Len() != 0 {
+			t.Fatalf("the repair has an item after %v", r.Now-b.Receipted)
+		}
+	}
+	if r.Pass(r.BackupAfter / 3); r.bundled() != 0 || r.desk.items.Len() != 1 {
+		t.Fatal("nothing has looked at the repair, though its receipt is old")
+	}
+}
+
 // owe gives the desk so many repairs, of which every other one is a version too far ahead.
 func (r *rig) owe(t *testing.T, count int) {
 	claim := r.Claim("example")
