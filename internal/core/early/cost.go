@@ -7,8 +7,9 @@ import (
 
 // Cost implements lanes.Marker. To ask whether a slot is settled can take a walk of the ledger's tree, so that is done only in a backlog.
 func (ms *Marks) Cost(b *lanes.Bundle) (cost int) {
+	ms.warm(b.Updates, ownMark)
 	for _, r := range b.Updates {
-		if ms.marks[r.Digest()] != nil || !b.Prompt && ms.names.Settled(r.Slot()) {
+		if ms.marks.Get(r.Digest()) != nil || !b.Prompt && ms.names.Settled(r.Slot()) {
 			cost += len(r.Bytes())
 		} else {
 			cost += wire.UpdateCost(r)

@@ -23,6 +23,7 @@ func (f *folded) Newest(record.NameHash) cert.Leaf {
 	return cert.Leaf{Slot: f.Slot(), Digest: f.Digest()}
 }
 func (f *folded) Stored(record.NameHash) cert.Leaf         { return cert.Leaf{} }
+func (f *folded) Warm(int, func(int) record.NameHash)      {}
 func (f *folded) Prefetch(_ []*record.Record, then func()) { then() }
 func (f *folded) Recent(record.NameHash) *record.Record    { return f.Record }
 func (f *folded) IsFrozen(*record.Record) bool             { return false }

@@ -53,7 +53,7 @@ func (ms *Marks) markIn(t *tally, item int) *mark {
 	if m := t.marks[item]; m != nil && m.rivals != nil {
 		return m
 	}
-	return ms.marks[t.Bundle.Digests()[item]]
+	return ms.marks.Get(t.Bundle.Digests()[item])
 }
 
 // Count takes the early endorsements of a verified batch. One that comes before its bundle is dropped: the fold's certificate will do instead.
@@ -75,7 +75,11 @@ func (ms *Marks) Count(b *wire.Batch) {
 
 // certify gives certificates to the updates that nine have endorsed, as far as this operator has marked them.
 func (ms *Marks) certify(t *tally) {
-	for i := range t.complete.Without(t.handed).Indexes() {
+	news := t.complete.Without(t.handed)
+	if 2*news.Len() > len(t.marks) {
+		ms.warm(t.Bundle.Updates, certificate)
+	}
+	for i := range news.Indexes() {
 		m := ms.markIn(t, i)
 		if m == nil {
 			continue
@@ -90,8 +94,8 @@ func (ms *Marks) certify(t *tally) {
 
 func (ms *Marks) noteCertified(m *mark) {
 	name := m.Record.Slot().Name
-	if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
-		ms.certified[name] = m
+	if newest := ms.certified.Get(name); newest == nil || newest.Record.Version < m.Record.Version {
+		ms.certified.Set(name, m)
 	}
 	ms.Certified = append(ms.Certified, m.Record.Slot())
 	ms.term.Counters.Early++
@@ -130,7 +134,7 @@ func (m *mark) certificate(size roster.Size) *cert.Certified {
 
 // Certificate returns the newest record of a slot's name that has been certified early, unless that is older than the slot.
 func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
-	if m := ms.certified[slot.Name]; m != nil && m.Record.Version >= slot.Version {
+	if m := ms.certified.Get(slot.Name); m != nil && m.Record.Version >= slot.Version {
 		return m.certificate(ms.term.Size)
 	}
 	return nil
