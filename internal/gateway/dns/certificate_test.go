@@ -35,6 +35,7 @@ func TestTroubleWithACertificateIsLoggedAndExported(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go c.Tend(ctx, slog.New(slog.NewTextHandler(log, nil)))
+		synctest.Wait() // Its first look must not meet a file that is half written.
 		metrics := prometheus.NewRegistry()
 		metrics.MustRegister(c.Metrics()...)
 		gauge := func(i int) float64 { return must(metrics.Gather())[i].Metric[0].Gauge.GetValue() }
