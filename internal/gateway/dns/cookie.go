@@ -21,8 +21,7 @@ type cookieSecret [sha256.Size]byte
 
 // cookieSecret is derived from the DNSSEC key, so cookies outlast a restart, and work at every gateway that has the key.
 func (k *Key) cookieSecret() cookieSecret {
-	private, _ := k.private.Bytes() // The key was checked when it was loaded.
-	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), private...))
+	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), k.secret...))
 }
 
 // isCookie reports whether an option's data has a lawful length.
