@@ -2,15 +2,18 @@ package headroom
 
 import "runtime"
 
-// PreferHugePages asks that the next so many bytes of the heap be backed by huge pages. Unlike Reserve it touches none of them, so they take
+// busyHeap is about what the heap of a busy mirror or gateway grows to. Every lookup reads it in several random places.
+const busyHeap = 1 << 30
+
+// PreferHugePages asks that the heap of a server of lookups be backed by huge pages. Unlike Reserve it touches none of them, so they take
 // no memory until they are used.
-func PreferHugePages(bytes int) {
+func PreferHugePages() {
 	if runtime.GOOS != "linux" {
 		return
 	}
 	const piece = 16 << 20 // Linux refuses any one mapping that is larger than its memory.
 	var pieces [][]byte
-	for i := range bytes / piece {
+	for i := range busyHeap / piece {
 		pieces = append(pieces, make([]byte, piece))
 		adviseHugePages(pieces[i])
 	}

@@ -24,9 +24,6 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// busyHeap is about what the heap of a busy gateway grows to. Every query reads it in several random places.
-const busyHeap = 1 << 30
-
 type dnsFlags struct {
 	dns.Config
 	key, anchor, admin string
@@ -141,7 +138,7 @@ func (a *App) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return err
 		}
 		defer dirs.close()
-		headroom.PreferHugePages(busyHeap)
+		headroom.PreferHugePages()
 	}
 	var listening atomic.Bool
 	f.Ready = func(addr string) {

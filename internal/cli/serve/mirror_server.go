@@ -54,6 +54,7 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 	m.Limits.Trusted = append(m.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
 
 	headroom.Tune()
+	headroom.PreferHugePages()
 	return a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", m.Listener.Addr().String(), "data", m.data)

@@ -33,6 +33,8 @@ type link struct {
 	double  double
 	budget  admit.Budget  // of messages, on both connections
 	newest  atomic.Uint64 // the last question that the operator has made a statement on
+	// hasForged is set once the operator has sent a bad signature. Its statements are then verified alone, or it could spoil every batch.
+	hasForged atomic.Bool
 }
 
 func newLink(s *Service, seat int) *link {

@@ -202,6 +202,7 @@ func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
 		"another question":      func(s *cert.Statement) { s.Question[0]++ },
 		"another seat":          func(s *cert.Statement) { s.Seat = 1 },
 		"a future roster":       func(s *cert.Statement) { s.Roster = 9 },
+		"a bad signature":       func(s *cert.Statement) { s.Signature[0]++ },
 		"a name that is absent": func(s *cert.Statement) { s.Exceptions = []cert.Exception{{Ask: 7, Position: 4000, Version: 1}} },
 		"new exceptions each time": func(s *cert.Statement) {
 			for i := range names {
@@ -220,7 +221,9 @@ func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
 						if s.Seat == 0 {
 							forged := *m
 							edit(&forged.Statement)
-							forged.Signature = c.Keys[0].Sign(forged.Message(c.Genesis.ID()))
+							if forged.Signature == m.Signature {
+								forged.Signature = c.Keys[0].Sign(forged.Message(c.Genesis.ID()))
+							}
 							return &forged
 						}
 						time.Sleep(10 * time.Millisecond) // the liar is heard first

@@ -35,14 +35,6 @@ const (
 	maxReadAhead = 32 << 20
 )
 
-// A reply is an operator's statement, unverified, or its reason for giving none.
-type reply struct {
-	seat      int
-	statement *cert.Statement
-	behind    []record.NameHash // the names that its exceptions are for, by its own word
-	reason    wire.Reason
-}
-
 // A lookup is one name of one ask, with the best that the mirror can show for it.
 type lookup struct {
 	name       record.NameHash
@@ -96,6 +88,7 @@ type question struct {
 	reviewed   bool
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
+	unverified []*cert.Statement // likewise, until there are enough to answer with
 	overloaded roster.Set
 	insistent  roster.Set    // those that have refused as overloaded more than once
 	sought     [2]int        // how many statements and helpers there were at the last seek
@@ -173,6 +166,7 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		select {
 		case r := <-q.replies:
 			q.hear(r)
+			q.verify()
 			if q.overloaded.Len() > size.Liars() {
 				q.ration.impose()
 			}
@@ -198,17 +192,13 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 // send puts the question to each operator that has not had it on its current connection.
 func (q *question) send() {
 	for seat, l := range q.links {
-		if conn := l.current(); conn != nil && conn != q.sentOn[seat] && !slices.ContainsFunc(q.statements, from(seat)) {
+		if conn := l.current(); conn != nil && conn != q.sentOn[seat] && !q.hasStated(seat) {
 			q.sentOn[seat] = conn
 			q.owed[seat].Store(true)
 			(*conn).Send(q.message)
 			l.double.ask(q.message)
 		}
 	}
-}
-
-func from(seat int) func(*cert.Statement) bool {
-	return func(s *cert.Statement) bool { return s.Seat == seat }
 }
 
 // fetch proves every lookup for the first time.
@@ -308,73 +298,6 @@ func (q *question) prove(lookups []*lookup) error {
 		e.checkpoint, e.item = checkpoint, items[i]
 	}
 	return nil
-}
-
-// dropOutdated forgets the statements of a replaced roster, to be asked for again, and returns how many are left.
-func (q *question) dropOutdated() int {
-	current := q.Verifier.Roster().Version()
-	q.statements = slices.DeleteFunc(q.statements, func(s *cert.Statement) bool {
-		if s.Roster < current {
-			q.sentOn[s.Seat], q.sought = nil, [2]int{}
-		}
-		return s.Roster < current
-	})
-	return len(q.statements)
-}
-
-func (q *question) hear(r reply) {
-	s := r.statement
-	q.took[r.seat] = max(1, time.Since(q.began))
-	if s == nil {
-		q.sentOn[r.seat] = nil
-		if r.reason == wire.Overloaded {
-			q.insistent |= q.overloaded & roster.Set(0).With(r.seat)
-			q.overloaded = q.overloaded.With(r.seat)
-		}
-		return
-	}
-	if s.Seat != r.seat || !q.fits(s) || slices.ContainsFunc(q.statements, from(s.Seat)) {
-		return
-	}
-	if err := q.Verifier.Statements(s); err != nil {
-		if errors.Is(err, cert.ErrUnknownRoster) {
-			q.sentOn[r.seat] = nil
-		}
-		return
-	}
-	q.statements = append(q.statements, s)
-	q.overloaded, q.insistent = q.overloaded.Without(s.Seat), q.insistent.Without(s.Seat)
-	var lacking []lack
-	isTwin := twinsOf(r.behind)
-	for _, x := range s.Exceptions {
-		e := &q.byAsk[x.Ask][x.Position]
-		if e.demands == nil {
-			e.demands = new([roster.MaxSeats]uint64)
-		}
-		e.demands[s.Seat] = x.Version
-		if !e.isHorizon() && x.Version > max(e.version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
-			lacking = append(lacking, lack{record.Slot{Name: e.name, Version: x.Version}, q.asks[x.Ask].source})
-		}
-	}
-	if len(lacking) > 0 {
-		q.links[s.Seat].watch(q.recent.request(s.Seat, lacking), false)
-	}
-}
-
-// twinsOf returns a test for hashes that only share a prefix with one of some names. A reader can make up any number of those for a
-// name that is being written. Each draws an exception, and no certificate of it would ever come.
-func twinsOf(names []record.NameHash) (isTwin func(record.NameHash) bool) {
-	prefixes, whole := map[cert.Prefix]bool{}, map[record.NameHash]bool{}
-	for _, name := range names {
-		prefixes[cert.PrefixOf(name)], whole[name] = true, true
-	}
-	return func(hash record.NameHash) bool { return prefixes[cert.PrefixOf(hash)] && !whole[hash] }
-}
-
-// fits reports whether s is about this question and nothing else.
-func (q *question) fits(s *cert.Statement) bool {
-	return s.Shard == q.Shard && s.Asks == len(q.asks) && s.Question == q.tree.Root() &&
-		!slices.ContainsFunc(s.Exceptions, func(x cert.Exception) bool { return x.Ask >= len(q.asks) || x.Position >= len(q.byAsk[x.Ask]) })
 }
 
 // seek asks the quickest operators to say when they have the certificates that hold names up. If each sent the certificate itself, a slow

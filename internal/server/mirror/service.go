@@ -303,9 +303,10 @@ func (s *Service) hasRoom(a *ask) bool {
 	return all <= maxNames && len(s.questions) < maxQuestions
 }
 
-// usualQuestion bounds a question, unless one ask is larger. Every reader is sent the exceptions of the whole question, nine times
-// over, so with no bound a busy mirror's answers would grow with its load.
-const usualQuestion = 192
+// A question costs the mirror nine signatures to verify, and each operator one to make, so it should be large. But every reader is sent the
+// exceptions of the whole question, nine times over. So a question has at most usualQuestion names, or up to largestQuestion if that is
+// at most asksAlike times its smallest ask. An ask that is larger still has a question to itself.
+const usualQuestion, largestQuestion, asksAlike = 192, 1024, 32
 
 // gather divides the asks that have come in into questions.
 func (s *Service) gather() (parts [][]*ask) {
@@ -313,9 +314,11 @@ func (s *Service) gather() (parts [][]*ask) {
 	asks := s.gathered
 	s.gathered = nil
 	s.mu.Unlock()
+	slices.SortStableFunc(asks, func(a, b *ask) int { return len(a.Names) - len(b.Names) })
 	for len(asks) > 0 {
 		n, names := 1, len(asks[0].Names)
-		for ; n < len(asks) && names+len(asks[n].Names) <= usualQuestion; n++ {
+		room := min(max(asksAlike*names, usualQuestion), largestQuestion)
+		for ; n < len(asks) && names+len(asks[n].Names) <= room; n++ {
 			names += len(asks[n].Names)
 		}
 		parts, asks = append(parts, asks[:n]), asks[n:]

@@ -202,17 +202,24 @@ func TestARationIsEasedAndNotLiftedAtOnce(t *testing.T) {
 	})
 }
 
-func TestAQuestionIsSmallUnlessOneAskIsLarge(t *testing.T) {
-	s := new(Service)
-	for _, names := range []int{usualQuestion - 1, 1, 1, cert.MaxQuestion, 1} {
-		s.gathered = append(s.gathered, &ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, names)}}})
-	}
-	var sizes []int
-	for _, asks := range s.gather() {
-		sizes = append(sizes, countNames(asks))
-	}
-	if !slices.Equal(sizes, []int{usualQuestion, 1, cert.MaxQuestion, 1}) {
-		t.Errorf("the questions have %v names", sizes)
+func TestAQuestionIsSmallUnlessAllItsAsksAreLarge(t *testing.T) {
+	for _, c := range []struct{ asks, questions []int }{
+		{[]int{usualQuestion - 1, 1, 1, cert.MaxQuestion, 1}, []int{3, usualQuestion - 1, cert.MaxQuestion}},
+		{slices.Repeat([]int{1}, usualQuestion+1), []int{usualQuestion, 1}},
+		{slices.Repeat([]int{10}, asksAlike+1), []int{10 * asksAlike, 10}},
+		{slices.Repeat([]int{largestQuestion / 4}, 5), []int{largestQuestion, largestQuestion / 4}},
+	} {
+		s := new(Service)
+		for _, names := range c.asks {
+			s.gathered = append(s.gathered, &ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, names)}}})
+		}
+		var sizes []int
+		for _, asks := range s.gather() {
+			sizes = append(sizes, countNames(asks))
+		}
+		if !slices.Equal(sizes, c.questions) {
+			t.Errorf("the questions have %v names, want %v", sizes, c.questions)
+		}
 	}
 }
 

@@ -76,21 +76,10 @@ func (l *Ledger) read(now *state, e *tree.Entry) (*record.Record, error) {
 // Prove returns each name's record, if it has one, and its path to one checkpoint. Its error for a damaged record is
 // also ErrNotReady, since that will be mended.
 func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []cert.Item, error) {
-	items, ends, depth := make([]cert.Item, len(names)), make([]tree.Entry, len(names)), 2
-	if k := l.Checkpoint(); k != nil {
-		depth += bits.Len64(k.Names)
-	}
-	buf := make([]byte, 0, 32*depth*len(names)) // The items' siblings share it.
-	k, err := l.answer(func() (err error) {
-		for i := range l.tree.Warming(len(names), func(i int) record.NameHash { return names[i] }) {
-			if buf, ends[i], err = l.tree.Path(buf[len(buf):], names[i]); err != nil {
-				return err
-			}
-			items[i] = cert.Item{Position: i, Path: cert.Path{Siblings: buf[:len(buf):len(buf)]}}
-		}
-		return nil
-	}, func(now *state) (err error) {
+	items, ends, siblings := make([]cert.Item, len(names)), make([]tree.Entry, len(names)), make([][]byte, len(names))
+	k, err := l.answer(func() error { return l.tree.Paths(siblings, ends, names) }, func(now *state) (err error) {
 		for i := 0; i < len(items) && err == nil; i++ {
+			items[i] = cert.Item{Position: i, Path: cert.Path{Siblings: siblings[i]}}
 			if end := &ends[i]; end.Place != 0 {
 				items[i].Path.End = &end.Leaf
 				if end.Slot.Name == names[i] {

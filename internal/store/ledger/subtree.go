@@ -24,7 +24,7 @@ func (l *Ledger) Subtree(b crowd.Branch) (*cert.CertifiedCheckpoint, crowd.Subtr
 			b.Depth++
 			leaves = slices.DeleteFunc(leaves, func(leaf cert.Leaf) bool { return !b.Holds(leaf.Slot.Name) })
 		}
-		path, end, err := l.tree.Path(nil, b.First)
+		path, end, err := l.tree.Path(b.First)
 		if len(leaves) == 0 && end.Place != 0 { // The path ends above the branch, at the leaf that shows it to be empty.
 			leaves = append(leaves, end.Leaf)
 		}

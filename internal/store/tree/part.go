@@ -109,29 +109,6 @@ func (p *part) find(name *record.NameHash) (at *ref, depth int) {
 	return at, depth
 }
 
-func (p *part) path(buf []byte, name *record.NameHash) ([]byte, Entry, error) {
-	r, depth := p.root, partBits
-	for ; r > 0; depth++ {
-		side := bit(name, depth)
-		buf, r = append(buf, p.below(r)[1-side][:]...), p.fork(r)[side]
-	}
-	with := readers.Get().(*reader)
-	defer readers.Put(with)
-	entries, err := p.bucket(with, r, new(branchOf(*name, depth)))
-	if err != nil {
-		return nil, Entry{}, err
-	}
-	for ; len(entries) > 1; depth++ {
-		sides, side := halves(entries, depth), bit(name, depth)
-		sibling := hashEntries(sides[1-side], depth+1)
-		buf, entries = append(buf, sibling[:]...), sides[side]
-	}
-	if len(entries) == 0 {
-		return buf, Entry{}, nil
-	}
-	return buf, entries[0], nil
-}
-
 // insert puts e into a bucket, and returns its leaf. The search starts after the leaf before, unless that is 0.
 func (p *part) insert(bucket *ref, before ref, e *Entry) ref {
 	from := func() *ref { // Growing may move a small arena, so no pointer into it is kept.

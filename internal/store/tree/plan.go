@@ -32,6 +32,7 @@ type planner struct {
 	cells  []record.Digest // the first is for the root
 	rounds [][]pairing     // by height, less one
 	wanted []wantedStep
+	owed   []owedSibling
 }
 
 // A pairing asks for the parent of the cells left and left+1.
@@ -118,8 +119,8 @@ func (pl *planner) pair(parent, left int32, below int) (height int) {
 	return below + 1
 }
 
-// finish makes the hashes, appends the steps to s, and leaves the planner ready for another subtree.
-func (pl *planner) finish(s steps) steps {
+// hash fills every cell that has been asked for.
+func (pl *planner) hash() {
 	pl.hasher.Flush()
 	for height, round := range pl.rounds {
 		for _, p := range round {
@@ -128,6 +129,11 @@ func (pl *planner) finish(s steps) steps {
 		pl.hasher.Flush()
 		pl.rounds[height] = round[:0]
 	}
+}
+
+// finish makes the hashes, appends the steps to s, and leaves the planner ready for another subtree.
+func (pl *planner) finish(s steps) steps {
+	pl.hash()
 	s = slices.Grow(s, len(pl.wanted))
 	for _, w := range pl.wanted {
 		s = append(s, step{pl.cells[w.cell], w.fork})

@@ -100,21 +100,3 @@ func (t *Tree) Nearest(slot record.Slot) (Entry, error) {
 	}
 	return p.get(&slot.Name)
 }
-
-// Path appends the siblings of name's cert.Path to buf. It also returns the entry at which the path ends, which may be
-// another name's, or zero.
-func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry, error) {
-	at := 1
-	for depth := 0; at < parts && t.top[at].names > 1; depth++ {
-		at = 2*at + bit(&name, depth)
-		buf = append(buf, t.top[at^1].hash[:]...)
-	}
-	for at < parts { // at most one name is left, in whichever part
-		at *= 2
-		if t.top[at].names == 0 {
-			at++
-		}
-	}
-	name[0] = byte(at - parts)
-	return t.partOf(&name).path(buf, &name)
-}

@@ -80,7 +80,7 @@ func (m model) check(t rapid.TB, tree *Tree, others []record.NameHash) {
 		if entries[i] != m[name] {
 			t.Fatalf("%x: among many, got %v, want %v", name, entries[i], m[name])
 		}
-		siblings, end, err := tree.Path(nil, name)
+		siblings, end, err := tree.Path(name)
 		got := must(tree.Get(must(name, err)))
 		path := cert.Path{Siblings: siblings}
 		if end != (Entry{}) {
