@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -127,68 +126,6 @@ func Start(genesis *roster.Genesis, shard int) record.Digest {
 		return genesis.Imported[shard]
 	}
 	return (&Checkpoint{Shard: shard}).Digest()
-}
-
-// A Leaf is a name's newest record, in the tree of names.
-//
-// The tree branches on the bits of the name hash, most significant first. A subtree with no names hashes to zero, one
-// with a single name to that leaf's hash, and any other to SHA-256(0x01, left, right). Its shape therefore depends only
-// on its contents.
-type Leaf struct {
-	Slot   record.Slot
-	Digest record.Digest
-}
-
-// Hash is SHA-256(0x02, name hash, version, record digest).
-func (l *Leaf) Hash() record.Digest {
-	var buf [80]byte
-	b := binary.AppendUvarint(append(append(buf[:0], 2), l.Slot.Name[:]...), l.Slot.Version)
-	return sha256.Sum256(append(b, l.Digest[:]...))
-}
-
-// Code is the binary layout.
-func (l *Leaf) Code(c *codec.Codec) {
-	l.Slot.Code(c)
-	l.Digest.Code(c)
-}
-
-// A Path follows a name's hash down the tree of names, to the first subtree with fewer than two names. It proves
-// presence if it ends at that name's leaf, and absence if it ends at another leaf or at nothing.
-type Path struct {
-	Siblings []byte // 32 bytes each, from the root down
-	End      *Leaf
-}
-
-// Code is the binary layout.
-func (p *Path) Code(c *codec.Codec) {
-	c.Bytes(&p.Siblings, 256*32)
-	codec.Optional(&p.End, c)
-}
-
-// Check returns the leaf of name under root, or the zero Leaf if the name is proven absent.
-func (p *Path) Check(root record.Digest, name record.NameHash) (Leaf, error) {
-	if len(p.Siblings)%32 != 0 || len(p.Siblings) > 256*32 {
-		return Leaf{}, fmt.Errorf("%w: a path of %d bytes", ErrInvalid, len(p.Siblings))
-	}
-	var hash record.Digest
-	if p.End != nil {
-		hash = p.End.Hash()
-	}
-	for depth := len(p.Siblings)/32 - 1; depth >= 0; depth-- {
-		sibling := (*record.Digest)(p.Siblings[32*depth:])
-		if name[depth/8]>>(7-depth%8)&1 == 0 {
-			hash = merkle.Parent(&hash, sibling)
-		} else {
-			hash = merkle.Parent(sibling, &hash)
-		}
-	}
-	switch {
-	case hash != root:
-		return Leaf{}, fmt.Errorf("%w: the path does not lead to the checkpoint's root", ErrInvalid)
-	case p.End == nil || p.End.Slot.Name != name:
-		return Leaf{}, nil
-	}
-	return *p.End, nil
 }
 
 // A Certified is a record with what shows it to be the one record of its slot: its own certificate, or else a path to a

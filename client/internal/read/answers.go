@@ -10,38 +10,47 @@ import (
 	"github.com/ark-registry/ark/client/internal/async"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
-	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/crowd"
-	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
-// Refused takes a server's refusal of an ask, and turns to another server. That adds no debt, since this one did no work.
+// Refused takes a server's refusal of an ask.
+//
+// A mirror gives up on a name after some seconds if a write to it is still undecided. That refusal is ignored while the server answers
+// other names: by then others have been asked too, and to ask them all again would multiply the load just when the registry is slow.
 func (r *reads) Refused(s *conn.Server, m *wire.Refusal) {
 	r.locked(func(then *async.Callbacks) {
 		a, now := r.asks[m.ID], time.Now()
-		if a == nil || a.to.Server != s || a.refused {
+		if a == nil || a.to.Server != s {
 			return
 		}
-		// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
-		a.refused = true
-		if now.Sub(a.sent) < a.to.roundTrip+slack {
-			defer r.forget(a)
+		gaveUp := m.Reason == wire.NotReady && now.Sub(a.sent) > a.patience+raceEvery
+		if !gaveUp || !a.to.standing.hasOvertaken(a.sent) {
+			r.turnedAway(a, m, now, then)
 		}
-		r.standing(s).busyUntil, r.standing(s).overloaded = now.Add(min(fault.RetryTime(m), time.Second)), m.Reason == wire.Overloaded
-		if r.standing(s).overloaded {
-			r.shed(a, &fault.RefusedError{Reason: fault.ErrOverloaded, RetryAfter: fault.RetryTime(m)}, then)
-		} else {
-			r.standing(s).raced = 0
-		}
-		r.backUp(a)
 	})
+}
+
+// turnedAway leaves the server of an ask alone for a while, and turns to another. That adds no debt, since this one did no work.
+func (r *reads) turnedAway(a *ask, m *wire.Refusal, now time.Time, then *async.Callbacks) {
+	if a.stage == refused {
+		return
+	}
+	// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
+	if a.stage = refused; now.Sub(a.sent) < a.to.roundTrip+slack {
+		defer r.forget(a)
+	}
+	a.to.standing.refused(now.Add(min(fault.RetryTime(m), time.Second)), m.Reason == wire.Overloaded)
+	if m.Reason == wire.Overloaded {
+		r.shed(a, &fault.RefusedError{Reason: fault.ErrOverloaded, RetryAfter: fault.RetryTime(m)}, then)
+	}
+	r.backUp(a)
 }
 
 // Full takes a server's word that it has no place for the connection until a time.
 func (r *reads) Full(s *conn.Server, until time.Time) {
-	r.locked(func(*async.Callbacks) { r.standing(s).busyUntil, r.standing(s).overloaded = until, true })
+	r.locked(func(*async.Callbacks) { r.standing(s).refused(until, true) })
 }
 
 // shed fails the queries that more operators have turned away than can be lying. Mirrors do not count, since any number of them may
@@ -83,89 +92,47 @@ func (r *reads) shedLate(c *cohort, then *async.Callbacks) {
 
 // Answered verifies an answer, outside the lock, and ends the lookups that it settles.
 func (r *reads) Answered(s *conn.Server, m *wire.Answer) error {
-	arrived := time.Now()
-	r.mu.Lock()
-	a := r.asks[m.ID]
-	r.mu.Unlock()
-	if a == nil || a.to.Server != s {
+	arrived, a := time.Now(), r.askOf(s, m.ID)
+	if a == nil {
 		return nil
 	}
 	under := r.Verifier.Roster()
 	var vouchers []roster.Set
-	answer, forks, err := a.unpack(m)
+	var top *cert.Top
+	answer, err := a.unpack(m)
 	if err == nil {
-		vouchers, err = r.verifyAnswer(&a.Ask.Ask, answer)
+		vouchers, top, err = r.verifyAnswer(a, answer)
 	}
 	switch {
 	case err == nil:
-		if delivered := r.deliver(a, answer, forks, vouchers, under, arrived); !delivered {
+		if delivered := r.deliver(a, answer, top, vouchers, under, arrived); !delivered {
 			return r.Answered(s, m)
 		}
 	case errors.Is(err, cert.ErrUnknownRoster): // Package conn parks the answer until the roster has been fetched.
 	case errors.Is(err, cert.ErrRetired) || answer != nil && len(answer.Statements) > 0 && answer.Statements[0].Roster < r.Verifier.Roster().Version():
 		// An honest answer can be overtaken by a change to the roster.
-		r.Refused(s, &wire.Refusal{ID: m.ID, Reason: wire.NotReady})
+		r.locked(func(then *async.Callbacks) { r.turnedAway(a, &wire.Refusal{Reason: wire.NotReady}, arrived, then) })
 	default:
 		r.locked(func(*async.Callbacks) {
-			r.standing(s).strike(arrived, 16*firstBan)
+			r.standing(s).strike(arrived, forgersBan)
 			r.abandon(s)
 		})
 	}
 	return err
 }
 
-// Rebase takes the checkpoint that an ask's answers will leave out, so that the next asks can name it.
-func (r *reads) Rebase(s *conn.Server, m *wire.Basis) {
-	r.mu.Lock()
-	a := r.asks[m.ID]
-	r.mu.Unlock()
-	if a == nil || a.to.Server != s || a.rebased {
-		return
-	}
-	a.held, a.rebased = m.Checkpoint, true
-	if under := r.Verifier.Roster(); r.Verifier.Checkpoint(m.Checkpoint, r.Number) == nil {
-		r.locked(func(*async.Callbacks) {
-			if under == r.Verifier.Roster() {
-				r.standing(s).hold(m.Checkpoint)
-			}
-		})
-	}
-}
-
-// hold keeps a verified checkpoint for the server's answers to leave out, unless it has shown a later one.
-func (st *standing) hold(k *cert.CertifiedCheckpoint) {
-	if st.checkpoint != nil && k.Number <= st.checkpoint.Number {
-		return
-	}
-	own := new(cert.CertifiedCheckpoint) // a copy does not keep the rest of the message in memory
-	if err := codec.Decode(codec.Append(nil, k), own); err != nil {
-		return
-	}
-	if st.checkpoint == nil || st.checkpoint.Root != own.Root {
-		st.top = new(packed.Top)
-	}
-	st.checkpoint = own
-}
-
-// unpack puts back what the server has left out of an answer.
-func (a *ask) unpack(m *wire.Answer) (*cert.Answer, []packed.Fork, error) {
-	if m.Brief {
-		m.Checkpoint = a.held
-	}
-	if m.Packed == nil {
-		return &m.Answer, nil, nil
-	}
-	return m.Packed.Unpack(&a.Ask.Ask, m.Checkpoint, a.KnownIn(m.Checkpoint), a.top)
-}
-
-func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, error) {
+// verifyAnswer returns who vouches for each item, and the Top that has learnt their paths.
+func (r *reads) verifyAnswer(a *ask, answer *cert.Answer) ([]roster.Set, *cert.Top, error) {
+	ask := &a.Ask.Ask
 	reading, err := r.Verifier.Answer(ask, answer)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	top := r.topFor(a, answer.Checkpoint)
+	reading = reading.With(top)
 	// A Result keeps its whole answer in memory, so an answer must not be padded with repeated items.
 	if len(answer.Items) == 0 || len(answer.Items) > len(ask.Names) {
-		return nil, fmt.Errorf("%w: %d items for %d names", cert.ErrInvalid, len(answer.Items), len(ask.Names))
+		return nil, nil, fmt.Errorf("%w: %d items for %d names", cert.ErrInvalid, len(answer.Items), len(ask.Names))
 	}
 	vouchers := make([]roster.Set, len(answer.Items))
 	for i := range answer.Items {
@@ -175,15 +142,15 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 			vouchers[i], err = reading.Fresh(item)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return vouchers, nil
+	return vouchers, top, nil
 }
 
 // deliver ends the lookups that a verified answer settles, and notes how long the server took. It does nothing, and reports false,
 // if the roster under which the answer was verified is no longer the newest.
-func (r *reads) deliver(a *ask, m *cert.Answer, forks []packed.Fork, vouchers []roster.Set, under *roster.Roster, arrived time.Time) bool {
+func (r *reads) deliver(a *ask, m *cert.Answer, top *cert.Top, vouchers []roster.Set, under *roster.Roster, arrived time.Time) bool {
 	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
 	r.mu.Lock()
 	if under != r.Verifier.Roster() {
@@ -195,10 +162,7 @@ func (r *reads) deliver(a *ask, m *cert.Answer, forks []packed.Fork, vouchers []
 		r.upheldUntil = arrived.Add(2 * raceEvery)
 		r.loop.Wake()
 	}
-	a.to.standing.hold(m.Checkpoint)
-	if st := a.to.standing; st.checkpoint != nil && st.checkpoint.Root == m.Checkpoint.Root {
-		st.top.Learn(forks)
-	}
+	a.to.standing.hold(m.Checkpoint, top)
 	if a.ownNonce {
 		r.KeepProof(&conn.Proof{Roster: under, Since: a.sent, Checkpoint: a.to.standing.checkpoint})
 	}
@@ -224,13 +188,9 @@ func (r *reads) deliver(a *ask, m *cert.Answer, forks []packed.Fork, vouchers []
 		}
 	}
 	r.pending -= len(ended)
-	// The time that counts is when most has been answered: one quick name must not excuse the rest.
-	if !a.heard && 2*a.open < len(a.queries) {
-		a.heard = true
-		if a.sent.After(a.to.standing.heard) {
-			a.to.standing.heard = a.sent
-		}
-		a.to.standing.observe(arrived.Sub(a.sent), a.race)
+	if a.stage == awaited && 2*a.open < len(a.queries) {
+		a.stage = answered
+		a.to.standing.answered(a.sent, arrived, a.isRace())
 	}
 	if a.open == 0 {
 		delete(r.asks, a.ID)

@@ -95,7 +95,7 @@ func (r *reads) bypass(now time.Time) {
 	}
 	for _, c := range r.candidates(r.panel(0, now), now) {
 		if !r.trial.wentTo(c.Server) {
-			r.send(c, []*query{&r.trial.query}, now, true).isTrial = true
+			r.send(c, []*query{&r.trial.query}, now, tried)
 		}
 		r.appeal(c, late, now)
 	}
@@ -155,7 +155,7 @@ func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
 func (r *reads) neglected(now time.Time) bool {
 	givenUp := func(q *query) bool { return q != nil && q.answeredBy == nil && !q.waiting() }
 	for _, a := range r.asks {
-		if !a.isTrial && now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
+		if a.purpose != tried && now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
 			return true
 		}
 	}
@@ -174,13 +174,13 @@ func (r *reads) appeal(c candidate, late []*query, now time.Time) {
 		switch {
 		case r.owes(c.Server, q) || slices.ContainsFunc(q.asked, justAsked):
 		case q.first.nonce != nil:
-			r.send(c, []*query{q}, now, false)
+			r.send(c, []*query{q}, now, plain)
 		default:
 			shared = append(shared, q)
 		}
 	}
 	for some := range slices.Chunk(shared, maxAsk) {
-		r.send(c, some, now, false)
+		r.send(c, some, now, plain)
 	}
 }
 
@@ -188,8 +188,8 @@ func (r *reads) appeal(c candidate, late []*query, now time.Time) {
 // server that refuses promptly.
 func (q *query) blameRefusers(now time.Time) {
 	for _, a := range q.asked {
-		if a.appealed && a.refused && a.to.Seat == conn.NoSeat {
-			a.to.standing.strike(now, firstBan)
+		if a.appealed && a.stage == refused && a.to.Seat == conn.NoSeat {
+			a.to.standing.strike(now, outrunBan)
 		}
 	}
 }

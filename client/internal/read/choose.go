@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/limits"
-	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -19,46 +17,22 @@ const (
 	// as the name in a question, and an operator's link is needed for writes. It is well above the 25 ms for which a busy mirror
 	// gathers asks and an idle operator does not.
 	operatorHandicap = 75 * time.Millisecond
-	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
-	overdueHandicap = 3 * firstPatience
 	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
 	seekMirrorEvery = time.Minute
 	// probeEvery is the least time between two checks of who is still there.
 	probeEvery = time.Second
-	// firstPatience is how long a server that has never answered is given, beyond its round trip.
-	firstPatience = 500 * time.Millisecond
 	// promptAnswer is about how long an honest server takes beyond its round trip, to gather statements from across the world.
 	promptAnswer = 200 * time.Millisecond
 	// quietLimit is how long a server may say nothing before the next ask comes with a probe. It is also how long, beyond a
 	// round trip, the server may take to reply to the probe before others are asked too. That is far less than the wait for an
 	// answer.
 	quietLimit = 60 * time.Millisecond
-
-	// firstBan is how long a server is passed over when it has first been outrun.
-	firstBan = 2 * time.Second
 )
 
-// A standing is what the Client thinks of a server as a source of lookups.
+// A standing is what the Client keeps about a server as a source of lookups.
 type standing struct {
-	// raced averages the time to answer in races only. There the rivals met the same conditions, so a stall of the whole
-	// registry does not count against the one server in use. It is 0 until the server has proved itself.
-	raced time.Duration
-	// usual averages the time to answer any ask.
-	usual time.Duration
-
-	asked       time.Time // when it was last sent an ask
-	heard       time.Time // when the latest ask that it has mostly answered was sent
-	overdue     bool      // most of a later ask is still unanswered, past its patience
-	probed      time.Time
-	busyUntil   time.Time // the time that it named when it last refused
-	overloaded  bool      // it gave overload as its reason then
-	ban         time.Duration
-	bannedUntil time.Time
-
-	// checkpoint is the newest that its answers have shown under the present roster. Its answers can leave that one out. Another
-	// server's would not do, since servers reach a checkpoint at different times.
-	checkpoint *cert.CertifiedCheckpoint
-	top        *packed.Top // what its answers have shown of that checkpoint's tree
+	health
+	basis
 }
 
 // standing returns what is thought of a server. The caller holds the lock.
@@ -71,35 +45,6 @@ func (r *reads) standing(s *conn.Server) *standing {
 	return st
 }
 
-// isFull reports whether the server has said that it is overloaded, for a time that has yet to pass.
-func (st *standing) isFull(now time.Time) bool { return st.overloaded && now.Before(st.busyUntil) }
-
-// isReliable reports whether the server is keeping up with its asks, and has been under no ban since some time.
-func (st *standing) isReliable(since time.Time) bool {
-	return !st.overdue && !since.Before(st.bannedUntil)
-}
-
-func (st *standing) observe(took time.Duration, race bool) {
-	st.usual = (7*cmp.Or(st.usual, took) + took) / 8
-	if race {
-		st.raced = (cmp.Or(st.raced, took) + took) / 2
-	}
-}
-
-// strike bans the server for some time, or for four times as long if an earlier ban has ended lately. Bans grow no further, since whoever can
-// delay the way to an honest server can have it outrun again and again, and the reader must return to it soon after that has stopped.
-func (st *standing) strike(now time.Time, length time.Duration) {
-	switch since := now.Sub(st.bannedUntil); {
-	case since > limits.Grudge:
-		st.ban = length
-	case since > 0:
-		st.ban = 4 * length
-	default:
-		st.ban = max(st.ban, length)
-	}
-	st.raced, st.usual, st.bannedUntil = 0, 0, now.Add(st.ban)
-}
-
 // A candidate is a server that can be asked now.
 type candidate struct {
 	*conn.Server
@@ -108,42 +53,29 @@ type candidate struct {
 	handicap  time.Duration
 }
 
-// patience is how long an answer may take before another server is asked too.
-func (c candidate) patience() time.Duration {
-	if usual := c.standing.usual; usual > 0 {
-		return usual + max(usual/2, slack)
-	}
-	return c.roundTrip + firstPatience
-}
+func (c candidate) patience() time.Duration { return c.standing.patience(c.roundTrip) }
 
 // silent reports whether the server has left a probe unanswered for longer than a round trip plus grace.
 func (c candidate) silent(now time.Time, grace time.Duration) bool {
 	return c.IsUnheard() && now.Sub(c.standing.probed) > c.roundTrip+grace
 }
 
-// candidates returns the servers that are connected and not busy, nearest first. The banned come last, since with
-// nobody else left they can do no harm.
+// candidates returns the servers that are connected and may be asked, nearest first.
 func (r *reads) candidates(servers []*conn.Server, now time.Time) (list []candidate) {
 	for _, s := range servers {
 		roundTrip, connected := s.Distance()
-		if !connected || now.Before(r.standing(s).busyUntil) {
+		if !connected || r.standing(s).stateAt(now) >= resting {
 			continue
 		}
-		c := candidate{Server: s, standing: r.standing(s), roundTrip: roundTrip}
+		c := candidate{Server: s, standing: r.standing(s), roundTrip: roundTrip, handicap: r.standing(s).handicap(now)}
 		if s.Seat != conn.NoSeat {
 			c.handicap += operatorHandicap
 		}
 		if s.Direct { // Its seat has relays, which are there to spare it.
 			c.handicap += operatorHandicap
 		}
-		if r.standing(s).overdue {
-			c.handicap += overdueHandicap
-		}
 		if c.silent(now, quietLimit) {
 			c.handicap += overdueHandicap
-		}
-		if now.Before(r.standing(s).bannedUntil) {
-			c.handicap += r.standing(s).ban
 		}
 		list = append(list, c)
 	}
@@ -162,7 +94,7 @@ func (r *reads) sparingFarSeats(now time.Time) []*conn.Server {
 	for _, s := range r.Operators {
 		roundTrip, connected := s.Distance()
 		c := candidate{Server: s, standing: r.standing(s), roundTrip: roundTrip}
-		serves := c.standing.isReliable(now) && !now.Before(c.standing.busyUntil) && !c.silent(now, quietLimit)
+		serves := c.standing.stateAt(now) == ready && !c.silent(now, quietLimit)
 		if connected && (serves || c.standing.isFull(now)) {
 			seats = append(seats, c)
 		}
@@ -205,7 +137,7 @@ func promoteChallenger(list []candidate, favourite candidate, now time.Time) {
 func (c candidate) mightReplace(favourite candidate, now time.Time) bool {
 	spares := c.Seat == conn.NoSeat && favourite.Seat != conn.NoSeat
 	quicker := c.roundTrip+promptAnswer+c.handicap < favourite.standing.raced+favourite.handicap
-	return (spares || quicker) && !now.Before(c.standing.bannedUntil)
+	return (spares || quicker) && c.standing.stateAt(now) != banned
 }
 
 // promote moves the candidate at an index to the front, and keeps the others in order.
@@ -244,11 +176,10 @@ func (r *reads) census(now time.Time) (c census) {
 		if s.Seat == conn.NoSeat {
 			c.mirrors++
 		}
-		if !now.Before(r.standing(s).bannedUntil) {
-			c.unbanned++
-		} else if !r.standing(s).isFull(now) {
+		if r.standing(s).stateAt(now) == banned {
 			continue // If it counted, it could keep back the last refusal that a lookup needs, and no other would be dialled.
 		}
+		c.unbanned++
 		// One that has left a probe unanswered may be beyond a break in the network.
 		if s.Seat != conn.NoSeat && (!s.IsUnheard() || now.Sub(r.standing(s).probed) < firstPatience) {
 			operators++

@@ -19,8 +19,8 @@ func TestALateLookupDoesNotGoBackAndForthBetweenTwoLiars(t *testing.T) {
 		for id := range r.asks {
 			r.Refused(r.Servers[seat], &wire.Refusal{ID: id, Reason: wire.NotReady})
 		}
-		r.standing(r.Servers[seat]).observe(100*time.Millisecond, true) // it answers other names well
-		r.standing(r.Servers[seat]).busyUntil = time.Time{}
+		r.standing(r.Servers[seat]).answered(r.now, r.now.Add(100*time.Millisecond), true) // it answers other names well
+		r.standing(r.Servers[seat]).restsUntil = time.Time{}
 		r.speak(0, 1, 2)
 		r.step(time.Millisecond, 0, want...)
 	}

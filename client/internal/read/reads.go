@@ -7,12 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/async"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
-	"github.com/ark-registry/ark/internal/net/packed"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
@@ -84,28 +82,45 @@ type cohort struct {
 	deadline time.Time // the earliest
 }
 
+// A purpose is why an ask was sent.
+type purpose uint8
+
+const (
+	plain purpose = iota
+	raced         // Others were asked at the same moment, so their times can be compared.
+	tried         // It is a trial's, and is raced too.
+)
+
+// A stage is what a server has done about an ask.
+type stage uint8
+
+const (
+	awaited  stage = iota
+	answered       // It has answered for most of the names.
+	refused
+)
+
 // An ask is a wire.Ask that a server has not answered in full.
 type ask struct {
 	wire.Ask
+	basis    // what its answers may leave out; Known is about that top
 	to       candidate
 	on       transport.Conn
 	queries  []*query // by position; nil once this server has answered
 	open     int
-	held     *cert.CertifiedCheckpoint // what its answers may leave out
-	top      *packed.Top               // that Known is about
 	sent     time.Time
 	patience time.Duration
-	race     bool // others were asked at the same moment
+	purpose  purpose
+	stage    stage
 	lone     bool // its server has yet to prove itself, and there was no other to race it against
-	heard    bool // most of it has been answered
-	refused  bool
-	rebased  bool // a Basis has replaced held
+	rebased  bool // a Basis has replaced the checkpoint
 	backedUp bool // others have been asked, or soon will be, for all that is open
 	beaten   bool // its server has been banned for it
 	appealed bool // the panel has been asked for one of its names
 	ownNonce bool // this Client drew it, just before the ask was sent
-	isTrial  bool
 }
+
+func (a *ask) isRace() bool { return a.purpose == raced || a.purpose == tried }
 
 // reads carries the lookups of one shard.
 type reads struct {
@@ -149,6 +164,16 @@ func newReads(sh *conn.Shard, maxPending int) *reads {
 		Shard: sh, maxPending: maxPending, loop: pace.New(), sources: slices.Clip(sh.Servers),
 		standings: map[*conn.Server]*standing{}, asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{},
 	}
+}
+
+// askOf returns the ask with an ID, or nil unless it is open at that server.
+func (r *reads) askOf(s *conn.Server, id uint64) *ask {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a := r.asks[id]; a != nil && a.to.Server == s {
+		return a
+	}
+	return nil
 }
 
 // Wake has the lookups that wait looked at.

@@ -69,7 +69,7 @@ func newRig(t *testing.T, servers int) *rig {
 	for seat, s := range sh.Servers {
 		roundTrip := time.Duration(1+seat) * 10 * time.Millisecond
 		s.Attach(&r.sinks[seat], roundTrip)
-		r.standing(s).observe(200*time.Millisecond+roundTrip, true)
+		r.standing(s).raced, r.standing(s).usual = 200*time.Millisecond+roundTrip, 200*time.Millisecond+roundTrip
 	}
 	return r
 }
@@ -196,7 +196,7 @@ func TestWhatAFullServerRefusesSpillsOverToAnother(t *testing.T) {
 	r.Refused(r.Servers[0], &wire.Refusal{ID: 1, Reason: wire.Overloaded, RetryMS: 50})
 	r.step(0, 1, 5, 6, 0)
 	clear(r.asks)
-	r.now = r.standing(r.Servers[0]).busyUntil
+	r.now = r.standing(r.Servers[0]).restsUntil
 	r.step(time.Millisecond, 1, 6, 6, 0)
 }
 
@@ -211,7 +211,7 @@ func TestOneServerThatKeepsRefusingDoesNotEndALookup(t *testing.T) {
 	refuse(q.asked[0])
 	r.step(0, 0, 1, 1)
 	r.speak(1)
-	r.standing(r.Servers[0]).busyUntil = r.now
+	r.standing(r.Servers[0]).restsUntil = r.now
 	r.step(time.Second, 0, 2, 1) // the second server is late, so the first is asked again
 	refuse(q.asked[2])
 	if ended != nil {
@@ -235,7 +235,7 @@ func TestALookupIsRefusedWithinASecondWhileTheOperatorsAreOverloaded(t *testing.
 	if expire(time.Second); ended != nil {
 		t.Fatal("one server was enough:", ended)
 	}
-	r.standing(r.Servers[2]).overloaded, r.standing(r.Servers[2]).busyUntil = true, r.now.Add(time.Millisecond)
+	r.standing(r.Servers[2]).refused(r.now.Add(time.Millisecond), true)
 	if expire(time.Second / 2); ended != nil {
 		t.Fatal("the slow server was given no time:", ended)
 	}
@@ -291,7 +291,7 @@ func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T)
 	r := newRig(t, 3)
 	nearest, end := r.Servers[0], r.now.Add(3*time.Minute)
 	for now := r.now; now.Before(end); now = r.standing(nearest).bannedUntil.Add(raceEvery) {
-		r.standing(nearest).strike(now, firstBan)
+		r.standing(nearest).strike(now, outrunBan)
 	}
 	if r.candidates(r.Servers, end.Add(10*time.Second))[0].Server != nearest {
 		t.Fatalf("the nearest server is still passed over, until %v after the siege", r.standing(nearest).bannedUntil.Sub(end))
@@ -302,10 +302,10 @@ func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T)
 func TestSlowServersNearbyCannotKeepAFartherOneOutOfTheRaces(t *testing.T) {
 	r := newRig(t, 5)
 	for _, s := range r.Servers[:4] {
-		r.standings[s] = &standing{raced: 620 * time.Millisecond, usual: 620 * time.Millisecond}
+		r.standings[s] = &standing{health: health{raced: 620 * time.Millisecond, usual: 620 * time.Millisecond}}
 	}
-	r.standing(r.Servers[4]).strike(r.now, firstBan)
-	for range firstBan/raceEvery + 3 {
+	r.standing(r.Servers[4]).strike(r.now, outrunBan)
+	for range outrunBan/raceEvery + 3 {
 		r.now = r.now.Add(raceEvery + time.Millisecond)
 		r.arrived = append(r.arrived, new(lookup))
 		r.makeQueries(r.now)
@@ -344,7 +344,7 @@ func TestABannedOperatorDoesNotKeepAnotherFromBeingDialled(t *testing.T) {
 		s.Attach(nil, 0)
 	}
 	before := r.census(r.now).enough
-	r.standing(r.Servers[0]).strike(r.now, firstBan)
+	r.standing(r.Servers[0]).strike(r.now, outrunBan)
 	if after := r.census(r.now).enough; !before || after {
 		t.Errorf("two of four are enough: %v, and with one of them banned: %v", before, after)
 	}

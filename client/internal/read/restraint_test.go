@@ -56,13 +56,13 @@ func TestAServerIsLeftAloneForTheTimeThatItNames(t *testing.T) {
 func TestLookupsThatTheNearestSeatsHaveNoRoomForGoNoFarther(t *testing.T) {
 	r := newRig(t, 4)
 	full := func(seat int) {
-		*r.standing(r.Servers[seat]) = standing{overloaded: true, busyUntil: r.now.Add(time.Second)}
+		r.standing(r.Servers[seat]).refused(r.now.Add(time.Second), true)
 	}
 	full(0)
 	if got := r.sparingFarSeats(r.now); !slices.Equal(got, r.Servers[:2]) {
 		t.Errorf("%d servers are asked beside one that is full", len(got))
 	}
-	r.standing(r.Servers[1]).strike(r.now, firstBan)
+	r.standing(r.Servers[1]).strike(r.now, outrunBan)
 	if got := r.sparingFarSeats(r.now); !slices.Contains(got, r.Servers[2]) {
 		t.Error("no seat takes the place of one that is banned")
 	}
@@ -73,11 +73,11 @@ func TestLookupsThatTheNearestSeatsHaveNoRoomForGoNoFarther(t *testing.T) {
 
 func TestABanOutweighsBeingNearest(t *testing.T) {
 	r := newRig(t, 2)
-	r.standing(r.Servers[0]).strike(r.now, firstBan)
-	if list := r.candidates(r.Servers, r.now.Add(firstBan-time.Millisecond)); list[0].Server != r.Servers[1] {
+	r.standing(r.Servers[0]).strike(r.now, outrunBan)
+	if list := r.candidates(r.Servers, r.now.Add(outrunBan-time.Millisecond)); list[0].Server != r.Servers[1] {
 		t.Fatal("the banned server still comes first")
 	}
-	if list := r.candidates(r.Servers, r.now.Add(firstBan)); list[0].Server != r.Servers[0] {
+	if list := r.candidates(r.Servers, r.now.Add(outrunBan)); list[0].Server != r.Servers[0] {
 		t.Fatal("the ban has not ended")
 	}
 }

@@ -31,14 +31,14 @@ func (r *reads) hedge(a *ask, now time.Time) {
 func (r *reads) supervise(now time.Time) {
 	r.debt, r.repaid = max(0, r.debt-float64(now.Sub(r.repaid))/float64(repaidEvery)), now
 	for _, s := range r.sources {
-		r.standing(s).overdue = false
+		r.standing(s).isBehind = false
 	}
 	rivalled := len(r.asks) > 0 && r.census(now).unbanned > 1
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
-		case !a.beaten && (a.race || a.backedUp || a.appealed) && a.outrun(now):
-			a.to.standing.strike(now, firstBan)
+		case !a.beaten && (a.isRace() || a.backedUp || a.appealed) && a.outrun(now):
+			a.to.standing.strike(now, outrunBan)
 			a.to.CloseStripes(r.neededConns()...) // one may be dead without knowing it
 			r.turnFrom(a.to.Server)
 			a.beaten = true
@@ -48,9 +48,8 @@ func (r *reads) supervise(now time.Time) {
 		case age > limits.LookupTimeout:
 			r.forget(a)
 		case age > a.patience:
-			// A server that has answered a later ask is not to blame: a name may be waiting for a write.
-			if !a.heard && !a.refused && a.sent.After(a.to.standing.heard) {
-				a.to.standing.overdue = true
+			if a.stage == awaited && !a.to.standing.hasOvertaken(a.sent) {
+				a.to.standing.isBehind = true
 			} else {
 				r.hedge(a, now)
 			}
@@ -60,7 +59,7 @@ func (r *reads) supervise(now time.Time) {
 	}
 	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
 	for _, a := range r.asks {
-		if !a.heard && !a.backedUp && (a.to.standing.overdue || a.to.silent(now, quietLimit)) {
+		if a.stage == awaited && !a.backedUp && (a.to.standing.isBehind || a.to.silent(now, quietLimit)) {
 			r.probe(now)
 			r.hedge(a, now)
 		}
@@ -160,7 +159,7 @@ func (r *reads) forget(a *ask) {
 // Lost has others asked for what a server owed when its connection broke.
 func (r *reads) Lost(s *conn.Server) {
 	r.locked(func(*async.Callbacks) {
-		r.standing(s).raced = 0
+		r.standing(s).lost()
 		r.abandon(s)
 	})
 }
@@ -171,7 +170,8 @@ func (r *reads) DropHearsay() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.sources {
-		r.standing(s).checkpoint, r.standing(s).ban, r.standing(s).bannedUntil = nil, 0, time.Time{}
+		r.standing(s).checkpoint = nil
+		r.standing(s).pardon()
 	}
 	for _, c := range r.cohorts {
 		for _, q := range c.queries {

@@ -54,7 +54,7 @@ func TestABatchProvesEveryNameForTheCallersNonce(t *testing.T) {
 			}
 			must(0, codec.Decode(proof.Checkpoint, checkpoint))
 			must(0, codec.Decode(proof.Packed, small))
-			answer, _, err := small.Unpack(ask, checkpoint, nil, nil)
+			answer, err := small.Unpack(ask, checkpoint, nil, nil)
 			reading := must(v.Answer(ask, must(answer, err)))
 			for _, item := range answer.Items {
 				must(reading.Fresh(&item))

@@ -48,7 +48,7 @@ func TestAClaimThatWasJustSavedIsAmongTheLeavesAndInAPackedAnswer(t *testing.T) 
 		call(t, g, fmt.Sprintf("GET /v1/names/shop?packed=true&nonce=%x", ask.Nonce), "", 200, &view)
 		must(0, codec.Decode(view.Checkpoint, &checkpoint))
 		must(0, codec.Decode(view.Packed, &small))
-		whole, _, err := small.Unpack(ask, &checkpoint, nil, nil)
+		whole, err := small.Unpack(ask, &checkpoint, nil, nil)
 		if must(must(v.Answer(ask, must(whole, err))).Fresh(&whole.Items[0])); whole.Items[0].Record.Digest() != saved.Digest() {
 			t.Error("the packed answer has another record")
 		}

@@ -112,10 +112,9 @@ func Pack(a *cert.Answer, names []record.NameHash, known []byte) *Answer {
 		}
 		p.Roster, p.Asks, before = s.Roster, s.Asks, s
 	}
-	size := 0
 	for i, it := range a.Items {
 		p.Items[i] = Item{Position: it.Position, Depth: len(it.Path.Siblings) / hashSize, Record: it.Record, Certificate: it.Certificate}
-		if size += len(it.Path.Siblings); !p.Items[i].endsAtRecord() {
+		if !p.Items[i].endsAtRecord() {
 			p.Items[i].End = it.Path.End
 		}
 	}
@@ -123,7 +122,11 @@ func Pack(a *cert.Answer, names []record.NameHash, known []byte) *Answer {
 	if err != nil {
 		return nil
 	}
-	p.Siblings = make([]byte, 0, size)
+	unknown := 0
+	for _, path := range paths {
+		unknown += max(0, path.depth()-path.known)
+	}
+	p.Siblings = make([]byte, 0, unknown*hashSize)
 	if len(paths) > 0 && !(&packer{Answer: p}).walk(paths, 0) {
 		return nil
 	}
@@ -133,16 +136,15 @@ func Pack(a *cert.Answer, names []record.NameHash, known []byte) *Answer {
 var errMisfit = fmt.Errorf("%w: a packed answer does not fit its ask", cert.ErrInvalid)
 
 // Unpack returns the answer to an ask, as of a checkpoint. known is what Pack was given, and top is where those levels are. Both may be nil.
-// The Forks are for Top.Learn, once every item has been verified.
-func (p *Answer) Unpack(ask *cert.Ask, checkpoint *cert.CertifiedCheckpoint, known []byte, top *Top) (*cert.Answer, []Fork, error) {
+func (p *Answer) Unpack(ask *cert.Ask, checkpoint *cert.CertifiedCheckpoint, known []byte, top *cert.Top) (*cert.Answer, error) {
 	if checkpoint == nil || len(p.Items) > len(ask.Names) {
-		return nil, nil, errMisfit
+		return nil, errMisfit
 	}
 	a := &cert.Answer{Index: p.Index, Path: p.Path, Checkpoint: checkpoint, Items: make([]cert.Item, len(p.Items))}
 	leaf := (&cert.Question{Asks: []cert.ShortAsk{ask.Short()}}).Tree().Root()
 	question, fits := merkle.Climb(leaf, p.Index, p.Asks, p.Path)
 	if !fits && len(p.Statements) > 0 {
-		return nil, nil, errMisfit
+		return nil, errMisfit
 	}
 	statements := make([]cert.Statement, len(p.Statements))
 	next := cert.Statement{Shard: checkpoint.Shard, Roster: p.Roster, Asks: p.Asks, Question: question}
@@ -152,25 +154,35 @@ func (p *Answer) Unpack(ask *cert.Ask, checkpoint *cert.CertifiedCheckpoint, kno
 		}
 		statements[i], a.Statements = next, append(a.Statements, &statements[i])
 	}
+	levels := 0
+	for i := range p.Items {
+		levels += p.Items[i].Depth
+	}
+	room, ends := make([]byte, levels*hashSize), make([]cert.Leaf, len(p.Items))
 	for i, it := range p.Items {
-		path := cert.Path{Siblings: make([]byte, it.Depth*hashSize), End: it.End}
-		if it.endsAtRecord() {
-			path.End = &cert.Leaf{Slot: it.Record.Slot(), Digest: it.Record.Digest()}
+		size := it.Depth * hashSize
+		path := cert.Path{Siblings: room[:size:size], End: it.End}
+		if room = room[size:]; it.endsAtRecord() {
+			ends[i] = cert.Leaf{Slot: it.Record.Slot(), Digest: it.Record.Digest()}
+			path.End = &ends[i]
 		}
 		a.Items[i] = cert.Item{Position: it.Position, Path: path, Record: it.Record, Certificate: it.Certificate}
 	}
 	paths, err := sortPaths(a.Items, ask.Names, known)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	u := unpacker{siblings: p.Siblings, empty: p.Empty, top: top}
+	for _, path := range paths {
+		top.Fill(path.Siblings[:min(path.known, path.depth())*hashSize], path.name)
+	}
+	u := unpacker{siblings: p.Siblings, empty: p.Empty}
 	if len(paths) > 0 {
-		u.walk(paths, 0)
+		u.walk(paths, 0, false)
 	}
 	if u.failed || len(u.siblings)+len(u.empty) > 0 {
-		return nil, nil, errMisfit
+		return nil, errMisfit
 	}
-	return a, u.forks, nil
+	return a, nil
 }
 
 // A path is an item's, with the name that it follows and the number of its levels that the reader has.

@@ -55,21 +55,32 @@ func (m *mirror) answer(ask *cert.Ask, seats int) *cert.Answer {
 	return a
 }
 
-// carry packs an answer, and returns its size and what the reader makes of it.
-func (m *mirror) carry(ask *cert.Ask, a *cert.Answer, top *packed.Top) (int, *cert.Answer) {
+// carry packs an answer, and returns its size and what the reader makes of it. The top, if there is one, learns from it.
+func (m *mirror) carry(ask *cert.Ask, a *cert.Answer, top *cert.Top) (int, *cert.Answer) {
 	known, p := top.Known(ask.Names), new(packed.Answer)
 	sent := codec.Append(nil, packed.Pack(a, ask.Names, known))
 	m.Must(codec.Decode(sent, p))
-	got, forks, err := p.Unpack(ask, a.Checkpoint, known, top)
-	if m.Must(err); top != nil {
-		top.Learn(forks)
-	}
+	got, err := p.Unpack(ask, a.Checkpoint, known, top)
+	m.Must(err)
+	m.Must(checkPaths(ask, got, top))
 	return len(sent), got
+}
+
+func (m *mirror) newTop() *cert.Top { return cert.NewTop(m.ledger.Checkpoint().Root) }
+
+func checkPaths(ask *cert.Ask, a *cert.Answer, top *cert.Top) error {
+	for _, it := range a.Items {
+		if _, err := it.Path.CheckWith(top, a.Checkpoint.Root, ask.Names[it.Position]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func TestAnAnswerComesBackByteForByteAndNoHashIsSentTwice(t *testing.T) {
 	for _, names := range []int{0, 1, 2, 50, 3000} {
-		m, top := newMirror(t, names, 1), new(packed.Top)
+		m := newMirror(t, names, 1)
+		top := m.newTop()
 		for round := range 60 {
 			ask := m.ask(1 + round*round/20)
 			a := m.answer(ask, 9)
@@ -79,7 +90,7 @@ func TestAnAnswerComesBackByteForByteAndNoHashIsSentTwice(t *testing.T) {
 			}
 			want := codec.Append(nil, a)
 			var sizes []int
-			for _, top := range []*packed.Top{nil, top, top} {
+			for _, top := range []*cert.Top{nil, top, top} {
 				size, got := m.carry(ask, a, top)
 				if sizes = append(sizes, size); !bytes.Equal(codec.Append(nil, got), want) {
 					t.Fatalf("%d names, round %d: the answer has changed", names, round)
@@ -100,8 +111,8 @@ func TestAnAnswerComesBackByteForByteAndNoHashIsSentTwice(t *testing.T) {
 }
 
 func FuzzUnpack(f *testing.F) {
-	m, top := newMirror(f, 50, 1), new(packed.Top)
-	ask := m.ask(5)
+	m := newMirror(f, 50, 1)
+	ask, top := m.ask(5), m.newTop()
 	a := m.answer(ask, 3)
 	m.carry(&cert.Ask{Names: ask.Names[:1]}, m.answer(&cert.Ask{Names: ask.Names[:1]}, 0), top)
 	known := top.Known(ask.Names)
@@ -116,18 +127,15 @@ func FuzzUnpack(f *testing.F) {
 		if codec.Decode(raw, &p) != nil {
 			return
 		}
-		got, forks, err := p.Unpack(ask, a.Checkpoint, known, top)
+		got, err := p.Unpack(ask, a.Checkpoint, known, top)
 		if err != nil {
 			return
 		}
-		for _, it := range got.Items {
-			if _, err := it.Path.Check(a.Checkpoint.Root, ask.Names[it.Position]); err != nil {
-				return
-			}
+		// What is learnt from an answer must be true, however much of it verifies, or later answers would fail.
+		learnt := m.newTop()
+		if with, without := checkPaths(ask, got, learnt), checkPaths(ask, got, nil); (with == nil) != (without == nil) {
+			t.Fatalf("with a top: %v, and without: %v", with, without)
 		}
-		// What is learnt from paths that verify must be true, or later answers would fail.
-		learnt := new(packed.Top)
-		learnt.Learn(forks)
 		if _, again := m.carry(ask, a, learnt); !bytes.Equal(codec.Append(nil, again), codec.Append(nil, a)) {
 			t.Fatal("the reader has learnt a false hash")
 		}
@@ -145,7 +153,7 @@ func BenchmarkLookup(b *testing.B) {
 			answers = append(answers, m.answer(asks[i], 9))
 		}
 		for _, form := range []string{"plain", "packed", "top"} {
-			newTop := func() *packed.Top { return map[string]*packed.Top{"top": new(packed.Top)}[form] }
+			newTop := func() *cert.Top { return map[string]*cert.Top{"top": m.newTop()}[form] }
 			known, top := make([][]byte, len(asks)), newTop()
 			encode := func(buf []byte, i int) []byte {
 				if form == "plain" {
@@ -178,21 +186,14 @@ func BenchmarkLookup(b *testing.B) {
 			run("reader", func() {
 				top := newTop()
 				for i, ask := range asks {
-					a, forks := new(cert.Answer), []packed.Fork(nil)
+					a := &cert.Answer{Checkpoint: answers[i].Checkpoint}
 					if p := new(packed.Answer); form == "plain" {
 						m.Must(codec.Decode(sent[i], codec.Func(func(c *codec.Codec) { a.CodeAround(c, func() {}) })))
 					} else {
 						m.Must(codec.Decode(sent[i], p))
-						a, forks, _ = p.Unpack(ask, answers[i].Checkpoint, top.Known(ask.Names), top)
+						a, _ = p.Unpack(ask, answers[i].Checkpoint, top.Known(ask.Names), top)
 					}
-					for _, it := range a.Items {
-						if _, err := it.Path.Check(answers[i].Checkpoint.Root, ask.Names[it.Position]); err != nil {
-							b.Fatal(err)
-						}
-					}
-					if top != nil {
-						top.Learn(forks)
-					}
+					m.Must(checkPaths(ask, a, top))
 				}
 			})
 		}

@@ -51,7 +51,7 @@ func packedVectors(t *testing.T, m *mirror) (vectors []map[string]any) {
 		} else {
 			vector["answer"] = inHex(a)
 		}
-		got, _, err := p.Unpack(v.ask, a.Checkpoint, nil, nil)
+		got, err := p.Unpack(v.ask, a.Checkpoint, nil, nil)
 		if (err == nil) != (v.spoil == nil) || err == nil && inHex(got) != inHex(a) || len(a.Items) > 2 && len(p.Empty) < 2 {
 			t.Errorf("%s: %v, with %d zeros", v.name, err, len(p.Empty))
 		}

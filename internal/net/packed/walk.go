@@ -32,6 +32,14 @@ func isKnown(paths []path, depth int) bool {
 	return slices.ContainsFunc(paths, func(p path) bool { return depth < p.known })
 }
 
+// firstUnknown skips the levels below a node at which there is nothing to send: those that the reader has of a path that runs alone.
+func firstUnknown(paths []path, depth int) int {
+	if len(paths) > 1 {
+		return depth
+	}
+	return max(depth, min(paths[0].known, paths[0].depth()))
+}
+
 type packer struct {
 	*Answer
 	gap int // the siblings since the last that was empty
@@ -39,6 +47,7 @@ type packer struct {
 
 // walk reports false if the paths are not of one tree.
 func (p *packer) walk(paths []path, depth int) bool {
+	depth = firstUnknown(paths, depth)
 	if some, all := endAt(paths, depth); some {
 		return all
 	}
@@ -62,40 +71,40 @@ type unpacker struct {
 	siblings []byte
 	empty    []int
 	gap      int
-	top      *Top
-	forks    []Fork
 	failed   bool
 }
 
-// walk fills in the siblings below a node, and returns its hash.
-func (u *unpacker) walk(paths []path, depth int) (hash record.Digest) {
+// walk fills in the siblings below a node, but for those that the reader knows. It returns the node's hash only if that is wanted, as
+// another path's sibling or a part of one. Verifying will hash each path anyway.
+func (u *unpacker) walk(paths []path, depth int, wanted bool) (hash record.Digest) {
+	depth = firstUnknown(paths, depth)
 	if some, all := endAt(paths, depth); some || u.failed {
-		if u.failed = u.failed || !all; paths[0].End != nil {
+		if u.failed = u.failed || !all; wanted && paths[0].End != nil {
 			hash = paths[0].End.Hash()
 		}
 		return hash
 	}
 	var children [2]record.Digest
 	sides, known := split(paths, depth), isKnown(paths, depth)
-	if known {
-		children = u.top.children(paths[0].name, depth)
-	}
 	for i, side := range sides {
 		if len(side) > 0 {
-			children[i] = u.walk(side, depth+1)
+			children[i] = u.walk(side, depth+1, wanted || !known && len(sides[1-i]) > 0)
 		} else if !known {
 			children[i] = u.take()
 		}
 	}
+	if known {
+		return hash
+	}
 	for i, side := range sides {
 		for _, p := range side {
-			copy(p.Siblings[depth*hashSize:], children[1-i][:])
+			*(*record.Digest)(p.Siblings[depth*hashSize:]) = children[1-i]
 		}
 	}
-	if !known && depth < topLevels {
-		u.forks = append(u.forks, Fork{nodeOf(paths[0].name, depth), children})
+	if wanted {
+		hash = merkle.Parent(&children[0], &children[1])
 	}
-	return merkle.Parent(&children[0], &children[1])
+	return hash
 }
 
 func (u *unpacker) take() (sibling record.Digest) {
