@@ -52,7 +52,8 @@ func (f *Fetcher) takeBase(ctx context.Context, offer wire.Base) error {
 		return err
 	}
 	f.log.Info("fetching a base in place of the old pages", "cut", offer.Cut, "pages", offer.Pages, "held", base.Lacks())
-	f.want.Store(offer.Cut)
+	f.base.Store(base)
+	defer f.base.Store(nil)
 	if err := f.downloadInto(ctx, base.Proof(), offer.Cut, base); err != nil {
 		return err
 	}

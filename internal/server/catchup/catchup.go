@@ -31,6 +31,7 @@ type Fetcher struct {
 	replies chan reply
 
 	want, bytes atomic.Uint64
+	base        atomic.Pointer[ledger.BaseCopy]
 
 	turn     chan struct{} // holds a token while anything is fetched, and guards the rest
 	peers    []*peer
@@ -102,10 +103,15 @@ func (f *Fetcher) inTurn(ctx context.Context, fetch func() error) error {
 	return fetch()
 }
 
-// Progress returns the pages held, those of the current or last target, and the bytes of all pages ever received.
+// Progress returns the pages held, those of the current or last target, and the bytes of all pages ever received. The
+// pages are a base's while one is fetched. Those of a history that has yet to be copied do not count as held.
 func (f *Fetcher) Progress() (have, want, bytes uint64) {
-	want = f.want.Load()
-	return min(f.ledger.Held(), want), want, f.bytes.Load()
+	if base := f.base.Load(); base != nil {
+		return base.Lacks(), base.Proof().Pages, f.bytes.Load()
+	}
+	floor := f.ledger.Floor()
+	want = max(f.want.Load(), floor)
+	return max(min(f.ledger.Held(), want), floor) - floor, want, f.bytes.Load()
 }
 
 // Servers returns how many peers have served pages since it was last called.

@@ -30,6 +30,9 @@ func (l *Ledger) Size() (bytes, lacking int64) {
 	return l.log.start(l.log.len()), l.log.start(l.log.floor.Load())
 }
 
+// Floor returns how many of the log's first pages the ledger has yet to copy.
+func (l *Ledger) Floor() uint64 { return l.log.floor.Load() }
+
 // A Fetch gives a sink the pages that it lacks of a log. Only the number and the root of those pages are set in proof.
 type Fetch func(proof *cert.Checkpoint, into Sink) error
 

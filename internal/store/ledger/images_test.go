@@ -544,6 +544,31 @@ func TestOldVersionsAreQuickToFindAfterAStartFromImages(t *testing.T) {
 	}
 }
 
+// The name has more milestones than are read together.
+func TestMilestonesAreReadFromTheImageAndChecked(t *testing.T) {
+	m := newImaged(t)
+	l, versions := m.open(m.disk), m.newest[:1:1]
+	for len(versions) < 70*256 {
+		versions = append(versions, sure(versions[len(versions)-1].Next().With([]record.Share{{}})))
+	}
+	for some := range slices.Chunk(versions[1:], 6000) {
+		m.Commit(l, some...)
+		tend(l)
+	}
+	l = m.open(m.disk)
+	for _, rotten := range []bool{false, true} {
+		if name := imageOf(versions[0]); rotten {
+			m.disk.Flip(name, int64(len(m.disk.Contents()[name])-200))
+		}
+		for version := 250; version < len(versions); version += 256 {
+			slot := versions[version].Slot()
+			if sure(l.History(slot, 1))[0].Digest() != versions[version].Digest() || l.HistoryReads(slot, 1) != 6 {
+				t.Fatalf("version %d takes %d reads", slot.Version, l.HistoryReads(slot, 1))
+			}
+		}
+	}
+}
+
 func TestAnImportLeavesImagesUnlessItIsAbandoned(t *testing.T) {
 	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
 	g.Import(faultfs.NewMemory(), 3000)

@@ -159,10 +159,13 @@ func (l *Ledger) goesOn(err error) bool {
 func (l *Ledger) CheckPages() bool {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
+	if l.checkBase() { // It comes first, since votes may need it, and a long history takes weeks.
+		return true
+	}
 	l.checked = max(l.checked, l.log.floor.Load())
 	first, end := l.checked, min(l.unchecked, l.log.len())
 	if first >= end {
-		return l.checkBase()
+		return false
 	}
 	var rows []byte
 	for end = l.log.fit(first, end, 16*MaxPage); l.checked < end; l.checked++ {

@@ -61,7 +61,9 @@ func (d *Draft) Write() {
 		return
 	}
 	if d.old != nil {
-		d.milestones = append(d.milestones, d.old.milestones...)
+		if d.milestones, d.err = d.old.milestones(d.milestones, 0, len(d.old.shelves)); d.err != nil {
+			return
+		}
 	}
 	slices.SortFunc(d.milestones, bySlot)
 	x := newIndex(names)
@@ -71,7 +73,7 @@ func (d *Draft) Write() {
 	d.spare, d.err = openImage(d.config.FS, d.part)
 	if d.err == nil {
 		x.finish()
-		d.spare.trailer, d.spare.index, d.spare.milestones = d.trailer, x, d.milestones
+		d.spare.trailer, d.spare.index = d.trailer, x
 	}
 }
 
@@ -124,9 +126,14 @@ func (d *Draft) encode(file io.Writer, x *index) error {
 		add(&next)
 	}
 	x.add(out[indexed:])
-	for i := range d.milestones {
-		next.set(&d.milestones[i])
-		out = append(out, next[:]...)
+	for some := range slices.Chunk(d.milestones, shelfEntries) {
+		write(out)
+		out = out[:0]
+		for i := range some {
+			next.set(&some[i])
+			out = append(out, next[:]...)
+		}
+		x.shelves = append(x.shelves, newShelf(out))
 	}
 	d.Milestones = uint32(len(d.milestones))
 	out, _ = binary.Append(out, binary.LittleEndian, d.trailer)

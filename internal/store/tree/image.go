@@ -44,10 +44,9 @@ type image struct {
 	part int
 	file disk.Reader
 	trailer
-	index      // empty until the image has been checked
-	milestones []Entry
-	damaged    atomic.Bool
-	worn       atomic.Bool // see isWorn
+	index   // empty until the image has been checked
+	damaged atomic.Bool
+	worn    atomic.Bool // see isWorn
 }
 
 type trailer struct {
@@ -63,6 +62,8 @@ type index struct {
 	starts []uint32 // for each of so many equal ranges of keys, the first block whose key is not before it
 	taken  sieve
 	parity parity
+
+	shelves []shelf // of the milestones
 }
 
 // A block is the least that is read. Its key is that of its first name.
@@ -165,7 +166,7 @@ func (im *image) readWhole() error {
 		return with.raw
 	}
 	sound := bytes.Equal(next(len(imageLine)), imageLine)
-	im.index, im.milestones = newIndex(im.len()), nil
+	im.index = newIndex(im.len())
 	var last packed
 	for left := im.len(); left > 0 && sound && err == nil; left -= chunkBlocks * blockEntries {
 		entries, before := next(min(left, chunkBlocks*blockEntries)*entrySize), &last
@@ -177,8 +178,8 @@ func (im *image) readWhole() error {
 		last = *before
 		im.add(entries)
 	}
-	for left := im.Milestones; left > 0 && sound && err == nil; left-- {
-		im.milestones = append(im.milestones, (*packed)(next(entrySize)).entry())
+	for left := int(im.Milestones); left > 0 && sound && err == nil; left -= shelfEntries {
+		im.shelves = append(im.shelves, newShelf(next(min(left, shelfEntries)*entrySize)))
 	}
 	trailer, _ := binary.Append(nil, binary.LittleEndian, im.trailer)
 	sound = bytes.Equal(next(len(trailer)), trailer) && sound

@@ -13,7 +13,6 @@ package tree
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -93,10 +92,12 @@ func (t *Tree) Nearest(slot record.Slot) (Entry, error) {
 	if e, ok := p.milestones[slot]; ok {
 		return e, nil
 	}
-	if p.image != nil {
-		if at, ok := slices.BinarySearchFunc(p.image.milestones, slot, func(e Entry, s record.Slot) int { return e.Slot.Compare(s) }); ok {
-			return p.image.milestones[at], nil
-		}
+	newest, err := p.get(&slot.Name)
+	if err != nil || newest.Slot.Version <= slot.Version {
+		return newest, err
 	}
-	return p.get(&slot.Name)
+	if e, err := p.image.milestone(slot); err != nil || e.Place != 0 {
+		return e, err
+	}
+	return newest, nil
 }
