@@ -33,6 +33,15 @@ func (w *world) signBlind(name string) *record.Record {
 	return claim
 }
 
+// raceFor has some clients claim a name with no look at it, if a release is still its newest record.
+func (w *world) raceFor(release *record.Record) {
+	for range oneOf(w, 0, 1, 2, 3) {
+		if w.referee.newest[release.Slot().Name] == release {
+			w.submit(w.signBlind(release.Name), w.someSeats())
+		}
+	}
+}
+
 // replay enters a name's earlier claims again once it has been released, both as they were sent and with a link.
 func (a *adversary) replay(release *record.Record) {
 	earlier := a.referee.blind[release.Name]
@@ -55,6 +64,7 @@ func (r *referee) slotOf(claim *record.Record) record.Slot {
 func (r *referee) meetWinner(winner *record.Record) *known {
 	if sent := r.records[winner.AsSigned().Digest()]; sent != nil && sent.Digest() != winner.Digest() {
 		r.filled[sent.Digest()], r.records[winner.Digest()] = winner, &known{winner, sent.valid, sent.made}
+		r.meet(winner, sent.valid) // Nothing else may have been made for its slot.
 		if winner.Held() {
 			r.note("claims moved behind a release")
 		}
@@ -74,6 +84,7 @@ func (r *referee) judgeTenure(winner, before *record.Record, made time.Duration)
 	if winner.Released() {
 		if r.releasedAt[winner.Digest()] = r.now; len(r.blind[winner.Name]) > 0 {
 			r.after(r.upTo(3*time.Second), func() { r.adversary.replay(winner) })
+			r.after(r.upTo(3*r.limits.TickAfter), func() { r.raceFor(winner) })
 		}
 	}
 }
