@@ -61,4 +61,8 @@ func TestAMergedReportHasTheServersCosts(t *testing.T) {
 	if r.PerWrite.OperatorMicroseconds <= 0 || r.PerWrite.BytesBetweenOperators <= 0 || r.DecidingRound[report.Folded] == 0 || r.Lies["withhold"] == 0 {
 		t.Errorf("per write %+v, deciding rounds %v, lies %v", r.PerWrite, r.DecidingRound, r.Lies)
 	}
+	const honest = int(workload.Operators) - 1
+	if len(r.Stages[0].Operators) != honest || len(r.Machines) != honest+1 || r.Leaving[0].Completed != r.Phases[0].ClaimUncontested.Completed {
+		t.Errorf("stages %+v, machines %+v, and %d claims left their clients", r.Stages, r.Machines, r.Leaving[0].Completed)
+	}
 }

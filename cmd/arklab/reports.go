@@ -101,6 +101,26 @@ number of operations that were left unresolved. A run's last line ends with what
 	}
 }
 
+func breakdownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "breakdown RUN",
+		Short: "Print where the time went in each phase of a run",
+		Long: `Print where the time went in each phase of a run: what clients waited for, each stage at the honest operators, and how the machines
+spent their cores. A figure of several machines is given for the middle one, for the one that 90% do not exceed, and for the last.
+
+` + runsHelp,
+		Example: "  arklab breakdown 'parts/r*.json'",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			runs, err := readRuns(args)
+			if err == nil {
+				runs[0].Breakdown(cmd.OutOrStdout())
+			}
+			return err
+		},
+	}
+}
+
 func plotCommand() *cobra.Command {
 	var options plot.Options
 	var out string

@@ -46,6 +46,7 @@ func flatten(c operator.Causes) report.Counts {
 type Account struct {
 	Stats
 	Shard  int // or -1 for a standalone mirror
+	Number int // its seat, or its place among the mirrors
 	Honest bool
 }
 
@@ -57,9 +58,9 @@ func (c *Cluster) Accounts() (all Accounts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.processes {
-		a := Account{Stats: p.total(), Shard: -1, Honest: c.honest(p)}
+		a := Account{Stats: p.total(), Shard: -1, Number: p.Server.Mirror, Honest: c.honest(p)}
 		if p.isOperator() {
-			a.Shard = p.Server.Shard
+			a.Shard, a.Number = p.Server.Shard, p.Server.Seat
 		}
 		all = append(all, a)
 	}
@@ -127,6 +128,12 @@ func (s *Server) serveAccount(ctx context.Context, own net.Addr) {
 	}
 }
 
+// MeterBeside returns the Meter of a machine in a seat's city. Its link is the one that leads to the next seat.
+func MeterBeside(genesis *roster.Genesis, seat int) report.Meter {
+	operators := genesis.Roster.Operators
+	return report.NewMeter(operators[(seat+1)%len(operators)].Addrs[0])
+}
+
 // A Poller keeps the accounts of a cluster on other machines.
 type Poller struct {
 	mu      sync.Mutex
@@ -135,25 +142,25 @@ type Poller struct {
 
 type polled struct {
 	process
-	shard  int
-	honest bool
+	shard, number int
+	honest        bool
 }
 
 // Poll asks every server for its account four times a second, until ctx ends.
 func Poll(ctx context.Context, w *workload.Workload, genesis *roster.Genesis) *Poller {
 	p := new(Poller)
-	follow := func(addr string, shard int, honest bool) {
-		s := &polled{shard: shard, honest: honest}
+	follow := func(addr string, shard, number int, honest bool) {
+		s := &polled{shard: shard, number: number, honest: honest}
 		p.servers = append(p.servers, s)
 		go p.follow(ctx, s, "http://"+net.JoinHostPort(accountAddr(addr)))
 	}
 	for seat, o := range genesis.Roster.Operators {
 		for shard, addr := range o.Addrs {
-			follow(addr, shard, w.Liar(seat) == nil)
+			follow(addr, shard, seat, w.Liar(seat) == nil)
 		}
 	}
-	for _, addr := range genesis.Mirrors {
-		follow(addr, -1, true)
+	for number, addr := range genesis.Mirrors {
+		follow(addr, -1, number, true)
 	}
 	return p
 }
@@ -186,7 +193,7 @@ func (p *Poller) Accounts() (all Accounts) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, s := range p.servers {
-		all = append(all, Account{s.total(), s.shard, s.honest})
+		all = append(all, Account{s.total(), s.shard, s.number, s.honest})
 	}
 	return all
 }

@@ -39,7 +39,7 @@ func (p *process) live() bool { return p.input != nil && p.stats.State == wire.L
 // total adds up all the process's lives.
 func (p *process) total() Stats {
 	t := Stats{Wire: p.past.Wire + p.stats.Wire, CPU: p.past.CPU + p.stats.CPU, PeakRSS: max(p.past.PeakRSS, p.stats.PeakRSS), Lies: report.Counts{}}
-	t.Started, t.Core, t.Strain = p.stats.Started, p.stats.Core, p.stats.Strain // of this life alone
+	t.Started, t.Core, t.Strain, t.Machine = p.stats.Started, p.stats.Core, p.stats.Strain, p.stats.Machine // of this life alone
 	t.Work = p.past.Work.plus(p.stats.Work)
 	t.Lies.Add(p.past.Lies)
 	t.Lies.Add(p.stats.Lies)

@@ -61,7 +61,7 @@ func (l *Load) populate(ctx context.Context) error {
 		if l.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
-		c, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: l.Genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: l.signed})
+		c, err := client.Dial(ctx, l.clientConfig(dial, mirrors))
 		if err != nil {
 			return err
 		}
@@ -239,7 +239,7 @@ func (l *Load) arrive(c *caller) bool {
 		l.count("one_shot_dials")
 		return dial(ctx, addr)
 	}
-	made, err := client.Dial(context.Background(), client.Config{Reveal: true, Genesis: l.Genesis, Memory: client.NoMemory, Dial: counted, BeforeSend: l.signed})
+	made, err := client.Dial(context.Background(), l.clientConfig(counted, nil))
 	if err != nil {
 		panic(err) // the long-lived clients were made from the same genesis
 	}

@@ -15,6 +15,7 @@ type Recorder struct {
 	// An operation is counted in one row of its phase. The phase's totals are added up only when they are asked for.
 	phases  [][workload.Operators]bySort
 	seconds []row
+	leaving []Histogram // by phase
 
 	delayed   roster.Set // cities
 	undelayed []row      // the seconds again, without those cities; nil if there are none
@@ -31,7 +32,7 @@ type cell struct {
 
 // NewRecorder has room for operations that end within longest.
 func NewRecorder(phases int, longest time.Duration) *Recorder {
-	return &Recorder{phases: make([][workload.Operators]bySort, phases), seconds: make([]row, longest/time.Second+1)}
+	return &Recorder{phases: make([][workload.Operators]bySort, phases), seconds: make([]row, longest/time.Second+1), leaving: make([]Histogram, phases)}
 }
 
 // SetDelayed names the cities that Span.Undelayed leaves out. It must be called before anything is counted.
@@ -96,6 +97,17 @@ func (r *Recorder) Complete(t Ticket, now time.Duration) {
 	for _, row := range r.inSeconds(make([]*row, 0, 2), t.City, now) {
 		row[t.Class].completions.Add(1)
 	}
+}
+
+// Leave counts a claim that has been sent to its first seat.
+func (r *Recorder) Leave(t Ticket, now time.Duration) { r.leaving[t.Phase].Add(now - t.Due) }
+
+// Leaving returns what Leave has counted, by phase.
+func (r *Recorder) Leaving() (phases []Stats) {
+	for i := range r.leaving {
+		phases = append(phases, Stats{Offered: r.leaving[i].Count(), Histogram: &r.leaving[i]})
+	}
+	return phases
 }
 
 // Refuse counts a refusal that the client has stopped retrying.

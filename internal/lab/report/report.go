@@ -142,7 +142,9 @@ type Report struct {
 	Causes        Counts         `json:"causes,omitempty"` // of views that ended, of complaints and of refusals
 	WonByLiars    uint64         `json:"won_by_liars"`
 	Stolen        uint64         `json:"stolen"`
-	Stages        []Stages       `json:"stages,omitempty"` // by phase
+	Stages        []Stages       `json:"stages,omitempty"`  // by phase
+	Leaving       []Stats        `json:"leaving,omitempty"` // by phase
+	Machines      []Machine      `json:"machines,omitempty"`
 	PerWrite      PerWrite       `json:"per_write"`
 	Counts        Counts         `json:"counts"`
 	Convicted     []int          `json:"convicted"`
@@ -182,6 +184,8 @@ func (r *Report) Merge(part *Report) error {
 	r.Counts.Add(part.Counts)
 	r.Causes.Add(part.Causes)
 	r.Stages = append(r.Stages, part.Stages...) // Only the first part has any.
+	r.Machines = append(r.Machines, part.Machines...)
+	r.AddLeaving(part.Leaving)
 	r.WonByLiars += part.WonByLiars
 	r.Convicted = append(r.Convicted, part.Convicted...)
 	slices.Sort(r.Convicted)

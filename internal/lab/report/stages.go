@@ -5,12 +5,21 @@ import (
 	"strings"
 )
 
-// Stages say where the honest operators' time went in one phase. Each figure is that of the operator with the worst.
+// Stages say where the honest operators' time went in one phase. Each figure but Operators is that of the operator with the worst.
 type Stages struct {
 	Times   []StageTime `json:"times"`
 	Batches float64     `json:"batches_per_s"`
 	Loop    float64     `json:"loop_busy"`
 	Cores   float64     `json:"cores_busy"`
+
+	Operators []OperatorStages `json:"operators,omitempty"`
+}
+
+// OperatorStages are those of one operator.
+type OperatorStages struct {
+	Seat  int         `json:"seat"`
+	Times []StageTime `json:"times"`
+	Loop  float64     `json:"loop_busy"`
 }
 
 // A StageTime is how long one stage took. docs/monitoring.md explains the names.
