@@ -8,3 +8,81 @@ They were written before the machines were started. One machine offers 5% of the
    That takes 13 operators, the guide's 39 relays, and 39 machines for the load. With fewer of those, the newcomers' packets would be what is measured.
 2. **What does each large change gain there?** The same machines run again after it.
 3. **What limits one shard at 100,000 claims a second?**
+
+## The setting
+
+There were 13 operators of 8 cores, 39 relays of 4 and 39 load machines of 4, in [the usual 8 sites](protocol-4-on-separate-machines.md#on-separate-machines), with 0.1% loss and packets of 1,500 bytes. The workloads were unchanged.
+**These are less than [the guide](../docs/sizing.md) asks for.** Each machine's packets go through a tunnel on its own cores, which carries 45 to 70 MB/s where the guide wants 125. The hosts also withhold cores, and differ from one series to the next. **Every figure is one run**, and no run had a violation.
+
+`arklab breakdown` prints most rows of these tables for any run. A temporary patch also traced one write in 16 from its client through the seat that carried it, every block at every operator, and the bytes of each kind of message. The cores are from /proc.
+
+**The limit** is the time of a claim's messages over these round trips, with processors and disks that take no time. They are the way to the nearest honest seat, its bundle, the receipts, the proposal, two votes, five shares, nine endorsements and the reply. Each step waits for the quorum that it needs, and beside determined liars only the nine honest operators count.
+The rate is no limit: an honest seat must send about 25 MB/s of bundles and shares, and needs about 3 cores for 40,000 claims a second, half of them the liars'.
+
+## Before: the registry collapses
+
+These are of f9346cf2, on EPYCs of family 25. [reports/where-the-time-goes](reports/where-the-time-goes) has the summaries. A claim is given up after 30 s.
+
+| Workload | Claims' p99 by phase, s | Claims with no outcome | Changes of view | Dials for each newcomer |
+|---|---|--:|--:|--:|
+| `claims` | 1.04, 1.53, 1.37, 1.46 | 0 | 0 | 15 |
+| `leader` | 1.88, 1.88, 1.59 | 0 | 2 | 13 |
+| `bad-leader` | 1.8, 28, 30 | 72% | 19 | 62 |
+| The same with 2% newcomers in place of 25% | 2.0, 30, 30 | 69% | 19 | 22 |
+| `bad-leader` on 95d457b7 | 2.3, 30, 30 | 50% | 10 | 42 |
+| `siege` | 2.9, 30, 20, 15 | 8% | 2 | 17 |
+
+The table is of `bad-leader` at 2d40453a, on EPYCs of family 26. That run was cut off after 45 s, so it leaves out the claims that were still waiting then. "Typical" is the mean of the middle fifth.
+
+|  | Before the attack, 1 to 8 s | Under attack, 25 to 38 s |
+|---|---|---|
+| **A claim, ms: median; p99** | **693; 981** | **6,978; 21,524** |
+| The limit: median city; farthest | 463; 533 | 763; 871 |
+| **Its phases, ms: typical; slowest 1%** | |  |
+| Until it leaves the client | 7; 42 | 2,688; 5,895 |
+| Until it reaches the seat that carries it | 7; 27 | 1,284; 13,718 |
+| At that desk | 11; 10 | 314; 223 |
+| Nine receipts | 199; 231 | 448; 326 |
+| The log | 264; 278 | 569; 481 |
+| Copies, and five shares | 59; 51 | 91; 84 |
+| Opening and drawing | 15; 16 | 93; 33 |
+| Nine endorsements | 96; 71 | 348; 326 |
+| The reply | 9; 37 | 469; 1,146 |
+| A loser's lookup | 29; 296 | 582; 885 |
+| Refusals of it | 0.0; 0.0 | 1.3; 6.6 |
+| **A typical block, ms after its first decision: half of the honest operators; 90%; the last** | |  |
+| Decided | 25; 42; 51 | 25; 54; 75 |
+| Five shares in hand | 77; 95; 114 | 116; 144; 176 |
+| Drawn | 89; 116; 131 | 150; 234; 374 |
+| Certified | 192; 209; 215 | 548; 597; 647 |
+| Last to draw | seat 12 in 56%, with 0.4 cores withheld | seat 7 in 64%, with 3.0 cores withheld |
+| **An honest operator's 8 cores: half; 90%; most** | |  |
+| Computing | 2.1; 2.2; 2.3 | 2.3; 2.5; 2.7 |
+| Sending and receiving: its system calls, the kernel and the tunnel | 2.4; 2.6; 2.7 | 2.4; 2.7; 2.7 |
+| Waiting for the disk | 0.1; 0.2; 0.2 | 0.1; 0.1; 0.1 |
+| Withheld by the host | 0.6; 1.7; 2.3 | 0.6; 1.2; 3.0 |
+| Idle, waiting for peers | 2.5; 2.8; 2.9 | 2.5; 2.9; 3.0 |
+| Its link, MB/s out | 37; 43; 47 | 37; 44; 46 |
+| A relay's 4 cores that were not idle | 2.3; 2.5; 2.6 | 2.9; 3.1; 3.4 |
+| A load machine's | 2.3; 2.9; 3.7 | 3.7; 3.8; 3.9 |
+
+**The operators mostly waited.** Inside the registry a claim took 1.5 s, which is twice the limit, and the slowest claims took no longer there. They waited outside, for two reasons.
+
+- **The seats let in too little.** Only 13,000 to 20,000 items a second became due, the liars' among them. Four ends of epochs each stopped the log for 1 to 4 s. After each, the windows opened until a link was full, read a queue, and shut. So a backlog never drained.
+- **The waiting newcomers dialled.** Each load machine made 2,900 connections a second, and was full.
+
+**The last operator was last because its host withheld its cores.** Beside four silent liars every quorum waits for it. Before the attack it was the farthest, in Sydney.
+
+Half of an honest operator's link went to its mirrors, and not to its peers.
+
+| MB/s from an honest operator | Before the attack | In a stall | Under attack |
+|---|--:|--:|--:|
+| Bundles, and copies of them | 11.1 | 5.3 | 14.3 |
+| Shares | 3.9 | 0.7 | 2.4 |
+| Votes, reports and blocks | 1.1 | 2.1 | 2.6 |
+| Outcomes and refusals for clients | 2.0 | 2.3 | 4.3 |
+| Statements for mirrors | 0.7 | 1.3 | 1.3 |
+| [Certificates for mirrors](lookup-tail.md#one-copy-of-a-certificate) | 2.2 | **9.8** | **8.5** |
+| [Pages for mirrors](one-feed-for-a-city.md#it-fell-apart-when-a-rush-began) | **15.5** | under 0.3 | 1.4 |
+
+We tried pacing all of an operator's messages but its votes to 32 MB/s. No packet was dropped then, and the queue between operators stayed under 20 ms. But the pages took the bundles' turns, and it collapsed before the attack began. It was not kept.
