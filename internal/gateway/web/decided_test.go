@@ -4,8 +4,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -25,17 +28,26 @@ func TestAClaimThatHasWonNeedsNoAllowanceInThePage(t *testing.T) {
 	o.holds(`!mine.hidden`)
 }
 
-// No seat answers the claim of version 1, as none would before the window's end.
-func TestThePageFindsThatANameIsReleasedWithoutWaitingForADraw(t *testing.T) {
+func TestThePageEntersADrawForAReleasedNameWithNoLookAtIt(t *testing.T) {
 	const year2100 = 4_118_000_000
 	rules := roster.DefaultRules()
 	rules.Opening = roster.Opening{DrawUntil: year2100, DrawCheckpoints: 1, ClaimsPerDay: 10, ClaimsBurst: 10}
 	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{Rules: &rules})
 	path, c, former := filepath.Join(t.TempDir(), "owner"), cluster.Client(), record.GenerateKey()
-	must(c.Release(t.Context(), must(c.Claim(t.Context(), "shop", record.Sole(former.Public()), nil, former)).Certified.Record, former))
-	gateway := http.NewServeMux()
-	gateway.Handle("/", httpapi.New(c, nil))
-	gateway.HandleFunc("/v1/claims", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	first := must(c.Claim(t.Context(), "shop", record.Sole(former.Public()), nil, former)).Certified.Record
+	release := must(c.Release(t.Context(), first, former)).Certified.Record
+	isBehind := func(s client.Status) bool { return s.Checkpoint == nil || s.Checkpoint.Number <= release.ReleasedIn }
+	for slices.ContainsFunc(c.Status(t.Context()), isBehind) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	api, gateway := httpapi.New(cluster.Client(), nil), http.NewServeMux()
+	gateway.Handle("/", api)
+	gateway.HandleFunc("/v1/names/shop.ark", func(w http.ResponseWriter, r *http.Request) {
+		if must(c.Lookup(t.Context(), "shop")).Record.Released() {
+			t.Error("the page has looked the name up while it was free")
+		}
+		api.ServeHTTP(w, r)
+	})
 	server := httptest.NewServer(gateway)
 	t.Cleanup(server.Close)
 
@@ -43,5 +55,5 @@ func TestThePageFindsThatANameIsReleasedWithoutWaitingForADraw(t *testing.T) {
 	b.openKey(path, "#keys", must(keyfile.Generate(path)).Public().Checksummed())
 	b.fill("wanted", "shop")
 	b.click("#claim")
-	b.expect("#review[open]", "which was released")
+	b.outcome("Saved.*shop.ark version 3")
 }

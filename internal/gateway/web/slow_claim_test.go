@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -12,7 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 )
 
-// The owner edits and releases the name from another machine, while the page's lookup after its claim is on its way.
+// The owner edits and releases the name from another machine, before the page has heard of its claim.
 func TestASlowClaimInThePageDoesNotUndoARelease(t *testing.T) {
 	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
 	path := filepath.Join(t.TempDir(), "owner")
@@ -23,8 +25,12 @@ func TestASlowClaimInThePageDoesNotUndoARelease(t *testing.T) {
 	})
 	api := httpapi.New(cluster.Client(), nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/names/shop.ark" {
+		if r.URL.Path == "/v1/claims" { // The first outcome is lost, and the seat then shows the newest version.
+			body := must(io.ReadAll(r.Body))
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			api.ServeHTTP(httptest.NewRecorder(), r.WithContext(ctx))
 			overtake()
+			r.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		api.ServeHTTP(w, r)
 	}))
@@ -34,17 +40,14 @@ func TestASlowClaimInThePageDoesNotUndoARelease(t *testing.T) {
 	b.openKey(path, "#keys", owner.Public().Checksummed())
 	b.fill("wanted", "shop")
 	b.click("#claim")
-	b.outcome("Saved.*shop.ark version 1 is certified")
+	b.outcome("Saved.*shop.ark version 1.*moved on to version 3")
 
-	t.Log("a second claim is identical and comes after the release, so only its owner can say that it is a new one")
-	b.fill("wanted", "shop")
-	b.click("#claim")
-	b.expect("#review[open]", "released it in version 3")
-	b.click("#review[open] .cancel")
-	b.outcome("Free")
 	if version := must(other.Lookup(ctx, "shop")).Record.Version; version != 3 {
 		t.Fatal("the release is undone: the name is at version", version)
 	}
-	b.agree("#claim", "released it in version 3")
+
+	t.Log("that claim has had its outcome, so another is a new one")
+	b.fill("wanted", "shop")
+	b.click("#claim")
 	b.outcome("Saved.*shop.ark version 4 is certified")
 }

@@ -92,6 +92,7 @@ func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
 				w.insistAt(rotten, setOf(0))
 				// A tick that is already on its way would take the turns back from the script, and blame the operator for stopping.
 				w.until(func() bool { return victim.holds(rotten.Slot()) && !victim.poked })
+				rotten = w.referee.winners[rotten.Slot()] // with a release's date
 				at := strings.Index(victim.disk.Contents()["ledger-pages"], string(rotten.Bytes()))
 				w.assume(at > 0 && victim.disk.Flip("ledger-pages", int64(at)+20))
 
