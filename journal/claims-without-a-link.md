@@ -28,7 +28,7 @@ Twenty plain claims of released names, from new clients on the simulated clock, 
 - A claim has two more integers, which take 2 to 8 bytes, and an update has one.
 - A new client signs and seals after its handshake, and no longer during it.
 - A certified release has another digest than the one that its owner signed, so nobody can sign a claim ahead of a release.
-- A new process cannot tell its claim from a repetition of one that was saved and released. The home's entries, a Client's memory of unknown outcomes, `Repeated` and `--job` each cover a retry.
+- A new process cannot tell its claim from a repetition of one that was saved and released. A home's entries, a Client's memory of unknown outcomes, `Repeated` and `--job` each cover a retry.
 - The fold reads one record for a claim of a name that has been edited.
 
 ## What still shows a name

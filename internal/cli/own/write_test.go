@@ -519,6 +519,7 @@ func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) 
 	if output := u.Want(exit.OK, claim...); !strings.Contains(output, "Saved: shop.ark version 3") {
 		t.Error(output)
 	}
+	u.Want(exit.Duplicate, claim...)
 	u.Want(exit.OK, "release", "shop", "--yes", "--from", "3")
 	u.Want(exit.Duplicate, claim...)
 	u.WantVersion(u.Cluster.Client(), 4)

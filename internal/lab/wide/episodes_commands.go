@@ -55,6 +55,7 @@ func (l *load) repeatCommands() {
 	slices.Sort(codes)
 	demand("one change from four homes at once", codes, []int{exitOK, exitDuplicate, exitDuplicate, exitDuplicate}, 5)
 
-	demand("a release and the claim again", []int{run(home, "release", "--yes"), run(home, "claim", first)}, []int{exitOK, exitLost}, 6)
-	demand("the claim with --from, and the release again", []int{run(home, "claim", first, "--from", "6"), run(home, "release", "--yes")}, []int{exitOK, exitLost}, 7)
+	// A plain claim so soon after the release would show the name to thieves.
+	demand("a release and the claim again", []int{run(home, "release", "--yes"), run(home, "claim", first, "--from", "6")}, []int{exitOK, exitOK}, 7)
+	demand("the claim with its --from, and the release again", []int{run(home, "claim", first, "--from", "6"), run(home, "release", "--yes")}, []int{exitDuplicate, exitLost}, 7)
 }
