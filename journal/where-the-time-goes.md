@@ -86,3 +86,28 @@ Half of an honest operator's link went to its mirrors, and not to its peers.
 | [Pages for mirrors](one-feed-for-a-city.md#it-fell-apart-when-a-rush-began) | **15.5** | under 0.3 | 1.4 |
 
 We tried pacing all of an operator's messages but its votes to 32 MB/s. No packet was dropped then, and the queue between operators stayed under 20 ms. But the pages took the bundles' turns, and it collapsed before the attack began. It was not kept.
+
+**The load generator has next to nothing of its own to save.** In `claims`, 3% of its processor time was outside the client library, the kernel and the runtime. The rest is what real clients do: 15% each for TCP connections and for handshakes, 19% for verifying, and 8% for a newcomer's key exchanges.
+To share any of that among clients would ease the workload. So it is late when the clients' own work grows, and the cure is for them to dial less.
+
+## Pushing one shard to its limit
+
+These are of 904cf6b0, on 13 operators and 13 load machines of 8 cores (EPYC family 25, with AVX-512), in the same sites. They had packets of 60,000 bytes, no relays, `--lanes 4` and `--submit`. Machines of 16 cores were not to be had.
+
+**One shard still carries about 50,000 claims a second, and not the 100,000 that we aim at.** `capacity-steps.json` offers 60,000, 80,000 and 100,000 beside careless liars.
+
+| | Refused or unresolved, at 60,000 | At 100,000 | Median at 60,000, s | An operator's processor for a write, µs |
+|---|--:|--:|--:|--:|
+| The defaults | 27% | 42% | 3.0 | 83 |
+| `vector_curves` at all seats | 17% | 37% | 2.6 | 72 |
+
+**The loop is the limit.** At 60,000 it was busy for 92 to 96% of the time, and a vote took 60 ms at the median, while 1.3 cores were idle and the hosts withheld 1.4. Over half of the loop's time is the desk's: taking claims, their copies for other seats, and answering them. Cheaper curves therefore add little.
+
+`ladder.json` has 13 connected clients send uncontested claims in steps of 8 s, beside four silent seats. [CometBFT](ordered-log.md#on-real-packets) ran on the same machines, with its defaults as we had tuned them. Cells are the median and the p99, in seconds.
+
+| Claims a second | 5,000 | 10,000 | 20,000 | 30,000 | 40,000 | 60,000 |
+|---|---|---|---|---|---|---|
+| This registry | 0.86, 1.09 | 0.86, 1.12 | 0.90, 2.09 | 0.95, 2.06 | 0.94, 1.36 | 1.79, 4.8, with 10% refused |
+| CometBFT | 0.84, 1.38 | 1.02, 1.67 | 2.03, 7.4 | 5.9, 49, with 37% unresolved | 63% unresolved | 97% unresolved |
+
+CometBFT keeps a p99 of 1.5 s up to 5,000 claims a second. We kept it at 10,000 and at 40,000. The two steps between missed it by the clients of two load machines, whose hosts withheld half of their cores. In the other eleven cities it was at most 1.31 s. CometBFT refuses nothing, so each of its steps inherits the last one's backlog, and that also spoils the p99 at 20,000. Its claims are not sealed.
