@@ -31,8 +31,12 @@ func (w Work) plus(v Work) Work {
 
 // flatten returns those of an operator's causes that have occurred, under names such as "lookups/link".
 func flatten(c operator.Causes) report.Counts {
+	return flattenKinds(map[string]report.Counts{"views": c.Views, "complaints": c.Complaints, "writes": c.Writes, "lookups": c.Lookups})
+}
+
+func flattenKinds(kinds map[string]report.Counts) report.Counts {
 	flat := report.Counts{}
-	for kind, counts := range map[string]report.Counts{"views": c.Views, "complaints": c.Complaints, "writes": c.Writes, "lookups": c.Lookups} {
+	for kind, counts := range kinds {
 		for why, count := range counts {
 			if count > 0 {
 				flat[kind+"/"+why] = count
@@ -88,7 +92,7 @@ func (all Accounts) Usage() (cpu, bytes report.ByRole) {
 }
 
 // ReportWork adds to a report what the logs have done since the earlier accounts. An operator misses what happens while it is
-// down, so each figure is the highest that any honest operator of the shard has counted. The causes are added up over the honest operators.
+// down, so each figure is the highest that any honest operator of the shard has counted. The causes are added up over the honest servers.
 func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 	var shards [roster.MaxShards]Work
 	for i, a := range all {
@@ -96,6 +100,8 @@ func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 			most, now, then := &shards[a.Shard], a.Work, earlier[i].Work
 			most.Won, most.Early = max(most.Won, now.Won-then.Won), max(most.Early, now.Early-then.Early)
 			most.Views, most.Epochs = max(most.Views, now.Views-then.Views), max(most.Epochs, now.Epochs-then.Epochs)
+		}
+		if a.Honest {
 			for cause, count := range a.Causes {
 				if before := earlier[i].Causes[cause]; count > before {
 					r.Causes.Add(report.Counts{cause: count - before})

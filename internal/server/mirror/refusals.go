@@ -24,3 +24,14 @@ func (s *Service) Refused() map[string]uint64 {
 	}
 	return counts
 }
+
+// Refused implements Health.
+func (m *standalone) Refused() map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, f := range m.followers {
+		for cause, names := range f.Refused() {
+			counts[cause] += names
+		}
+	}
+	return counts
+}
