@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 )
 
 // ErrMalformed is wrapped by every error of this package.
@@ -200,7 +201,7 @@ func List[T any](c *Codec, list *[]T, limit int, each func(*T, *Codec)) {
 	}
 	*list = nil
 	if n > 0 && c.err == nil {
-		*list = make([]T, 0, min(n, 1+len(c.buf)/32))
+		*list = make([]T, 0, min(n, 1+len(c.buf)/min(max(int(reflect.TypeFor[T]().Size()), 1), 32)))
 	}
 	for i := 0; i < n && c.err == nil; i++ {
 		var zero T

@@ -6,6 +6,7 @@ package headroom
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -22,7 +23,7 @@ const (
 	perTraced = 2
 	// perTracedInARush takes its place as far as AllowForRushes allows. That is at most mostForARush, and at most one
 	// memoryShare of the machine, since other shards may be in the same rush.
-	perTracedInARush, mostForARush, memoryShare = 8, 2 << 30, 8
+	perTracedInARush, mostForARush, memoryShare = 3, 2 << 30, 8
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
 )
@@ -82,7 +83,9 @@ func heap() (live, traced int64) {
 
 // adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
-	debug.SetGCPercent(percent())
+	if next := percent(); isFarFrom(int64(next), "/gc/gogc:percent") {
+		debug.SetGCPercent(next)
+	}
 	setCeiling()
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
 }
@@ -94,7 +97,16 @@ func setCeiling() {
 	metrics.Read(stacks)
 	live, _ := heap()
 	meant := max(live, smallestHeap) * int64(100+percent()) / 100
-	debug.SetMemoryLimit(min(givenLimit, 2*(meant+int64(stacks[0].Value.Uint64()))))
+	if ceiling := min(givenLimit, 2*(meant+int64(stacks[0].Value.Uint64()))); isFarFrom(ceiling, "/gc/gomemlimit:bytes") {
+		debug.SetMemoryLimit(ceiling)
+	}
+}
+
+// isFarFrom reports whether a setting of the runtime's is over an eighth from what is wanted. Each change stops every goroutine.
+func isFarFrom(wanted int64, setting string) bool {
+	sample := []metrics.Sample{{Name: setting}}
+	metrics.Read(sample)
+	return math.Abs(float64(sample[0].Value.Uint64())-float64(wanted)) > float64(wanted)/8
 }
 
 func percent() int {

@@ -7,7 +7,8 @@ import (
 
 // Buffers are shared, so that an idle connection holds none. They are kept apart by size, because a connection is charged for all the
 // room that it holds. If a small reply could get the buffer of a large one, a few hundred readers would fill a Pool, and be closed for it.
-const smallestShift, largestShift = 10, 20
+// The largest have room for a reply with pages, which is a little over a megabyte.
+const smallestShift, largestShift = 10, 21
 
 var (
 	buffers [largestShift + 1]sync.Pool // of which each holds buffers of 1<<index bytes

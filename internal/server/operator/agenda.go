@@ -103,6 +103,18 @@ func (a *agenda) next() (party, func()) {
 	return next, event
 }
 
+// hasVotes reports whether any are waiting that are within their head start.
+func (a *agenda) hasVotes() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for p := votesOf(0); p.isVotes(); p++ {
+		if line := &a.lines[p]; line.events.Len() > 0 && line.used < a.turn {
+			return true
+		}
+	}
+	return false
+}
+
 // charge counts the time that a party's event took.
 func (a *agenda) charge(p party, took time.Duration) {
 	a.mu.Lock()

@@ -30,8 +30,23 @@ func TestEventsGetAsMuchTimeAsTheLastTickTook(t *testing.T) {
 		}
 		o.clock()
 		chancesToVote := 0
-		if o.work(20*time.Millisecond, func() { chancesToVote++ }); done != 20 || chancesToVote != 20 {
+		if o.work(timeForEvents(20*time.Millisecond, false), func() { chancesToVote++ }); done != 20 || chancesToVote != 20 {
 			t.Errorf("%d events of 1 ms were run after a tick of 20, with %d chances to vote", done, chancesToVote)
+		}
+	})
+}
+
+func TestVotesThatHaveComeDuringALongEventGoBeforeTheTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, heard, others := &Operator{agenda: newAgenda(), started: time.Now()}, 0, 0
+		o.post(func() {
+			time.Sleep(10 * time.Millisecond)
+			o.agenda.add(writers, nil, 1, func() { others++ })
+			o.agenda.add(votesOf(1), nil, 1, func() { heard++ })
+		})
+		o.clock()
+		if o.work(time.Millisecond, func() {}); heard != 1 || others != 0 {
+			t.Errorf("%d votes and %d other events were run when the time was up", heard, others)
 		}
 	})
 }

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -135,6 +138,12 @@ func (o *Operator) isRelayed() bool { return o.hasRelays() && o.mirrors.isConnec
 
 func (o *Operator) shard() front.Shard {
 	return front.Shard{Number: o.cfg.Shard, Of: o.verifier.Shards(), Seats: o.verifier.Size()}
+}
+
+// porterCollector exports the porter's processor time and memory, while there is one.
+func (o *Operator) porterCollector() prometheus.Collector {
+	pid := func() (int, error) { return o.PorterPid(), nil }
+	return collectors.NewProcessCollector(collectors.ProcessCollectorOpts{PidFn: pid, Namespace: "ark_porter"})
 }
 
 // PorterPid returns the id of the porter's process, or 0 while there is none.
