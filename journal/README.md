@@ -56,6 +56,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [upgrades](upgrades.md) | testing an upgrade on the files that older releases really left |
 | [images-of-the-tree](images-of-the-tree.md) | the tree of names on disk, and why it is never believed |
 | [segments](segments.md) | a ledger of any length, and a start that does not grow with it |
+| [bases](bases.md) | a newcomer votes before it has the history, and old segments lie on a cheap disk |
 | [audits-remember](audits-remember.md) | how an audit and a lookup notice a second history |
 | [whole-lists](whole-lists.md) | a list of a key's names from which no server can leave one out |
 | [dates-in-pages](dates-in-pages.md) | where the time of each version is kept |

@@ -48,5 +48,4 @@ Each row has the place of the version before, and that is hashed into its page.
 ## What is left
 
 - **The daily check** reads every page, and has no budget in bytes. A start that finds damage in an old segment reads all the pages after it.
-- **A second directory** for old segments needs only `segments.go` and the tables' shelf to look there. Nothing else opens those files.
-- **A base** of live records must give a newcomer each record's place, which the tree's root does not cover. Places are the same at every honest operator, so five can vouch for a base's digest. Or a later revision writes 0, which no client reads. The index needs only the sealed segments' ends and roots, so it can stand without their files.
+- **A second directory** and **a base** of live records [have been built since](bases.md).

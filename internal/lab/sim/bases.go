@@ -86,7 +86,7 @@ func (m *machine) keepHistory(maker *ledger.BaseMaker) {
 					err = extend(into, proof, peer.ledger.Pages(&wire.GetPages{First: into.Lacks(), Count: 2, Size: proof.Pages}))
 				}
 				return err
-			})
+			}, func() error { return nil })
 			if copied {
 				m.note("histories copied", m)
 			}

@@ -20,7 +20,7 @@ const (
 // FetchAsNewcomer is Fetch for an operator. If its ledger is empty, it takes a base in place of the old pages, provided
 // that enough peers offer one. It fetches none of the old pages for a target that is outdated.
 func (f *Fetcher) FetchAsNewcomer(ctx context.Context, target *cert.Checkpoint) error {
-	for f.ledger.MayTakeBase() {
+	for target.Pages > 0 && f.ledger.MayTakeBase() {
 		offers := f.poll(ctx)
 		offer, found := f.ledger.ChooseBase(offers)
 		if !found && f.ledger.IsOutdated(target, offers) {

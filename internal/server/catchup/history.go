@@ -41,7 +41,7 @@ func (f *Fetcher) KeepHistory(ctx context.Context, bytesPerSecond float64) {
 		done string
 		do   func() (bool, error)
 	}{
-		{"copied a segment of the history", func() (bool, error) { return f.copyHistory(ctx, limit) }},
+		{"copied a segment of the history", func() (bool, error) { return f.copyHistory(ctx, limit, pause) }},
 		{"made a base", maker.Make},
 		{"moved a segment to the archive", func() (bool, error) { return f.ledger.Archive(pause) }},
 	}
@@ -70,7 +70,7 @@ func (f *Fetcher) KeepHistory(ctx context.Context, bytesPerSecond float64) {
 	}
 }
 
-func (f *Fetcher) copyHistory(ctx context.Context, limit *rate.Limiter) (bool, error) {
+func (f *Fetcher) copyHistory(ctx context.Context, limit *rate.Limiter, pause func() error) (bool, error) {
 	return f.ledger.CopyHistory(func(proof *cert.Checkpoint, into ledger.Sink) error {
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
@@ -82,5 +82,5 @@ func (f *Fetcher) copyHistory(ctx context.Context, limit *rate.Limiter) (bool, e
 			return into.Extend(r)
 		}}
 		return f.inTurn(ctx, func() error { return f.downloadInto(ctx, proof, 0, paced) })
-	})
+	}, pause)
 }

@@ -134,11 +134,19 @@ func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Restart, dirs [
 			return err
 		}
 	}
+	return advanceFrom(l, source, kept)
+}
+
+// advanceFrom brings l to a checkpoint with the pages of another ledger.
+func advanceFrom(l, source *ledger.Ledger, kept *cert.CertifiedCheckpoint) error {
 	for {
 		if err := l.Advance(kept); !errors.Is(err, ledger.ErrIncomplete) {
 			return err
 		}
 		first := l.Held()
+		if first < source.Floor() {
+			return fmt.Errorf("%w: name a ledger that has it", ledger.ErrNoHistory)
+		}
 		pages, err := ledger.Verify(&kept.Checkpoint, first, source.Pages(&wire.GetPages{First: first, Count: wire.MaxPages, Size: kept.Pages}))
 		if err != nil {
 			return err

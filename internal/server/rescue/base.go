@@ -65,7 +65,7 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 		}
 		// Only the old pages show that a liar's base has its records in their true places, which go into the restart's page.
 		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
-			if !lacksHistory(l) {
+			if l.Floor() == 0 {
 				return l, nil
 			}
 			advice = fmt.Sprintf(". %s lacks its oldest segments: add those of its archive, or name a ledger that has them", nameOf(dir))
@@ -86,24 +86,44 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 		return nil, err
 	}
 	mend(l, others)
+	if l.Checkpoint() != nil && l.Floor() > 0 {
+		return withHistory(l, v, shard, others), nil
+	}
 	return l, nil
+}
+
+// withHistory takes a newcomer's ledger, which lacks its old pages. It returns a view of another that has those and has been brought to the
+// same checkpoint, or else the newcomer's own.
+func withHistory(newcomer *ledger.Ledger, v *cert.Verifier, shard int, others []disk.FS) *ledger.Ledger {
+	k := newcomer.Checkpoint()
+	for _, other := range others {
+		view, err := disk.Scratch(other)
+		if err != nil {
+			continue
+		}
+		l, err := ledger.Open(view, v, shard)
+		if err != nil {
+			continue
+		}
+		if l.Floor() == 0 && advanceFrom(l, newcomer, k) == nil && l.Checkpoint().Checkpoint == k.Checkpoint {
+			newcomer.Close()
+			return l
+		}
+		l.Close()
+	}
+	return newcomer
 }
 
 // mend fills a ledger's gaps with the pages in other directories, and changes none of those.
 func mend(l *ledger.Ledger, others []disk.FS) {
 	for _, other := range others {
-		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() && !lacksHistory(l) {
+		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() {
 			break
 		}
 		if view, err := disk.Scratch(other); err == nil {
 			_ = l.MendFrom(view) // If this has not helped, the ledger has no checkpoint.
 		}
 	}
-}
-
-func lacksHistory(l *ledger.Ledger) bool {
-	_, lacking := l.Size()
-	return lacking > 0
 }
 
 // usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.

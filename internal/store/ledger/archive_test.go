@@ -145,7 +145,7 @@ func TestANewcomerFetchesOnlyWhatItsSeedLacks(t *testing.T) {
 		a.wantLive(l)
 		sure(ledgertest.CopySegment(l, a.peer)) // The seed ends before the segment of the cut.
 		for lacking(l) > 0 {
-			if _, err := l.CopyHistory(func(*cert.Checkpoint, ledger.Sink) error { return errors.ErrUnsupported }); err != nil {
+			if _, err := l.CopyHistory(func(*cert.Checkpoint, ledger.Sink) error { return errors.ErrUnsupported }, ledgertest.NoPause); err != nil {
 				fetches++
 				sure(ledgertest.CopySegment(l, a.peer))
 			}

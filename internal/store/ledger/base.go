@@ -104,7 +104,11 @@ func (l *Ledger) storedBase(names []string) *base {
 		if found, _ := baseHead.Read(dirOfBase(l.fs, cut), &head); !found || head.Cut != cut || cut == 0 {
 			continue
 		}
-		if b, err := l.openBase(head, head.Pages); err == nil && b.isComplete() {
+		var skip uint64
+		if l.tended { // A stranger's tables are not believed.
+			skip = head.Pages
+		}
+		if b, err := l.openBase(head, skip); err == nil && b.isComplete() {
 			return b
 		} else if err == nil {
 			b.close()

@@ -2,9 +2,9 @@ package ledger_test
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -348,6 +348,24 @@ func TestADamagedBaseGivesNoWrongAnswerAndIsReplaced(t *testing.T) {
 	}
 }
 
+func TestACopiedSegmentThatLosesItsTableAndItsHeadersIsCopiedAgain(t *testing.T) {
+	a := newAged(t, 22, 100)
+	fs := a.newcomer()
+	l := a.open(fs)
+	for range 3 {
+		sure(ledgertest.CopySegment(l, a.peer))
+	}
+	floor := l.Floor()
+	a.Must(fs.Remove(filesOf(fs, tableFiles)[0]))
+	fs.Flip(filesOf(fs, "ledger-pages-")[0], 10)
+	a.wantLive(a.Open(sure(disk.Scratch(fs))))
+	if l = a.open(fs); l.Floor() != floor+4 {
+		t.Fatalf("the floor was %d, and is %d", floor, l.Floor())
+	}
+	a.Must(a.copyHistory(l))
+	a.wantWhole(a.open(fs), fs)
+}
+
 func TestAnOperatorMakesItsDamagedBaseAgain(t *testing.T) {
 	a := newAged(t, 12, 100)
 	a.Must(makeBases(a.peer))
@@ -390,14 +408,74 @@ func TestGivingUpPagesBeforeTheCutGivesUpTheBase(t *testing.T) {
 	}
 }
 
-func TestAnotherDirectoryGivesAScratchViewItsHistory(t *testing.T) {
+// A filling directory has little room from some moment on.
+type filling struct {
+	*faultfs.Memory
+	room int64
+}
+
+func (f *filling) Room() int64 { return f.room }
+
+func TestBasesGiveWayOnADiskThatIsNearlyFull(t *testing.T) {
 	a := newAged(t, 12, 100)
-	fs, older := a.newcomer(), a.disk.Clone()
-	a.age(a.peer, a.open(fs))
-	before, view := fs.Contents(), sure(disk.Scratch(fs))
-	l := a.Open(view)
-	a.Must(l.MendFrom(older))
-	if a.wantWhole(l, view); !maps.Equal(before, fs.Contents()) {
-		t.Error("the directory has changed")
+	fs := &filling{a.disk.Clone(), 1 << 40}
+	l := a.open(fs)
+	a.Must(makeBases(l))
+	fs.room = 1 << 20
+	if err := makeBases(l); err == nil || len(filesOf(fs, baseFiles)) > 0 {
+		t.Fatal(err, filesOf(fs, baseFiles))
 	}
+	a.wantWhole(l, fs)
+}
+
+func TestWorkOnTheHistoryDoesNotRaceWithReadersOrCheckpoints(t *testing.T) {
+	a := newAged(t, 30, 100)
+	fs := archived(faultfs.NewMemory())
+	l, versions, done := a.open(fs), slices.Clone(a.versions), make(chan struct{})
+	a.Must(a.join(l))
+	var others sync.WaitGroup
+	repeat := func(do func() error) {
+		others.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				default:
+					if err := do(); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			}
+		})
+	}
+	repeat(func() error { return errors.Join(a.copyHistory(l), archiveAll(l)) })
+	repeat(func() error {
+		for l.Recheck(); l.CheckPages() || l.Tend(); {
+		}
+		for _, base := range l.Bases() {
+			l.Pages(&wire.GetPages{Count: base.Pages, Size: base.Pages, Base: base.Cut})
+		}
+		return nil
+	})
+	repeat(func() (failure error) {
+		for _, r := range versions {
+			_, err := l.Record(r.Slot().Name)
+			if _, old := l.History(r.Slot(), 1); !errors.Is(old, ledger.ErrNoHistory) {
+				err = errors.Join(err, old)
+			}
+			failure = errors.Join(failure, err)
+		}
+		return failure
+	})
+	for range 150 {
+		a.age(a.peer, l)
+	}
+	close(done)
+	others.Wait()
+	a.Must(a.copyHistory(l))
+	if gaps, _ := l.Gaps(); len(gaps) > 0 {
+		t.Error("sound pages have passed for damaged:", gaps)
+	}
+	a.wantWhole(l, fs)
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
@@ -38,13 +37,17 @@ type Fetch func(proof *cert.Checkpoint, into Sink) error
 
 // CopyHistory adds the newest segment that the ledger lacks, and reports whether it did. It fetches the pages, unless
 // the directory has them all already, as it does if it was seeded. It waits for a checkpoint, which shows that the
-// base's hashes are true. One goroutine at a time may call it, and not during Archive. An error loses nothing.
-func (l *Ledger) CopyHistory(fetch Fetch) (copied bool, _ error) {
+// base's hashes are true. While it checks a seed it calls pause now and then, and stops with its error. One goroutine
+// at a time may call it, and not during Archive. An error loses nothing.
+func (l *Ledger) CopyHistory(fetch Fetch, pause func() error) (copied bool, _ error) {
 	c := l.beginHistory()
 	if c == nil {
 		return false, nil
 	}
-	seeded := c.readSeed()
+	seeded, err := c.readSeed(pause)
+	if err != nil {
+		return false, err
+	}
 	if !seeded {
 		if l.tended && l.roomForHistory() < c.bytes+baseReserve {
 			return false, errors.New("the disk has no room for the history")
@@ -58,7 +61,7 @@ func (l *Ledger) CopyHistory(fetch Fetch) (copied bool, _ error) {
 			return false, err
 		}
 	}
-	err := l.lowerFloor(c, seeded)
+	err = l.lowerFloor(c, seeded)
 	return err == nil, err
 }
 
@@ -119,19 +122,24 @@ func (c *historyCopy) start() int64 {
 
 // readSeed reports whether the directory has the true pages already. They must begin a file, since one that held
 // older segments too might have to be replaced for the sake of those.
-func (c *historyCopy) readSeed() bool {
+func (c *historyCopy) readSeed(pause func() error) (bool, error) {
 	if !c.log.file.hasFileAt(c.start()) || c.first == 0 && logFormat.CheckFile(logFile, c.log.file) != nil {
-		return false
+		return false, nil
 	}
 	c.table = heldTable{starts: []int64{c.offset}}
 	for seed := (pageReader{read: c.log.excerpt}); c.Lacks() < c.proof.Pages; {
 		p, sound := seed.page(position(c.table.end(), c.Lacks()) - headerSize)
 		if !sound {
-			return false
+			return false, nil
 		}
-		c.table.add(int64(len(p.rows)), p.hash)
+		before := c.table.end()
+		if c.table.add(int64(len(p.rows)), p.hash); c.table.end()/pauseEvery > before/pauseEvery {
+			if err := pause(); err != nil {
+				return false, err
+			}
+		}
 	}
-	return c.isTrue()
+	return c.isTrue(), nil
 }
 
 // isTrue reports whether the copy has just the pages that the index lists up to the floor.
@@ -171,25 +179,6 @@ func (l *Ledger) lowerFloor(c *historyCopy, seeded bool) error {
 	g.file.bottom = c.start()
 	g.floor.Store(c.first)
 	return nil
-}
-
-// copyHistoryFrom is CopyHistory for as many segments as another log has.
-func (l *Ledger) copyHistoryFrom(source *log) {
-	fetch := func(proof *cert.Checkpoint, into Sink) error {
-		for first := into.Lacks(); first < proof.Pages; first = into.Lacks() {
-			if !source.holds(proof) {
-				return ErrIncomplete
-			}
-			r, err := Verify(proof, first, source.serve(&wire.GetPages{First: first, Count: wire.MaxPages, Size: proof.Pages}))
-			if err := cmp.Or(err, into.Extend(r)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	for copied := true; copied; {
-		copied, _ = l.CopyHistory(fetch) // The other may lack them too, or be a liar's.
-	}
 }
 
 // An absentTable stands in for the table of a segment below the floor. All its pages are empty, and have no true hash.

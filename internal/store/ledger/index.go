@@ -125,19 +125,28 @@ func (g *log) recoverTable(s *sealed) *heldTable {
 	if t := s.held.Load(); t != nil {
 		return t
 	}
-	t, first := &heldTable{starts: []int64{g.segmentStart(s.number)}}, s.number<<segmentBits
-	for headers := g.headers(); t.pages() < segmentPages(); {
-		length, hash, _ := headers.read(position(t.end(), first+uint64(t.pages())))
-		t.add(length, hash)
-	}
+	t := g.readTable(s)
 	g.tables.Drop(s.file)
-	if t.end() != s.end || t.subtree(segmentBits, 0) != s.root {
+	if t == nil {
 		_ = g.fs.Remove(s.file) // It may be missing already.
 		g.keeper.halt(fmt.Errorf("%w: segment %d has lost both its table and its headers", ErrCorrupt, s.number))
 	}
 	g.keeper.log.Warn("a segment's table was damaged, and has been made again; check the disk", "file", s.file)
 	_ = disk.WriteFile(g.fs, s.file, s.encode(t)) // If that fails, the next start's reader comes here too.
 	s.held.Store(t)
+	return t
+}
+
+// readTable returns the table that a segment's headers give, or nil if that is not the segment's.
+func (g *log) readTable(s *sealed) *heldTable {
+	t, first := &heldTable{starts: []int64{g.segmentStart(s.number)}}, s.number<<segmentBits
+	for headers := g.headers(); t.pages() < segmentPages(); {
+		length, hash, _ := headers.read(position(t.end(), first+uint64(t.pages())))
+		t.add(length, hash)
+	}
+	if t.end() != s.end || t.subtree(segmentBits, 0) != s.root {
+		return nil
+	}
 	return t
 }
 

@@ -59,6 +59,9 @@ func (l *Ledger) BaseMaker(leastWaste int64, pause func() error) *BaseMaker {
 // Make reads the pages that are new to it, makes a base if one is due, and reports whether it did. After an error the
 // ledger is as sound as before, and Make may be called again.
 func (m *BaseMaker) Make() (made bool, _ error) {
+	if m.l.bases.earlier.Load() != nil && m.l.isCramped() {
+		m.l.tidyBases()
+	}
 	end, mayBeDue := m.begin()
 	if !mayBeDue {
 		return false, nil
@@ -88,7 +91,8 @@ func (m *BaseMaker) begin() (end tree.Mark, mayBeDue bool) {
 	if l.failed != nil || l.rebuilding || pages == 0 || l.log.floor.Load() > 0 {
 		return end, false
 	}
-	if b := l.bases.newest.Load(); l.bases.coming.Load() != nil || b != nil && l.useBase(b) != nil {
+	isNeedless := func(b *base) bool { return l.useBase(b) != nil || l.archive == nil && l.isCramped() }
+	if b := l.bases.newest.Load(); l.bases.coming.Load() != nil || b != nil && isNeedless(b) {
 		l.imaging.Lock()
 		l.dropAhead()
 		l.dropBases(nil)
@@ -212,6 +216,9 @@ func (m *BaseMaker) eachRow(g *log, first, end uint64, visit func(row, place) er
 	}
 	return err
 }
+
+// isCramped reports whether the disk is so full that bases should give their room to the pages, without which the operator stops.
+func (l *Ledger) isCramped() bool { return disk.Room(l.fs) < baseReserve/2 }
 
 // tidyBases removes all bases but the newest, and one that is being fetched.
 func (l *Ledger) tidyBases() {

@@ -220,6 +220,7 @@ func (g *log) standOn(b *base, floor uint64, tables map[uint64]*sealed) error {
 	g.floor.Store(floor)
 	g.live.Store(b)
 	g.mu.Unlock()
+	floor = g.raiseFloor(tables)
 	bottom := position(b.End, b.Cut-1)
 	if floor < b.Cut {
 		bottom = g.fileSize(floor)
@@ -233,6 +234,24 @@ func (g *log) standOn(b *base, floor uint64, tables map[uint64]*sealed) error {
 		g.mu.Unlock()
 	}
 	return g.readHeaders(tables)
+}
+
+// raiseFloor reads the headers of the segments above the floor that have none of some tables. It puts the floor above any
+// that is damaged, to be copied again, and returns it. A reader of such a segment would otherwise halt every run.
+func (g *log) raiseFloor(tables map[uint64]*sealed) uint64 {
+	for _, s := range slices.Backward(g.sealed[g.floor.Load()>>segmentBits:]) {
+		if stored := tables[s.number]; stored != nil && stored.file == s.file {
+			continue
+		}
+		t := g.readTable(s)
+		if t == nil {
+			g.floor.Store((s.number + 1) << segmentBits)
+			break
+		}
+		s.held.Store(t)
+		g.storeTable(s, t)
+	}
+	return g.floor.Load()
 }
 
 // openPages opens the log and the newest base. It returns the stored checkpoint, unless that is from before a base

@@ -54,14 +54,13 @@ func (l *Ledger) Recover() error {
 }
 
 // MendFrom fills the ledger's gaps with what it can use of the pages in another directory, which may be damaged too, or a liar's. It
-// then calls Recover, and copies the history that the ledger lacks.
+// then calls Recover.
 func (l *Ledger) MendFrom(dir disk.FS) error {
 	if source, err := openLog(dir, nil); err == nil {
 		defer source.close()
 		if err := errors.Join(source.check(0), l.takeFrom(source), l.Borrow(context.Background(), source.excerpt)); err != nil {
 			return err
 		}
-		defer l.copyHistoryFrom(source)
 	}
 	return l.Recover()
 }

@@ -62,5 +62,5 @@ func (s tending) Extend(r ledger.Range) error {
 
 // CopySegment has one ledger copy a segment of the history from another, and reports whether it lacked any.
 func CopySegment(to, from *ledger.Ledger) (bool, error) {
-	return to.CopyHistory(func(proof *cert.Checkpoint, into ledger.Sink) error { return fetch(from, 0, proof, into) })
+	return to.CopyHistory(func(proof *cert.Checkpoint, into ledger.Sink) error { return fetch(from, 0, proof, into) }, NoPause)
 }
