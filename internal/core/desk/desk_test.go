@@ -175,7 +175,7 @@ func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
 	for _, at := range r.Dice.Perm(len(r.desk.tickets)) {
 		closed := r.desk.tickets[at]
 		r.desk.close(closed)
-		if left := r.desk.waiting[name]; len(left) != r.desk.Waiting() || slices.Contains(left, closed) || slices.Contains(it.tickets, closed) {
+		if left := r.desk.waiting.Get(name); len(left) != r.desk.Waiting() || slices.Contains(left, closed) || slices.Contains(it.tickets, closed) {
 			t.Fatalf("ticket %d is closed, and another has left the lists in its place", at)
 		}
 	}

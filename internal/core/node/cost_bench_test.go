@@ -18,6 +18,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/misdeal"
 	"github.com/ark-registry/ark/internal/parallel"
@@ -41,7 +42,7 @@ type kindOfWrite struct {
 	name                       string
 	count, rate                int
 	data, keys, race           int
-	forgedOneIn                int
+	forgedOneIn, hedgedOneIn   int
 	newPoint, misdealt, update bool
 }
 
@@ -62,6 +63,7 @@ func BenchmarkCost(b *testing.B) {
 	cache := cmp.Or(*costCache, b.TempDir())
 	for _, k := range []kindOfWrite{
 		{name: "regular", count: 160_000, rate: 80_000, data: 120, keys: 1, race: 1},
+		{name: "hedged", count: 160_000, rate: 80_000, data: 120, keys: 1, race: 1, hedgedOneIn: 4},
 		{name: "newcomer", count: 160_000, rate: 80_000, data: 120, keys: 1, race: 1, newPoint: true},
 		{name: "race", count: 160_000, rate: 80_000, data: 120, keys: 1, race: 300},
 		{name: "spoiler", count: 160_000, rate: 80_000, data: 120, keys: 1, race: 1, newPoint: true, forgedOneIn: 7},
@@ -79,13 +81,30 @@ func BenchmarkCost(b *testing.B) {
 				before := c.node.world.Counters.Won
 				c.measure(k.count, func() {
 					defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-					c.finish(c.offer(k.rate, envelopes, updates))
+					clients := c.offer(k.rate, envelopes, updates)
+					clients.hedge(k, envelopes)
+					c.finish(clients)
 				})
 				b.ReportMetric((c.loop+c.beside).Seconds()*1e6/float64(k.count), "cpu-µs/write")
 				if won := int(c.node.world.Counters.Won - before); won != k.winners() {
 					b.Fatalf("%d writes have won, and %d should have", won, k.winners())
 				}
 			}
+		})
+	}
+}
+
+// hedge has some claimants, from many sources, also bring their envelopes to the operator, from 0.1 to 1.1 s after their first seats.
+func (w *crowd) hedge(k kindOfWrite, envelopes []seal.Envelope) {
+	sources := make([]claimant, 800)
+	for i := 0; k.hedgedOneIn > 0 && i < len(envelopes); i += k.hedgedOneIn {
+		c, client, late := w.c, &sources[i*7%len(sources)], time.Duration(100+i*37%1000)*time.Millisecond
+		client.crowd, c.flaw.copied = w, true
+		w.waiting++
+		c.after(time.Duration(i)*time.Second/time.Duration(k.rate)+late, func() {
+			var hashed []*seal.Hashed
+			c.aside(func() { hashed = seal.Hash(envelopes[i]) })
+			c.turn(func() { c.node.SubmitHashed(desk.Hedging{Client: client}, hashed, nil) })
 		})
 	}
 }

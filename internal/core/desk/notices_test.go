@@ -1,0 +1,38 @@
+package desk
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+func TestAHedgeIsToldOfAnOutcomeOnlyOnceThereIsOneAndTakesNoProof(t *testing.T) {
+	r, claimant, owner := newRig(t), new(client), new(client)
+	claim := r.Claim("example")
+	e, update := r.sealer.Seal(claim), r.Update(claim, 1)
+	r.arrive(e)
+	if r.submit(Hedging{claimant}, e); len(claimant.refusals) > 0 {
+		t.Fatalf("before its envelope is opened, the claimant is told %v", claimant.refusals)
+	}
+	filing, err := r.Ledger.Prepare([]*record.Record{claim})
+	if err == nil {
+		err = r.Ledger.Commit(filing, r.Quorum(filing.Checkpoint.Entry()))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.desk.Verdicts([]fold.Verdict{{Item: e.Identity(), Slot: claim.Slot()}})
+	r.submit(Hedging{claimant}, e)
+	if !slices.Equal(claimant.refusals, []wire.Reason{wire.Elsewhere, wire.Elsewhere}) || len(r.desk.proofs) > 0 {
+		t.Fatalf("the claimant is told %v, and %d proofs are to be read", claimant.refusals, len(r.desk.proofs))
+	}
+	if r.desk.Submit(Hedging{owner}, nil, []*record.Record{update}, true); len(owner.refusals) > 0 {
+		t.Fatalf("before its update is certified, the owner is told %v", owner.refusals)
+	}
+	if r.certifyEarly(update); !slices.Equal(owner.refusals, []wire.Reason{wire.Elsewhere}) || r.desk.Waiting() > 0 {
+		t.Fatalf("the owner is told %v", owner.refusals)
+	}
+}

@@ -1,0 +1,75 @@
+package desk
+
+import (
+	"runtime"
+
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/record"
+)
+
+// A write's item and tickets have left the processor's cache by the time that its next news comes, and each leads to the next. So a turn
+// with much news first reads those of many writes, a step at a time, and the waits for memory overlap. Nothing here changes a result.
+
+// warmedAtOnce is few enough to stay in the cache.
+const warmedAtOnce = 256
+
+// warm makes the next lookups of some writes quicker.
+func (d *Desk) warm(digests []record.Digest) {
+	d.warmEach(len(digests), func(i int) record.Digest { return digests[i] })
+}
+
+func (d *Desk) warmEach(n int, digest func(i int) record.Digest) {
+	d.glimpses.Warm(n, func(i int) uint64 { return prefixOf(digest(i)) })
+	d.items.Warm(n, digest)
+}
+
+func (d *Desk) warmVerdicts(some []fold.Verdict) {
+	verdicts := make([]*fold.Verdict, 0, warmedAtOnce)
+	for i := range some {
+		if d.glimpsedIn(some[i].Via) == nil {
+			verdicts = append(verdicts, &some[i])
+		}
+	}
+	d.items.Warm(len(verdicts), func(i int) record.Digest { return verdicts[i].Item })
+	d.waiting.Warm(len(verdicts), func(i int) record.NameHash { return verdicts[i].Slot.Name })
+	lists := make([][]*ticket, 0, warmedAtOnce)
+	for _, v := range verdicts {
+		if it := d.items.Get(v.Item); it != nil {
+			lists = append(lists, it.tickets)
+		}
+	}
+	warmTickets(lists)
+}
+
+func (d *Desk) warmWaiting(some []record.Slot) {
+	d.waiting.Warm(len(some), func(i int) record.NameHash { return some[i].Name })
+	names, lists := make([]*record.NameHash, 0, warmedAtOnce), make([][]*ticket, 0, warmedAtOnce)
+	for i := range some {
+		if list := d.waiting.Get(some[i].Name); len(list) > 0 {
+			names, lists = append(names, &some[i].Name), append(lists, list)
+		}
+	}
+	if d.parts != nil {
+		d.parts.Fold.Warm(len(names), func(i int) record.NameHash { return *names[i] })
+	}
+	warmTickets(lists)
+}
+
+// warmTickets reads the first of each list, and then its item and its place.
+func warmTickets(lists [][]*ticket) {
+	firsts, touched := make([]*ticket, 0, warmedAtOnce), 0
+	for _, list := range lists {
+		if len(list) > 0 {
+			firsts = append(firsts, list[0])
+		}
+	}
+	for _, t := range firsts {
+		touched += int(t.began) + t.inWaiting
+	}
+	for _, t := range firsts {
+		if t.item != nil && t.place != nil {
+			touched += t.item.bundles + len(t.item.tickets) + int(t.item.turn) + t.place.amount
+		}
+	}
+	runtime.KeepAlive(touched)
+}
