@@ -29,6 +29,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
 | [the-loop](the-loop.md) | what an operator's one loop spends on a write, the end of a window, and proposals by reference |
 | [off-the-loop](off-the-loop.md) | halving the loop's time for a claim, what each hostile write costs, and the default rates |
+| [headroom](headroom.md) | what a write costs an operator, what stops one shard, and why our own code for curves is a switch |
 | [bytes-by-message](bytes-by-message.md) | where the bytes between operators go at the full rates, and briefs in place of proposals by reference |
 | [lost-packets](lost-packets.md) | forward error correction between operators, for when a quorum has no voter to spare |
 | [opening](opening.md) | a bell, draws and allowances |
