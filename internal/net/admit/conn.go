@@ -57,10 +57,15 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 // giveWay lets more urgent work go before that of a stranger's connection, which is about to deal with so many bytes.
 func (c *Conn) giveWay(bytes int) {
-	const smallMessage = 2048
 	if c.IsStranger() {
-		parallel.GiveWay(1 + bytes/smallMessage)
+		GiveWay(bytes)
 	}
+}
+
+// GiveWay is that for a stranger's request which has come by another way.
+func GiveWay(bytes int) {
+	const smallMessage = 2048
+	parallel.GiveWay(1 + bytes/smallMessage)
 }
 
 // IsStranger is false for trusted addresses, for exempt parties, and for the addresses that those have called from, where their next

@@ -116,6 +116,7 @@ func (d *door) handleEnclosed(v *visitor, enclosed *wire.Enclosed) error {
 	if err := s.Requests.Wait(d.ctx); err != nil {
 		return err
 	}
+	admit.GiveWay(len(enclosed.Body))
 	m, err := wire.Decode(enclosed.Body)
 	if err != nil {
 		return err
