@@ -23,8 +23,10 @@ const (
 	Return
 	// Core is how long a goroutine that could run waits for a core.
 	Core
-	// Vote is Gather and Store together: from the cause of a vote until it is handed to the connections.
+	// Vote is Gather and Store together: from the cause of a vote until the core sends it.
 	Vote
+	// Outbox runs from there until it is encoded for every peer.
+	Outbox
 	// Wire runs from there until the kernel has it.
 	Wire
 	// Lane runs from a bundle's arrival until the operator has checked it.
@@ -40,7 +42,7 @@ const (
 )
 
 func (s Stage) String() string {
-	return [Stages]string{"inbox", "tick", "gather", "store", "disk", "return", "core", "vote", "wire", "lane", "order", "block", "fold"}[s]
+	return [Stages]string{"inbox", "tick", "gather", "store", "disk", "return", "core", "vote", "outbox", "wire", "lane", "order", "block", "fold"}[s]
 }
 
 // TimingBounds are the upper bounds of a Timing's buckets, in milliseconds.

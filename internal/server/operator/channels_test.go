@@ -22,8 +22,20 @@ type counter struct {
 
 func (c *counter) Send(wire.Message) { c.sent++ }
 
+func newSender(t *testing.T) *Operator {
+	return &Operator{ctx: t.Context(), toPeers: newOutbox(), toVoters: newOutbox()}
+}
+
+// empty sends what has been flushed to an outbox, and counts the batches.
+func empty(box *outbox) (batches int) {
+	for ; len(box.batches) > 0; batches++ {
+		sendAll(<-box.batches)
+	}
+	return batches
+}
+
 func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
-	o := new(Operator)
+	o := newSender(t)
 	for _, id := range linkIDs {
 		link := &o.links[1][id.channel]
 		link.conns = append(link.conns, new(counter))
@@ -35,6 +47,9 @@ func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
 		for _, m := range []wire.Message{&wire.Pulse{}, &wire.Bundle{}} {
 			env{o}.Send(roster.Set(0).With(1).With(2), m) // Seat 2 has no connection at all.
 		}
+	}
+	if bundles, votes := empty(o.toPeers), empty(o.toVoters); bundles != count || votes != count {
+		t.Errorf("the outboxes had %d and %d messages, so votes wait behind bundles or for the end of a turn", bundles, votes)
 	}
 	for channel, want := range map[wire.Channel]int{wire.Votes: count, wire.Claims: 2, wire.Unsealing: 0, wire.Copies: 0} {
 		if slices.ContainsFunc(o.links[1][channel].conns, func(c transport.Conn) bool { return c.(*counter).sent != want }) {
@@ -79,7 +94,7 @@ func TestAPeerThatOverspendsOneChannelIsReadMoreSlowlyOnThatAlone(t *testing.T) 
 }
 
 func TestVotesAndUpdatesDoNotWaitBehindBlocksAndClaims(t *testing.T) {
-	o := new(Operator)
+	o := newSender(t)
 	var conns []*counter
 	for _, id := range linkIDs {
 		link, conn := &o.links[1][id.channel], new(counter)
@@ -91,6 +106,9 @@ func TestVotesAndUpdatesDoNotWaitBehindBlocksAndClaims(t *testing.T) {
 	}
 	for _, m := range messages {
 		env{o}.Send(roster.Set(0).With(1), m)
+	}
+	if sent := empty(o.toPeers) + empty(o.toVoters); sent != len(messages) {
+		t.Errorf("%d messages were sent", sent)
 	}
 	if at := slices.IndexFunc(conns, func(c *counter) bool { return c.sent > 1 }); at >= 0 {
 		t.Errorf("two of them shared a connection for %v", linkIDs[at].channel)

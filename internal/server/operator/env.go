@@ -24,8 +24,29 @@ func (e env) Send(to roster.Set, m wire.Message) {
 	for seat := range to.Seats() {
 		conns = e.links[seat][channel].choose(conns)
 	}
-	transport.Broadcast(conns, m)
+	box, all := e.toPeers, broadcast{conns: conns}
+	if isVoting(channel) {
+		box, all.watch, all.since = e.toVoters, &e.stopwatch, time.Now()
+	}
+	box.add(e.ctx, all, m)
+	box.flush(e.ctx)
 }
+
+// A broadcast is some peers' connections. A vote or a block is encoded anew for each, which would take a twelfth of a leader's loop.
+type broadcast struct {
+	conns []transport.Conn
+	watch *stopwatch // nil unless it is for those
+	since time.Time
+}
+
+func (b broadcast) Send(m wire.Message) {
+	if transport.Broadcast(b.conns, m); b.watch != nil {
+		b.watch.add(world.Outbox, time.Since(b.since))
+	}
+}
+
+// isVoting reports whether a channel carries what must not wait behind bundles.
+func isVoting(channel wire.Channel) bool { return channel == wire.Votes || channel == wire.Proposals }
 
 // SendDealt implements world.Dealer.
 func (e env) SendDealt(to roster.Set, m *wire.Bundle) {

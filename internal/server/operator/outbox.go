@@ -52,10 +52,14 @@ func (b *outbox) deliver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case batch := <-b.batches:
-			for _, l := range batch {
-				l.to.Send(l.message)
-			}
+			sendAll(batch)
 		}
+	}
+}
+
+func sendAll(letters []letter) {
+	for _, l := range letters {
+		l.to.Send(l.message)
 	}
 }
 

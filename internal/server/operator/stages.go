@@ -33,7 +33,7 @@ func (s *stopwatch) complete(stats node.Stats) node.Stats {
 	stats.Stages[world.Core] = waitsForCores()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, stage := range []world.Stage{world.Tick, world.Disk, world.Return, world.Wire} {
+	for _, stage := range []world.Stage{world.Tick, world.Disk, world.Return, world.Outbox, world.Wire} {
 		stats.Stages[stage] = s.stages[stage]
 	}
 	return stats
