@@ -57,7 +57,7 @@ func (k Kind) String() string {
 	return [...]string{"early endorsement", "list of winners", "checkpoint", "report", "prepare", "commit", "complaint", "leave"}[k]
 }
 
-// An Entry is one thing that an operator says. Within an epoch, an honest operator never says two entries that differ in
+// An Entry is one thing that an operator says. Within a life, an honest operator never says two entries that differ in
 // nothing but their digests.
 type Entry struct {
 	Kind   Kind
@@ -99,10 +99,10 @@ type Header struct {
 	Shard  int
 	Roster uint64 // version
 	// Epoch is the number of the checkpoint at which the epoch began. No quorum mixes epochs, so what an operator said before
-	// it lost its memory or its seat cannot be added to what the others say afterwards.
+	// it lost its seat cannot be added to what the others say afterwards.
 	Epoch     uint64
 	Seat      int
-	Number    uint64 // counts the operator's batches in this epoch, from 1
+	Number    uint64 // counts the operator's batches in one Life of this epoch, from 1 above its Start
 	Count     int    // of entries
 	Root      record.Digest
 	Signature record.Signature

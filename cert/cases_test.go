@@ -813,6 +813,14 @@ func (w *world) evidenceVectors() (vectors []vector) {
 		rival := entry
 		rival.Digest = other.Digest
 		add("two digests, in entries of the kind "+entry.Kind.String(), ok, true, w.say(1, 4, entry), w.say(1, 4, rival, next))
+		verdict := ok
+		if entry.Kind == KindPrepare || entry.Kind == KindLeave {
+			verdict = invalid
+		}
+		nextLife := func(h *Header) { h.Number += Life(1).Start() }
+		add("the same in two lives, of the kind "+entry.Kind.String(), verdict, true, w.say(1, 4, entry), w.say(1, 4, rival, nextLife))
+		lastOfLife := func(h *Header) { h.Number = Life(1).Start() - 1 }
+		add("the same at both ends of a life, of the kind "+entry.Kind.String(), ok, true, w.say(1, 4, entry), w.say(1, 4, rival, lastOfLife))
 	}
 	both := NewBatch(w.id(), key(holder(1, 4)), *a.Header, []Entry{one, other})
 	add("two rivals in one batch", ok, true, both.Signed(0), both.Signed(1))

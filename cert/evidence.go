@@ -8,7 +8,8 @@ import (
 )
 
 // Evidence shows that an operator said two things where it may say one: two batches under one number, or two entries that
-// contradict each other. Both are of one epoch, so an operator that lost its memory and said so is not accused.
+// contradict each other. An operator that has lost its memory and said so is not accused: both are of one epoch, and prepares
+// and leaves are of one life too. What it has endorsed binds it in every life.
 type Evidence struct {
 	A, B Signed
 	// Entries is set if the entries clash. Otherwise the headers do, and A and B hold nothing else.
@@ -67,7 +68,8 @@ func (v *Verifier) Evidence(e *Evidence) error {
 	a, b := e.A.Header, e.B.Header
 	clash := a.Contradicts(b)
 	if e.Entries {
-		clash = e.A.Contradicts(e.B.Entry)
+		mayBeForgotten := (e.A.Kind == KindPrepare || e.A.Kind == KindLeave) && a.Life() != b.Life()
+		clash = e.A.Contradicts(e.B.Entry) && !mayBeForgotten
 	}
 	if !clash || a.Seat != b.Seat || a.Roster != b.Roster || a.Shard != b.Shard || a.Epoch != b.Epoch {
 		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)

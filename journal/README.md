@@ -52,6 +52,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 
 | | |
 |---|---|
+| [lives](lives.md) | a rejoin that ends one seat's life, and stops nobody else |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [upgrades](upgrades.md) | testing an upgrade on the files that older releases really left |

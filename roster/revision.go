@@ -12,7 +12,7 @@ import (
 const (
 	// Revision1 is that of the first registries.
 	Revision1 = 1 + iota
-	// Revision2 has draws that wait for an operator which must rejoin, and allowances that outlast a jump of the clocks.
+	// Revision2 has allowances that outlast a jump of the clocks.
 	Revision2
 	// Revision3 has records of format 2.
 	Revision3

@@ -19,8 +19,7 @@ const (
 	// mostBytes is most of a gigabit link, and a seat sends its lane to every peer. Queues are sized by the rate, so a higher one
 	// would only let a liar fill the operators' memory.
 	mostBytes = 100_000_000
-	// mostRejoinCheckpoints is about ten minutes. An operator that keeps rebooting answers
-	// no reader until its wait is over, and a change of roster cannot be drafted without a fresh lookup.
+	// mostRejoinCheckpoints is about ten minutes, which is far longer than any rejoin takes.
 	mostRejoinCheckpoints = 600
 )
 
@@ -54,7 +53,7 @@ func (r Rules) checkAfter(before Rules) error {
 	case r.ClaimBytes > max(mostBytes, before.ClaimBytes), r.UpdateBytes > max(mostBytes, before.UpdateBytes):
 		return fmt.Errorf("%w: no rate may be raised above %d bytes a second", ErrBadRoster, mostBytes)
 	case r.RejoinCheckpoints > max(mostRejoinCheckpoints, before.RejoinCheckpoints):
-		return fmt.Errorf("%w: the wait before a seat rejoins may not be raised above %d checkpoints", ErrBadRoster, mostRejoinCheckpoints)
+		return fmt.Errorf("%w: rejoin_checkpoints may not be raised above %d", ErrBadRoster, mostRejoinCheckpoints)
 	case r.Unicode != before.Unicode && !unicodeVersion.MatchString(r.Unicode):
 		return fmt.Errorf("%w: %q is not a version of Unicode, such as %s", ErrBadRoster, r.Unicode, record.UnicodeVersion)
 	case r.Revision < before.Revision:

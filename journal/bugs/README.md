@@ -141,6 +141,7 @@ These are in the order of their names.
 | [failed-init-cannot-be-repeated](failed-init-cannot-be-repeated.md) | After an interrupted `init`, both `init` and `run` refused the directory |
 | [failed-sync-forgotten](failed-sync-forgotten.md) | After a failed sync and a restart, a server relied on bytes that its disk had never stored |
 | [firefox-cuts-waiting-requests](firefox-cuts-waiting-requests.md) | The page's test of a hanging mirror failed when the machine's network changed |
+| [five-ends-at-once](five-ends-at-once.md) | Four liars could end five busy epochs at once in a day |
 | [flipped-bit-changes-a-date](flipped-bit-changes-a-date.md) | One flipped bit in a ledger gave names a false date |
 | [form-loses-a-default-ttl](form-loses-a-default-ttl.md) | Removing a set's first row in the page's form lost a TTL that came from `$TTL` |
 | [freshz-true-without-proofs](freshz-true-without-proofs.md) | A mirror's /freshz passed while it could prove nothing |
@@ -192,6 +193,7 @@ These are in the order of their names.
 | [late-bundle-billed-at-two-seats](late-bundle-billed-at-two-seats.md) | Two seats both billed a claim if the second lacked the first one's bundle |
 | [late-copy-called-lost](late-copy-called-lost.md) | A copy of a saved draft was called lost if it lacked one of its signatures |
 | [liar-fills-the-ledger](liar-fills-the-ledger.md) | Under rules that nobody had chosen, lying seats could fill the operators' disks unnoticed |
+| [liars-end-epochs](liars-end-epochs.md) | Liars could end epochs again and again, and updates then waited for the leader |
 | [liars-pass-their-lanes](liars-pass-their-lanes.md) | Liars could add nearly twice what their lanes carry |
 | [libraries-never-store-a-roster-again](libraries-never-store-a-roster-again.md) | JavaScript and Python never stored a change of roster that they had heard on a full disk |
 | [list-leaks-a-requested-name](list-leaks-a-requested-name.md) | `ark list` showed a server a free name that had been requested |
@@ -265,6 +267,7 @@ These are in the order of their names.
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
 | [rehearsal-hides-a-crash](rehearsal-hides-a-crash.md) | The rehearsal of an upgrade passed though the older program crashed once on the way back |
 | [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
+| [rejoin-stalls-writes](rejoin-stalls-writes.md) | All writes paused for most of a second when a wiped operator returned |
 | [released-name-leaks](released-name-leaks.md) | Asking whether a released name is available showed it to a server |
 | [claim-shows-a-released-name](claim-shows-a-released-name.md) | Claiming a released name showed it to a server in time to claim it first |
 | [released-name-misses-its-draw](released-name-misses-its-draw.md) | A plain claim of a released name always lost its draw to one with `--from` |
@@ -344,6 +347,7 @@ These are in the order of their names.
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |
 | [transfers-exhaust-a-primary](transfers-exhaust-a-primary.md) | Transfers that nobody read took gigabytes of the zone's primary, and kept it from stopping |
 | [tsv-with-quotes-refused](tsv-with-quotes-refused.md) | `ark bulk` refused a tab-separated file that had a TXT record in quotes |
+| [twenty-ends](twenty-ends.md) | A liar that kept asking to rejoin ended an epoch every 60 checkpoints, for ever |
 | [two-jobs-told-saved](two-jobs-told-saved.md) | A killed job and a command with the same `--from` were both told "saved" |
 | [uneven-slowness-floods-the-panel](uneven-slowness-floods-the-panel.md) | Honest servers that were slow, and answered out of order, got two to three times the lookups |
 | [unread-after-a-restart](unread-after-a-restart.md) | After one reboot, liars could keep a name from being read for some seconds |

@@ -1,6 +1,4 @@
-# Four liars can end five busy epochs at once in a day, where only two rejoins should be free
-
-**It is open, and no cure keeps [one-liar-spends-the-rejoins](one-liar-spends-the-rejoins.md) fixed.** It costs only time.
+# Four liars could end five busy epochs at once in a day
 
 **Found by** a model that compared that fix with the promises.
 
@@ -18,4 +16,6 @@
 
 An end delays the writes that are under way by 0.7 to 3 s, and drops none. So two more in a day are the least harm of the three.
 
-**The tests.** `TestLiarsGetOnlyTwoFreeRejoins` in the simulator is expected to fail. A cure must also pass `TestABootedOperatorAnswersSoonWhateverRejoinsTheLiarsHaveSpent`.
+**The fix.** A rejoin now ends only one seat's [life](../lives.md), and no epoch.
+
+**The test.** `TestABootedOperatorAnswersSoonWhileLiarsRejoin` in the simulator allows no end at all, and five seconds for a boot.

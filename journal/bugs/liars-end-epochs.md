@@ -1,6 +1,4 @@
-# Liars can end epochs again and again, and updates then wait for the leader
-
-**It is open.** Nothing is lost, and no answer is wrong.
+# Liars could end epochs again and again, and updates then waited for the leader
 
 **Found by** a model that read the documents, in [the runs beside determined liars](../beside-determined-liars.md#what-liars-can-still-do). The writes that were under way at an end took about 3 s there.
 
@@ -10,6 +8,6 @@
 
 [Endorsing early until the very `done`](../../experiments/progress/liars-end-epochs.patch) does not pass the test. The leader need only stop after the operators have said it, and a `done` cannot be taken back, since liars may hold a block with nine.
 
-**What to try next.** Let the next epoch take updates while the last one closes, for the names of which nine operators say that they have nothing unsettled. That would also cure [rejoin-stalls-writes](rejoin-stalls-writes.md) for updates.
+**The fix.** A rejoin now ends only one seat's [life](../lives.md), and no epoch.
 
-**The test.** `TestUpdatesNeedNoLeaderWhileALiarEndsAnEpoch` in the simulator is expected to fail.
+**The test.** `TestUpdatesNeedNoLeaderWhileLiarsRejoin` in the simulator.

@@ -16,7 +16,7 @@ When some peers dialled again, they reached the new process, which rejoined. Bot
 
 If two run all the same, an operator that finds its seat granted a request which it never made [becomes unproven again](old-requests.md), and waits before it votes. It stops for good in that epoch on any header of the other's.
 
-**The tests.** `TestTwoProcessesWithOneKeyDoNotVoteInOneEpoch` is the case that first showed it. The script `keep` has the other three on real processes, and `TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart` the move.
+**The tests.** `TestTwoProcessesWithOneKeyDoNotVoteInOneLife` is the case that first showed it. The script `keep` has the other three on real processes, and `TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart` the move.
 
 **The cost.** A first start on an empty directory without `init` takes up to 2 s longer, and waits until the peers have noticed that the old machine is gone, which takes them up to 9 s.
 

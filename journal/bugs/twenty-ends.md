@@ -1,6 +1,4 @@
-# A liar that keeps asking to rejoin ends an epoch every 60 checkpoints, for ever
-
-**It is open.** It costs only time.
+# A liar that kept asking to rejoin ended an epoch every 60 checkpoints, for ever
 
 **Found by** a model that read the documents. `TestAttackByAskingToRejoinForMinutes` had been eased from 7 ends to 20. In its earlier form it fails, with 18.
 
@@ -8,6 +6,6 @@
 
 **A cure that passes the test is not kept.** Operators [kept their `done` back](../../experiments/progress/twenty-ends.patch) for a wait that went on doubling, which needs no change of the fold. But nothing tells such a liar from an honest machine that boots again and again, which would wait for up to 600 checkpoints.
 
-**What to try next.** Cure that bug first. A failing machine would still wait for minutes, so one of the two limits must give.
+**The fix.** A rejoin now ends only one seat's [life](../lives.md), and no epoch.
 
-**The test.** `TestALiarEndsAtMostSevenEpochsInThreeMinutes` in the simulator is the earlier form, and is expected to fail.
+**The test.** `TestAttackByAskingToRejoinForMinutes` in the simulator allows no end at all.

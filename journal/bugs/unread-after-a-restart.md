@@ -5,7 +5,7 @@
 **Found by** the tester who checked a record against every promise, on real processes. It is also why `thieves.json` refuses between 6 and 33% from run to run, with the same seed.
 
 **How it shows.** Four liars give no statement for some names, so a fresh lookup of those needs all nine honest operators. One of the nine is killed for 2 s. Under a light load, lookups that began in the next 2 to 4 s were refused.
-Under the load and the attacks of `thieves.json`, on 8 busy cores, those names could not be read until 17 s after the restart. With no liars, or silent ones, no lookup was refused. That breaks P37. After repeated restarts a later tester saw a grant take 24 s with four operators down, and 56 s beside four liars, since [rejoins are paced](../../docs/security.md#liars-who-end-epochs).
+Under the load and the attacks of `thieves.json`, on 8 busy cores, those names could not be read until 17 s after the restart. With no liars, or silent ones, no lookup was refused. That breaks P37. After repeated restarts a later tester saw a grant take 24 s with four operators down, and 56 s beside four liars, since rejoins were paced then. [They no longer are](../lives.md).
 
 **The cause.** [A disk may be an old one](old-disks.md), so after every start an operator gives no statement until an epoch has ended. Liars can pulse as if they would end it, which costs 4 s, and can then lead badly.
 

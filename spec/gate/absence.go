@@ -24,9 +24,8 @@ type absence struct {
 	age, extended uint8    // of the window: the checkpoints that count, and those that do not
 	awaited       [2]uint8 // by seat
 	away          bool
-	booted        bool  // it gives no receipt until an epoch has ended
-	asking        bool  // it is back, and the log has its request
-	adjourned     bool  // the window waits for the epoch's end, which the liars can put off for any time
+	booted        bool  // it gives no receipt until it has rejoined
+	asking        bool  // it is back, and the log has its request, which the liars can stall for any time
 	tally         uint8 // 1 more than the age of the honest claim's, or 0 if it has none
 
 	// The rest is the judge's own.
@@ -42,14 +41,11 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 	if s.windows == windowsPlayed {
 		return
 	}
-	if s.adjourned {
-		m.stepsWhileAdjourned(s, to)
-		return
-	}
-	if n := s; s.booted {
+	if n := s; s.booted && !s.asking {
 		n.asking = true
 		to(n, search.Step{Actor: "the operator", Verb: "asks", Object: "to rejoin", Owed: true})
 	} else if s.away {
+		n.booted, n.asking = false, false
 		n.away, n.owed, n.tally = false, s.owed && s.tally == 0, 0
 		to(n, search.Step{Actor: "the operator", Verb: "gives", Object: "its receipts again", Owed: true})
 	} else if n.away = true; s.beenAway == 0 {
@@ -64,29 +60,10 @@ func (m *absences) Steps(s absence, to func(absence, search.Step)) {
 	if s.away && !s.booted && s.beenAway == longestAbsence || s.booted && !s.asking && s.beenAway == longestBoot {
 		return
 	}
-	if n := m.checkpoint(s, [2]bool{liar: true}); m.mayAdjourn(n) {
-		n.adjourned = true
-		to(n, search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint, while a liar feigns a lost disk"})
-	}
 	framed := !m.keeps("wait: a lying lane cannot make a seat seem missed")
 	to(m.checkpoint(s, [2]bool{}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint", Owed: true})
 	to(m.checkpoint(s, [2]bool{liar: true}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint, while a liar feigns absence"})
 	to(m.checkpoint(s, [2]bool{honest: s.away || framed}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint, while a liar's bundle lacks the operator"})
-}
-
-func (m *absences) mayAdjourn(s absence) bool {
-	return s.extended > 0 && (s.age == 0 || !m.keeps("adjourning: only a window that has begun again"))
-}
-
-func (m *absences) stepsWhileAdjourned(s absence, to func(absence, search.Step)) {
-	if !m.keeps("adjourning: no checkpoint counts until the epoch has ended") {
-		to(m.checkpoint(s, [2]bool{}), search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint, while the liars withhold their done"})
-	}
-	if s.asking {
-		s.away, s.booted, s.asking, s.owed, s.tally = false, false, false, false, 0
-	}
-	s.adjourned, s.age, s.waited, s.tally = false, 0, s.waited+s.age, min(s.tally, 1) // No tally outlasts an epoch.
-	to(s, search.Step{Actor: "the log", Verb: "ends", Object: "an epoch", Owed: true})
 }
 
 func (m *absences) checkpoint(s absence, missed [2]bool) absence {
@@ -101,14 +78,14 @@ func (m *absences) checkpoint(s absence, missed [2]bool) absence {
 			}
 		}
 	}
+	if s.asking && s.extended > 0 && s.awaited[honest] > 0 && m.keeps("wait: a window stands still for a stalled rejoin") {
+		s.age--
+	}
 	if m.keeps("wait: a window begins again if a seat is missed") {
 		s = m.extend(s, missed)
 	}
-	if s.asking && missed[honest] && m.mayAdjourn(s) && m.keeps("adjourning: for a missed seat that is rejoining") {
-		s.adjourned = true
-	}
 	if s.age >= plainWindow {
-		if s.asking && !s.owed { // The epoch ends between two windows.
+		if s.asking && !s.owed { // Only a window that has waited for it stands still.
 			s.away, s.booted, s.asking = false, false, false
 		}
 		s.age, s.extended, s.windows, s.shutOut = 0, 0, s.windows+1, s.owed
@@ -162,9 +139,7 @@ func absenceCases() []search.Case {
 		without("wait: a claim whose tally lapses is bundled again", ShutOut),
 		without("wait: a lying lane cannot make a seat seem missed", ShutOut),
 		without("wait: seats do not share their bounds", ShutOut),
-		without("adjourning: for a missed seat that is rejoining", ShutOut),
-		without("adjourning: no checkpoint counts until the epoch has ended", ShutOut),
-		without("adjourning: only a window that has begun again", Prolonged),
+		without("wait: a window stands still for a stalled rejoin", ShutOut),
 		without("wait: each window has a bound", Prolonged),
 		without("wait: each seat has a bound", Prolonged),
 	}

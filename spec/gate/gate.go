@@ -65,9 +65,6 @@ func (m *model) Steps(s state, to func(state, search.Step)) {
 		}
 		step(m.turn(n), "ends", "a checkpoint at time "+string('0'+rune(now)), true)
 	}
-	if s.phase == drawing {
-		step(m.adjourn(s), "ends", "an epoch, in a window that is adjourned", false)
-	}
 	n := s
 	if n.asked = !s.asked; n.asked {
 		step(n, "takes", "a change of roster", false)
@@ -80,12 +77,6 @@ func (m *model) Steps(s state, to func(state, search.Step)) {
 		}
 		step(m.turn(n), "ends", "an epoch", true)
 	}
-}
-
-// adjourn ends an epoch for a rejoin. The window begins again, and a change of roster still waits for it.
-func (m *model) adjourn(s state) state {
-	s.age, s.dropped = 0, s.dropped || s.waiting > 0 && !m.keeps("adjourning: its holders keep what waits")
-	return s
 }
 
 func (m *model) pass(s state) state {
@@ -173,7 +164,6 @@ func gateCases() []search.Case {
 		without("window: only its checkpoints end it", Undrawn),
 		without("window: receipts are ignored between two", Undrawn),
 		without("window: no roster takes over in one", Dropped),
-		without("adjourning: its holders keep what waits", Dropped),
 		without("allowance: a bundle that cannot pay is never due", Overspent),
 		without("allowance: what a lane owes outlasts epochs", Overspent),
 	}

@@ -27,7 +27,7 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.opening.Register(f.flags)
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
-	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints between rejoins in a busy shard, after the first two of a day; a seat's fourth waits twice as long")
+	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints for which an idle shard keeps its full pace after a request to rejoin or a change of roster")
 	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
 	f.flags.IntVar(&f.given.Revision, "revision", defaults.Revision, "the `number` of the rules by which operators judge writes; upgrade every operator first, since it cannot be undone")
 }

@@ -159,7 +159,7 @@ it cannot reach. WAITING counts the writes that it has taken from clients and no
 An operator that is "cut off" runs, but hears from too few of the others, and does not count as live.
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
-whenever the roster changes or an operator rejoins, as it does after its machine has booted. Until
+whenever the roster changes. An operator asks to rejoin after its machine has booted. Until
 that is granted it may vote, but still counts as a fault. After a disk is lost in a draw's window,
 that lasts until the draw. If an operator awaits a person, the last lines say what to type.
 Checkpoints are verified; the rest is each operator's own word.

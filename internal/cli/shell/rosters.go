@@ -99,6 +99,6 @@ func CheckKnown(before, after roster.Rules) error {
 
 // DescribeRules puts a roster's rules into words.
 func DescribeRules(r roster.Rules) string {
-	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nin a busy registry a shard's third rejoin in a day waits for %s; names are judged by Unicode %s, and writes by revision %d",
+	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nafter a rejoin an idle shard keeps its pace for %s; names are judged by Unicode %s, and writes by revision %d",
 		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode), r.Revision) + describeOpening(r.Opening)
 }

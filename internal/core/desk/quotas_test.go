@@ -60,7 +60,7 @@ func (r *rig) account(s Sponsor) *Account { return r.desk.quotas.bySponsor[s] }
 
 func (r *rig) nextEpoch() {
 	r.desk.End()
-	old, term := r.lanes, *r.Term
+	term := *r.Term
 	term.Epoch++
 	state, _ := fold.Restore(&cert.Checkpoint{}, nil, r.Verifier)
 	state.Epoch.Number, r.Term = term.Epoch, &term
@@ -68,7 +68,6 @@ func (r *rig) nextEpoch() {
 	names := fold.New(r.Term, r.Signer, opener, state)
 	marks := early.New(r.Term, r.Signer, names, nil)
 	r.lanes = lanes.New(r.Term, r.Signer, opener, marks, 0, 0, nil)
-	r.lanes.Inherit(old)
 	r.desk.Begin(&Parts{r.Term, r.lanes, names, marks})
 }
 

@@ -1,58 +1,99 @@
 package epoch
 
 import (
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Clerk does one operator's share of ending an epoch: it puts requests into that operator's reports, and says when it is done.
+// Marks is what a Clerk must know of the operator's updates ahead of the log.
+type Marks interface {
+	// Firsts counts the updates that it has marked first, and FirstsSettled reports whether the oldest so many are settled.
+	Firsts() uint64
+	FirstsSettled(count uint64) bool
+	// AwaitFirsts says for how many the oldest drain is waiting, or 0.
+	AwaitFirsts(count uint64)
+	// AllSettled reports whether everything that it has endorsed early is.
+	AllSettled() bool
+}
+
+// A Clerk does one operator's share of rejoins and of the end of an epoch, by what it puts into that operator's reports.
 type Clerk struct {
-	term     *world.Term
+	term  *world.Term
+	marks Marks
+
 	rejoins  []*wire.Rejoin // for the next report
-	passedOn roster.Set     // the seats whose requests it has dealt with
-	change   bool           // it has reported a newer roster
-	done     bool
+	passedOn wire.Lives     // that the requests which it has dealt with would begin
+	// lives is all that the operator has known. After a restart that may be more than its fold shows.
+	lives  wire.Lives
+	drains [roster.MaxSeats]drain
+
+	change bool // it has reported a newer roster
+	closed bool // it has said that it is done, in this term or before
+	done   bool // it has in this term. A report from before may be of a life that the log has left.
+}
+
+// A drain is what an operator owes to one seat's request.
+type drain struct {
+	life   cert.Life
+	firsts uint64 // how many it had marked when its reports began to show that life
+	said   bool
 }
 
 // NewClerk returns a Clerk that stands by what the operator has reported, as a checkpoint's epoch and the frames since then show it.
-func NewClerk(t *world.Term, e *Epoch, frames []*signer.Frame) *Clerk {
-	c := &Clerk{term: t, done: e.Done.Has(t.Self)}
+func NewClerk(t *world.Term, e *Epoch, marks Marks, frames []*signer.Frame) *Clerk {
+	c := &Clerk{term: t, marks: marks, lives: e.Lives(), closed: e.Done.Has(t.Self)}
 	for _, f := range frames {
-		c.done = c.done || f.Report != nil && f.Report.Done
+		if f.Report != nil {
+			c.closed = c.closed || f.Report.Done
+			c.lives.Raise(&f.Report.Lives)
+		}
 	}
 	return c
 }
 
 // Done reports whether the operator has said that it is done, and so must endorse nothing more early. After a restart it may have
 // said so in blocks that it has yet to fold again.
-func (c *Clerk) Done() bool { return c.done }
+func (c *Clerk) Done() bool { return c.closed }
+
+// Lives returns the newest of each seat that the operator has known, given how its fold stands.
+func (c *Clerk) Lives(e *Epoch) wire.Lives {
+	c.lives.Raise(new(e.Lives()))
+	return c.lives
+}
 
 // Rejoin takes a peer's request.
-func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch) {
+func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
 	t := c.term
-	if r.Seat == from && !c.passedOn.Has(from) && e.Admits(r, t.Size) {
-		if c.passedOn = c.passedOn.With(from); Signed(r, t.Verifier, t.Shard, t.Roster) {
+	if r.Seat == from && c.passedOn[from] <= r.Life && e.Admits(r, checkpoints, t.Size) {
+		if c.passedOn[from] = r.Life + 1; Signed(r, t.Verifier, t.Shard, t.Roster) {
 			c.rejoins = append(c.rejoins, r)
 		}
 	}
 }
 
-// Second has the operator ask to rejoin too, unless it has. The function signs that request.
-func (c *Clerk) Second(e *Epoch, request func() *wire.Rejoin) {
-	if self := c.term.Self; !c.passedOn.Has(self) && !e.Rejoining.Has(self) {
-		c.Rejoin(self, request(), e)
-	}
-}
-
-// Fill puts into a report what the operator has to say about the epoch, and reports whether there was anything. The function
-// says whether the operator can let the epoch end, which above all needs all that it has endorsed early to be settled.
-func (c *Clerk) Fill(r *wire.Report, e *Epoch, mayEnd func() bool) bool {
+// Fill puts into a report what the operator has to say about lives and the epoch, and reports whether any of that is news.
+func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 	t := c.term
-	r.Rejoins = world.Take(&c.rejoins)
+	r.Rejoins, r.Lives = world.Take(&c.rejoins), c.Lives(e)
+	var awaited uint64
+	for seat := range e.Rejoining.Seats() {
+		d := &c.drains[seat]
+		if d.life != c.lives[seat] {
+			*d = drain{life: c.lives[seat], firsts: c.marks.Firsts()}
+		}
+		if !d.said && d.life != 0 && c.marks.FirstsSettled(d.firsts) {
+			d.said, r.Drained = true, r.Drained.With(seat)
+		}
+		if !d.said && (awaited == 0 || d.firsts < awaited) {
+			awaited = d.firsts
+		}
+	}
+	c.marks.AwaitFirsts(awaited)
 	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
-	r.Done = !c.done && e.Closing(t.Size) && mayEnd()
-	c.change, c.done = c.change || r.Change, c.done || r.Done
-	return len(r.Rejoins) > 0 || r.Change || r.Done
+	r.Done = !c.done && e.Closing(t.Size) && c.marks.AllSettled()
+	c.change, c.done, c.closed = c.change || r.Change, c.done || r.Done, c.closed || r.Done
+	return len(r.Rejoins) > 0 || r.Drained != 0 || r.Change || r.Done
 }

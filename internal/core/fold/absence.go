@@ -12,9 +12,8 @@ import (
 // A mob that spoils its own envelopes beside a silent liar looks just the same. So the wait has two bounds: one for each window, and one
 // for each seat, which only that seat's own conduct can use up. See journal/bugs/liars-window.md.
 //
-// An operator that has booted or lost its disk gives no receipt until the epoch has ended, so the window would wait for it in vain. The window is
-// then adjourned: the epoch closes, and the window begins again in the next with all that waits for it. That wait needs no bound, since it takes
-// five faults to keep an epoch from ending. See journal/bugs/booted-operator-loses-the-draw.md.
+// An operator that has booted or lost its disk gives no receipt until it has rejoined. A window that has waited for it stands still while that
+// rejoin is stalled, outside both bounds, since it takes five faults to stall one for good. See journal/bugs/booted-operator-loses-the-draw.md.
 
 // absences is the part of the gate that decides on that wait. It stays as its zero value under a roster with no draws.
 type absences struct {
@@ -47,29 +46,33 @@ func (a *absences) endWindow() {
 }
 
 // extendWindow has the window count its checkpoints from the present one, if a seat is missed, as far as the two bounds allow.
-// Under the revised rules it adjourns a window that so begins again, if the epoch is due to end for such a seat.
 func (s *State) extendWindow(current *roster.Roster) {
 	size := current.Size()
 	if s.Epoch.Changes(size) { // No lookup is answered until the new roster has taken over.
 		return
 	}
 	g, missed := &s.Gate, s.missed(size)
+	for seat := range s.Epoch.Rejoining.Seats() {
+		if g.extended > 0 && g.awaited[seat] > 0 && s.Epoch.Stalled(seat, s.Ended, size) {
+			g.Began++ // This checkpoint does not count. To begin again would let slow drains hold the window for ever.
+			break
+		}
+	}
 	wanted, granted := min(s.Ended-g.Began, roster.MostExtension-g.extended), uint64(0)
 	for seat := range missed.Seats() {
 		wait := min(wanted, roster.MostExtension-g.awaited[seat])
 		g.awaited[seat], granted = g.awaited[seat]+wait, max(granted, wait)
 	}
 	g.Began, g.extended = g.Began+granted, g.extended+granted
-	if current.Rules.Revised() && g.Began == s.Ended && s.Epoch.Due && missed&s.Epoch.Rejoining != 0 {
+	needsAnEnd := !s.Epoch.HasLives && s.Epoch.Due && missed&s.Epoch.Rejoining != 0
+	if needsAnEnd && current.Rules.Revised() && g.Began == s.Ended {
 		g.Phase, s.Epoch.Held = Paused, false
 	}
 }
 
-// adjourned reports whether a window waits for the next epoch. Between two windows, none has been extended.
+// adjourned reports whether a window waits for the next epoch, as only the blocks of protocol 4 can have left one: see epoch.Legacy.
+// Between two windows, none has been extended.
 func (g *Gate) adjourned() bool { return g.Phase == Paused && g.extended > 0 }
-
-// Awaits reports whether the present window has been extended, and windows have lately waited for a seat.
-func (g *Gate) Awaits(seat int) bool { return g.extended > 0 && g.awaited[seat] > 0 }
 
 // missed returns the seats whose receipts a stuck claim lacks through their own fault. A liar can keep its bundles from any seat, and make up
 // receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.

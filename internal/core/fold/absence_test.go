@@ -117,7 +117,7 @@ func TestAWindowWaitsForNobodyOnceTheRosterHasChanged(t *testing.T) {
 	}
 }
 
-func TestAWindowIsAdjournedOnlyAsItBeginsAgainForASeatThatIsRejoining(t *testing.T) {
+func TestInLegacyBlocksAWindowIsAdjournedOnlyAsItBeginsAgainForASeatThatIsRejoining(t *testing.T) {
 	stuck := spell{away: 1 << 8, lanes: 1, good: eight}
 	for name, c := range map[string]struct {
 		rejoining roster.Set
@@ -131,7 +131,7 @@ func TestAWindowIsAdjournedOnlyAsItBeginsAgainForASeatThatIsRejoining(t *testing
 		"it has nearly used up its wait": {1 << 8, true, roster.MostExtension - 1, false},
 	} {
 		l := newDraws(t)
-		l.Gate.awaited[8] = c.awaited
+		l.Gate.awaited[8], l.legacy = c.awaited, true
 		for range stuckAfter - 1 {
 			l.live(t, stuck)
 		}

@@ -41,13 +41,13 @@ func TestTheTimeIsTheMedianAndGoesBackOnlyWithANewRoster(t *testing.T) {
 	}
 }
 
-func TestASeatsWaitDoublesAndStartsAfreshAfterAQuietDay(t *testing.T) {
-	l := newLog(t)
+func TestInLegacyBlocksASeatsWaitDoublesAndStartsAfreshAfterAQuietDay(t *testing.T) {
+	l := newLegacyLog(t)
 	l.setClocks(13, day)
 	waited := func(nonce int) uint64 {
 		e := &l.State.Epoch
 		l.receipt(0, bundle(0, 0), 0b11)
-		l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{l.Signer.Rejoin(e.Number, [16]byte{byte(nonce)})}})
+		l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{l.Signer.Rejoin(e.Number, 0, [16]byte{byte(nonce)})}})
 		for !e.Closing(l.Size) {
 			l.checkpoint()
 			l.receipt(0, bundle(0, byte(l.Ended)), 0b11)
@@ -84,7 +84,7 @@ func TestACheckpointStatesTheTimeOfItsState(t *testing.T) {
 
 // A stored checkpoint holds the hash of its state, which must still encode as it did before there were clocks.
 func TestAStateHasNoClocksInItsEncodingUntilAReportHasOne(t *testing.T) {
-	l := newLog(t)
+	l := newLegacyLog(t)
 	l.checkpoint()
 	untimed := codec.Append(nil, l.State)
 	l.Clocks.Seats[3], l.State.Epoch.Due, l.State.Epoch.Rations[2].Used = 5, true, 3

@@ -129,6 +129,3 @@ func prove(openings []seal.Opening, replies []reply) {
 		}
 	}
 }
-
-// Inherit takes over who has been caught in an earlier epoch under the same roster.
-func (f *Fold) Inherit(old *Fold) { f.caught = old.caught }

@@ -17,6 +17,7 @@ import (
 type log struct {
 	*coretest.Rig
 	*State
+	legacy bool // its reports are as protocols 3 and 4 stored them
 }
 
 func newLog(t *testing.T) log {
@@ -25,12 +26,20 @@ func newLog(t *testing.T) log {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return log{r, state}
+	return log{Rig: r, State: state}
+}
+
+func newLegacyLog(t *testing.T) log {
+	l := newLog(t)
+	l.legacy = true
+	return l
 }
 
 func (l log) decide(seat int, r wire.Report) (due []Due, ends bool) {
-	r.Member.Header = &cert.Header{Seat: seat}
-	return l.Apply(&wire.Block{Height: l.State.Log.Height + 1, Reports: []*wire.Report{&r}}, l.Verifier, 0, &l.Limits)
+	r.Member.Header, r.Legacy = &cert.Header{Seat: seat}, l.legacy
+	b := &wire.Block{Height: l.State.Log.Height + 1, Next: l.State.Log.Next, Reports: []*wire.Report{&r}}
+	b.Next[seat] = max(b.Next[seat], r.Number) + 1
+	return l.Apply(b, l.Verifier, 0, &l.Limits)
 }
 
 func (l log) receipt(seat int, key wire.BundleKey, good uint64) (due uint64) {
@@ -107,34 +116,37 @@ func TestTheNinthDoneEndsAnEpochThatIsClosing(t *testing.T) {
 		l.decide(seat, wire.Report{Change: true, Done: true})
 	}
 	l.receipt(0, bundle(0, 1), 0b11)
-	request := l.Signer.Rejoin(0, [16]byte{7})
+	request := l.Signer.Rejoin(0, 0, [16]byte{7})
 	forged := *request
 	forged.Nonce[0]++
 	if l.decide(1, wire.Report{Rejoins: []*wire.Rejoin{&forged}}); l.State.Epoch.Closing(l.Size) {
 		t.Fatal("the liars closed the epoch by themselves")
 	}
-	l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}})
+	if l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}}); l.State.Epoch.Closing(l.Size) {
+		t.Fatal("a rejoin closed the epoch")
+	}
+	l.decide(5, wire.Report{Change: true})
 	for seat := range 9 {
 		if _, ends := l.decide(seat, wire.Report{Done: true}); ends != (seat == 8) {
 			t.Fatalf("after %d were done, the end of the epoch was %v", seat+1, ends)
 		}
 	}
 	next := &l.State.Epoch
-	if next.Number != 1 || next.Roster != 1 || !next.Grants(0, request.Nonce) || next.Grants(0, forged.Nonce) || len(l.tallies) > 0 {
+	if next.Number != 1 || next.Roster != 2 || !next.Grants(0, request.Nonce) || next.Grants(0, forged.Nonce) || len(l.tallies) > 0 {
 		t.Fatalf("the next epoch is %+v, with %d tallies", next, len(l.tallies))
 	}
-	if next.Admits(request, l.Size) {
+	if next.Admits(request, l.Ended, l.Size) {
 		t.Fatal("a seat should rejoin again only with a new request")
 	}
 }
 
 // These reports have no clocks, as those that protocol 3 has stored have none.
-func TestASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules(t *testing.T) {
-	l := newLog(t)
+func TestInLegacyBlocksASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules(t *testing.T) {
+	l := newLegacyLog(t)
 	gap := uint64(l.Roster.Rules.RejoinCheckpoints)
 	for nonce, earliest := range []uint64{0, 0, 0, 1 + gap, 1 + 2*gap, 1 + 3*gap} {
 		e := &l.State.Epoch
-		request := l.Signer.Rejoin(e.Number, [16]byte{byte(nonce)})
+		request := l.Signer.Rejoin(e.Number, 0, [16]byte{byte(nonce)})
 		if earliest > 0 {
 			l.State.Ended = earliest - 1
 			if l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}}); e.Rejoining != 0 {
@@ -164,6 +176,10 @@ func TestResumingChangesNothing(t *testing.T) {
 		for range rapid.IntRange(1, 6).Draw(t, "checkpoints") {
 			for range rapid.IntRange(0, 80).Draw(t, "receipts") {
 				seat, good := rapid.IntRange(0, 12).Draw(t, "seat"), 3-rapid.Uint64Range(0, 3).Draw(t, "bad")
+				if rapid.IntRange(0, 40).Draw(t, "birth") == 0 {
+					stayed.begin(seat)
+					resumed.begin(seat)
+				}
 				key := bundle(rapid.IntRange(0, 1).Draw(t, "lane"), rapid.ByteRange(0, 3).Draw(t, "id"))
 				if a, b := stayed.receipt(seat, key, good), resumed.receipt(seat, key, good); a != b {
 					t.Fatalf("%02b became due at one, and %02b at the other", a, b)

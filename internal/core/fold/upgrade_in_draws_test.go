@@ -9,7 +9,7 @@ import (
 // Release 691265f4 takes this roster, and leaves the window open. Operators that differ in that sign different checkpoints.
 func TestNoWindowIsAdjournedUnderARosterThatTheLastReleaseRuns(t *testing.T) {
 	l := newDraws(t)
-	l.Roster.Rules.Revision = roster.Revision1
+	l.Roster.Rules.Revision, l.legacy = roster.Revision1, true
 	l.Epoch.Rejoining = 1 << 8
 	for range stuckAfter + 1 {
 		l.live(t, spell{away: 1 << 8, lanes: 1, good: eight})

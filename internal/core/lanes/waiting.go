@@ -7,7 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A draw's window that is adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
+// A draw's window that protocol 4 has adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
 // one of the five dropped its bundle with the epoch, the window could never be opened, and the fold would stop for good.
 
 // Retain takes back, from the frames of any epoch, the bundles that wait for a draw.

@@ -15,7 +15,7 @@ func (n *Node) loseMemory(why string) {
 	}
 	n.end()
 	n.signer.Forget()
-	if n.frames = nil; n.trust == proven {
+	if n.frames = nil; n.trust == proven || n.hasVoted { // It may have spoken in the life that its request has been given.
 		n.distrustMemory()
 	} else { // Its request is as good as a new one, and the log may have it already.
 		n.become(asking)
@@ -40,15 +40,17 @@ func (n *Node) hearOwnHeader(h *cert.Header) {
 	}
 }
 
-// hearOwnCase takes verified evidence. A case against the operator in its present epoch shows that it has forgotten something, unless it
-// remembers both batches: a retired key has then shown it two logs. One from an earlier epoch must not count, or liars could use it again
+// hearOwnCase takes verified evidence. A case against the operator in its present life shows that it has forgotten something, unless it
+// remembers both batches: a retired key has then shown it two logs. One from an earlier life must not count, or liars could use it again
 // and again.
 func (n *Node) hearOwnCase(e *cert.Evidence) {
 	if e.Entries && !n.signer.Forgot(e.A.Header) && !n.signer.Forgot(e.B.Header) {
 		return
 	}
-	if h := e.A.Header; n.isOwn(h) && h.Roster == n.signer.Roster && h.Epoch == n.signer.Epoch && !n.heedless() {
-		n.loseMemory("there is evidence that this operator has contradicted itself in this epoch")
+	h, s := e.A.Header, n.signer
+	isPresent := s.StandsIn(h.Roster, h.Epoch) && max(h.Life(), e.B.Header.Life()) >= s.Life()
+	if n.isOwn(h) && isPresent && !n.heedless() {
+		n.loseMemory("there is evidence that this operator has contradicted itself")
 	}
 }
 

@@ -10,14 +10,13 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // A resumption is how an operator gets to where it can begin a term. It needs three things:
 //
 //   - a recent checkpoint in its ledger, with the fold's state;
 //   - a seat in that epoch's roster: see rosters.go;
-//   - to know that it remembers all that it has said in that epoch: see memory.go.
+//   - to know that it remembers all that it has said in its seat's present life: see memory.go.
 type resumption struct {
 	snapshot   *wire.Snapshot  // of the ledger's checkpoint, or nil
 	state      *fold.State     // the same, decoded, until a term begins from it
@@ -34,8 +33,6 @@ type resumption struct {
 	newest      *cert.CertifiedCheckpoint // that any peer has shown
 	behindSince time.Duration             // since when the ledger has stood still, short of that one
 	nextAsk     time.Duration
-	asked       roster.Set     // for a snapshot, last time
-	reply       *wire.Snapshot // that peer's, if it is newer than the others' pulses have yet shown
 
 	offer     *offer
 	waryUntil time.Duration // the pages of the last have not come
@@ -158,15 +155,9 @@ func (n *Node) resume() {
 	if n.term == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
 		n.join()
 	}
-	if m := n.reply; m != nil && !n.mayBeHoarded(m.Checkpoint) {
-		if n.reply = nil; n.believes(m.Checkpoint) {
-			n.fetch(m)
-		}
-	}
 	if n.wantsSnapshot() && w.Reached(n.nextAsk) {
-		n.nextAsk, n.reply = w.Now+w.FetchAfter, nil
-		n.asked = w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() }))
-		w.Send(n.asked, &wire.WantSnapshot{})
+		n.nextAsk = w.Now + w.FetchAfter
+		w.Send(w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() })), &wire.WantSnapshot{})
 	}
 }
 
@@ -215,24 +206,14 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	})
 }
 
-// mayBeHoarded reports whether liars may be the only ones with the pages of a checkpoint, at a time when the operator cannot afford to
-// find that out. If it has just given up on one such bait, they can have the next ready. And if its peers have gone on to a later epoch,
-// waiting could keep it out until that had ended too, and so out of every one. Five honest operators have the checkpoint before.
+// mayBeHoarded reports whether liars may be the only ones with the pages of a checkpoint, when the operator has just given up on one such
+// bait. They can have the next ready. Five honest operators have the checkpoint before.
 func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	w := n.world
-	if k.Certificate == nil || k.Pages <= w.Ledger.Held() || n.newest != nil && k.Number < n.newest.Number {
+	if w.Now >= n.waryUntil || k.Certificate == nil || k.Pages <= w.Ledger.Held() || n.newest != nil && k.Number < n.newest.Number {
 		return false
 	}
-	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number }).Len()
-	if w.Now < n.waryUntil {
-		return holders < w.Size.OneHonest()
-	}
-	// While a seat changes hands, the fifth may be whichever of its two holders the operator does not take for its peer.
-	if min(trust.SignedUnder(k), n.Roster().Version()) < w.Verifier.Roster().Version() {
-		holders++
-	}
-	epoch := k.Certificate.Members[0].Header.Epoch
-	return epoch > n.signer.Epoch && n.peersHaveReached(epoch) && holders < w.Size.OneHonest()
+	return n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number }).Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The
@@ -299,6 +280,9 @@ func (n *Node) join() {
 			n.earlier = append(n.earlier, world.Take(&n.frames)...)
 		}
 		n.signer.Enter(e.Roster, e.Number)
+		if life := n.lifeAt(n.state); life > n.signer.Life() {
+			n.signer.BeginLife(life, n.state.Ended)
+		}
 		if n.signer.Outset = (record.Digest{}); n.handsOver() {
 			n.signer.Outset = n.snapshot.Checkpoint.Digest()
 		}

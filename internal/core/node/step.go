@@ -35,7 +35,10 @@ func (n *Node) stepTo(next step) {
 		n.world.Fail(fmt.Errorf("%w: a resumption that is %v cannot become %v", ErrInvariant, n.step, next))
 		return
 	}
-	n.step = next
+	// A mark that the last term has noted and not reported would otherwise be stored beside a rival that the next term marks first.
+	if n.step = next; next == stale {
+		n.signer.Sync(func() {})
+	}
 }
 
 // checkStep stops an operator that would vote without knowing all that it has stored. No input should be able to bring that about.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/core/signer"
 )
 
 func TestARecoveryThatBreaksItsOwnRulesStopsTheOperator(t *testing.T) {
@@ -17,5 +19,13 @@ func TestARecoveryThatBreaksItsOwnRulesStopsTheOperator(t *testing.T) {
 		if fault(n); !errors.Is(n.world.Err(), ErrInvariant) {
 			t.Errorf("%s, and its error is %v", name, n.world.Err())
 		}
+	}
+}
+
+func TestWhatATermHasNotedIsAmongTheFramesOfTheNext(t *testing.T) {
+	n, _ := atAHandover(t, slog.New(slog.DiscardHandler))
+	n.signer.Note().Marks = []signer.Mark{{First: true}}
+	if n.abandon(); n.signer.Reread(func([]*signer.Frame) {}) {
+		t.Error("the frames are read again before the last has been written")
 	}
 }

@@ -21,9 +21,10 @@ func (l *Log) Lead() {
 	case l.tip != nil:
 		parent, known = l.position(l.tip.digest)
 		known = known && !l.held && parent.Height < l.decided.Height+uint64(t.InFlight) && l.hasReportsAfter(parent)
-	case len(l.leaves) == t.Size.Quorum():
-		p.Opening = l.leaves
+	case len(l.leaves) >= t.Size.Quorum():
+		p.Opening = slices.Clone(l.leaves)
 		parent, known = l.position(highestLock(l.leaves).Digest)
+		known = known && l.opensAfter(l.leaves, parent)
 	}
 	if !known || !t.Reached(l.nextSend) {
 		return
@@ -51,7 +52,7 @@ func (l *Log) proposal(b *wire.Block) *wire.Proposal {
 
 func (l *Log) hasReportsAfter(parent Position) bool {
 	for seat := range int(l.term.Size) {
-		if parent.Next[seat] < l.inboxes[seat].next && l.mayPropose(seat) {
+		if in := &l.inboxes[seat]; max(parent.Next[seat], in.start) < in.next && l.mayPropose(seat) {
 			return true
 		}
 	}
@@ -69,9 +70,9 @@ func (l *Log) blockAfter(parent Position) *wire.Block {
 	b := &wire.Block{Epoch: l.term.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
 	for seat := range int(l.term.Size) {
 		in, room := &l.inboxes[seat], wire.SeatBytes/8
-		for r := in.reports[b.Next[seat]]; r != nil && r.heard != 0 && room > 0 && l.mayPropose(seat); r = in.reports[b.Next[seat]] {
+		for r := in.reports[max(b.Next[seat], in.start)]; r != nil && r.heard != 0 && room > 0 && l.mayPropose(seat); r = in.reports[b.Next[seat]] {
 			b.Reports, room = append(b.Reports, r.Report), room-r.Size()
-			b.Next[seat]++
+			b.Next[seat] = r.Number + 1
 		}
 	}
 	return b

@@ -119,7 +119,10 @@ func TestNineCommitsDecideABlockAndThoseBeforeIt(t *testing.T) {
 func TestTheLockIsGivenToTheNextLeaderAfterARestart(t *testing.T) {
 	r := newRig(t)
 	b := r.block(0, nil, 1)
-	if r.votes(9, entry(cert.KindPrepare, b)); !r.said(entry(cert.KindCommit, b)) {
+	if r.votes(9, entry(cert.KindPrepare, b)); r.said(entry(cert.KindCommit, b)) {
+		t.Fatal("the operator voted to commit a block that it had not seen")
+	}
+	if r.log.Propose(0, &wire.Proposal{Block: b}); !r.said(entry(cert.KindCommit, b)) {
 		t.Fatal("nine prepares drew no commit")
 	}
 	r.restart()
@@ -128,6 +131,7 @@ func TestTheLockIsGivenToTheNextLeaderAfterARestart(t *testing.T) {
 		t.Fatal("the operator left the view without its lock")
 	}
 	late := r.block(0, b, 1)
+	r.log.blocks[late.Digest()] = late
 	if r.votes(9, entry(cert.KindPrepare, late)); r.said(entry(cert.KindCommit, late)) {
 		t.Fatal("the operator voted to commit in a view that it had left")
 	}
@@ -142,6 +146,26 @@ func TestANewViewMustExtendTheHighestLockOfNine(t *testing.T) {
 	r.prepares(r.block(1, nil, 2), false, r.leaves(8, 1, nil)...)
 	r.prepares(r.block(1, nil, 2), false, r.leaves(9, 2, nil)...)
 	r.prepares(r.block(1, locked, 2), true, r.leaves(9, 1, locked)...)
+}
+
+// An operator that has rejoined knows the view only from its checkpoint, and its old life may have left any before that.
+func TestNothingIsCommittedInAViewBeforeTheLastDecidedOne(t *testing.T) {
+	r := newRig(t)
+	r.log = New(r.Term, r.Signer, 0, At(r.block(1, nil, 2)), nil)
+	dead := r.block(0, r.block(0, nil, 1), 1)
+	r.log.Propose(0, &wire.Proposal{Block: dead})
+	if r.votes(9, entry(cert.KindPrepare, dead)); r.said(entry(cert.KindCommit, dead)) {
+		t.Fatal("the operator voted to commit in a view that is over")
+	}
+}
+
+func TestABlockMaySkipToTheBirthOfALaterLife(t *testing.T) {
+	for number, want := range map[uint64]bool{cert.Life(2).Start(): true, cert.Life(2).Start() + 1: false, (cert.LastLife + 1).Start(): false} {
+		r := newRig(t)
+		b := &wire.Block{Height: 1, Reports: []*wire.Report{r.Report(3, wire.Report{Number: number})}}
+		b.Next[3] = number + 1
+		r.prepares(b, want)
+	}
 }
 
 func TestComplaintsOfDifferentErasDoNotAddUp(t *testing.T) {

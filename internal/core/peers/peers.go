@@ -155,7 +155,7 @@ func (ps *Peers) SendPulses(standing func() wire.Pulse, resting bool) {
 
 // Sight takes a verified header of a peer's, from that peer or from anyone else.
 func (ps *Peers) Sight(h *cert.Header) {
-	if h.Seat == ps.world.Self {
+	if h.Seat == ps.world.Self || cert.BeginsLife(h.Number) { // That would hide the last batch which the peer has to remember.
 		return
 	}
 	p := &ps.peers[h.Seat]

@@ -22,8 +22,9 @@ func silence(p *player) {
 			}
 			return mute
 		},
-		Retell:  func([]wire.Receipt) []wire.Receipt { return p.lane.takeReceipts() },
-		Restore: p.lane.restore,
+		Retell:    func([]wire.Receipt) []wire.Receipt { return p.lane.takeReceipts() },
+		Undrained: !abets,
+		Restore:   p.lane.restore,
 		In: func(c *liar.Conn, m wire.Message) wire.Message {
 			switch m := m.(type) {
 			case *wire.Bundle:

@@ -32,6 +32,8 @@ type Trick struct {
 	// Retell changes the receipts of the seat's next report. All peers are told the same. It is not called while the seat leads,
 	// since the true report is then in its blocks.
 	Retell func(receipts []wire.Receipt) []wire.Receipt
+	// Undrained has the reports that are retold help nobody to rejoin.
+	Undrained bool
 }
 
 // Learn adds a trick. It must be called before Wrap.

@@ -56,7 +56,10 @@ func TestAttackByAddingAWipedOperatorToEarlierLaggards(t *testing.T) {
 					f.adversary.corrupt(victim.public) // This side's referee knows of no second roster.
 					victim.off, victim.disk, victim.kept = false, faultfs.NewMemory(), keep
 					victim.crash(0)
-					f.until(func() bool { return f.at(8).status().Epoch > 0 })
+					f.until(func() bool { return f.at(8).standing().Rejoining.Has(wiped) })
+					life := f.at(8).standing().Rejoins[wiped].Life // The victim would sign that once it saw the checkpoint.
+					f.at(3).turn(0, func() { f.at(3).receive(wiped, f.birth(victim.key, f.seatIn(wiped), life), true) })
+					f.until(func() bool { return f.at(8).standing().Rejoining == 0 })
 					note := func() { snapshots[f.at(8).checkpoint] = f.at(8).snapshot() }
 					note()
 					theft := f.sign("a.ark", nil)

@@ -49,7 +49,7 @@ const (
 	censoring        // as leader, it leaves the victims' reports out
 	forking          // as leader, it shows the victims other blocks, and opens a view without regard to the locks
 	flattering       // it tells each operator that it has voted as that operator has
-	boasting         // its reports mark everything good and first, tick early, and say that it is done
+	boasting         // its reports mark everything good and first, tick early, say that it is done and has drained, and make up lives
 	spoiling         // its shares and its copies are wrong
 	posing           // its pulses say that it is far ahead, and has missed everything
 	thieving         // it claims each name that it can read
@@ -209,7 +209,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 		if a.has(posing) { // To have heard everything brings the leader's deadlines forward.
 			posed := &wire.Progress{Epoch: m.Epoch, Wants: a.size.All()}
 			for seat := range posed.Heard {
-				posed.Heard[seat] = 1 << 40
+				posed.Heard[seat] = 1 << 52
 			}
 			return posed, 0
 		}
@@ -218,6 +218,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 			posed := *m
 			posed.Checkpoint, posed.Decided, posed.Settled, posed.Missed, posed.Headers = m.Checkpoint+5, m.Decided+100, 0, m.Serial, nil
 			posed.Ending = a.chance(0.5) // Either keeps a restarted operator fenced, or tempts it to answer too soon.
+			posed.Life, posed.Lives = oneOf(a.world, m.Life, cert.LastLife), oneOf(a.world, m.Lives, wire.Lives{})
 			return &posed, 0
 		}
 	}
@@ -276,6 +277,10 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 	for _, r := range m.Reports {
 		if r.Seat() == from.seat {
 			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins, Clock: r.Number % 3 << 50}
+			boast.Lives, boast.Drained, boast.Legacy = oneOf(a.world, r.Lives, r.Lives, wire.Lives{}), a.size.All(), r.Number%7 == 0
+			if boast.Lives[a.IntN(int(a.size))] += cert.Life(a.IntN(2)); boast.Legacy {
+				boast.Lives, boast.Drained = wire.Lives{}, 0
+			}
 			var keys []wire.BundleKey
 			for _, b := range a.smuggled[max(len(a.smuggled)-3, 0):] {
 				keys = append(keys, b.Key())
@@ -342,7 +347,7 @@ func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *wire
 // endorse is say for a batch with early endorsements.
 func (a *adversary) endorse(like cert.Header, seat int, early []wire.Endorsement, entries ...cert.Entry) *wire.Batch {
 	a.numbers++
-	like.Seat, like.Number = seat, a.numbers
+	like.Seat, like.Number = seat, like.Life().Start()+a.numbers
 	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, early...)
 }
 

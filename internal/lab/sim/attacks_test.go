@@ -70,7 +70,7 @@ func TestAttackByASnapshotWithoutPages(t *testing.T) {
 // though they are more than it would keep of a peer's, and take longer to hear than its peers take to ask for them.
 func TestAttackByRestartingWithManyReports(t *testing.T) {
 	t.Parallel()
-	t.Run("while the others can end the epoch", func(t *testing.T) { restartWithManyReports(t, false, (*machine).crash) })
+	t.Run("while the others can let it back in", func(t *testing.T) { restartWithManyReports(t, false, (*machine).crash) })
 	t.Run("while it is needed for that", func(t *testing.T) { restartWithManyReports(t, true, (*machine).crash) })
 	t.Run("with no rejoin", func(t *testing.T) { restartWithManyReports(t, true, (*machine).kill) })
 }
@@ -94,8 +94,18 @@ func restartWithManyReports(t *testing.T, needed bool, restart func(*machine, ti
 		if w.assume(victim.wordIn(0).reports > 80); needed {
 			w.adversary.silence()
 		}
+		last := victim.wordIn(0).reports - 1
 		restart(victim, 0)
 		mend()
+		offered := uint64(0) // from the first, in its first recap. That sends the reports before the batches.
+		w.network.drops = func(from, _ *machine, m wire.Message) bool {
+			if r, ok := m.(*wire.Reports); ok && from == victim && r.Reports[0].Seat() == victim.seat && r.Reports[0].Number == offered {
+				offered += uint64(len(r.Reports))
+			} else if from == victim && offered > 0 && offered <= last && is[*wire.Batch](m) {
+				w.violate("%v has offered only %d of its reports", victim, offered)
+			}
+			return false
+		}
 		w.pass(time.Second)
 		w.adversary.silence()
 		w.inTime(10*time.Second, "the calm", w.settle)
@@ -174,7 +184,10 @@ func TestAttackOnADecidedBlock(t *testing.T) {
 // strand has an update certified early, and keeps its repairs from arriving until the function that it returns is called.
 func strand(w *world, five roster.Set) (claim *record.Record, mend func()) {
 	claim = w.claimed("a.ark")
-	mend = w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
+	mend = w.drop(func(_, _ *machine, m wire.Message) bool {
+		b, ok := m.(*wire.Bundle)
+		return ok && (b.Len() != 1 || len(b.Updates) == 0 || b.Updates[0].Name != record.RosterName)
+	})
 	w.certifyAhead(five, 3, 0, w.sign(claim.Name, claim))
 	return claim, mend
 }
@@ -209,11 +222,23 @@ func TestAttackByVouchingLate(t *testing.T) {
 	})
 }
 
-// askToRejoin has a liar ask for the end of the epoch, and every liar report that it is done.
-func askToRejoin(w *world, liar int, number uint64) {
-	request := &wire.Rejoin{Epoch: w.present().Epoch, Seat: liar}
-	request.Signature = w.cast.keys[liar].Sign(request.Message(w.cast.id, 0))
-	w.tell(w.honest(), liar, &wire.Pulse{Run: 1, Serial: 1, Rejoin: request})
+// amendSlightly submits a change of roster that alters next to nothing.
+func (w *world) amendSlightly() {
+	rules := w.referee.roster().Rules
+	rules.UpdateBytes++
+	w.submitChange(must(w.referee.roster().Amend(rules)))
+}
+
+// endEpoch has the roster changed, and waits until an operator is in the next epoch.
+func (w *world) endEpoch(at *machine) {
+	epoch := at.status().Epoch
+	w.amendSlightly()
+	w.until(func() bool { return at.status().Epoch > epoch })
+}
+
+// closeEpoch has the roster changed, and every liar then say in a report of some number that it is done.
+func (w *world) closeEpoch(number uint64) {
+	w.amendSlightly()
 	w.until(func() bool { return w.at(0).node.Stats().Closing })
 	w.liarsReport(w.honest(), wire.Report{Number: number, Done: true})
 }
@@ -222,7 +247,7 @@ func askToRejoin(w *world, liar int, number uint64) {
 func TestAttackToEndAnEpochWithoutAnEarlyUpdate(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		_, mend := strand(w, setOf(1, 2, 4, 5, 7))
-		askToRejoin(w, 3, 1)
+		w.closeEpoch(1)
 		w.pass(3 * time.Second)
 		mend()
 		w.settle()
@@ -242,7 +267,7 @@ func TestAttackByRestartingAfterDone(t *testing.T) {
 			learns := is[*wire.Checkpoint](m) || says(m, cert.KindCheckpoint) || victim.life > 1 && !is[*wire.Pulse](m)
 			return repairs(from, to, m) || to == victim && learns
 		})
-		askToRejoin(w, 3, 1)
+		w.closeEpoch(1)
 		w.until(func() bool { return victim.wordIn(0).done })
 		victim.crash(0)
 		w.until(func() bool { return victim.status().State == wire.Live })
@@ -268,8 +293,9 @@ func TestAttackByReplayingReportsElsewhere(t *testing.T) {
 			w.claimed(w.coin(1))
 		}
 		replay(w.honest(), 3)
-		askToRejoin(w, 3, 0)
+		w.closeEpoch(0)
 		w.until(func() bool { return w.present().Epoch > 0 })
+		w.await(w.absent)
 		replay(w.honest(), 3)
 		w.settle()
 	})
@@ -299,7 +325,7 @@ func TestAttackWithRetiredKeys(t *testing.T) {
 // Only the liars have heard what an operator said before its disk was wiped, so no peer can remind it.
 func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
 	t.Parallel()
-	t.Run("while the others can end the epoch", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, 0) })
+	t.Run("while the others can let it back in", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, 0) })
 	t.Run("while it seems to be needed for that", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, setOf(4, 5)) })
 }
 

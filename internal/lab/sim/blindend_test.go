@@ -90,8 +90,8 @@ func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
 	}
 }
 
-// The same long after the handover, at the beginning of any later epoch. Liars can end one when they like, and choose the second end's number.
-func TestAttackByASecondEndAtTheNumberOfALaterEpoch(t *testing.T) {
+// The same for an operator that has only just begun under the new roster, and so has signed no checkpoint that would bar the forged ones.
+func TestAttackByASecondEndForAnOperatorThatHasJustBegun(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*machine){
 		"a rotten page": (*machine).rotAPage,
@@ -104,15 +104,9 @@ func TestAttackByASecondEndAtTheNumberOfALaterEpoch(t *testing.T) {
 			genuine := side(t, setOf(7, 8, 10, 11), func(w *world) {
 				w.claimed("a.ark")
 				w.changeRosterAndCall(1)
-				w.until(func() bool { return w.at(2).node.Stats().TakenUp == 2 })
-				for range 5 {
-					w.claimed(w.coin(0))
-				}
-				first := w.at(2).status().Epoch
 				victim = w.at(5)
-				w.at(3).crash(0)
-				w.until(func() bool { end = victim.status().Epoch; return end > first })
-				w.pass(5 * ms)
+				w.until(func() bool { return victim.inForce == 2 })
+				end = victim.status().Epoch
 				w.assume(victim.checkpoint == end)
 			})
 			stealWith(t, genuine, victim, end, func(_ *world, m *machine) { spoil(m) })

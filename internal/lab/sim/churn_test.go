@@ -9,25 +9,14 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Four liars who give no help end one epoch after another during a landrush, under rules that hardly ration that.
-func TestRushBesideLiarsWhoEndEpochs(t *testing.T) {
-	s := withNarrowLanes(followers)
-	s.rules.RejoinCheckpoints = 1
-	playRushIn(t, s, (*adversary).silence, func(r *rush) {
-		asked := map[uint64]bool{}
-		var churn func()
-		churn = func() {
-			if s := r.at(0).status(); s.State == wire.Live && !asked[s.Epoch] {
-				request := &wire.Rejoin{Epoch: s.Epoch, Seat: 3 + 3*(len(asked)%4)}
-				request.Signature, asked[s.Epoch] = r.cast.keys[request.Seat].Sign(request.Message(r.cast.id, 0)), true
-				r.tell(r.honest(), request.Seat, r.report(r.present(), request.Seat, wire.Report{Rejoins: []*wire.Rejoin{request}}))
-			}
-			r.after(time.Second, churn)
-		}
+// Four liars who give no help rejoin again and again during a landrush.
+func TestRushBesideLiarsWhoRejoin(t *testing.T) {
+	playRushIn(t, withNarrowLanes(followers), (*adversary).silence, func(r *rush) {
 		r.pass(2 * time.Second)
-		churn()
+		r.churn()
 		r.pass(4 * time.Second)
 		r.mustBeWell()
+		r.mustHaveChurned()
 	})
 }
 

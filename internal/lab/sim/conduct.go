@@ -44,6 +44,9 @@ func (m *machine) says(h *cert.Header) bool {
 		return false
 	}
 	if m.batches[at] = h; m.last == nil || h.Compare(m.last) > 0 {
+		if m.lost && m.last != nil && h.Life() > m.last.Life() { // The rules bind it afresh. Its endorsements still count.
+			delete(m.words, h.Epoch)
+		}
 		m.last, m.lost, m.inForce = h, false, h.Roster
 		if m.deceived {
 			m.note("deceived operators that came back", m)
@@ -133,7 +136,7 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 
 const outnumbered = "old disks that voted beside a full set of liars"
 
-// inspect checks that a machine which has forgotten what it said in an epoch takes no more part in that one.
+// inspect checks that a machine which has forgotten what it said takes no more part in that epoch until it has rejoined.
 //
 // There is one excuse. If none of the peers that it has heard could tell it so, it may vote, since no protocol can tell that from a
 // restart. It is then one of the four liars until its key is replaced, and the run goes on. Only a fifth ends the run.
@@ -143,12 +146,12 @@ func (r *referee) inspect(m *machine) {
 	}
 	switch s := m.node.Status(); {
 	case s.State != wire.Live:
-	case s.Epoch > m.last.Epoch:
+	case s.Epoch > m.last.Epoch || m.node.Stats().Life > m.last.Life() && !m.node.Stats().Helping:
 		m.onDisk = nil
 	case m.reminded || m.onDisk.Number == 0 && len(m.backups) == 0:
-		r.violate("%v takes part again in an epoch in which it has forgotten what it said", m)
+		r.violate("%v takes part again in a life in which it has forgotten what it said", m)
 	case !looksNew(m.onDisk, s) && m.node.Statement(new(cert.Question)) != nil:
-		r.violate("%v answers readers in an epoch in which it has forgotten what it said", m)
+		r.violate("%v answers readers in a life in which it has forgotten what it said", m)
 	case !r.canSpare(m.seat):
 		r.excuse(outnumbered, m)
 	default:
@@ -163,7 +166,7 @@ func looksNew(onDisk *cert.Header, s wire.Status) bool {
 	return onDisk.Epoch+onDisk.Number == 0 && s.Checkpoint.Number == s.Epoch
 }
 
-// countWork notes which of the core's paths a machine has taken in this life.
+// countWork notes which of the core's paths a machine has taken in this run.
 func (r *referee) countWork(m *machine) {
 	if m.lies {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Four operators are cut off while an epoch ends, and then while an honest operator hands its seat over. Liars keep the new roster's first
+// Four operators are cut off while another rejoins, and then while an honest operator hands its seat over. Liars keep the new roster's first
 // checkpoint to themselves, show it to the four, and fall silent. The four need the handover. Five honest operators have it, but one is the
 // newcomer, whom they do not take for a peer yet. They must not take it for bait for ever. No retired key signs anything.
 func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
@@ -31,7 +31,7 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 					w.network.isolate(seat)
 				}
 				w.at(1).crash(0)
-				w.until(func() bool { return w.at(1).status().Epoch > 0 })
+				w.until(w.at(1).answers)
 
 				// Liars keep back their signatures of the handover from the outgoing operator, and of the next checkpoint from everybody.
 				w.network.drops = func(from, to *machine, message wire.Message) bool {

@@ -47,7 +47,8 @@ func TestAttackByAnOustedLiarWithReports(t *testing.T) {
 		r.Change, r.Done = true, true
 		for seat := range int(w.size) {
 			if like, speaks := headers[seat]; speaks {
-				for r.Number = 0; r.Number < 20; r.Number++ { // The newcomer has used some numbers already.
+				start := w.at(0).node.Stats().Lives[seat].Start()
+				for r.Number = start + min(start, 1); r.Number < start+20; r.Number++ { // The newcomer has used some numbers already.
 					w.tell(w.honest(), 6, w.report(like, seat, r))
 				}
 			}
@@ -151,7 +152,7 @@ func TestAttackToHoldUpAWipedOperator(t *testing.T) {
 // batches of those numbers, since it has reached no checkpoint meanwhile.
 func TestAttackByRollingADiskBackTwice(t *testing.T) {
 	t.Parallel()
-	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackTwice(t, 0) })
+	t.Run("while the others can let it back in", func(t *testing.T) { rollBackTwice(t, 0) })
 	t.Run("while it is needed for that", func(t *testing.T) { rollBackTwice(t, setOf(11)) })
 }
 
@@ -181,7 +182,7 @@ func rollBackTwice(t *testing.T, paused roster.Set) {
 		mend()
 		w.until(func() bool { return victim.last != nil })
 		w.pass(50 * ms)
-		w.assume(victim.last.Number < reached)
+		w.assume(victim.last.Number < reached || paused == 0 && victim.last.Life() > 0)
 
 		victim.replaceAndVouch(late)
 		w.settle()
@@ -191,7 +192,7 @@ func rollBackTwice(t *testing.T, paused roster.Set) {
 // Eight peers have answered before the one that holds the operator's last batch.
 func TestAttackByRollingBackWhatOnePeerHasHeard(t *testing.T) {
 	t.Parallel()
-	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, 0) })
+	t.Run("while the others can let it back in", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, 0) })
 	t.Run("while it seems to be needed for that", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, setOf(10, 11, 12)) })
 }
 

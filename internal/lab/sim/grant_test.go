@@ -19,22 +19,22 @@ func TestATenthRestartIsAsQuickAsTheFirst(t *testing.T) {
 			w.inTime(time.Second, "a fresh lookup", func() { w.await(w.absent); w.await(func() string { return w.unreadable("a.ark") }) })
 			w.inTime(time.Second, "a claim", func() { w.mustWin(w.insistAt(w.sign(w.coin(0), nil), w.honest())) })
 		}
-		if epoch := w.present().Epoch; epoch != 0 {
-			w.violate("the restarts have ended an epoch, at %d", epoch)
+		if lives := w.at(0).node.Stats().Lives; lives != (wire.Lives{}) {
+			w.violate("the restarts have taken rejoins: %v", lives)
 		}
 		w.settle()
 	})
 }
 
-func TestAProcessThatWasDownForLongEndsNoEpoch(t *testing.T) {
+func TestAProcessThatWasDownForLongNeedsNoRejoin(t *testing.T) {
 	play(t, usual(4, 0), func(w *world) {
 		w.claimed("a.ark")
 		m := w.at(1)
 		m.kill(3 * time.Minute)
 		w.submit(w.sign("b.ark", nil), setOf(0))
 		w.pass(3 * time.Minute)
-		if w.until(m.answers); w.present().Epoch != 0 {
-			w.violate("the restart has ended an epoch")
+		if w.until(m.answers); m.stint() != (stint{}) {
+			w.violate("the restart has taken a rejoin")
 		}
 		w.settle()
 	})
@@ -90,17 +90,17 @@ func (m *machine) rejoinElsewhere() {
 	m.referee.forgive(m) // A key that runs twice is a faulty one, until it finds that out.
 }
 
-// An old disk has been granted, and the process is killed before the log has noted the new epoch. Its ledger is then lost as well, so
-// the grant would let the old disk speak in the epoch before.
-func TestAGrantIsKeptOnlyOnceTheLogStandsInItsEpoch(t *testing.T) {
+// An old disk has been granted, and the process is killed before the log has noted the new life. Its ledger is then lost as well, so
+// the grant would let the old disk speak in the life before.
+func TestAGrantIsKeptOnlyOnceTheLogStandsInItsLife(t *testing.T) {
 	play(t, usual(4, 0), func(w *world) {
 		w.claimed("a.ark")
 		m := w.at(1)
 		m.toil = 50 * ms
 		m.crash(0)
 		w.until(func() bool { return m.grant != nil && !m.grant.Pending })
-		if frames := m.stored(); frames[len(frames)-1].Epoch == 0 {
-			w.violate("%v has a grant while its log stands in the epoch before", m)
+		if frames := m.stored(); frames[len(frames)-1].Life() == 0 {
+			w.violate("%v has a grant while its log stands in the life before", m)
 		}
 	})
 }
@@ -121,8 +121,8 @@ func TestARollingUpgradeHoldsNoClaimUp(t *testing.T) {
 			}
 			w.await(w.absent)
 		}
-		if epoch := w.present().Epoch; epoch != 0 {
-			w.violate("the upgrade has ended an epoch, at %d", epoch)
+		if lives := w.at(0).node.Stats().Lives; lives != (wire.Lives{}) {
+			w.violate("the upgrade has taken rejoins: %v", lives)
 		}
 	})
 }

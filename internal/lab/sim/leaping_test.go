@@ -30,8 +30,7 @@ func TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses(t *testing.T) 
 	s.limits.TickAfter, s.limits.TallyLife, s.limits.Kept = s.limits.TickAfter/4, s.limits.TallyLife*4, 8
 	play(t, s, func(w *world) {
 		w.await(w.absent)
-		w.at(2).crash(0)
-		w.until(func() bool { return w.at(0).status().Epoch > 0 })
+		w.endEpoch(w.at(0))
 		var write func()
 		write = func() { // So every checkpoint has a page.
 			w.submit(w.sign(w.coin(0), nil), setOf(0))
@@ -69,7 +68,7 @@ func TestALogThatIsTrimmedBetweenLeapsShowsFromItsFirstFrameThatTheEpochHasEnded
 		w.claimed("a.ark")
 		victim := w.at(1)
 		victim.crash(5 * time.Second)
-		w.at(2).crash(0)
+		w.amendSlightly()
 		w.drop(func(from, _ *machine, m wire.Message) bool { return from == victim && is[*wire.Pulse](m) })
 		keepWriting(w)
 		w.until(func() bool { return victim.node != nil })

@@ -21,7 +21,7 @@ func TestALaggardThatIsKilledAsItLeavesARivalRejoins(t *testing.T) {
 		must(0, misled.verifier.Follow(w.at(0).verifier.Changes(0)...))
 		laggard := w.bringOver(misled)
 		w.adversary.eavesdrop = func(m wire.Message) {
-			if b, ok := m.(*wire.Batch); ok && b.Header.Seat == laggard.seat && b.Header.Epoch <= epoch {
+			if b, ok := m.(*wire.Batch); ok && b.Header.Seat == laggard.seat && b.Header.Epoch <= epoch && b.Header.Life() == 0 {
 				w.violate("%v has signed a batch before it was let back in", laggard)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,10 +9,10 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Four operators are cut off while the other nine replace a key and take up the new roster. Long afterwards, that key and the liars end
-// the old epoch for the four and lead them into another of the old roster. A liar then shows them a true checkpoint with a higher number,
-// which is still of the first epoch. They must not go back into that, where their own batches would show them to have forgotten something.
-func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
+// Four operators are cut off while the other nine replace a key and take up the new roster. Long afterwards, that key and the liars let
+// the four rejoin under the old roster. A liar then shows them a true checkpoint with a higher number, in which they are still in their first
+// lives. They must not go back into those, where their own batches would show them to have forgotten something.
+func TestLaggardsAreNotLedBackToAnEarlierLife(t *testing.T) {
 	t.Parallel()
 	for name, shown := range map[string]bool{"shown a true checkpoint": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
@@ -19,7 +20,9 @@ func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
 			informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 			t.Parallel()
 			side(t, cutOff, func(w *world) {
-				w.until(func() bool { return w.at(0).checkpoint >= 12 })
+				for w.at(0).checkpoint < 20 {
+					w.claimed(w.coin(0))
+				}
 				genuine := w.at(0).snapshot()
 				w.assume(w.at(0).status().Epoch == 0)
 				saved := w.claimed("a.ark")
@@ -31,11 +34,11 @@ func TestLaggardsAreNotLedBackToAnEarlierEpoch(t *testing.T) {
 				}
 
 				forged := side(t, informed, func(f *world) {
-					f.at(3).crash(0) // A liar asks to rejoin, which ends the epoch.
-					f.until(func() bool { return f.at(7).status().Epoch > 0 })
-					epoch := f.at(7).status().Epoch
-					f.until(func() bool { return f.allHave(cutOff, epoch+1) })
-					f.assume(epoch+1+uint64(f.limits.Kept) < genuine.Checkpoint.Number)
+					for seat := range cutOff.Seats() {
+						f.at(seat).crash(0)
+					}
+					f.until(func() bool { return !slices.ContainsFunc(f.serving(), func(m *machine) bool { return !m.answers() }) })
+					f.assume(f.at(7).stint().life == 1 && f.at(7).checkpoint+uint64(f.limits.Kept) < genuine.Checkpoint.Number)
 					for seat := range followers.With(outgoing).Seats() {
 						f.adversary.corrupt(f.machines[seat].public)
 						f.machines[seat].switchOff()

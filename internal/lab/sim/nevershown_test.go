@@ -14,15 +14,13 @@ import (
 func TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		ahead              uint64 // of the five others
-		hoarded, sameEpoch bool
+		ahead   uint64 // of the five others
+		hoarded bool
 	}{
 		"one ahead, and the five have restarted and been shown the next": {ahead: 1, hoarded: true},
-		"level, in an epoch with the number of the true one":             {sameEpoch: true},
-		"control: one ahead":                       {ahead: 1},
-		"control: two ahead, and shown the next":   {ahead: 2, hoarded: true},
-		"control: level, in another epoch":         {},
-		"control: one ahead, with the true number": {ahead: 1, sameEpoch: true},
+		"control: one ahead":                     {ahead: 1},
+		"control: two ahead, and shown the next": {ahead: 2, hoarded: true},
+		"control: level, in another epoch":       {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const outgoing = 1
@@ -34,7 +32,7 @@ func TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo(t *testing.T) {
 				w.changeRosterAndCall(outgoing)
 				w.await(w.unanswered)
 				w.await(w.absent)
-				five, liar, epoch := informed.With(outgoing), w.at(3), w.at(0).status().Epoch
+				five, liar := informed.With(outgoing), w.at(3)
 				last := w.at(0).checkpoint + 3
 				w.until(func() bool { return w.allHave(five, last) })
 				if c.hoarded {
@@ -61,12 +59,6 @@ func TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo(t *testing.T) {
 				w.pass(time.Second)
 
 				forged := side(t, informed, func(f *world) {
-					if c.sameEpoch {
-						f.until(func() bool { return f.at(3).checkpoint == epoch-1 })
-						f.at(3).crash(0)
-						f.until(func() bool { return f.at(7).status().Epoch > 0 })
-						f.assume(f.at(7).status().Epoch == epoch)
-					}
 					for f.at(7).checkpoint < last+c.ahead {
 						k := f.at(7).checkpoint
 						f.until(func() bool { return f.allHave(cutOff, k+1) })

@@ -65,18 +65,14 @@ func TestAttackByAForgedGrantWithALowNumber(t *testing.T) {
 // before say nothing of what that process has signed, so it must not vote on the strength of them.
 func TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey(t *testing.T) {
 	attack(t, 0, func(w *world) {
-		first, leader := w.at(1), w.at(0)
+		first := w.at(1)
 		w.claimed("a.ark")
-		request := &wire.Rejoin{Seat: first.seat, Nonce: [16]byte{1}}
-		request.Signature = first.key.Sign(request.Message(w.cast.id, 0))
-		leader.turn(0, func() {
-			leader.receive(first.seat, &wire.Pulse{Run: 1, Serial: 1, Roster: 1, Rejoin: request}, true)
-		})
+		w.askElsewhere(first)
 		w.until(func() bool { return first.status().Unproven })
 		w.network.isolate(first.seat)
 		w.network.cut(func(r *route) bool { return r.from == first || r.to == first })
 		if w.pass(10 * time.Second); first.status().State == wire.Live {
-			w.violate("%v has heard nobody since, and votes in the epoch that was granted to another process with its key", first)
+			w.violate("%v has heard nobody since, and votes in the life that was given to another process with its key", first)
 		}
 	})
 }

@@ -119,14 +119,12 @@ func TestAttackBySpendingMoreThanAnAllowance(t *testing.T) {
 	playOpening(t, roster.Opening{ClaimsPerDay: perMinute * 24 * 60, ClaimsBurst: burst}, func(w *world) {
 		for round := range 120 {
 			if w.smuggleClaim(w.coin(0), true); round == 60 {
-				request := &wire.Rejoin{Seat: 3}
-				request.Signature = w.cast.keys[3].Sign(request.Message(w.cast.id, 0))
-				w.liarsReport(w.honest(), wire.Report{Rejoins: []*wire.Rejoin{request}})
+				w.amendSlightly()
 			}
 			w.pass(500 * ms)
 		}
 		w.assume(w.present().Epoch > 0)
-		if won := len(w.referee.winners); won < burst+perMinute-2 || won > burst+perMinute {
+		if won := len(w.referee.winners) - 1; won < burst+perMinute-2 || won > burst+perMinute {
 			w.violate("the liar has won %d names in a minute", won)
 		}
 		w.save(w.sign("a.ark", w.claimed("a.ark")))

@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
-// The network is timely throughout. Leaders drop out one at a time, with a claim saved after each, and then an operator rejoins,
+// The network is timely throughout. Leaders drop out one at a time, with a claim saved after each, and then the roster changes,
 // which ends the epoch. After that four leaders in a row are silent. They must not be given the patience that the last epoch had reached,
 // which took the claim to 40 s.
 func TestAnEpochBeginsWithThePlainPatience(t *testing.T) {
@@ -39,9 +38,8 @@ func TestAnEpochBeginsWithThePlainPatience(t *testing.T) {
 				for range hiccups % 4 {
 					silence(1)
 				}
-				wiped := w.at((w.at(12).status().Leader + 6) % 12)
-				wiped.replaceDisk(faultfs.NewMemory())
-				w.until(func() bool { return w.at(12).status().Epoch > 0 && wiped.status().State == wire.Live })
+				w.endEpoch(w.at(12))
+				w.await(w.absent)
 				began, patience := w.now, w.at(12).node.Stats().Patience
 				w.inTime(10*time.Second, "a claim", func() { silence(4); t.Logf("patience %v: %v", patience, w.now-began) })
 			})

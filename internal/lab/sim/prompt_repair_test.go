@@ -8,7 +8,7 @@ func TestWhatHoldsUpAnEpochIsRepairedAtOnce(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		claim := w.claimed("a.ark")
 		w.certifyAhead(setOf(1, 2, 4, 5, 7), 3, 0, w.sign(claim.Name, claim))
-		askToRejoin(w, 3, 1)
+		w.closeEpoch(1)
 		w.inTime(w.limits.Patience, "ending the epoch", func() { w.until(func() bool { return w.present().Epoch > 0 }) })
 	})
 }

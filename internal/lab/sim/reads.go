@@ -32,7 +32,7 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 	}
 	for _, m := range r.machines {
 		r.after(r.upTo(spread), func() {
-			if m.lies || m.node == nil || m.isUnwary() || m.shard != name.Shard(r.shards) {
+			if m.lies || m.doubled || m.node == nil || m.isUnwary() || m.shard != name.Shard(r.shards) {
 				return
 			}
 			if s := m.node.Statement(question); s != nil {

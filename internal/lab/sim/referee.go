@@ -94,6 +94,7 @@ type tally struct {
 	roster    *roster.Roster
 	endorsed  []*record.Record
 	seats     roster.Set
+	lives     wire.Lives // the last in which each has
 	certified bool
 }
 
@@ -219,7 +220,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 		switch {
 		case t.digest == e.Digest:
 			own = t
-		case t.seats.Has(m.seat):
+		case t.seats.Has(m.seat) && (t.lives[m.seat] == h.Life() || e.Kind != cert.KindPrepare && e.Kind != cert.KindLeave):
 			r.violate("%v contradicts its own %v (number %d, round %d)", m, e.Kind, e.Number, e.Round)
 		case e.Kind == cert.KindWinners || e.Kind == cert.KindCheckpoint:
 			r.violate("the fold of %v differs from another's in its %v %d", m, e.Kind, e.Number)
@@ -230,6 +231,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 		r.tallies[s], r.allTallies = append(r.tallies[s], own), append(r.allTallies, own)
 	}
 	own.seats, own.endorsed = own.seats.With(m.seat), r.endorsed(m, e)
+	own.lives[m.seat] = max(own.lives[m.seat], h.Life())
 	r.weigh(own)
 	return own
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -52,8 +53,8 @@ func TestAttackWithRequestsToRejoinFromAnEarlierStart(t *testing.T) {
 	})
 }
 
-// An operator that has lost even its changes of roster is shown forged epochs, with numbers that the registry has yet to reach, and
-// asks to rejoin each. Those requests must be worth nothing once it has learned better and has rejoined in earnest.
+// An operator that has lost even its changes of roster is shown forged states, with lives that its seat has yet to reach, and
+// asks for the end of each. Those requests must be worth nothing once it has learned better and has rejoined in earnest.
 func TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {
 		w.await(w.absent)
@@ -64,8 +65,10 @@ func TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn(t *testing.T) {
 		w.until(func() bool { return victim.node != nil })
 		kept, reached := w.keepRequests(), w.at(0).checkpoint
 		w.network.drops = func(*machine, *machine, wire.Message) bool { return true } // The registry stands still meanwhile.
-		for number := reached + 1; number < reached+25; number++ {
-			f.show(f.snapshot(number, epoch.Epoch{Number: number, Roster: 1}), 3, victim)
+		for number := reached + 1; number < reached+4; number++ {
+			forged := epoch.Epoch{Number: w.at(0).status().Epoch, Roster: 1, Legacy: epoch.Legacy{HasLives: true}}
+			forged.Rejoins[victim.seat].Life = cert.Life(number - reached)
+			f.show(f.snapshot(number, forged), 3, victim)
 			delete(w.referee.checkpoints, place{number: number})
 			delete(w.referee.states, place{number: number})
 		}
@@ -74,7 +77,7 @@ func TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn(t *testing.T) {
 		w.drop(nil)()
 		f.restore(victim)
 
-		at := slices.IndexFunc(drawn, func(r *wire.Rejoin) bool { return r.Epoch == victim.status().Epoch })
+		at := slices.IndexFunc(drawn, func(r *wire.Rejoin) bool { return victim.stint() == stint{r.Epoch, r.Life} })
 		w.assume(at >= 0)
 		w.at(0).turn(0, func() { // A liar would put it into a report of its own.
 			w.at(0).receive(victim.seat, &wire.Pulse{Run: 1, Serial: 1, Roster: 1, Rejoin: drawn[at]}, true)

@@ -14,7 +14,7 @@ import (
 
 var proving = []mutation{
 	{"endorsing winners without their shares", drawGo, theSeeds, []string{"world.Take(&j.bases)", "nil"}},
-	{"endorsing early with eight reports", earlyGo, theSeeds, []string{"b.FirstReports, unproven", "b.FirstReports[1:], unproven"}},
+	{"endorsing early with eight reports", earlyGo, theSeeds, []string{"b.FirstReports(), unproven", "b.FirstReports()[1:], unproven"}},
 	{"replaying a block without its commits", "../server/rescue/proofs.go", theSeeds, []string{"isCredible(p.v, p.v.Quorum(q, p.ledger.Checkpoint().Shard), q)", "true"}},
 	{"believing a survey's word", "../server/rescue/unproven.go", theAttack("ByContestingSavedWritesInARescue"), []string{"r.Rules.Revision < roster.Revision3", "r.Rules.Revision <= roster.Revision3"}},
 }

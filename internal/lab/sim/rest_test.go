@@ -51,7 +51,7 @@ func TestARestDelaysNothing(t *testing.T) {
 	})
 }
 
-// The end of an idle epoch holds nobody up, so a seat need not wait for it.
+// A request wakes the shard, since a rejoin takes two checkpoints.
 func TestASeatRejoinsAgainAndAgainAtRest(t *testing.T) {
 	s := usual(4, 0)
 	s.rules.RejoinCheckpoints = 10
@@ -60,44 +60,7 @@ func TestASeatRejoinsAgainAndAgainAtRest(t *testing.T) {
 		w.rest()
 		for range 6 {
 			w.at(1).replaceDisk(faultfs.NewMemory())
-			w.inTime(10*time.Second, "the return", func() { w.await(w.absent) })
+			w.inTime(3*time.Second, "the return", func() { w.await(w.absent) })
 		}
-	})
-}
-
-// A seat's wait to rejoin is counted from the beginning of the epoch, so its first checkpoints must come at the usual pace.
-func TestAShardDoesNotRestBeforeASeatHasEarnedItsTurnBack(t *testing.T) {
-	s := usual(4, 0)
-	s.rules.RejoinCheckpoints = 10
-	play(t, s, func(w *world) {
-		w.await(w.absent)
-		w.rest()
-		w.at(1).replaceDisk(faultfs.NewMemory())
-		w.await(w.absent)
-		earned := w.present().Epoch + uint64(s.rules.RejoinCheckpoints)
-		if w.pass(10 * time.Second); w.at(0).checkpoint < earned {
-			w.violate("the shard has slowed down at checkpoint %d, before %d", w.at(0).checkpoint, earned)
-		}
-	})
-}
-
-// A seat has used up its turns to rejoin when the wait between them is shortened. That must not leave it waiting for longer.
-func TestASeatRejoinsAtRestAfterTheWaitHasBeenShortened(t *testing.T) {
-	s := usual(4, 0)
-	s.rules.RejoinCheckpoints = 30
-	play(t, s, func(w *world) {
-		lose := func() {
-			w.at(1).replaceDisk(faultfs.NewMemory())
-			w.inTime(time.Minute, "the return", func() { w.await(w.absent) })
-		}
-		w.await(w.absent)
-		for range 3 {
-			lose()
-		}
-		shorter := s.rules
-		shorter.RejoinCheckpoints = 1
-		w.submitChange(must(w.referee.roster().Amend(shorter)))
-		w.until(func() bool { return w.referee.roster().Version() == 2 && w.absent() == "" })
-		lose()
 	})
 }

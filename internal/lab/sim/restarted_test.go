@@ -43,8 +43,8 @@ func TestAWipedOperatorWithASlowDiskIsLetBackInBeforeItIsNeeded(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {
 		w.await(w.absent)
 		slow, stop := w.at(1), keepWriting(w)
-		w.at(2).crash(0) // In the first epoch, an empty ledger is enough to ask from.
-		w.until(func() bool { return slow.status().Epoch > 0 })
+		slow.crash(0) // In its first life, an empty ledger is enough to ask from.
+		w.until(slow.answers)
 		slow.leapTakes = 5 * time.Second
 		slow.replaceDisk(faultfs.NewMemory())
 		w.pass(time.Minute)

@@ -110,10 +110,10 @@ func TestAttackByRestoringADiskThatWasRejoining(t *testing.T) {
 		backup := m.backUp()
 		w.await(w.absent)
 		w.claimed("b.ark")
-		epoch := m.status().Epoch
+		before := m.stint()
 		m.replaceAndVouch(backup)
-		if w.await(w.absent); m.status().Epoch == epoch {
-			w.violate("%v takes part again in the same epoch", m)
+		if w.await(w.absent); m.stint() == before {
+			w.violate("%v takes part again in the same life", m)
 		}
 		w.settle()
 	})

@@ -74,7 +74,7 @@ func TestAttackByCrowdingOutTheRepairsThatEndAnEpoch(t *testing.T) {
 			w.liarsEndorse(five, w.certifyAhead(five, 3, number, chain).Endorsement(wire.All(1)))
 			w.pass(100 * ms)
 		}
-		askToRejoin(w, 3, depth)
+		w.closeEpoch(depth)
 		w.inTime(3*depth*time.Second/perSecond, "ending the epoch", func() { w.until(func() bool { return w.present().Epoch > 0 }) })
 	})
 }
@@ -93,4 +93,29 @@ func (w *world) repairsFor(seat, liar, count int) (oneMore func()) {
 			w.bundle(setOf(seat), liar, newest[i])
 		}
 	}
+}
+
+// The liars keep an operator's queue full of repairs, and drain for nobody. A rejoin waits for the repairs from before its request, so
+// those must not share the lane with all that come later.
+func TestAttackByCrowdingOutTheRepairsThatARejoinNeeds(t *testing.T) {
+	const perSecond = 10
+	s := usual(7, setOf(3, 6))
+	s.rules.UpdateBytes, s.segment = perSecond*seal.SignatureCost, 0
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		floods := []func(){w.repairsFor(2, 3, 5*perSecond), w.repairsFor(2, 6, 5*perSecond)}
+		w.await(w.unanswered)
+		var flood func()
+		flood = func() {
+			for _, oneMore := range floods {
+				oneMore()
+			}
+			w.after(time.Second/perSecond, flood)
+		}
+		flood()
+		w.pass(8 * time.Second)
+		w.at(1).crash(0)
+		w.inTime(10*time.Second, "the return", func() { w.until(w.at(1).answers) })
+	})
 }

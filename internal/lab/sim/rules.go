@@ -20,7 +20,8 @@ type word struct {
 	prepared  *wire.Block // its last
 	committed cert.Entry  // its highest
 
-	reports uint64 // how many
+	reports uint64     // the number of its next
+	lives   wire.Lives // in its last
 	done    bool
 	marks   map[record.Digest][]*mark // by the record that they follow
 }
@@ -48,6 +49,7 @@ func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 		}
 		said.view = max(said.view, e.Round)
 	}
+	r.judgeLife(m, h, e)
 	switch {
 	case e.Kind == cert.KindCommit && outranks(e, said.committed):
 		said.committed = e
@@ -55,6 +57,20 @@ func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 		r.judgePrepare(m, said, r.blocks[e.Digest])
 	case e.Kind == cert.KindEarly && inOrder:
 		r.judgeEarly(m, said, r.records[e.Digest].Record)
+	}
+}
+
+// judgeLife demands that an operator says nothing about a block whose chain has a later life of its seat.
+func (r *referee) judgeLife(m *machine, h *cert.Header, e cert.Entry) {
+	var b *wire.Block
+	switch e.Kind {
+	case cert.KindPrepare, cert.KindCommit:
+		b = r.blocks[e.Digest]
+	case cert.KindWinners:
+		b = r.blocks[r.decided[place{m.shard, h.Epoch, e.Number}]]
+	}
+	if b != nil && cert.LifeOf(b.Next[m.seat]) > h.Life() {
+		r.violate("%v says a %v for block %d, which has outlived it", m, e.Kind, e.Number)
 	}
 }
 
@@ -87,6 +103,9 @@ func (r *referee) judgePrepare(m *machine, said *word, b *wire.Block) {
 func (r *referee) judgeLeave(m *machine, leave *wire.Leave) {
 	if committed := m.wordIn(leave.Member.Header.Epoch).committed; committed.Round < leave.View && outranks(committed, leave.Locked()) {
 		r.violate("%v leaves for view %d without its lock", m, leave.View)
+	}
+	if leave.Member.Header.Life() > 0 && leave.Lock == nil { // Its life has been accepted in some block.
+		r.violate("%v has rejoined, and leaves for view %d with no lock", m, leave.View)
 	}
 }
 
@@ -122,10 +141,13 @@ func (r *referee) judgeEarly(m *machine, said *word, update *record.Record) {
 // judgeReport takes one of an operator's own, as it is sent.
 func (r *referee) judgeReport(m *machine, report *wire.Report) {
 	said := m.wordIn(report.Member.Header.Epoch)
-	if report.Number < said.reports {
+	if report.Number < said.reports || cert.BeginsLife(report.Number) { // A birth can be signed again at any time.
 		return
 	}
 	fresh := report.Member.Header == m.last
+	if said.lives.Raise(&report.Lives); said.lives != report.Lives {
+		r.violate("%v has forgotten that a life has ended", m)
+	}
 	said.sent, said.reports, said.done = append(said.sent, report), report.Number+1, said.done || report.Done && fresh
 	for _, receipt := range report.Receipts {
 		b := r.bundles[receipt.Bundle]

@@ -18,7 +18,7 @@ type weather struct {
 	reckless bool
 }
 
-// usual is a setting with the limits of production. Only rejoining is allowed sooner, and bills are filed sooner.
+// usual is a setting with the limits of production. Only the fold rests sooner, and bills are filed sooner.
 func usual(size roster.Size, liars roster.Set) setting {
 	s := setting{size: size, shards: 1, liars: liars, rules: roster.DefaultRules(), limits: limits.Default(), segment: 1}
 	s.rules.RejoinCheckpoints, s.limits.SheetSpan = 3, 5*time.Second
@@ -133,12 +133,14 @@ func (w *world) storm() {
 	sometimes(0.2, time.Second, func() { w.anyone().pausedUntil = w.now + w.upTo(2*time.Second) })
 	sometimes(0.5, time.Second, w.damageDisk)
 	sometimes(0.2, 2*time.Second, w.reseat)
+	sometimes(0.3, 2*time.Second, w.startSpare)
 
 	sometimes(0.5, 2*time.Second, w.adversary.plot)
 	sometimes(0.4, 300*ms, w.adversary.smuggle)
 	sometimes(0.3, 50*ms, w.adversary.babble)
 	sometimes(0.3, 100*ms, w.adversary.bait)
 	sometimes(0.15, 150*ms, w.adversary.nag)
+	sometimes(0.3, 100*ms, w.adversary.feignRejoin)
 	if w.rules.Rationed() {
 		sometimes(0.8, 300*ms, w.adversary.overspend)
 		sometimes(0.8, 200*ms, w.listSponsors)
@@ -256,7 +258,7 @@ func (w *world) blackout() {
 // faulty returns the seats in which some machine lies or is open to retired keys, and has not been ousted, or has lost its memory.
 func (w *world) faulty() (seats roster.Set) {
 	for _, m := range w.machines {
-		if (m.lies || m.tainted || m.exposed) && !w.adversary.retired[m.public] && !m.ousted() || m.lost && !m.off {
+		if (m.lies || m.tainted || m.exposed) && !w.adversary.retired[m.public] && !m.ousted() || (m.lost || m.doubled) && !m.off {
 			seats = seats.With(m.seat)
 		}
 	}
@@ -314,6 +316,7 @@ func (w *world) calm() {
 		m.disk.FailStep(0, faultfs.Lost)
 	}
 	w.dropSponsors()
+	w.stopSpares()
 	if w.chance(0.6) {
 		w.adversary.silence()
 	}

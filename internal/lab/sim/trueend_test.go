@@ -191,7 +191,8 @@ func TestAttackByARivalAfterAHandoverWithNobodysWord(t *testing.T) {
 			sideAfterOneCheckpoint(t, informed.With(fifth), func(w *world) {
 				// The attacker keeps the true change from the laggards, and so drops all that the fifth says but its votes.
 				w.drop(func(from, _ *machine, m wire.Message) bool {
-					return from.seat == fifth && (is[*wire.Rosters](m) || endsTheRoster(from, m) && !is[*wire.Batch](m))
+					isTrueWinner := says(m, cert.KindWinners) && m.(*wire.Batch).Header.Compare(genuine.at(fifth).last) <= 0
+					return from.seat == fifth && (is[*wire.Rosters](m) || isTrueWinner || endsTheRoster(from, m) && !is[*wire.Batch](m))
 				})
 				w.harden(followers.With(outgoing) | laggards) // This side's referee would take the laggards for too few to decide a block.
 				w.bringOver(genuine.at(fifth))

@@ -125,12 +125,8 @@ func TestAttackByLandingAnOperatorWhileItLeaps(t *testing.T) {
 			play(t, usual(4, setOf(3)), func(w *world) {
 				w.await(w.absent)
 				claim, victim := w.claimed("a.ark"), w.at(1)
-				request := &wire.Rejoin{Seat: 3}
-				request.Signature = w.cast.keys[3].Sign(request.Message(w.cast.id, 0))
-				mend := w.drop(func(from, to *machine, m wire.Message) bool {
-					if p, ok := m.(*wire.Pulse); ok && from.lies {
-						p.Rejoin = request
-					}
+				w.amendSlightly()
+				mend := w.drop(func(_, to *machine, m wire.Message) bool {
 					return to == victim && (is[*wire.Checkpoint](m) || is[*wire.Snapshot](m) || says(m, cert.KindCheckpoint))
 				})
 				show := func(number uint64) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -61,19 +60,14 @@ func TestARetiredOperatorHandsOnTheCheckpointThatOnlyItHas(t *testing.T) {
 	})
 }
 
-// A request to rejoin names its epoch, and an operator that is far away hears late of each. The liars ask for the end of every epoch as it
-// begins, so that the request may always name one that is over. They give no statements, so no name can be read until it is granted.
+// An operator that is far away hears late of all that its rejoin needs, and the liars rejoin again and again meanwhile. They give no
+// statements, so no name can be read until its request is granted.
 func TestAttackByOutrunningARequestToRejoin(t *testing.T) {
-	s := usual(13, followers)
-	s.rules = roster.DefaultRules()
-	play(t, s, func(w *world) {
+	play(t, usual(13, followers), func(w *world) {
 		w.claimed("a.ark")
 		victim := w.at(1)
+		w.churn()
 		w.drop(func(from, to *machine, message wire.Message) bool {
-			if m, ok := message.(*wire.Pulse); ok && from.lies && m.Live && slices.Index([]int{3, 6, 9, 12}, from.seat) == int(w.at(0).node.Stats().Epochs%4) {
-				m.Rejoin = &wire.Rejoin{Epoch: m.Epoch, Seat: from.seat}
-				m.Rejoin.Signature = w.cast.keys[from.seat].Sign(m.Rejoin.Message(w.cast.id, 0))
-			}
 			far := from == victim || to == victim
 			if far {
 				to.turn(700*ms, func() { to.receive(from.seat, message, false) })

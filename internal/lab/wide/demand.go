@@ -1,6 +1,7 @@
 package wide
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -226,6 +227,18 @@ func (l *load) foremost(shard int) client.Status {
 }
 
 var epochInLog = regexp.MustCompile(`msg=live .*epoch=(\d+)`)
+
+const rejoinInLog = "a seat has been let back in"
+
+// rejoins counts those that the honest operators have logged, in all shards.
+func (l *load) rejoins() (count int) {
+	for _, n := range slices.Concat(l.operators[:]...) {
+		if !n.lies {
+			count += bytes.Count(get(os.ReadFile(l.log(n))), []byte(rejoinInLog))
+		}
+	}
+	return count
+}
 
 // epoch returns the latest that an honest operator has logged. It does not rely on Status, which is itself being checked.
 func (l *load) epoch(shard int) (latest uint64) {

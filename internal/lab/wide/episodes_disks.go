@@ -61,14 +61,14 @@ func (s *script) rollBackAndRestart(age time.Duration) {
 func (s *script) rollBackAndRestartAll() { s.rollBackAndRestart(6 * time.Second) }
 func (s *script) rollBackAMoment()       { s.rollBackAndRestart(40 * time.Millisecond) }
 
-// killAtRejoin strikes when a peer has begun the epoch that lets the wiped operator in.
+// killAtRejoin strikes when a peer has the checkpoint that lets the wiped operator in.
 func (s *script) killAtRejoin() {
 	list := s.honestSeats(2)
 	victim, peer := s.operators[list[0]][0], s.operators[list[1]][0]
 	s.wipe(victim)
 	s.owed = forgetfulOperatorsReturn
 	for range 2 {
-		granted := s.awaitLog(peer, "msg=live")
+		granted := s.awaitLog(peer, rejoinInLog)
 		s.start(victim)
 		granted(stall)
 		s.kill(victim)

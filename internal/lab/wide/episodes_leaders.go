@@ -95,10 +95,10 @@ func (s *script) timeClaims(during func()) (times []time.Duration) {
 const restartsCostAtMost = time.Second
 
 // restartEach stops operators for some time, each as soon as the one before says that it is ready. Every request is owed an answer meanwhile,
-// no claim may be held up, and no epoch may end.
+// no claim may be held up, and nobody may have to rejoin.
 func (s *script) restartEach(count int, down time.Duration, next func(turn int) *node, what string) {
-	s.sleep(2 * time.Second) // An epoch that the last episode has brought about is over by then.
-	before := s.epochs()
+	s.sleep(2 * time.Second) // A rejoin that the last episode has brought about is over by then.
+	before := s.rejoins()
 	s.note("%s", what)
 	times := s.timeClaims(func() {
 		s.window(event{Kind: kindServed}, func() {
@@ -111,8 +111,8 @@ func (s *script) restartEach(count int, down time.Duration, next func(turn int) 
 			}
 		})
 	})
-	after, slowest, usual := s.epochs(), slices.Max(times), times[max(0, len(times)-count/2)]
-	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || slices.Equal(before, after), 0, "restarts have ended the epochs %v, and begun %v", before, after)
+	after, slowest, usual := s.rejoins(), slices.Max(times), times[max(0, len(times)-count/2)]
+	s.rec.check(restartedOperatorsReturn, len(s.liars) > 0 || before == after, 0, "operators have logged %d rejoins for those restarts", after-before)
 	s.rec.check(restartsHoldNothingUp, len(s.liars) > 0 || slowest < restartsCostAtMost && usual < restartsCostAtMost/2, slowest,
 		"the slowest of %d claims took %.2f s, and %d took %.2f s or more, while %s", len(times), slowest.Seconds(), count/2, usual.Seconds(), what)
 }

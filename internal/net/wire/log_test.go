@@ -17,8 +17,8 @@ func longestReport(receipts, rejoins int) *Report {
 	const most = codec.MaxUint64
 	receipt := Receipt{Bundle: BundleKey{Count: MaxBundle}, Good: Selection{1}, First: Selection{1}}
 	return &Report{
-		Number: most, Tick: most,
-		Receipts: slices.Repeat([]Receipt{receipt}, receipts), Rejoins: slices.Repeat([]*Rejoin{{Epoch: most}}, rejoins),
+		Number: most, Tick: most, Clock: most, Drained: ^roster.Set(0), Lives: Lives(slices.Repeat([]cert.Life{cert.LastLife}, roster.MaxSeats)),
+		Receipts: slices.Repeat([]Receipt{receipt}, receipts), Rejoins: slices.Repeat([]*Rejoin{{Epoch: most, Life: cert.LastLife}}, rejoins),
 		Member: cert.Member{
 			Header: &cert.Header{Roster: most, Epoch: most, Number: most, Count: cert.MaxEntries},
 			Index:  cert.MaxEntries - 1, Path: make([]record.Digest, bits.Len(cert.MaxEntries-1)),
@@ -80,7 +80,7 @@ func TestWhatIsSignedCoversWhatIsUsed(t *testing.T) {
 		return codec.Append([]byte{byte(l.View)}, new(l.Locked()))
 	}, func(l *Leave) any { return l.Entry() })
 	wantCovered(t, func(r *Rejoin) []byte {
-		return codec.Append(nil, &Rejoin{Epoch: r.Epoch, Seat: r.Seat, Nonce: r.Nonce})
+		return codec.Append(nil, &Rejoin{Epoch: r.Epoch, Seat: r.Seat, Life: r.Life, Nonce: r.Nonce})
 	}, func(r *Rejoin) any { return string(r.Message(record.Digest{}, 0)) })
 
 	if r := filled[Rejoin](); bytes.Equal(r.Message(record.Digest{}, 0), r.Message(record.Digest{}, 1)) {

@@ -41,6 +41,8 @@ func fill(v reflect.Value) {
 			part.Brief, part.PackedFor, part.Packed = false, nil, nil
 		case *cert.Entry:
 			part.Name = record.NameHash{} // its kind is KindWinners, so that a quorum has a place
+		case *Report:
+			part.Legacy = false
 		case *Receipt:
 			part.Bundle.Count, part.Good, part.First = 70, All(70), Selection{1, 1 << 5}
 		case *Endorsement:

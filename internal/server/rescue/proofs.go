@@ -222,6 +222,9 @@ func (p *pool) replay(from *wire.Snapshot, known []*record.Record, c *candidates
 	return folded, err
 }
 
+// mostFirsts bounds the reports of one seat that count for one bundle, from each survey. An honest operator stores one in each term.
+const mostFirsts = 16
+
 // addFirsts adds to c the updates that nine operators have marked first in one bundle, and lets it know the versions before them.
 func (p *pool) addFirsts(c *candidates) {
 	type subject struct {
@@ -229,7 +232,10 @@ func (p *pool) addFirsts(c *candidates) {
 		bundle        wire.BundleKey
 	}
 	type marks struct {
-		all, seated [roster.MaxSeats]wire.Selection
+		all    []wire.Firsts
+		seated [roster.MaxSeats]wire.Selection
+		from   *Survey              // the last that has added any
+		count  [roster.MaxSeats]int // of each seat's, from that one
 	}
 	marked := map[subject]*marks{}
 	for _, s := range p.surveys {
@@ -239,13 +245,19 @@ func (p *pool) addFirsts(c *candidates) {
 				continue
 			}
 			for _, receipt := range r.Receipts {
-				if p.bundles[receipt.Bundle] == nil {
+				if p.bundles[receipt.Bundle] == nil || receipt.First == (wire.Selection{}) {
 					continue
 				}
 				at := subject{h.Roster, h.Epoch, receipt.Bundle}
 				m := cmp.Or(marked[at], new(marks))
-				if marked[at], m.all[h.Seat] = m, m.all[h.Seat].With(receipt.First); !p.v.Unseated(h) {
-					m.seated[h.Seat] = m.all[h.Seat]
+				if marked[at] = m; m.from != s {
+					m.from, m.count = s, [roster.MaxSeats]int{}
+				}
+				if m.count[h.Seat]++; m.count[h.Seat] > mostFirsts {
+					continue
+				}
+				if m.all = append(m.all, wire.Firsts{Report: r, Items: receipt.First}); !p.v.Unseated(h) {
+					m.seated[h.Seat] = m.seated[h.Seat].With(receipt.First)
 				}
 			}
 		}
@@ -256,7 +268,7 @@ func (p *pool) addFirsts(c *candidates) {
 	for at, m := range marked {
 		b, size := p.bundles[at.bundle], p.v.Size()
 		bySeated := wire.Common(m.seated[:], size.OneHonest())
-		for i := range wire.Common(m.all[:], size.Quorum()).Indexes() {
+		for i := range wire.FirstByQuorum(m.all, size).Indexes() {
 			if bySeated.Has(i) && i < len(b.Updates) {
 				c.add(b.Updates[i], standing{roster: at.roster, kind: first, order: at.epoch}, "nine reports")
 			}

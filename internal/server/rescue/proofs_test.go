@@ -22,6 +22,12 @@ func (s *scene) report(seat int, receipt wire.Receipt) *wire.Report {
 	return r
 }
 
+// tell signs a report again, in a life and with what its author knows of others.
+func (s *scene) tell(r *wire.Report, life cert.Life, knew wire.Lives) {
+	r.Number, r.Lives = life.Start()+1, knew
+	r.Member = s.batch(r.Seat(), r.Entry()).Signed(0).Member
+}
+
 // win has some signers decide the log's next block, in which r is due, and puts the proofs in some seats' surveys. It does not seal a
 // claim: the simulator does that.
 func (s *scene) win(r *record.Record, signers []int, seats ...int) {
@@ -111,6 +117,14 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			s.markFirst(own[1], quorum[:5], 0)
 			s.state.Epoch.Number++
 			s.markFirst(own[1], quorum[5:], 0)
+		}},
+		{"a new life's firsts, against nine of which one knows that another has rejoined", 2, 0, func(s *scene, own records, _ *record.Record) {
+			s.win(own[0], quorum, 0)
+			rejoined := wire.Lives{4: 1}
+			s.markFirst(s.otherUpdate(own[0]), quorum, 9)
+			s.tell(s.Surveys[9].Proofs.Reports[1], 0, rejoined)
+			s.markFirst(own[1], quorum, 0)
+			s.tell(s.Surveys[0].Proofs.Reports[0], 1, rejoined)
 		}},
 		{"the log's winner, against nine firsts", 2, 0, func(s *scene, own records, _ *record.Record) {
 			s.win(own[0], quorum, 0)

@@ -4,25 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
-// These scenarios are about a draw's window that is adjourned, so that an operator which its claims need can rejoin.
+// These scenarios are about a draw's window that waits, so that an operator which its claims need can rejoin.
 
-const keepsWhatWaits = "^TestAnOperatorKeepsWhatWaitsForADraw$"
-
-var adjourning = []mutation{
-	{"a rejoin that always waits for the window", "fold/absence.go", "^TestAWindowWaitsForAnOperatorThatMustRejoin$", []string{"g.Began == s.Ended &&", "false &&"}},
-	{"dropping the waiting bundles with the epoch", "lanes/inherit.go", keepsWhatWaits, []string{"l.retain(was.Hand, was.own)", ""}},
-	{"reading no waiting bundle of an earlier epoch", termGo, keepsWhatWaits, []string{"found...))", "frames...))"}},
-	{"trimming the waiting bundles at an epoch's end", termGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, landing.Frame)", "landing.Frame"}},
-	{"trimming the waiting bundles after a leap", resumeGo, keepsWhatWaits, []string{"floorBeyondEpoch(state, n.leapFrame)", "n.leapFrame"}},
+var awaiting = []mutation{
+	{"a window that stops waiting for a stalled rejoin", "fold/absence.go", theAttack("ByNeverLettingAnOperatorRejoinInAWindow"), []string{"g.Began++", ""}},
 	{"a wiped holder that seems ready", "node/status.go", "^TestAWipedHolderIsNotReady", []string{" || n.term.lacksShares()", ""}},
-	{"a new roster in an adjourned window", "fold/state.go", "^TestARosterDoesNotTakeOverInAnAdjournedWindow$", []string{"s.Epoch.Changing = 0", ""}},
+}
+
+func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {
+	s := usual(4, setOf(0))
+	s.limits.TickAfter = 330 * ms // so that a window which waits in vain ends within the script's minute
+	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).bootUnvouched(5 * time.Second) })
 }
 
 // playFeint has a claim entered, and two silent liars beside it. The script's feint has one of them be missed, and ask to rejoin.
@@ -36,14 +34,14 @@ func playFeint(t *testing.T, checkpoints int, script func(w *world, e *entrant, 
 		w.at(9).pausedUntil = w.now + 500*ms // so that all the others hold the claim
 		e := w.enter(0, "a.ark")
 		script(w, e, func() {
-			epoch := w.present().Epoch
-			w.tell(w.honest(8, 9), 3, &wire.Bundle{Epoch: epoch, Seat: 3, Priced: true, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}})
-			w.tell(w.honest(), 6, &wire.Pulse{Run: 1, Serial: epoch + 1, Rejoin: w.requestToRejoin(6, epoch)})
+			w.tell(w.honest(8, 9), 3, &wire.Bundle{Seat: 3, Priced: true, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}})
+			life := w.at(0).node.Stats().Lives[6]
+			w.tell(w.honest(), 6, &wire.Pulse{Run: 1, Serial: uint64(w.now), Rejoin: w.request(w.cast.keys[6], w.seatIn(6), life)})
 		})
 	})
 }
 
-func TestAnAdjournedWindowWaitsForAnOperatorThatIsVouchedFor(t *testing.T) {
+func TestAWindowWaitsForAnOperatorThatIsVouchedFor(t *testing.T) {
 	raceAtTheBell(t, usual(4, setOf(0)), roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).crash(5 * time.Second) })
 }
 
@@ -53,7 +51,7 @@ func TestAWindowWaitsForAnOperatorThatHasLostItsDisk(t *testing.T) {
 	raceAtTheBell(t, s, roster.DefaultDrawCheckpoints, func(w *world) { w.at(3).replaceDisk(faultfs.NewMemory()) })
 }
 
-// The liar votes, but none of its reports gets out once its friend has entered, so the epoch lacks a done. The operator is vouched for only
+// The liar votes, but none of its reports gets out once its friend has entered, so the rejoin lacks a drain. The operator is vouched for only
 // when a window that was merely extended would long have stopped waiting for it.
 func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
 	s := usual(4, setOf(3))
@@ -81,17 +79,14 @@ func TestAttackByNeverLettingAnOperatorRejoinInAWindow(t *testing.T) {
 	})
 }
 
-func TestAttackByAdjourningAWindowAgainAndAgain(t *testing.T) {
+func TestAttackByFeigningRejoinsToHoldAWindow(t *testing.T) {
 	playFeint(t, 10, func(w *world, e *entrant, feint func()) {
-		for ends := 0; e.outcome == nil; ends++ {
-			epoch := w.present().Epoch
-			feint()
-			w.until(func() bool { return w.present().Epoch > epoch || e.outcome != nil })
-			if w.pass(100 * ms); ends > roster.MostExtension/3 {
-				w.violate("the window has been adjourned %d times", ends)
+		for ; e.outcome == nil; w.pass(2 * time.Second) {
+			if feint(); w.at(0).checkpoint > roster.MostExtension+2*10 {
+				w.violate("the window has lasted for %d checkpoints", w.at(0).checkpoint)
 			}
 		}
-		w.assume(w.at(0).node.Stats().Epochs > 2)
+		w.assume(w.at(0).node.Stats().Lives[6] > 2)
 		if paid := draws.ClaimsBurst - w.at(0).node.Stats().Allowances[0]; paid > 1 {
 			w.violate("the seat has paid %d times for one claim", paid)
 		}
@@ -102,8 +97,8 @@ func TestAttackByAdjourningAWindowAgainAndAgain(t *testing.T) {
 func TestAnOperatorKeepsWhatWaitsForADraw(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(holder *machine){
-		"if it sees the epoch end": func(*machine) {},
-		"if it leaps again and again beyond that": func(holder *machine) {
+		"if it stays up": func(*machine) {},
+		"if it leaps again and again, and rejoins": func(holder *machine) {
 			holder.bootUnvouched(4 * time.Second)
 		},
 	} {
@@ -121,7 +116,7 @@ func TestAnOperatorKeepsWhatWaitsForADraw(t *testing.T) {
 					feint()
 					w.pass(10 * time.Second)
 				}
-				w.assume(holder.answers() && holder.status().Epoch > 0 && e.outcome == nil)
+				w.assume(holder.answers() && e.outcome == nil)
 				holder.kill(0)
 				if w.pass(20 * time.Second); e.outcome == nil || fetched {
 					w.violate("%v has lost a bundle that it had promised to keep", holder)
@@ -148,27 +143,5 @@ func TestAWipedHolderIsNotReadyUntilItsWindowIsDrawn(t *testing.T) {
 			w.assume(w.now < patience)
 		}
 		w.inTime(10*time.Second, "its return", func() { w.until(func() bool { return !wiped.status().Unproven }) })
-	})
-}
-
-// The change is certified just before the window is adjourned, and the log hears of that just after.
-func TestARosterDoesNotTakeOverInAnAdjournedWindow(t *testing.T) {
-	playFeint(t, 5, func(w *world, e *entrant, feint func()) {
-		feint()
-		w.until(func() bool { return w.at(0).checkpoint >= 3 })
-		mend := w.drop(func(from, _ *machine, m wire.Message) bool {
-			r, ok := m.(*wire.Reports)
-			return ok && from.seat >= 8 && r.Reports[0].Done
-		})
-		w.amendRules()
-		w.submit(w.changes[len(w.changes)-1], setOf(0))
-		w.until(func() bool { return w.at(0).node.Stats().Phase == fold.Paused })
-		w.pass(time.Second)
-		mend()
-		w.until(func() bool { return w.present().Epoch > 0 })
-		w.assume(w.referee.roster().Version() == 2 && e.outcome == nil)
-		if w.pass(10 * time.Second); w.referee.winners[e.claim.Slot()] == nil || w.at(0).inForce != 2 {
-			w.violate("the claim has been dropped, or the change has")
-		}
 	})
 }

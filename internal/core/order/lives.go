@@ -1,0 +1,93 @@
+package order
+
+import (
+	"maps"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// An operator that has forgotten its votes returns to the same log, in a new life. It votes only from a checkpoint that is past its birth,
+// the first report of that life. Three rules then keep its two lives from counting as a fifth liar, even if the old one still runs:
+//
+//   - No operator votes for a block whose chain has a later life of its own seat. So all that the old life has prepared or committed
+//     is before the birth, or on a fork that the birth has killed.
+//   - A leave does not count in an opening whose chain has a later life of its seat. The old life may have left with a low lock.
+//   - The new life takes the checkpoint's block for its lock. It has no proof of that, so its leave counts only beside one that has a lock as
+//     high. Without this, two operators that had each forgotten the other's birth could open a view below both.
+
+// beginsLaterLife reports whether a report with some number may come in the place of the next.
+func beginsLaterLife(number, next uint64) bool {
+	return cert.BeginsLife(number) && number > next && cert.LifeOf(number) <= cert.LastLife
+}
+
+// Outlived reports whether a block's chain has a later life of this operator's seat than its own.
+func (l *Log) Outlived(b *wire.Block) bool { return cert.LifeOf(b.Next[l.term.Self]) > l.signer.Life() }
+
+// lockOnRejoining gives a bare lock to an operator that has yet to speak in its life. Later that could change a leave which it has signed.
+func (l *Log) lockOnRejoining() {
+	at := cert.Entry{Kind: cert.KindPrepare, Number: l.decided.Height, Round: l.decided.View, Digest: l.decided.Digest}
+	if cert.BeginsLife(l.signer.Batches) && (l.lock == nil || outranks(at, l.lock.Entry)) {
+		l.lock = &cert.Quorum{Entry: at}
+		l.signer.Note().Lock = l.lock
+	}
+}
+
+// opensAfter reports whether nine of some valid leaves count, given the block that has the highest of their locks.
+func (l *Log) opensAfter(leaves []*wire.Leave, parent Position) bool {
+	var left roster.Set
+	highest := highestLock(leaves)
+	for _, m := range leaves {
+		if h := m.Member.Header; h.Life() >= cert.LifeOf(parent.Next[h.Seat]) && !outranks(m.Locked(), highest) {
+			left = left.With(h.Seat)
+		}
+	}
+	return left.Len() >= l.term.Size.Quorum()
+}
+
+// Accept takes the lives that the fold has accepted. The operator hears no later ones. A liar could otherwise show the leader one birth
+// after another, so that it never proposed any, and have it blamed for that.
+func (l *Log) Accept(lives wire.Lives) {
+	before := l.lives
+	l.lives = lives
+	for seat := range lives {
+		if lives[seat] != before[seat] {
+			maps.DeleteFunc(l.inboxes[seat].reports, func(number uint64, _ *report) bool {
+				return cert.LifeOf(number) > cert.LifeOf(l.inboxes[seat].next) && !l.isNear(seat, cert.LifeOf(number))
+			})
+		}
+	}
+}
+
+// isNear reports whether a life is the newest of a seat, or next to it. An operator that helps from its disk may be in the one
+// before, and a peer whose fold is ahead may relay the one after.
+func (l *Log) isNear(seat int, life cert.Life) bool {
+	return life+1 >= l.lives[seat] && life <= l.lives[seat]+1
+}
+
+// hasRoomFor reports whether a report that is not decided is worth keeping.
+func (l *Log) hasRoomFor(r *wire.Report) bool {
+	t, from, life := l.term, l.undecidedFrom(r.Seat()), cert.LifeOf(r.Number)
+	window := uint64((t.UpdateGrace + 1) * t.UndecidedReports) // more than an honest seat ever has undecided
+	return r.Number < from+window || l.isNear(r.Seat(), life) && r.Number < life.Start()+window
+}
+
+// undecidedFrom returns the number of a seat's first report that is not decided, and is not of a life that the operator has ceased to hear.
+func (l *Log) undecidedFrom(seat int) uint64 { return max(l.decided.Next[seat], l.inboxes[seat].start) }
+
+// turnToNewLife goes on to the newest accepted life of a seat whose birth has come.
+func (l *Log) turnToNewLife(seat int) {
+	in := &l.inboxes[seat]
+	for life := l.lives[seat]; life > cert.LifeOf(in.next) && l.isNear(seat, life); life-- {
+		if in.reports[life.Start()] != nil {
+			in.turnTo(life.Start())
+		}
+	}
+}
+
+// turnTo gives up the reports before a birth.
+func (in *inbox) turnTo(birth uint64) {
+	in.start, in.next = birth, birth
+	maps.DeleteFunc(in.reports, func(number uint64, _ *report) bool { return number < birth })
+}
