@@ -54,6 +54,9 @@ test-go: test-clockless test-clocked
 
 # The simulator makes much garbage, and collecting it at the usual pace would take a fifth of the time.
 test-clockless test-mutations: export GOGC := 300
+# With a test on each of 32 cores, that garbage alone would take 50 GB.
+test-clockless: export GOMEMLIMIT := 16GiB
+test-mutations: export GOMEMLIMIT := 3GiB
 
 test-clockless:
 	$(GOTEST) $(CLOCKLESS)

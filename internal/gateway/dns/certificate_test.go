@@ -17,6 +17,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
+type lineWriter chan string
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	w <- string(line)
+	return len(line), nil
+}
+
 func TestTroubleWithACertificateIsLoggedAndExported(t *testing.T) {
 	const day = 24 * time.Hour
 	synctest.Test(t, func(t *testing.T) {
@@ -31,7 +38,7 @@ func TestTroubleWithACertificateIsLoggedAndExported(t *testing.T) {
 			return func() { write(keyFile, "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(private))) }
 		}
 		issue(90 * day)()
-		c, log := must(LoadCertificate(certFile, keyFile)), new(strings.Builder)
+		c, log := must(LoadCertificate(certFile, keyFile)), make(lineWriter, 16)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go c.Tend(ctx, slog.New(slog.NewTextHandler(log, nil)))
@@ -44,10 +51,13 @@ func TestTroubleWithACertificateIsLoggedAndExported(t *testing.T) {
 			time.Sleep(wait)
 			synctest.Wait()
 			isTroubled := gauge(1) == 1
-			if lines := strings.Count(log.String(), "\n"); !strings.Contains(log.String(), want) || lines != min(len(want), 1) || isTroubled != (want != "") {
-				t.Errorf("the log should have %q, and has %q; trouble: %t", want, log, isTroubled)
+			lines, said := len(log), ""
+			for range lines {
+				said += <-log
 			}
-			log.Reset()
+			if !strings.Contains(said, want) || lines != min(len(want), 1) || isTroubled != (want != "") {
+				t.Errorf("the log should have %q, and has %q; trouble: %t", want, said, isTroubled)
+			}
 		}
 
 		writeKey := issue(90 * day)
