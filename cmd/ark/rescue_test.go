@@ -129,7 +129,7 @@ func TestRescue(t *testing.T) {
 	if status := d.eventually("status"); !bytes.Contains(status, []byte("rescued      at roster 2")) {
 		t.Errorf("the status does not show the rescue:\n%s", status)
 	}
-	d.ark(9, "verify", "early.cert")
+	d.ark(9, "verify", "--offline", "early.cert")
 	d.eventually("renew", "early.cert")
 	d.awaitExit(3, "set", "early", "@ TXT new", "--key", "offline-0.key") // what was seen before a rescue may not be what is there
 	d.ark(0, "verify", "early.cert", "--home", "stranger")
