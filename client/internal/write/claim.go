@@ -52,8 +52,7 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 	if wanted.Request.IsZero() {
 		cl.isNew, cl.signed = !isRepeated(ctx), wr.unsettled.of(&cl.wanted)
 	}
-	isRetry := len(cl.signed) > 0
-	if isRetry {
+	if cl.isRetry = len(cl.signed) > 0; cl.isRetry {
 		cl.wanted.Request = cmp.Or(cl.signed[0].Request, cl.wanted.Request)
 	} else if err := cl.signFirst(ctx); err != nil {
 		return nil, err
@@ -61,10 +60,15 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 	outcome, err := cl.send(ctx)
 	_, isRefused := errors.AsType[*fault.RefusedError](err)
 	switch isUnknown := errors.Is(err, fault.ErrOutcomeUnknown); {
+	case isUnknown && cl.isRetry:
+		wr.unsettled.replace(cl.signed[0], cl.signed)
 	case isUnknown && wanted.Request.IsZero():
 		wr.unsettled.add(cl.signed)
-	case isRetry && !isRefused:
-		wr.unsettled.remove(cl.signed)
+	case cl.isRetry && !isRefused:
+		// Several calls may have taken the record up at once. Only one may pass for its signer, or each would hold a lock.
+		if isFirst := wr.unsettled.replace(cl.signed[0], nil); !isFirst && err == nil && !outcome.Unchanged {
+			outcome.Duplicate = true
+		}
 	}
 	return outcome, err
 }
@@ -99,7 +103,7 @@ func (cl *claim) send(ctx context.Context) (*Outcome, error) {
 // conclude ends a claim that was sent as version 1, and for which a seat has shown a certificate of the name.
 func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome, error) {
 	first := cl.signed[0]
-	if shown.Record.SameRequest(first) && cl.isTelling(first) && cl.Stands(shown) {
+	if isOwn := !cl.isRetry && shown.Record.SameRequest(first); isOwn && cl.isTelling(first) && cl.Stands(shown) {
 		return &Outcome{Certified: shown}, nil
 	}
 	// The certificate may be of any age. Only a lookup says who has the name now.
@@ -134,9 +138,12 @@ type claim struct {
 	wanted record.Content // as for Writer.sign
 	// isNew says that no earlier call can have saved the request, so that it may follow any release. A repetition may
 	// follow only those that its Since allows for, or it would undo what the owner has done in between.
-	isNew  bool
-	keys   []record.Signer
-	signed []*record.Record // by this call, beginning with version 1
+	isNew bool
+	// isRetry says that signed comes from an earlier call. That may have been saved long ago, and the name be a stranger's
+	// by now. So this call succeeds only if the name is as it asks.
+	isRetry bool
+	keys    []record.Signer
+	signed  []*record.Record // beginning with version 1
 }
 
 func (wr *Writer) newClaim(wanted record.Content, keys []record.Signer) (_ *claim, err error) {
@@ -188,10 +195,12 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 			continue
 		case err != nil:
 			return nil, fault.Undetermined("the name has moved on, and whether this claim had it first could not be read", err)
-		case overtaken != nil && cl.isTelling(overtaken.Record):
+		case overtaken != nil && !cl.isRetry && cl.isTelling(overtaken.Record):
 			return &Outcome{Certified: overtaken}, nil
 		case isHeld:
 			return &Outcome{Certified: current, Unchanged: true}, nil
+		case overtaken != nil && cl.isRetry:
+			return nil, &fault.LostError{Certified: current}
 		case overtaken != nil:
 			return nil, fault.Undetermined("this claim or an older one is saved, and overtaken", record.ErrNeedsFormat2)
 		case !isOpen && !(cl.isNew && now.Released()):

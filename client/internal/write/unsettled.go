@@ -37,10 +37,16 @@ func (u *unsettled) add(signed []*record.Record) {
 	}
 }
 
-func (u *unsettled) remove(signed []*record.Record) {
+// replace puts signed in the place of the records that begin with first, and forgets those if signed is nil. It reports
+// false if they are gone.
+func (u *unsettled) replace(first *record.Record, signed []*record.Record) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if kept := u.byName[signed[0].Name]; len(kept) > 0 && kept[0] == signed[0] {
-		delete(u.byName, signed[0].Name)
+	if kept := u.byName[first.Name]; len(kept) == 0 || kept[0] != first {
+		return false
 	}
+	if u.byName[first.Name] = signed; signed == nil {
+		delete(u.byName, first.Name)
+	}
+	return true
 }
