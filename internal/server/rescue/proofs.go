@@ -211,6 +211,10 @@ func (p *pool) replay(from *wire.Snapshot, known []*record.Record, c *candidates
 	} else if err != nil {
 		c.passedOver = append(c.passedOver, fmt.Sprintf("the log after %d blocks beyond checkpoint %d, where it forks", len(blocks), state.Ended))
 	}
+	if next := state.Epoch.Roster; p.v.RosterAt(next) == nil {
+		c.passedOver = append(c.passedOver, fmt.Sprintf(
+			"the log of roster %d, which begins after checkpoint %d: that change was certified, and no source has its certificate", next, state.Ended))
+	}
 	replay := fold.Replay{
 		Verifier: p.v, Limits: p.limits, Ledger: p.ledger, Known: known,
 		From: from, Blocks: blocks, Bundles: p.bundles, Bases: p.bases,

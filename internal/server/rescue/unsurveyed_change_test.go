@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -67,5 +69,21 @@ func TestAChangeThatNoSurveyShowsIsInForceAfterTheRescue(t *testing.T) {
 				t.Errorf("roster %d has undone the change", now.Version())
 			}
 		})
+	}
+}
+
+// A shard ends a roster on the word of five operators that know of the next. So its last checkpoint can outlast every copy of the change.
+func TestAPlanStartsFromTheLastCheckpointOfARosterWhoseSuccessorIsLost(t *testing.T) {
+	s := newScene()
+	own := s.claim(1)[0]
+	s.state.Epoch = epoch.Epoch{Number: 1, Roster: 2}
+	newest, head := s.ledgerOf(own, quorum)
+	s.Ledgers, s.Surveys[0].Checkpoint, s.Surveys[0].States = append(s.Ledgers, newest), head, [][]byte{codec.Append(nil, &s.state)}
+	p, err := s.plan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p.Restarts[0].Checkpoint.Prev != head.Digest() || len(p.Accounts[0].PassedOver) != 1 {
+		t.Errorf("the plan starts from checkpoint %d, and passes over %q", p.Restarts[0].From, p.Accounts[0].PassedOver)
 	}
 }
