@@ -182,6 +182,39 @@ func TestStreamsArriveWhole(t *testing.T) {
 	}
 }
 
+// A download with no length is whole only if TLS says that it has ended. Anybody on the path can end the TCP stream.
+func TestADownloadThatIsCutDoesNotSeemWhole(t *testing.T) {
+	b := newBench(t, "@ A 127.0.0.1\nPIN", loopback, func(w http.ResponseWriter, r *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		if io.WriteString(conn, "half"); r.URL.Path == "/cut" {
+			conn = conn.(*tls.Conn).NetConn()
+		}
+		conn.Close()
+	})
+	for path, isCut := range map[string]bool{"/cut": true, "/whole": false} {
+		conn, _ := b.send("CONNECT " + b.site + " HTTP/1.1\r\nHost: " + b.site)
+		under := &watchedEnd{Conn: conn}
+		browser := tls.Client(under, &tls.Config{ServerName: "site.ark", RootCAs: b.roots})
+		fmt.Fprintf(browser, "GET %s HTTP/1.0\r\n\r\n", path)
+		if got, _ := io.ReadAll(browser); string(got) != "half" || under.hasEnded != isCut {
+			t.Errorf("%s has brought %q, and TCP has ended before TLS: %v", path, got, under.hasEnded)
+		}
+		conn.Close()
+	}
+}
+
+// A watchedEnd notes the end of its stream, which Go's TLS does not tell from an orderly one.
+type watchedEnd struct {
+	net.Conn
+	hasEnded bool
+}
+
+func (w *watchedEnd) Read(p []byte) (int, error) {
+	n, err := w.Conn.Read(p)
+	w.hasEnded = err != nil
+	return n, err
+}
+
 // stolenAuthority returns what a thief gets from an authority's directory.
 func stolenAuthority(t *testing.T, dir string) *dnstest.Identity {
 	must(browse.OpenAuthority(dir))

@@ -30,23 +30,25 @@ type end struct {
 // relay copies both directions of a tunnel until they have ended.
 func relay(browser, site *end) {
 	var upload sync.WaitGroup
-	upload.Go(func() { pass(site, browser) }) // If that fails, the site's reply may still be on its way.
-	if pass(browser, site) != nil {
+	upload.Go(func() {
+		if pass(site, browser) == nil { // If that fails, the site's reply may still be on its way.
+			site.CloseWrite()
+		}
+	})
+	// The end of a download is passed on only if the site has sent it under TLS, or one that was cut would seem whole.
+	if err := pass(browser, site); err != nil || site.under.hasEnded || browser.CloseWrite() != nil {
 		browser.under.Close()
 		site.under.Close()
 	}
 	upload.Wait()
 }
 
-// pass copies one direction. It passes on the end of the stream only if that was orderly, or a download that was cut would seem whole.
+// pass copies one direction.
 func pass(to, from *end) error {
 	defer func() { to.SetReadDeadline(time.Now().Add(linger)) }()
 	from.under.beforeRead = to.under.flush // So nothing is held back while the proxy waits.
 	_, err := io.Copy(holding{to}, from.Conn)
-	if err := cmp.Or(err, to.under.flush()); err != nil {
-		return err
-	}
-	return to.CloseWrite()
+	return cmp.Or(err, to.under.flush())
 }
 
 // holding writes to an end, but leaves the bytes for its next flush.
@@ -63,6 +65,9 @@ type batching struct {
 	in         *bufio.Reader
 	beforeRead func() error  // if it is set, it is called before each read that could wait
 	patience   time.Duration // of each write; zero for no limit
+	// hasEnded says that a read has met the end of the stream. The library takes that for an orderly end of TLS if it falls between two
+	// records, but reads no further after a true one.
+	hasEnded bool
 
 	mu   sync.Mutex // TLS answers some messages from the goroutine that reads them
 	held bool
@@ -80,7 +85,9 @@ func (b *batching) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return b.in.Read(p)
+	n, err := b.in.Read(p)
+	b.hasEnded = err == io.EOF
+	return n, err
 }
 
 func (b *batching) Write(p []byte) (int, error) {

@@ -69,7 +69,7 @@ func TestUninstallingRestoresWhatWasThere(t *testing.T) {
 				t.Errorf("%v is not set up", p)
 			}
 		}
-		added := string(must(os.ReadFile(userFile)))
+		added := string(must(os.ReadFile(prefsFile)))
 		if len(profiles) != 3 || strings.Count(added, "data:") != 1 || !strings.Contains(added, Script(addr)) || exists(".pki") {
 			t.Errorf("%v\n%s", profiles, added)
 		}
@@ -88,6 +88,32 @@ func TestUninstallingRestoresWhatWasThere(t *testing.T) {
 	if left := must(Uninstall()); len(left) > 0 || exists("new/user.js") {
 		t.Errorf("something is left: %v", left)
 	}
+}
+
+// Firefox copies user.js over the user's own choices at each start, so a proxy that was set there would turn a later one off.
+func TestAProxyThatIsSetInFirefoxAfterwardsStays(t *testing.T) {
+	const ours, theirs = `"network.proxy.type", 2`, `"network.proxy.type", 1`
+	root := newHome(t, map[string]string{userFile: "", prefsFile: "user_pref(\"network.proxy.type\", 0);\n"})
+	must(Install("127.0.0.1:1", root))
+	if text := string(must(os.ReadFile(userFile))); strings.Contains(text, ours) {
+		t.Errorf("each start would undo the user's choice:\n%s", text)
+	}
+	must(0, os.WriteFile(prefsFile, []byte(strings.Replace(string(must(os.ReadFile(prefsFile))), ours, theirs, 1)), 0o600))
+	if _, err := Install("127.0.0.1:1", root); err == nil {
+		t.Error("a second install has replaced the user's proxy")
+	}
+	must(Uninstall())
+	expectFiles(t, map[string]string{prefsFile: "user_pref(" + theirs + ");\n"})
+}
+
+func TestASettingInFirefoxsUserFileDoesNotOverruleTheInstall(t *testing.T) {
+	before := map[string]string{userFile: "user_pref( \"network.proxy.type\", 0);\n", prefsFile: ""}
+	must(Install("127.0.0.1:1", newHome(t, before)))
+	if text := string(must(os.ReadFile(userFile))); !strings.Contains(text, `"network.proxy.type", 2`) {
+		t.Errorf("Firefox would go direct:\n%s", text)
+	}
+	must(Uninstall())
+	expectFiles(t, before)
 }
 
 func TestNothingIsChangedIfAnythingStandsInTheWay(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
-// firefox reads user.js at each start, and copies its settings into prefs.js. So they go into the first, and are taken out of both.
+// firefox keeps its settings in prefs.js, and copies those of user.js over them at each start. A proxy in user.js would thus turn off one
+// that the user sets later, such as Tor's. So a setting goes there too only if the user has fixed it there.
 type firefox struct{}
 
 const (
@@ -35,7 +36,8 @@ func firefoxSettings(script string) [][2]string {
 var (
 	listedPath = regexp.MustCompile(`(?m)^Path=(.*?)\r?$`)
 	// ownProxy matches a proxy that is set by hand, by a script or by discovery. 0 is none, and 5 the system's.
-	ownProxy = regexp.MustCompile(`(?m)^\s*user_pref\(\s*"network\.proxy\.type"\s*,\s*[124]\s*\)`)
+	ownProxy    = regexp.MustCompile(`(?m)^\s*user_pref\(\s*"network\.proxy\.type"\s*,\s*[124]\s*\)`)
+	settingName = regexp.MustCompile(`^\s*user_pref\(\s*"(.*?)"`)
 )
 
 func firefoxProfiles(home, config string) (profiles []Profile) {
@@ -75,20 +77,34 @@ func (firefox) read(dir string) (fixedLines, savedLines []string, err error) {
 
 func isAdded(line string) bool { return strings.HasSuffix(strings.TrimSpace(line), mark) }
 
-// isAffected reports whether a line of prefs.js has one of firefoxSettings.
-func isAffected(line string) bool {
-	return slices.ContainsFunc(firefoxSettings(""), func(s [2]string) bool { return strings.HasPrefix(line, fmt.Sprintf("user_pref(%q,", s[0])) })
+// sets returns a test of whether a line has some setting.
+func sets(name string) func(line string) bool {
+	return func(line string) bool {
+		match := settingName.FindStringSubmatch(line)
+		return match != nil && match[1] == name
+	}
+}
+
+func lineOf(setting [2]string) string {
+	return fmt.Sprintf("user_pref(%q, %s);", setting[0], setting[1])
+}
+
+// isOurs reports whether a line of a prefs.js with the script is still as set has written it.
+func isOurs(line string) bool {
+	isLine := func(s [2]string) bool { return strings.TrimSpace(line) == lineOf(s) }
+	return hasScript([]string{line}) || slices.ContainsFunc(firefoxSettings(""), isLine)
 }
 
 func (f firefox) proxy(dir string) (proxyOwner, error) {
 	fixedLines, savedLines, err := f.read(dir)
-	switch {
-	case slices.ContainsFunc(fixedLines, isAdded) || hasScript(savedLines):
-		return ark, err
-	case slices.ContainsFunc(append(fixedLines, savedLines...), ownProxy.MatchString):
-		return user, err
+	owner := nobody
+	if hasScript(savedLines) {
+		owner, savedLines = ark, slices.DeleteFunc(savedLines, isOurs)
 	}
-	return nobody, err
+	if slices.ContainsFunc(append(slices.DeleteFunc(fixedLines, isAdded), savedLines...), ownProxy.MatchString) {
+		owner = user
+	}
+	return owner, err
 }
 
 func hasScript(lines []string) bool {
@@ -103,31 +119,45 @@ func (f firefox) set(dir, script string) error {
 	if err != nil {
 		return err
 	}
-	text := strings.Join(fixedLines, "")
+	var added, settings string
+	for _, s := range firefoxSettings(script) {
+		if at := slices.IndexFunc(savedLines, sets(s[0])); at >= 0 {
+			added += was + strings.TrimSpace(savedLines[at]) + mark + "\n"
+		}
+		if slices.ContainsFunc(fixedLines, sets(s[0])) {
+			added += lineOf(s) + mark + "\n"
+		}
+		savedLines, settings = slices.DeleteFunc(savedLines, sets(s[0])), settings+lineOf(s)+"\n"
+	}
+	if added != "" {
+		if err := rewrite(filepath.Join(dir, fixed), joined(fixedLines, added)); err != nil {
+			return err
+		}
+	}
+	return rewrite(filepath.Join(dir, saved), joined(savedLines, settings))
+}
+
+// joined returns some lines, and more text that begins on a new one.
+func joined(lines []string, more string) []byte {
+	text := strings.Join(lines, "")
 	if text != "" && !strings.HasSuffix(text, "\n") {
 		text += "\n"
 	}
-	for _, line := range savedLines {
-		if isAffected(line) {
-			text += was + strings.TrimSpace(line) + mark + "\n"
-		}
-	}
-	for _, s := range firefoxSettings(script) {
-		text += fmt.Sprintf("user_pref(%q, %s);%s\n", s[0], s[1], mark)
-	}
-	return rewrite(filepath.Join(dir, fixed), []byte(text))
+	return []byte(text + more)
 }
 
-// restore writes user.js last, since that has what a second try would need.
+// restore leaves a setting that the user has changed since. It writes user.js last, since that has what a second try would need.
 func (f firefox) restore(dir string) error {
 	fixedLines, savedLines, err := f.read(dir)
 	if err != nil {
 		return err
 	}
 	if hasScript(savedLines) {
-		savedLines = slices.DeleteFunc(savedLines, isAffected)
+		ours := slices.DeleteFunc(slices.Clone(savedLines), func(line string) bool { return !isOurs(line) })
+		savedLines = slices.DeleteFunc(savedLines, isOurs)
 		for _, line := range fixedLines {
-			if earlier, ok := strings.CutPrefix(line, was); ok && isAdded(line) {
+			earlier, ok := strings.CutPrefix(line, was)
+			if name := settingName.FindStringSubmatch(earlier); ok && name != nil && slices.ContainsFunc(ours, sets(name[1])) {
 				savedLines = append(savedLines, strings.TrimSuffix(strings.TrimSpace(earlier), mark)+"\n")
 			}
 		}
