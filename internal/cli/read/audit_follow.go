@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
@@ -23,6 +24,9 @@ type auditedCopy struct {
 }
 
 func (c *auditedCopy) open(v *cert.Verifier) (err error) {
+	if c.follower != nil {
+		return nil
+	}
 	if c.dir, err = disk.OpenDir(c.path); err != nil {
 		return err
 	}
@@ -51,6 +55,9 @@ func (a *App) followAudit(ctx context.Context, v *cert.Verifier, before audit.Me
 	}
 	for ; ctx.Err() == nil; sleep(ctx, every) {
 		for _, c := range copies {
+			if err := c.open(v); err != nil { // It says nothing of the registry, so it must not raise an auditor's alarm.
+				return exit.With(exit.Error, err)
+			}
 			report, err := a.auditNext(ctx, v, before, c)
 			wasUnreachable := c.isUnreachable
 			if c.isUnreachable = errors.Is(err, audit.ErrUnreachable); ctx.Err() != nil {
@@ -81,11 +88,6 @@ func (a *App) followAudit(ctx context.Context, v *cert.Verifier, before audit.Me
 }
 
 func (a *App) auditNext(ctx context.Context, v *cert.Verifier, before audit.Memory, c *auditedCopy) (audit.Report, error) {
-	if c.follower == nil {
-		if err := c.open(v); err != nil {
-			return audit.Report{}, err
-		}
-	}
 	report, doubt := c.follower.Next(ctx, before[c.shard], a.Progress())
 	if !errors.Is(doubt, audit.ErrInDoubt) || ctx.Err() != nil {
 		return report, doubt

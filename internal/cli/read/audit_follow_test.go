@@ -46,6 +46,15 @@ func TestAFollowingAuditChecksOnlyWhatIsNew(t *testing.T) {
 	clitest.Must(followUntil(u, func() { u.Rescued("shop") }, "RESCUE"))
 }
 
+func TestACopyThatIsInUseIsNoFaultOfTheRegistry(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "a")
+	clitest.Must(followUntil(u, func() {
+		u.Want(exit.Error, "audit", "--follow")
+		u.Elsewhere().Want(exit.OK, "claim", "b")
+	}, "2 names"))
+}
+
 func TestAFollowingAuditNoticesASecondHistory(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")

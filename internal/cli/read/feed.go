@@ -45,7 +45,7 @@ func (a *App) newWatcher(c *client.Client, names []string, reported map[string]r
 // begin starts from where an earlier run of this watch stopped, or else from what the home has seen.
 func (w *watcher) begin(name string) (*watched, error) {
 	if r, found := w.reported[name]; found {
-		return &watched{name: name, started: true, version: r.Version, digest: r.Digest, rescue: r.Rescue}, nil
+		return watchedFrom(name, r), nil
 	}
 	return w.beginWatch(w.client.Verifier(), name)
 }

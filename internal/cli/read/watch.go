@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"time"
 
@@ -89,8 +88,8 @@ func (f watchFlags) check() (words []lookalike.Word, _ error) {
 }
 
 func (a *App) watch(ctx context.Context, c *client.Client, names []string, words []lookalike.Word, f watchFlags) (err error) {
-	place, keepsPlace := new(watchPlace), f.exec != "" || len(words) > 0
-	if keepsPlace {
+	place := new(watchPlace)
+	if keepsPlace := f.exec != "" || len(words) > 0; keepsPlace {
 		if place, err = a.loadWatchPlace(c.Verifier(), names, f); err != nil {
 			return err
 		}
@@ -114,6 +113,9 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, words
 		if s.cursor, err = c.CursorNow(brief); err != nil {
 			return err
 		}
+		if err := place.write(nil, s.cursor); err != nil {
+			return err
+		}
 		a.Notef("look-alikes are reported from now on; --past also finds older ones")
 	}
 	post := &courier{command: f.exec}
@@ -124,6 +126,9 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, words
 	var lastBeat time.Time
 	for first := true; ctx.Err() == nil; first = false {
 		w.look(ctx)
+		if err := place.noteOrigins(w); err != nil {
+			return err
+		}
 		isBehind := len(words) > 0 && s.readFor(ctx, max(f.every, time.Second))
 		isWhole := w.hasReadAll() && !isBehind && !s.feed.unreadable && ctx.Err() == nil
 		if isDue := f.heartbeat > 0 && time.Since(lastBeat) >= f.heartbeat; isDue && isWhole {
@@ -136,10 +141,8 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, words
 		if a.deliver(ctx, post, f.every); ctx.Err() != nil {
 			break
 		}
-		if keepsPlace {
-			if err := place.save(w, s.cursor); err != nil {
-				return fmt.Errorf("the watch cannot keep its place: %w", err)
-			}
+		if err := place.save(w, s.cursor); err != nil {
+			return err
 		}
 		if first {
 			a.Notef("watching %d of the registry's names, every %v", len(names), f.every)

@@ -46,6 +46,20 @@ func TestWatchReportsLookAlikesThatWereClaimedWhileItWasDown(t *testing.T) {
 	u.Want(exit.Usage, "watch", "--like", "two words")
 }
 
+func TestAWatchThatHasNeverDeliveredAReportKeepsThePlaceWhereItBegan(t *testing.T) {
+	u := clitest.NewUser(t)
+	thief := u.Elsewhere() // The watch's home has never seen the name.
+	thief.Want(exit.OK, "claim", "shop")
+	args := []string{"shop", "--like", "paypal", "--heartbeat", "24h", "--exec", "false"}
+	watchUntil(u, "the command of --exec failed", args...)
+
+	thief.Want(exit.OK, "claim", "paypa1")
+	thief.Want(exit.OK, "add", "shop", "@ A 192.0.2.1")
+	auditUntil(thief, "2 names")
+	watchUntil(u, "shop.ark version 2", args...)
+	watchUntil(u, "paypa1.ark version 1: look-alike claimed", args...)
+}
+
 func TestWatchGivesEachEventToItsCommandUntilThatSucceeds(t *testing.T) {
 	u := clitest.NewUser(t)
 	owner := u.Elsewhere() // The watch's home has never seen the name.

@@ -21,7 +21,7 @@ type watchPlace struct {
 	Cursor client.Cursor           `json:"cursor,omitempty"` // of the search for look-alikes
 	Names  map[string]reportedName `json:"names,omitempty"`
 
-	path   string
+	path   string // empty for a watch that keeps no place
 	exists bool
 }
 
@@ -43,11 +43,24 @@ func (a *App) loadWatchPlace(v *cert.Verifier, names []string, f watchFlags) (*w
 	return p, nil
 }
 
+// noteOrigins saves where the watch has begun, for the feed and for each name that has no place yet. That cannot wait for a report to
+// be delivered, or a restart would begin later, and pass over all that had happened in between.
+func (p *watchPlace) noteOrigins(w *watcher) error {
+	names := map[string]reportedName{}
+	for _, each := range w.list {
+		if each.origin != nil {
+			names[each.name] = *each.origin
+		}
+	}
+	maps.Copy(names, p.Names)
+	return p.write(names, p.Cursor)
+}
+
 // save notes what has been reported. While a name cannot be read the names' versions stay as they were, since a manager's turn to be
 // read comes only from the versions of the name that it served.
 func (p *watchPlace) save(w *watcher, cursor client.Cursor) error {
 	names := p.Names
-	if w.hasReadAll() || !p.exists {
+	if w.hasReadAll() {
 		names = map[string]reportedName{}
 		for _, each := range w.list {
 			if each.beforeGap != nil {
@@ -62,12 +75,20 @@ func (p *watchPlace) save(w *watcher, cursor client.Cursor) error {
 			}
 		}
 	}
-	if p.exists && cursor == p.Cursor && maps.Equal(names, p.Names) {
+	return p.write(names, cursor)
+}
+
+func (p *watchPlace) write(names map[string]reportedName, cursor client.Cursor) error {
+	if p.path == "" || p.exists && cursor == p.Cursor && maps.Equal(names, p.Names) {
 		return nil
 	}
 	p.Cursor, p.Names, p.exists = cursor, names, true
-	if err := files.MakeDir(filepath.Dir(p.path)); err != nil {
-		return err
+	err := files.MakeDir(filepath.Dir(p.path))
+	if err == nil {
+		err = files.WriteJSON(files.Replace, p.path, p)
 	}
-	return files.WriteJSON(files.Replace, p.path, p)
+	if err != nil {
+		return fmt.Errorf("the watch cannot keep its place: %w", err)
+	}
+	return nil
 }

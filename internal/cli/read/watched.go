@@ -26,6 +26,9 @@ type watched struct {
 	unreadable bool
 	beforeGap  *watched // what had been reported when the history could first not be read, until it can
 
+	// origin is the version after which this run began to report, once that is known.
+	origin *reportedName
+
 	// replaced are the versions that this look has passed. The names that they refer to had a say in this one until then.
 	replaced []*record.Record
 
@@ -56,7 +59,14 @@ func (a *App) beginWatch(v *cert.Verifier, name string) (*watched, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the version of %s that was last seen here cannot be read: %w", name, err)
 	}
-	return &watched{name: name, started: seen.Version > 0, version: seen.Version, digest: seen.Digest, rescue: rescue}, nil
+	if seen.Version == 0 {
+		return &watched{name: name}, nil
+	}
+	return watchedFrom(name, reportedName{seen.Version, seen.Digest, rescue}), nil
+}
+
+func watchedFrom(name string, origin reportedName) *watched {
+	return &watched{name: name, started: true, version: origin.Version, digest: origin.Digest, rescue: origin.Rescue, origin: &origin}
 }
 
 // A watchEvent is one thing that "ark watch" reports.
@@ -86,10 +96,11 @@ func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 		a.reportGivenUp(w, givenUp)
 	}
 	if newest == nil {
-		w.started = true
+		w.started, w.origin = true, cmp.Or(w.origin, new(reportedName))
 		return nil
 	}
 	if !w.started {
+		w.origin = &reportedName{newest.Version, newest.Digest(), c.Verifier().LastRescue()}
 		a.Notef("no version of %s has been seen here, so only changes after version %d are reported. Its owner is %s", w.name, newest.Version, shell.DescribeOwner(&newest.Owner))
 	}
 	if !w.started || newest.Version <= w.version {

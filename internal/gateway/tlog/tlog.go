@@ -129,10 +129,8 @@ func (p *Publisher) publish(life context.Context, number int) error {
 		asking.Go(func() {
 			var err error
 			lines[i], err = w.countersign(ctx, p.Registry, &k.Checkpoint, signed)
-			if isNews := (err != nil) != w.isFailing && life.Err() == nil; isNews {
-				if w.isFailing = err != nil; w.isFailing {
-					p.Log.Warn("a witness does not countersign", "witness", w.url, "log", signer.Name(), "err", err)
-				}
+			if life.Err() == nil && w.isNews(err) {
+				p.Log.Warn("a witness does not countersign", "witness", w.url, "log", signer.Name(), "err", err)
 			}
 		})
 	}

@@ -65,6 +65,28 @@ func TestEveryConsistencyProofIsThatOfTheRFC(t *testing.T) {
 	})
 }
 
+func TestAnotherHistoryIsLoggedThoughTheWitnessWasFailingBefore(t *testing.T) {
+	statuses := make(chan int, 1)
+	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(<-statuses) }))
+	defer witness.Close()
+	c, log := inproc.Start(t, inproc.Options{}).Client(), new(strings.Builder)
+	p := New(Config{Registry: empty{c}, Key: record.GenerateKey(), Witnesses: []string{witness.URL}, Log: slog.New(slog.NewTextHandler(log, nil))})
+	for _, status := range []int{404, 404, 422, 422} {
+		statuses <- status
+		must(0, p.publish(t.Context(), 0))
+	}
+	if strings.Count(log.String(), "\n") != 2 || !strings.Contains(log.String(), "ANOTHER HISTORY") {
+		t.Errorf("the log says: %s", log)
+	}
+}
+
+// An empty is a registry that shows no page, and does so at once.
+type empty struct{ Registry }
+
+func (empty) NewestCheckpoint(context.Context, int) (*cert.CertifiedCheckpoint, error) {
+	return new(cert.CertifiedCheckpoint), nil
+}
+
 // startWitness runs litewitness for a log, until the test ends.
 func startWitness(t *testing.T, logKey string) (url string) {
 	dir, keys := t.TempDir(), agent.NewKeyring()

@@ -23,12 +23,24 @@ var signatureLines = regexp.MustCompile(`^(— [!-*,-~]+ [A-Za-z0-9+/]{8,}={0,2}
 
 // A witness is what the mirror knows of one witness of one log.
 type witness struct {
-	url       string
-	pages     uint64 // of the last checkpoint that it has signed, as far as is known
-	isFailing bool
+	url     string
+	pages   uint64 // of the last checkpoint that it has signed, as far as is known
+	failure error  // the last that has been logged, until it signs again
 }
 
-var errOtherSize = errors.New("it has signed another checkpoint meanwhile")
+var (
+	errOtherSize    = errors.New("it has signed another checkpoint meanwhile")
+	errOtherHistory = errors.New("it has signed ANOTHER HISTORY, which this one does not extend")
+)
+
+// isNews reports whether the result of a round is a failure to log. A witness that is merely down must not hide another history.
+func (w *witness) isNews(err error) bool {
+	isNews := err != nil && (w.failure == nil || err == errOtherHistory && w.failure != err)
+	if isNews || err == nil {
+		w.failure = err
+	}
+	return isNews
+}
 
 // countersign returns the witness's lines for a signed checkpoint.
 func (w *witness) countersign(ctx context.Context, registry Registry, k *cert.Checkpoint, signed []byte) ([]byte, error) {
@@ -70,7 +82,7 @@ func (w *witness) add(ctx context.Context, registry Registry, k *cert.Checkpoint
 		w.pages = size
 		return nil, errOtherSize
 	case response.StatusCode == http.StatusUnprocessableEntity:
-		return nil, errors.New("it has signed ANOTHER HISTORY, which this one does not extend")
+		return nil, errOtherHistory
 	case response.StatusCode != http.StatusOK || !signatureLines.Match(reply):
 		return nil, fmt.Errorf("it answers %d: %.200q", response.StatusCode, reply)
 	}
