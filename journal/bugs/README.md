@@ -384,6 +384,13 @@ These are in the order of their names.
 | [wipes-in-a-window-stop-the-shard](wipes-in-a-window-stop-the-shard.md) | Disks that were replaced in turn within one draw's window could stop the shard for good |
 | [wipes-in-an-adjourned-window](wipes-in-an-adjourned-window.md) | Disks that were replaced in turn within one adjourned window could stop the shard for good |
 | [won-name-locked-by-the-allowance](won-name-locked-by-the-allowance.md) | The winner of an interrupted claim could not change the name while allowances were empty |
+| [retry-saved-for-a-stranger](retry-saved-for-a-stranger.md) | Go's `Claim` succeeded for a stranger's name, after an earlier call had had no outcome |
+| [rescue-lacks-the-next-roster](rescue-lacks-the-next-roster.md) | No rescue could be planned from a roster's last checkpoint, if the change was lost |
+| [watch-forgets-where-it-began](watch-forgets-where-it-began.md) | `ark watch --exec` missed a theft if it was restarted before its first report was delivered |
+| [proxy-completes-a-cut-download](proxy-completes-a-cut-download.md) | `ark browse` passed a download that was cut on as whole |
+| [install-turns-a-later-proxy-off](install-turns-a-later-proxy-off.md) | After `ark browse --install`, Firefox dropped a proxy that the user had set since |
+| [audit-alarm-for-a-locked-copy](audit-alarm-for-a-locked-copy.md) | `ark audit --follow` exited with 8 if it could not open its own copy |
+| [failing-witness-hides-a-fork](failing-witness-hides-a-fork.md) | A mirror did not log another history at a witness that was failing already |
 
 ## Lost writes and wrong answers
 

@@ -88,7 +88,7 @@ func (j *judge) lostByLot(h *timeline, e *event) {
 
 // rank follows docs/protocol.md, and not the registry's code.
 func rank(lot cert.Lot, claim *record.Record) []byte {
-	digest := claim.Digest()
+	digest := claim.AsSigned().Digest()
 	sum := sha256.Sum256(slices.Concat([]byte("ark/rank\x00"), binary.BigEndian.AppendUint64(nil, uint64(lot)), digest[:]))
 	return sum[:]
 }
