@@ -230,3 +230,41 @@ func TestOneLiarCannotCutAStaleLookupShort(t *testing.T) {
 		}
 	})
 }
+
+// A mob holds every place at the operators' own addresses, and thieves hold up the reader's way to the relays. The registry has room for its
+// lookups, so they are to be late, and not refused as overloaded.
+func TestFullOperatorsBehindRelaysDoNotShedLookupsThatTheRelaysWillAnswer(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var besieged atomic.Bool
+		ctx, _, c := start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				if isStranger := conn.Remote().Key == (record.PublicKey{}); isStranger && s.Mirror < 0 && besieged.Load() {
+					conn.Send(&wire.Full{RetryMS: 1000})
+					return nil
+				}
+				return m
+			}, out: func(conn transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Answer); !ok || !besieged.Load() {
+					return m
+				}
+				time.AfterFunc(2000*ms+rand.N(1000*ms), func() { conn.Send(m) })
+				return nil
+			}}
+		})})
+		must(c.Lookup(ctx, "a.ark"))
+		besieged.Store(true)
+		var lookups sync.WaitGroup
+		var failed atomic.Int64
+		for range 200 {
+			lookups.Go(func() {
+				if _, err := c.Lookup(ctx, "a.ark"); err != nil {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(50 * ms)
+		}
+		if lookups.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of 200 lookups failed", failed.Load())
+		}
+	})
+}

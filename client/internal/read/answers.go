@@ -73,10 +73,12 @@ func (r *reads) shed(a *ask, err error, then *async.Callbacks) {
 // shedLate fails those of a cohort's queries that an operator has turned away, if more operators than can lie have been overloaded since
 // the cohort began. Each of them rests after a refusal, so to wait until all had refused the very same name would take seconds.
 // It also fails those that only overdue or banned servers have had, which would be turned away as soon as another was asked.
+//
+// An operator behind relays does not count. It keeps little room for clients, which a mob can fill while its relays have plenty.
 func (r *reads) shedLate(c *cohort, then *async.Callbacks) {
 	var full roster.Set
-	for _, s := range r.sources {
-		if s.Seat != conn.NoSeat && r.standing(s).isFull(c.began) {
+	for _, s := range r.Operators {
+		if r.standing(s).isFull(c.began) {
 			full = full.With(s.Seat)
 		}
 	}
