@@ -35,7 +35,7 @@ func (d *Desk) Entered(b *lanes.Bundle) {
 		return
 	}
 	c := d.cargoes[b]
-	c.entered = b.Due
+	c.entered, d.hasEntries = b.Due, true
 	for i := range b.Due.Without(c.glimpsed).Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}
 		for _, it := range []*item{d.items.Get(at.Digest()), d.twins[at]} {
