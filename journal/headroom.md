@@ -9,7 +9,22 @@ The core's older benchmarks had an empty ledger, and so missed a fifth of a clai
 
     go test ./internal/core/node -run - -benchtime 1x -bench Cost -names 10000000 -cache DIR [-vector-curves]
 
-**The same code took 42 µs on an idle machine and 58 on a busy one**, presumably as a virtual core shares a real one. So the aims, which were set on a busy machine, would have been nearly met by waiting for the night.
+**The same code took 42 µs on an idle machine and 58 on a busy one**, presumably as a virtual core shares a real one. So the aims, which were set on a busy machine, would have been nearly met by waiting for the night. They are judged below as ratios.
+
+## Results
+
+These are µs of one core for a write among 10 million names: the median of three rounds, and the range. In each round the four ran at the same time, on four cores of a machine whose load average was 100 to 150. So the rounds differ widely, and the ratios within a round are the steadier figure. *Before* is 113a887b. *After* is e043715e, and so has others' changes too.
+
+| | Before | After | Without AVX-512 | With `vector_curves` | After, as a part of before | The same with the switch | Aim |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A known client's claim | 52 (43 to 64) | 45 (35 to 55) | 47 | 37 (28 to 43) | 0.81 to 0.86 | 0.64 to 0.71 | 0.61 |
+| A new point, and one in seven forged | 115 (112 to 124) | 102 (102 to 119) | 106 | 45 (39 to 52) | 0.89 to 0.95 | 0.35 to 0.42 | 0.71, and 0.36 |
+| An update | 97 (87 to 129) | 82 (79 to 108) | 85 | 63 (60 to 89) | 0.84 to 0.90 | 0.62 to 0.73 | 0.58 |
+| An update, one in seven forged | 130 (117 to 132) | 101 (93 to 108) | 103 | 65 (65 to 68) | 0.77 to 0.82 | 0.50 to 0.56 | |
+| The loop, for an update | 21 (19 to 33) | 18 (17 to 24) | | | 0.71 to 0.89 | | |
+| The loop, for a claim of which a quarter are hedged; *before* is the commit before that change | 9.4 (9.1 to 12.1) | 7.8 (7.1 to 10.9) | | | 0.78 to 0.90 | | |
+
+**The aims were missed.** Only the hostile claim with the switch comes near. The loop's time for a plain claim, 3 to 6 µs, did not change.
 
 ## Each change by itself
 
@@ -25,6 +40,7 @@ These are from profiles of one run each, on a machine that others shared, so rea
 | A checkpoint's lookups and checks of places on several cores | no less work; 3.7 of an update's 8.5 leave the one goroutine |
 | No item at the desk for a repair whose bundle is young | the loop, for an update: 1.4 → 0.4, and less in two later turns |
 | The marks of updates in tables whose places are fetched ahead | the loop, for an update: 19.3 → 17.0, the means of three and two runs |
+| No batch for a lane of updates that has just had a forgery | rival updates in `ark operator check`, with the shorter path above: 66 → 46 |
 | `vector_curves`: eight signatures at once, each by its own equation | 14.7 together, or about 38 apart → 6.5 to 7.9 |
 | `vector_curves`: eight exchanges at once | about 33 → 5.4 |
 
@@ -64,6 +80,14 @@ Thirteen operators of 8 cores (AMD EPYC, family 25, model 17) were offered 60,00
 The benchmark had missed this, since its desk got only its own thirteenth of the claims. Once claims are late, clients hedge, and each seat gets several times that. So the benchmark now has the kind `hedged`, in which a quarter of the claims also come to the desk. That doubles the loop's time, so a ticket costs as much as four claims that only pass through the log.
 
 A hedge that the seat has not bundled gets a notice of a few bytes. The desk was building its certificate all the same, or reading a proof from the ledger. It no longer does, and it fetches the items and tickets of a turn's news together.
+
+Under four determined liars the loop's profile is as flat: nothing beneath the desk, the fold or the votes is above a twentieth of it. Two more cuts there, of a fiftieth each by that profile, were too small to measure.
+
+The profiles also hid a cap. A full loop ticks only 10 to 30 times a second, and the fold drew a fixed number of claims at each tick, which came to about 50,000 a second in that run. So the run does not show what the loop could have done.
+
+## What the check allows
+
+`ark operator check` scales the work that it cannot run by the time of one of the library's signatures, and now measures that apart from the operator's own way. Its figures for each kind are the old ones, times the ratio of new to old in twelve alternate runs. The rest of a claim stays at 30 µs, since hedges take what the tree has saved. The loop's part of that rose from 4 to 10, after the runs above. So the table in [sizing.md](../docs/sizing.md) needs fewer cores than it did, and calls the loop full sooner.
 
 ## Why the curves are a switch
 

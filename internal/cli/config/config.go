@@ -37,7 +37,7 @@ type Operator struct {
 	// took the p99 from 2,851 to 582 ms and the refused claims from 45,421 to none, in one run each (journal/bottlenecks.md). It is off
 	// because it holds that memory for good, and a gigabyte added 2.5 s to each start. Set it before a landrush.
 	ReserveMiB int `toml:"reserve_mib"`
-	// VectorCurves checks owners' signatures and makes key exchanges with AVX-512 IFMA, which takes a hostile claim from 80 to 30 µs of a
+	// VectorCurves checks owners' signatures and makes key exchanges with AVX-512 IFMA, which takes a hostile claim from 102 to 45 µs of a
 	// core (journal/headroom.md). It is off because that code is this project's own, and no outsider has reviewed it. A wrong verdict would
 	// make this operator one of the four faulty ones. Turn it on if the processor would otherwise be too small for the roster's rates.
 	VectorCurves bool         `toml:"vector_curves,omitempty"`

@@ -18,7 +18,7 @@ func BenchmarkEachKindOfWork(b *testing.B) {
 				}
 				w := p.Work
 				for kind, rate := range map[string]float64{
-					"signature": w.Signatures, "opening": w.Openings, "stranger": w.Strangers, "misdealt": w.Misdealt, "largest": w.Largest, "rival": w.Rivals,
+					"signature": w.Signatures, "yardstick": w.Yardstick, "opening": w.Openings, "stranger": w.Strangers, "misdealt": w.Misdealt, "largest": w.Largest, "rival": w.Rivals,
 				} {
 					b.ReportMetric(1e6*p.each(rate), "µs/"+kind)
 				}

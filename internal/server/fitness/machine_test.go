@@ -34,6 +34,7 @@ func checkSample(t *testing.T, curves world.Curves) {
 		want [4]int // opened, doubted, verified and forged
 	}{
 		"good":      {s.verifyGood, [4]int{0, 0, all, 0}},
+		"yardstick": {s.verifyByLibrary, [4]int{0, 0, all, 0}},
 		"regulars":  {s.openRegulars, [4]int{all, 0, 0, 0}},
 		"strangers": {s.takeStrangers, [4]int{all, 0, all - 1, 1}},
 		"misdealt":  {s.openMisdealt, [4]int{all, all, 0, 0}},
@@ -80,7 +81,7 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 		third := (8*usableShare/1.1 - baseCores) / 3 / 8 // of the processor, for claims, for updates, and for the rest of both
 		claims, rest := needs.Claims/third, (restOfClaim*needs.Claims+restOfRival*needs.Updates)/third
 		m := &Measurements{
-			Processor: Processor{8, Work{Signatures: rest, Openings: rest, Strangers: claims, Misdealt: claims, Largest: claims, Rivals: needs.Updates / third}},
+			Processor: Processor{8, Work{Signatures: rest, Yardstick: rest, Openings: rest, Strangers: claims, Misdealt: claims, Largest: claims, Rivals: needs.Updates / third}},
 			Memory:    needs.Memory / 10 * 11,
 			Shards:    []Shard{{stored, Disk{Fsync: needs.Fsync / 11 * 10, Bytes: 1.1 * needs.DiskBytes, Free: needs.FreeDisk / 10 * 11}}},
 		}
@@ -101,7 +102,7 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 		short []string
 	}{
 		"none":              {func(*Measurements) {}, nil},
-		"slow signatures":   {func(m *Measurements) { m.Processor.Work.Signatures /= 2 }, []string{"processor"}},
+		"slow signatures":   {func(m *Measurements) { m.Processor.Work.Yardstick /= 2 }, []string{"processor"}},
 		"slow proofs":       {func(m *Measurements) { m.Processor.Work.Misdealt /= 2 }, []string{"processor"}},
 		"slow large claims": {func(m *Measurements) { m.Processor.Work.Largest /= 2 }, []string{"processor"}},
 		"slow rivals":       {func(m *Measurements) { m.Processor.Work.Rivals /= 2 }, []string{"processor"}},
@@ -132,10 +133,21 @@ func TestEachPartOfAMachineCanFallShortAlone(t *testing.T) {
 	}
 }
 
+func TestAProcessorThatIsOverHalfFullIsWarnedOf(t *testing.T) {
+	for cores, want := range map[int]Verdict{4: Short, 8: Warning, 16: Enough} {
+		quick := 1e12 // A claim takes 100 µs of a core, and nothing else takes any time. With the votes, five cores are busy.
+		work := Work{Signatures: quick, Yardstick: quick, Openings: quick, Misdealt: quick, Largest: quick, Rivals: quick, Strangers: 10_000 * float64(cores)}
+		m := Measurements{Processor: Processor{cores, work}, Shards: []Shard{{}}}
+		if f := m.judgeProcessor(Needs{Claims: 40_000}); f.Verdict != want || (f.Advice == "") != (want == Enough) {
+			t.Errorf("%d cores were judged %+v", cores, f)
+		}
+	}
+}
+
 func TestManySlowCoresAreWarnedOf(t *testing.T) {
 	needs := Needs{Claims: 28_000, Updates: 10_000}
 	for cores, want := range map[int]Verdict{8: Enough, 64: Warning} {
-		m := Measurements{Processor: Processor{cores, Work{Signatures: 250_000}}}
+		m := Measurements{Processor: Processor{cores, Work{Yardstick: 250_000}}}
 		if f := m.judgeLoop(needs); f.Verdict != want {
 			t.Errorf("%d cores that together check 250,000 signatures a second were judged %+v", cores, f)
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 // spell is how long all cores are kept busy with one kind of work. An operator that is running shares them meanwhile, so all
-// six spells together are shorter than its patience with a leader.
-const spell = 160 * time.Millisecond
+// seven spells together are shorter than its patience with a leader.
+const spell = 140 * time.Millisecond
 
 // A Processor is what all of this process's cores can do of each kind of work, when they do nothing else.
 type Processor struct {
@@ -24,6 +24,7 @@ type Processor struct {
 // Work is for how many writes of each kind the cryptography is done in a second. A write counts once for each 1,000 of its cost.
 type Work struct {
 	Signatures float64 `json:"signatures"` // good ones, checked in batches
+	Yardstick  float64 `json:"yardstick"`  // the same by the library, even if vector_curves is on. The rest of the work is scaled by this
 	Openings   float64 `json:"openings"`   // of small claims from one claimant, without their signatures
 
 	// These are the hostile kinds. Each claim has a new point, and so takes a key exchange. Each lane has forgeries, and so
@@ -35,13 +36,14 @@ type Work struct {
 }
 
 // The rest of an operator's work cannot be run apart from a registry. These are its times in profiles of real operators, as multiples of
-// the time of a signature there, so that they follow the speed of the machine. See journal/operator-check.md.
+// the time of a signature by the library there, so that they follow the speed of the machine. See journal/operator-check.md and headroom.md.
 const (
-	restOfClaim, restOfUpdate, restOfRival = 1.4, 2.8, 3.7
-	loopOfClaim, loopOfRival               = 0.2, 0.8 // the part of that which the core's one goroutine does
+	restOfClaim, restOfUpdate, restOfRival = 1.5, 2.5, 3.4
+	loopOfClaim, loopOfRival               = 0.5, 0.7 // the part of that which the core's one goroutine does, when clients hedge
 
-	// baseCores is for the votes and the kernel, which do not grow with the writes. A usableShare of the processor may be in use.
-	baseCores, usableShare = 1, 0.8
+	// baseCores is for the votes and the kernel, which do not grow with the writes. At most a usableShare of the processor may be in use.
+	// A backlog drains only on the cores that are spare, so no more than an advisedShare should be.
+	baseCores, usableShare, advisedShare = 1, 0.8, 0.5
 	// baseLoop is the part of the one goroutine's time that the votes take.
 	baseLoop = 0.15
 )
@@ -51,14 +53,19 @@ func (p Processor) each(rate float64) float64 { return float64(p.Cores) / rate }
 
 // coresFor returns how many cores like these the needs call for, when every write is of the worst kind.
 func (p Processor) coresFor(n Needs) float64 {
-	w, signature := p.Work, p.each(p.Work.Signatures)
+	w, signature := p.Work, p.each(p.Work.Yardstick)
 	return cores(n, p.each(min(w.Strangers, w.Misdealt, w.Largest))+restOfClaim*signature, p.each(w.Rivals)+restOfRival*signature)
+}
+
+// advisedCoresFor returns how many those writes would leave half free.
+func (p Processor) advisedCoresFor(n Needs) float64 {
+	return p.coresFor(n) * usableShare / advisedShare
 }
 
 // ordinaryCoresFor is coresFor for small, good writes from a few senders.
 func (p Processor) ordinaryCoresFor(n Needs) float64 {
-	signature := p.each(p.Work.Signatures)
-	return cores(n, p.each(p.Work.Openings)+(1+restOfClaim)*signature, (1+restOfUpdate)*signature)
+	own, signature := p.each(p.Work.Signatures), p.each(p.Work.Yardstick)
+	return cores(n, own+p.each(p.Work.Openings)+restOfClaim*signature, own+restOfUpdate*signature)
 }
 
 func cores(n Needs, claim, update float64) float64 {
@@ -67,7 +74,7 @@ func cores(n Needs, claim, update float64) float64 {
 
 // loopShareFor returns the part of its time for which the core's one goroutine would be at work.
 func (p Processor) loopShareFor(n Needs) float64 {
-	return baseLoop + (n.Claims*loopOfClaim+n.Updates*loopOfRival)*p.each(p.Work.Signatures)
+	return baseLoop + (n.Claims*loopOfClaim+n.Updates*loopOfRival)*p.each(p.Work.Yardstick)
 }
 
 // MeasureProcessor runs an operator's own code on writes that it makes up, for a roster of some size.
@@ -77,7 +84,7 @@ func MeasureProcessor(size roster.Size, curves world.Curves) (Processor, error) 
 		return Processor{}, err
 	}
 	return Processor{runtime.GOMAXPROCS(0), Work{
-		Signatures: onAllCores(s.verifyGood), Openings: onAllCores(s.openRegulars),
+		Yardstick: onAllCores(s.verifyByLibrary), Signatures: onAllCores(s.verifyGood), Openings: onAllCores(s.openRegulars),
 		Strangers: onAllCores(s.takeStrangers), Misdealt: onAllCores(s.openMisdealt), Largest: onAllCores(s.takeLargest), Rivals: onAllCores(s.verifyRivals),
 	}}, nil
 }

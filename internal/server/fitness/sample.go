@@ -200,10 +200,14 @@ func (s *sample) takeLargest() result   { return s.take(s.largest) }
 func (s *sample) openRegulars() result  { return s.open(s.openers[0], s.regulars, false) }
 func (s *sample) openMisdealt() result  { return s.open(s.newOpener(), s.strangers, true) }
 
-func (s *sample) verifyGood() result {
-	return result{cost: len(s.good) * seal.SignatureCost}.judged(record.Checker(record.Together).Claims(s.registry, s.good))
+func (s *sample) verifyGood() result      { return s.verifyGoodBy(s.curves.Checker(false)) }
+func (s *sample) verifyByLibrary() result { return s.verifyGoodBy(record.Together) }
+
+func (s *sample) verifyGoodBy(check record.Checker) result {
+	return result{cost: len(s.good) * seal.SignatureCost}.judged(check.Claims(s.registry, s.good))
 }
 
+// verifyRivals takes them as from a lane whose forgeries keep coming.
 func (s *sample) verifyRivals() result {
-	return result{cost: (&wire.Bundle{Updates: s.rivals}).Cost()}.judged(s.curves.Checker(false).Updates(s.registry, s.rivals, s.parents))
+	return result{cost: (&wire.Bundle{Updates: s.rivals}).Cost()}.judged(s.curves.Checker(true).Updates(s.registry, s.rivals, s.parents))
 }

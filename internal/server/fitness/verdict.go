@@ -32,7 +32,7 @@ const (
 	Enough     Verdict = "ok"
 	Short      Verdict = "short"
 	Unmeasured Verdict = "not measured"
-	// Warning is for an estimate, and for a few slow links. Their peers may be at fault, or lying, and a registry can do without so few.
+	// Warning is for an estimate, for a processor with little to spare, and for a few slow links. Their peers may be at fault, or lying, and a registry can do without so few.
 	Warning Verdict = "warning"
 )
 
@@ -68,9 +68,16 @@ func (m *Measurements) Judge(r *roster.Roster) []Finding {
 
 func (m *Measurements) judgeProcessor(needs Needs) Finding {
 	have, want := m.Processor.Cores, float64(len(m.Shards))*m.Processor.coresFor(needs)
-	return judge("processor", true, float64(have) >= want, fmt.Sprintf("%d cores", have), fmt.Sprintf("%.1f like these", want),
-		fmt.Sprintf("In a rush of hostile writes this operator would fall behind its peers, and count among the faults. Give it %.0f cores that nothing else uses. "+
-			"Ordinary writes at the same rates would need %.0f.", math.Ceil(want), math.Ceil(float64(len(m.Shards))*m.Processor.ordinaryCoresFor(needs))))
+	advised := float64(len(m.Shards)) * m.Processor.advisedCoresFor(needs)
+	f := judge("processor", true, float64(have) >= want, fmt.Sprintf("%d cores", have), fmt.Sprintf("%.1f like these", want),
+		fmt.Sprintf("In a rush of hostile writes this operator would fall behind its peers, and count among the faults. Give it %.0f cores that nothing else uses, "+
+			"or better %.0f. Ordinary writes at the same rates would need %.0f.",
+			math.Ceil(want), math.Ceil(advised), math.Ceil(float64(len(m.Shards))*m.Processor.ordinaryCoresFor(needs))))
+	if f.Verdict == Enough && float64(have) < advised {
+		f.Verdict = Warning
+		f.Advice = fmt.Sprintf("A rush of hostile writes would take over half of the processor, so a backlog would drain slowly. %.0f cores would leave half free.", math.Ceil(advised))
+	}
+	return f
 }
 
 // judgeLoop only warns, since its figure is scaled from another machine's profiles.
