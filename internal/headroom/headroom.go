@@ -54,7 +54,10 @@ func Reserve(bytes int) {
 	if bytes <= 0 {
 		return
 	}
-	runtime.GC()
+	// A rush that outgrows the reserve would otherwise go on in small pages, and those slow an operator's loop by a quarter.
+	// The runtime counts what has been advised as resident until it is freed.
+	preferHugePages(min(int64(bytes)+mostForARush, givenLimit/2, math.MaxInt/2))
+	debug.FreeOSMemory()
 	live, _ := heap()
 	floor.Store(live + int64(bytes))
 	debug.SetMemoryLimit(givenLimit) // Under the last ceiling, the runtime would give the room back.
