@@ -109,7 +109,7 @@ The old and the new headroom then ran in turn, three times each on 6 cores and t
 
 The gain is small. On 6 cores the frame, the wire and claims are quicker in each pair, and the votes' tail is not. On 3 only the wire gains. An honest leader fell once, in the run with 699.
 
-## Where it stands
+## After those changes
 
 **The aim, a p99 within 20 ms of the calm one, is missed.** With every lane and port flooded, on 6 cores, votes took 7/60, 8/57 and 8/138, against a calm 6/10 to 6/12. Claims took 0.99, 1.01 and 1.43 s at the p99, and no leader fell.
 
@@ -124,5 +124,32 @@ What is left, by the traces:
 - **Long turns of the loop**, of 10 to 20 ms, at each checkpoint: `Fold.land`, `Desk.forgetDropped`, `Lanes.Land`, and encoding the fold's state. Votes wait for the turn to end.
 - **A peer's votes wait among its bundles**, and behind other parties, once such a turn has left a queue. `inbox` is two or three times `return`.
 - **The collector**, for about a tenth of the time.
-- **Strangers still share the process.** A second process for them was not built. It would need the operator's port, its key or a warrant, and a ledger of its own.
-  Relays are such processes, and on 3 cores they took `store` from 26 and 32 to 18 and 20. Giving way gained about as much.
+- **Strangers still shared the process.** [The porter](the-porter.md) has since taken their connections.
+
+## What the slow votes met
+
+[A patch](../experiments/slow-votes/slow-votes.patch) notes each collection and each long turn, and sorts the votes by what they met. In `flood.json` at 0.4 on 6 cores, at the operator that the mob went for, in one run:
+
+| A vote met | Votes | Over 30 ms | p50/p99, ms |
+|---|--:|--:|---|
+| a collection | 157 | 93 | 38/200 |
+| a turn of over 8 ms | 163 | 37 | 21/76 |
+| neither | 1,864 | 1 | 6/19 |
+
+So the aim is met whenever neither happens. These are single runs or pairs with porters, and runs of one build differ by a factor of two, so only large effects show.
+
+| Change | Votes' p99 | Verdict |
+|---|---|---|
+| As it was | 92, 47, 63 | |
+| Votes go before the tick; smaller turns of the fold and the desk | 36 | Kept. The rows below have it too |
+| Collections begun early, by a goroutine of their own | 66, 51 | Dropped. A trace had shown the loop queueing for 56 ms behind the goroutine that began one, but nothing was gained |
+| And the loop on a thread of its own, 10 less nice | 65 | Dropped. Long turns halved, but the votes' other goroutines waited as before, and it needs a privilege |
+| And a headroom of three times what is traced, in place of eight | 63 | **Kept.** The peak fell from 3.0 to 2.1 GB. Collections come nearly three times as often |
+
+- **No collections at all was no cure.** Votes took 169 ms in one process and 39 behind relays, since every fresh page then faults.
+- **Huge pages.** The heap had them only within its reserve. `BenchmarkClaims` took 4.2 and 4.5 µs of the loop without a reserve, and 3.2 and 3.6 within one, on a shared machine. That includes the faults. The advice now reaches 2 GiB beyond the reserve.
+- **Encoding for peers** was 8 to 11% of the loop on separate machines, and now has goroutines of its own. That is one more hop for a vote, which the stage `outbox` times.
+- **A wrong guess.** The fold's turn went from 2,048 items to 512, on the belief that a full loop would then tick more often. On separate machines it ticked only 10 to 30 times a second, so that capped the fold just when it was behind.
+- **Packets are no lever.** An operator in a calm rush sent 28,600 a second for 28 MB, where full ones would be 19,500.
+
+## Where it stands

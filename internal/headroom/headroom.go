@@ -69,7 +69,7 @@ func Reserve(bytes int) {
 	runtime.GC()
 }
 
-// AllowForRushes gives a heap with many pointers more room. A flooded operator's collector would otherwise be at work for a third of
+// AllowForRushes gives a heap with many pointers more room. A flooded operator's collector would otherwise be at work for much of
 // the time, and every vote that meets it is late: see journal/votes-under-load.md. It takes the bytes of the machine's memory, or 0.
 func AllowForRushes(memory uint64) { forRushes.Store(int64(min(memory/memoryShare, mostForARush))) }
 

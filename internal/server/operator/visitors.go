@@ -3,11 +3,16 @@ package operator
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
+
+// Small requests can draw large replies faster than a porter that is short of processor takes them. An uplink that overflowed would end
+// every client's connection, so no request is begun while more than mostBacklog waits there.
+const mostBacklog, backlogPause = 16 << 20, 10 * time.Millisecond
 
 // A visitor is a stranger whose connection the porter holds. It has a goroutine only while one of its requests is being handled, since
 // the collector must look through every goroutine.
@@ -117,6 +122,8 @@ func (d *door) handleEnclosed(v *visitor, enclosed *wire.Enclosed) error {
 		return err
 	}
 	admit.GiveWay(len(enclosed.Body))
+	for transport.Backlog(v.uplink) > mostBacklog && d.pause(backlogPause) {
+	}
 	m, err := wire.Decode(enclosed.Body)
 	if err != nil {
 		return err
