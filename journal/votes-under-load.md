@@ -143,8 +143,8 @@ So the aim is met whenever neither happens. These are single runs or pairs with 
 | As it was | 92, 47, 63 | |
 | Votes go before the tick; smaller turns of the fold and the desk | 36 | Kept. The rows below have it too |
 | Collections begun early, by a goroutine of their own | 66, 51 | Dropped. A trace had shown the loop queueing for 56 ms behind the goroutine that began one, but nothing was gained |
-| And the loop on a thread of its own, 10 less nice | 65 | Dropped. Long turns halved, but the votes' other goroutines waited as before, and it needs a privilege |
-| And a headroom of three times what is traced, in place of eight | 63 | **Kept.** The peak fell from 3.0 to 2.1 GB. Collections come nearly three times as often |
+| Those, and the loop on a thread of its own, 10 less nice | 65 | Dropped. Long turns halved, but the votes' other goroutines waited as before, and it needs a privilege |
+| Those, and a headroom of three times what is traced, in place of eight | 63 | **Kept.** The peak fell from 3.0 to 2.1 GB. Collections come nearly three times as often |
 
 - **No collections at all was no cure.** Votes took 169 ms in one process and 39 behind relays, since every fresh page then faults.
 - **Huge pages.** The heap had them only within its reserve. `BenchmarkClaims` took 4.2 and 4.5 µs of the loop without a reserve, and 3.2 and 3.6 within one, on a shared machine. That includes the faults. The advice now reaches 2 GiB beyond the reserve.
