@@ -72,6 +72,7 @@ test-mutations:
 test-race:
 	$(RACE) ./internal/lab/inproc
 	$(RACE) ./internal/store/ledger -run NotRace
+	$(RACE) ./internal/server/porter -skip Hangs
 	$(RACE) ./seal -run AtOnce
 	$(RACE) ./internal/gateway/export ./internal/gateway/epp -run 'Increment|Widely|Sessions|Late|Batch'
 	$(RACE) ./internal/gateway/browse ./internal/gateway/dane -skip Browsers

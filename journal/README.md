@@ -39,6 +39,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [certified-bills](certified-bills.md) | why the fold counts the names that are won, and keeps each hour in the ledger |
 | [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
 | [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
+| [the-porter](the-porter.md) | clients' connections in a second process with a lower priority: what that gains and costs |
+| [dials](dials.md) | why a crowd's dials grew with the trouble, and why readers keep to five seats in an overload |
 | [votes-under-load](votes-under-load.md) | what the disk, the loop, the scheduler and strangers cost a vote, and a fold that was short of cores beside idle ones |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
