@@ -20,16 +20,17 @@ const (
 	maxPath = 32
 )
 
-// The leaves of a batch and those of a list of winners start with different tags, so that neither can be read as the other.
+// The leaves of a batch and those of a list of winners or of losses start with different tags, so that none can be read as another.
 const (
 	entryTag = iota
 	winnerTag
+	lossTag
 )
 
 // A Kind says what an entry is about, and so what its other fields mean.
 type Kind uint8
 
-// A reader meets only the first three kinds. The rest run the log, and reach a reader only inside evidence.
+// A reader meets only the first three kinds, and a claimant the last. The rest run the log, and reach a reader only inside evidence.
 const (
 	// KindEarly endorses one update ahead of the log. Name and Number are its slot, and Digest is the record's.
 	KindEarly Kind = iota
@@ -48,17 +49,20 @@ const (
 	KindComplaint
 	// KindLeave says that the operator has left all views before the one in Round. Digest stands for its lock.
 	KindLeave
+	// KindLosses vouches for a list of Losses. Number is the height of their block, and Digest the list's. Round says
+	// which of the block's lists it is, and which of its claims the operator leaves out.
+	KindLosses
 )
 
 func (k Kind) String() string {
-	if k > KindLeave {
+	if k > KindLosses {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"early endorsement", "list of winners", "checkpoint", "report", "prepare", "commit", "complaint", "leave"}[k]
+	return [...]string{"early endorsement", "list of winners", "checkpoint", "report", "prepare", "commit", "complaint", "leave", "list of losses"}[k]
 }
 
 // An Entry is one thing that an operator says. Within a life, an honest operator never says two entries that differ in
-// nothing but their digests.
+// nothing but their digests, unless they are lists of losses, which it does not store.
 type Entry struct {
 	Kind   Kind
 	Name   record.NameHash // zero, and not encoded, unless the kind is KindEarly
@@ -73,8 +77,13 @@ func EarlyEntry(r *record.Record) Entry {
 }
 
 // Code is the binary layout.
-func (e *Entry) Code(c *codec.Codec) {
-	codec.Uint(c, &e.Kind, KindLeave)
+func (e *Entry) Code(c *codec.Codec) { e.code(c, KindLosses) }
+
+// codeAlone is Code for an entry outside its batch. A list of losses is neither a certificate nor evidence.
+func (e *Entry) codeAlone(c *codec.Codec) { e.code(c, KindLeave) }
+
+func (e *Entry) code(c *codec.Codec, last Kind) {
+	codec.Uint(c, &e.Kind, last)
 	if e.Kind == KindEarly {
 		e.Name.Code(c)
 	}
@@ -86,7 +95,7 @@ func (e *Entry) Code(c *codec.Codec) {
 // Contradicts reports whether the two entries say different things about one subject.
 func (e Entry) Contradicts(other Entry) bool {
 	return e.Kind == other.Kind && e.Number == other.Number && e.Round == other.Round && e.Digest != other.Digest &&
-		(e.Kind != KindEarly || e.Name == other.Name)
+		(e.Kind != KindEarly || e.Name == other.Name) && e.Kind != KindLosses
 }
 
 // Hash returns the entry's leaf in the tree of a batch.
@@ -204,7 +213,7 @@ type Signed struct {
 
 // Code is the binary layout.
 func (s *Signed) Code(c *codec.Codec) {
-	s.Entry.Code(c)
+	s.Entry.codeAlone(c)
 	s.Member.Code(c)
 }
 

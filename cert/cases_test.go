@@ -20,7 +20,7 @@ func (w *world) vectors() []vector {
 	return slices.Concat(
 		integerVectors(), signatureVectors(), w.recordVectors(), w.format2Vectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
 		w.certifiedVectors(), w.winnerVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
-		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(), w.retiredKeyVectors(),
+		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(), w.retiredKeyVectors(), w.lossVectors(),
 	)
 }
 
@@ -267,7 +267,7 @@ func (w *world) batchVectors() (vectors vectorList) {
 	vectors.add("batch", "three entries", ok, 3, good)
 	vectors.add("batch", "no entries", ok, 0, batch(holder(1, 2)))
 	vectors.add("batch", "an entry of each kind", ok, 8, batch(holder(1, 2), w.entries()...))
-	vectors.add("batch", "an entry of kind 8", malformed, 0, batch(holder(1, 2), Entry{Kind: KindLeave + 1}))
+	vectors.add("batch", "an entry of kind 9", malformed, 0, batch(holder(1, 2), Entry{Kind: KindLosses + 1}))
 	vectors.add("batch", "signed by another key", invalid, 0, forged)
 	vectors.add("batch", "another order", invalid, 0, &Batch{Header: good.Header, Entries: []Entry{entries[1], entries[0], entries[2]}})
 	vectors.add("batch", "another count", invalid, 0, &Batch{Header: &miscounted, Entries: entries})

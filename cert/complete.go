@@ -38,6 +38,13 @@ func (q *Quorum) complete() error {
 	return nil
 }
 
+func (l *Loss) complete() error {
+	if l == nil || slices.ContainsFunc(l.Vouchers, func(v Voucher) bool { return v.Header == nil }) {
+		return errIncomplete
+	}
+	return nil
+}
+
 func (h *Header) complete() error {
 	if h == nil {
 		return errIncomplete

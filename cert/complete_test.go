@@ -93,6 +93,8 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 		second(v.Answer(nil, nil)),
 		second(v.Answer(ask, new(Answer))),
 		second(Reading{}.Fresh(new(Item))),
+		v.Loss(nil, record.Digest{}, w.imported),
+		v.Loss(&Loss{Vouchers: make([]Voucher, 9)}, record.Digest{}, w.imported),
 	} {
 		if err == nil {
 			t.Errorf("call %d passes", i)
@@ -103,7 +105,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 			t.Errorf("seat %d of roster %d counts as seated", h.Seat, h.Roster)
 		}
 	}
-	if got := fmt.Sprint(Kind(8).String(), ", ", new(Evidence).String()); got != "kind 8, incomplete evidence" {
+	if got := fmt.Sprint(Kind(9).String(), ", ", new(Evidence).String()); got != "kind 9, incomplete evidence" {
 		t.Error(got)
 	}
 }

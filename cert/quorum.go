@@ -19,7 +19,7 @@ type Quorum struct {
 
 // Code is the binary layout.
 func (q *Quorum) Code(c *codec.Codec) {
-	q.Entry.Code(c)
+	q.Entry.codeAlone(c)
 	if q.Kind == KindWinners {
 		codec.Pointer(&q.Place, c)
 	}

@@ -171,6 +171,9 @@ var checks = map[string]check{
 		}
 		return r.Version, alone
 	},
+	"loss": decoding(func(v *Verifier, vec *vector, l *Loss) (uint64, error) {
+		return 0, v.Loss(l, record.Digest(vec.Message), must(record.Parse(vec.Previous)))
+	}),
 	"genesis": func(_ *Verifier, vec *vector) (uint64, error) {
 		g, err := roster.ParseGenesis([]byte(vec.Text))
 		if err != nil {

@@ -20,7 +20,7 @@ import (
 // settleClocks is how long a new cluster takes to have a checkpoint with a time.
 const settleClocks = 5 * time.Second
 
-func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
+func TestNoLookupFollowsAClaimWhetherItIsWonOrLost(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const claimants, seats = 6, 13
 		var asks [claimants]atomic.Int64
@@ -34,7 +34,6 @@ func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 			}}
 		})})
 		time.Sleep(settleClocks)
-		var mayAsk [claimants]int64
 		claim := func(host byte) func() {
 			c, key := cluster.ClientWith(client.Config{Dial: cluster.DialFrom(host)}), record.GenerateKey()
 			return func() {
@@ -42,7 +41,6 @@ func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 					won.Add(1)
 				} else if errors.Is(err, client.ErrLost) {
 					lost.Add(1)
-					mayAsk[host] = seats // one lookup
 				}
 			}
 		}
@@ -60,8 +58,8 @@ func TestNoLookupFollowsAClaimThatIsWon(t *testing.T) {
 			t.Errorf("%d won and %d lost", won.Load(), lost.Load())
 		}
 		for host := range claimants {
-			if asked := asks[host].Load(); asked > mayAsk[host] || asked == 0 && mayAsk[host] > 0 {
-				t.Errorf("claimant %d has asked %d times, and may ask %d times", host, asked, mayAsk[host])
+			if asked := asks[host].Load(); asked > 0 {
+				t.Errorf("claimant %d has asked %d times", host, asked)
 			}
 		}
 	})

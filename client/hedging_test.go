@@ -35,11 +35,13 @@ func wantSeats(t *testing.T, offers []*offer, want ...int) {
 	}
 }
 
-// wantPauses checks the times between a write's offers.
-func wantPauses(t *testing.T, offers []*offer, pauses ...time.Duration) {
+// wantPauses demands that each seat had a write for its round trip and 30 ms, within the bounds, before the next was asked.
+func wantPauses(t *testing.T, offers []*offer) {
 	t.Helper()
-	for i, want := range pauses {
-		if got := offers[i+1].at.Sub(offers[i].at); got != want {
+	for i, o := range offers[:len(offers)-1] {
+		roundTrip := time.Duration(1+o.seat) * hop
+		want := min(max(roundTrip+30*ms, 60*ms), 120*ms)
+		if got := offers[i+1].at.Sub(o.at); got < want || got > min(want+limits.AsNear, 120*ms) {
 			t.Errorf("seat %d got it %v after the one before, want %v", i+1, got, want)
 		}
 	}
@@ -66,7 +68,7 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 		}
 		offers := d.seen()
 		wantSpread(t, offers, 5)
-		wantPauses(t, offers[1:], 700*ms, 100*ms, 100*ms)
+		wantPauses(t, offers)
 		for i, o := range offers {
 			if o.sealed == nil || o.digest != offers[0].digest || bytes.Contains(o.sealed, []byte("secret")) {
 				t.Errorf("seat %d did not get the same envelope, or could read it", i)
@@ -78,7 +80,7 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 	})
 }
 
-func TestAnUpdateGoesToFiveSeatsWithinASecond(t *testing.T) {
+func TestAnUpdateGoesToFiveSeatsWithinHalfASecond(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 300*ms)
 		d.direct(silent, everySeat...)
@@ -91,7 +93,7 @@ func TestAnUpdateGoesToFiveSeatsWithinASecond(t *testing.T) {
 		}
 		offers := d.seen()
 		wantSpread(t, offers, 5)
-		wantPauses(t, offers, 100*ms, 400*ms, 100*ms, 100*ms)
+		wantPauses(t, offers)
 	})
 }
 
@@ -156,7 +158,7 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 
 func TestABadRecordIsNotHeldAgainstTheSeatsThatRefuseIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		c := d.client()
 		d.direct(refusing(wire.BadSignature), everySeat...)
 		_, err := c.Submit(t.Context(), d.claim("bad.ark"))
@@ -184,7 +186,7 @@ func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 
 func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		d.direct(func(o *offer) { o.conn.Close() }, 0)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -197,7 +199,7 @@ func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 
 func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		rules := d.roster.Rules
 		rules.ClaimBytes++
 		change := must(must(d.roster.Amend(rules)).Sign(d.genesis.ID(), d.roster.Record, d.offline...))
@@ -220,7 +222,7 @@ func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 
 func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		d.direct(refusing(wire.OldRoster), 0)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		wantSeats(t, d.seen(), 0, 1)
@@ -228,37 +230,43 @@ func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 }
 
 // It leaves when the second seat is connected, and the two have proven the roster.
-func TestAOneShotClaimTakesOneRaceAndTwoHandshakes(t *testing.T) {
+func TestAOneShotClaimTakesOneRaceAndFiveHandshakes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 600*ms)
 		d.proofTakes = 200 * ms
 		began := time.Now().Add(d.proofTakes)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1)
-		if waited := offers[0].at.Sub(began); waited < 2*hop || waited > 2*hop+6*ms || d.dials != 13 || d.handshakes != 2 {
+		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		if waited := offers[0].at.Sub(began); waited < 2*hop || waited > 2*hop+6*ms || d.dials != 13 || d.handshakes != 5 {
 			t.Errorf("it left after %v, with %d dials and %d handshakes", waited, d.dials, d.handshakes)
 		}
 	})
 }
 
-// Only the seat that carries a write sends its certificate.
-func TestAWriteGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
-	for latency, copies := range map[time.Duration]int{50 * ms: 1, 400 * ms: 2, 1100 * ms: 2, 1900 * ms: 5} {
+// Only the seat that carries a claim sends its certificate.
+func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
+	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 900 * ms: 2, 1900 * ms: 5} {
 		t.Run(latency.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
+				const writes = 200
 				d := newDesks(t, latency)
 				c := d.connected()
-				d.stream(c, ms, ms)
+				must(c.Submit(t.Context(), d.claim("first.ark")))
 				time.Sleep(time.Second)
 				d.seen()
 				d.outcomes.Store(0)
-				writes := len(d.stream(c, 50*ms, 10*time.Second))
+				var all sync.WaitGroup
+				for i := range writes {
+					all.Go(func() { must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i)))) })
+					time.Sleep(50 * ms)
+				}
+				all.Wait()
 				time.Sleep(time.Second)
 				seats := seatsOffered(d.seen())
 				offers, atNearest := len(seats), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
 				if sent := int(d.outcomes.Load()); offers != copies*writes || atNearest != writes || sent != writes {
-					t.Errorf("%d writes had %d offers, %d at the nearest seat, and %d certificates", writes, offers, atNearest, sent)
+					t.Errorf("%d claims had %d offers, %d at the nearest seat, and %d certificates", writes, offers, atNearest, sent)
 				}
 			})
 		})
@@ -319,7 +327,7 @@ func TestAnOverloadedRegistryIsSparedMostWrites(t *testing.T) {
 // bundled the write.
 func TestNoLiarHoldsAWriteUpForLongerThanTheSchedule(t *testing.T) {
 	const latency, every, length = 600 * ms, 100 * ms, 30 * time.Second
-	const fifthAsked, fromTheFarthest = 700 * ms, 13 * hop
+	const fifthAsked, fromTheFarthest = 4 * limits.MostPause, 13 * hop
 	dropping := func(o *offer) { o.answer(true) }
 	for name, test := range map[string]struct {
 		liars []int
@@ -342,7 +350,7 @@ func TestNoLiarHoldsAWriteUpForLongerThanTheSchedule(t *testing.T) {
 				c := d.connected()
 				d.stream(c, every, time.Second)
 				d.direct(test.lie, test.liars...)
-				if first := slices.Max(d.stream(c, every, 3*time.Second)); first > latency+limits.Slow+400*ms {
+				if first := slices.Max(d.stream(c, every, 3*time.Second)); first > latency+limits.SlowUpdate+400*ms {
 					t.Errorf("one of the first writes took %v", first)
 				}
 				d.seen()
@@ -401,25 +409,22 @@ func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
 	})
 }
 
-func TestANewClientFindsAThirdSeatWithoutASecondRace(t *testing.T) {
+func TestANewClientPassesFourSilentNeighboursAtOnceAndWithOneRace(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 50*ms)
-		d.direct(silent, 0, 1)
+		d.greeting = d.checkpointAged(0)
+		d.direct(silent, 0, 1, 2, 3)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		// If the third is far, the fourth is due before that has answered.
-		wantSpread(t, offers, min(max(len(offers), 3), 4))
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.dials > 13+3 {
-			t.Errorf("it dialled %d times", d.dials)
-		}
+		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		wantPauses(t, offers)
+		d.wantDials(13)
 	})
 }
 
 func TestASeatThatHasNoRoomForClaimsIsStillSentUpdates(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		c := d.connected()
 		d.direct(refusing(wire.Overloaded), 0)
 		must(c.Submit(t.Context(), d.claim("a.ark")))
@@ -452,7 +457,7 @@ func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
 // The other seats have refused nothing, and would go first if those five were blamed.
 func TestSeatsThatRefuseABadRecordKeepTheirPlaces(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newDesks(t, 10*ms)
 		c := d.connected()
 		d.direct(refusing(wire.BadSignature), everySeat...)
 		ctx, cancel := context.WithTimeout(t.Context(), 50*ms)

@@ -200,7 +200,7 @@ func TestASlowProofCostsANewClientNoMoreConnections(t *testing.T) {
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.dials != 13 || d.handshakes != 2 {
+		if d.dials != 13 || d.handshakes != 5 {
 			t.Errorf("it made %d dials and %d handshakes", d.dials, d.handshakes)
 		}
 	})

@@ -23,6 +23,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
 | [signed-blocks](signed-blocks.md) | preparing only what the leader has signed, and blaming it only where a successor would do better |
 | [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue at the desk |
+| [five-at-once](five-at-once.md) | no timers on liars: five seats in turn, lanes that are not waited for, and losers without a lookup |
+| [flights](flights.md) | keeping a seat's own link from filling, which is not kept |
 | [whole-envelopes](whole-envelopes.md) | keeping a misdealt envelope from delaying every other claim |
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |
 | [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | An attack on own shares, endorsing by bundle, the horizon and the upgrade |

@@ -51,6 +51,8 @@ type Reply struct {
 	Certified *cert.Certified
 	// Bundled is the seat's word that it sent the envelope to its peers itself.
 	Bundled bool
+	// Loss is as in wire.Outcome. Only the claimant verifies it.
+	Loss *cert.Loss
 	// Interval is set beside a refusal for being over this client's own budget. It is the seat's word on how often it takes a claim of ours.
 	Interval time.Duration
 }

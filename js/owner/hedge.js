@@ -7,20 +7,9 @@ const TRIES = 8; // enough to go round 16 servers, two at a time
 const LONGEST_REST_MS = 4000;
 export const LIMIT_MS = 60_000;
 
-// A write's schedule is the Go client's: see client/internal/limits. No seat can earn more time.
-const SECOND_AFTER_MS = 100;
-const THIRD_CLAIM_AFTER_MS = 700;
-const THIRD_UPDATE_AFTER_MS = 400;
-
-/**
- * Returns how long so many seats have a write before one more is asked.
- * @param {boolean} isClaim
- * @returns {(asked: number) => number}
- */
-export function writeSchedule(isClaim) {
-  const third = isClaim ? THIRD_CLAIM_AFTER_MS : THIRD_UPDATE_AFTER_MS;
-  return (asked) => (asked === 2 ? third : SECOND_AFTER_MS);
-}
+// A write goes to five seats in turn, as a new Go client's does: see client/internal/limits. A page cannot time a round
+// trip, so it gives each the longest pause.
+export const writeSchedule = () => 120;
 
 /** No server gave a result. `failures` has {route, error} for each that replied. */
 export class NoResult extends Error {

@@ -9,6 +9,7 @@ import { shardOf } from '../src/record.js';
 import { liarsAmong } from '../src/roster.js';
 
 const WHOLE = 1;
+const COMMITMENTS_AT = 40;
 const SHARE_BYTES = 16;
 const LONGEST_NAME = 67;
 const BYTES_PER_SIGNATURE = 1000;
@@ -31,13 +32,25 @@ export function seal(registry, roster, claim, drawn = draw(roster)) {
   const plain = pad(claim, head.length + shares.length * SHARE_BYTES);
   const body = ctr(digest('ark/envelope-key', ...drawn.shares), new Uint8Array(16)).encrypt(plain);
 
-  const identity = digest('ark/envelope-identity', version.subarray(1), point, rootOf(commitments), body);
+  const identity = identityFrom(head, body);
   const id = digest('ark/envelope-id', unhex(registry), Uint8Array.of(shardOf(claim.nameHash, roster.shards)), identity);
   const wrapped = roster.operators.map(({ sealingKey }, seat) => {
     const mask = digest('ark/envelope-wrap', x25519.getSharedSecret(drawn.secret, unhex(sealingKey)), id, Uint8Array.of(seat));
     return shares[seat].map((byte, i) => byte ^ mask[i]);
   });
   return concat(head, ...wrapped, body);
+}
+
+/** Returns the identity of an envelope that `seal` has made, by which operators name it. */
+export function identityOf(envelope) {
+  const seats = envelope[1];
+  const headEnd = COMMITMENTS_AT + 32 * seats;
+  return identityFrom(envelope.subarray(0, headEnd), envelope.subarray(headEnd + SHARE_BYTES * seats));
+}
+
+function identityFrom(head, body) {
+  const commitments = Array.from({ length: head[1] }, (_, seat) => head.subarray(COMMITMENTS_AT + 32 * seat, COMMITMENTS_AT + 32 * (seat + 1)));
+  return digest('ark/envelope-identity', head.subarray(1, COMMITMENTS_AT), rootOf(commitments), body);
 }
 
 /** Returns the root of the tree over some hashes, in which neighbours pair up and an odd one out moves up unchanged. */

@@ -32,6 +32,13 @@ function quorum(r) {
   return { entry: said, place: said.kind === WINNERS ? place(r) : null, members: r.list(16, member) };
 }
 
+export const loss = (r) => ({
+  height: r.int(),
+  list: r.int(2 ** 20 - 1),
+  place: place(r),
+  vouchers: r.list(16, () => ({ leftOut: r.int(2 ** 32 - 1), ...member(r) })),
+});
+
 const TIMED = 64; // is added to the shard's number in a checkpoint that ends with a time
 
 function checkpointFields(r) {

@@ -32,6 +32,7 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
     },
     genesis: (_, { text }) => new Verifier(text).seats,
     certified: (bytes, vector) => shared(vector).certified(bytes).version,
+    loss: (bytes, vector) => shared(vector).loss(bytes, unhex(vector.message), parseRecord(unhex(vector.previous))),
     checkpoint: (bytes, vector) => shared(vector).checkpoint(bytes).number,
     roster(bytes, vector) {
       const verifier = following(vector);

@@ -103,10 +103,10 @@ test('one gateway is enough for a claim, which it cannot read', async (t) => {
   assert.ok(!Buffer.from(calls[0].body.envelope, 'base64').includes('coveted'));
 });
 
-test('a late claim goes to a second seat after 100 ms, to five at most in one try, and is never looked up', async (t) => {
+test('a late claim goes to a second seat after 120 ms, to five at most in one try, and is never looked up', async (t) => {
   const { claim, calls } = simulate(t, silence);
   assert.ok((await claim()) instanceof UnknownError);
-  near(pauses(calls.slice(0, 5)), [100, 700, 100, 100]);
+  near(pauses(calls.slice(0, 5)), [120, 120, 120, 120]);
   assert.ok(calls[5].at - calls[0].at > 8000);
   assert.equal(to('claims', calls).length, calls.length);
   assert.equal(new Set(calls.map(({ body }) => body.envelope)).size, 1);
@@ -137,7 +137,7 @@ test('a seat that has served earns no more time for the next claim', async (t) =
   const { claim, calls } = simulate(t, serve, { shown: 13 });
   await claim();
   await claim();
-  near(pauses(to('claims', calls).slice(1, 6)), [100, 700, 100, 100]);
+  near(pauses(to('claims', calls).slice(1, 6)), [120, 120, 120, 120]);
 });
 
 test('an envelope for an older roster is sealed again', async (t) => {
@@ -558,6 +558,16 @@ test('a first owner of a moment ago does not hide that the name has been release
   client.verifier.certified = () => theirs;
   assert.ok((await claim()) instanceof ReleasedError);
 });
+
+for (const holds of [true, false]) {
+  test(`a loser looks the name up unless the proof of its loss holds: ${holds}`, async (t) => {
+    const { client, claim } = simulate(t, () => proof(theirs, { loss: 'AA==' }));
+    client.verifier.loss = () => assert.ok(holds);
+    const lookup = t.mock.method(client, 'lookup');
+    assert.ok((await claim()) instanceof LostError);
+    assert.equal(lookup.mock.calls.filter((call) => call.arguments[0] === 'coveted.ark').length, holds ? 0 : 1);
+  });
+}
 
 test('an update learns its outcome from the history, if the name is too far on for a mirror to tell', async (t) => {
   const second = await signRecord(ZERO, { ...mine, data: utf8('; saved') }, mine, [owner]);

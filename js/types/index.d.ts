@@ -118,6 +118,8 @@ export class Verifier {
   follow(...changes: Uint8Array[]): void;
   recall(...heard: Uint8Array[]): void;
   certified(bytes: Uint8Array): NameRecord;
+  /** Throws unless the bytes prove that a certified record was its name's newest after the envelope of this identity had been sealed. */
+  loss(bytes: Uint8Array, identity: Uint8Array, record: NameRecord): void;
   checkpoint(bytes: Uint8Array): Checkpoint;
   answer(ask: Uint8Array, bytes: Uint8Array, passed?: (step: string, findings: unknown) => void): Answer;
   answers(ask: Uint8Array, bytes: Uint8Array): (Answer & { position: number })[];

@@ -14,7 +14,7 @@ from arkverify.verdicts import Rejected, require
 from arkverify.wire import Reader, decode
 
 FILE = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_bytes())
-FOR_OPERATORS = {"claim", "batch", "signed", "quorum"}
+FOR_OPERATORS = {"claim", "batch", "signed", "quorum", "loss"}
 
 
 @cache

@@ -58,7 +58,7 @@ func (c *Connector) seek(u Use, short int, now time.Time) {
 	if u != Mirroring {
 		c.reachOut(now)
 	}
-	oneMore := u == Writing && short == 1 && c.targets[u] > limits.ReadySeats
+	oneMore := u == Writing && short == 1 && c.targets[u] > c.shard.Verifier.Size().OneHonest()
 	for _, s := range c.shard.Servers {
 		if s.serves(u) && s.attempt.phase == racing && now.Before(s.attempt.stallsAt) {
 			short--

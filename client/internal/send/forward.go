@@ -54,7 +54,7 @@ func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.En
 			if err := s.Verify(ctx, func() error { return sn.Verifier.Certified(m.Certified) }); err != nil {
 				return forwarding.Reply{}, fault.Undetermined("the seat's certificate does not verify", err)
 			}
-			return forwarding.Reply{Certified: m.Certified, Bundled: m.Bundled}, nil
+			return forwarding.Reply{Certified: m.Certified, Bundled: m.Bundled, Loss: m.Loss}, nil
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/ark-registry/ark/client/internal/async"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/record"
 )
@@ -30,9 +29,3 @@ func (sn *Sender) SeenCheckpoint(ctx context.Context, name string) (uint64, erro
 }
 
 var nobodysKey = record.KeyFromSeed([32]byte{}).Public()
-
-// endBlank ends a write that has waited only for the proof. The Client's first claim makes up for that wait: see askAnother.
-func (ws *writes) endBlank(w *write, now time.Time, then *async.Callbacks) {
-	ws.firstWait = max(ws.firstWait, now.Sub(w.began))
-	ws.end(w, nil, nil, then)
-}

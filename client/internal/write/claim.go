@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/read"
+	"github.com/ark-registry/ark/client/internal/send"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
@@ -93,6 +94,8 @@ func (cl *claim) send(ctx context.Context) (*Outcome, error) {
 	}
 	ctx, cancel := cl.sender.ThroughDraw(ctx, first.Slot().Name)
 	defer cancel()
+	cl.loss = cl.sender.WatchLoss(first)
+	defer cl.loss.Close()
 	shown, err := cl.decideFirst(ctx, first)
 	if err != nil {
 		return nil, err
@@ -106,8 +109,8 @@ func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome,
 	if isOwn := !cl.isRetry && shown.Record.SameRequest(first); isOwn && cl.isTelling(first) && cl.Stands(shown) {
 		return &Outcome{Certified: shown}, nil
 	}
-	// The certificate may be of any age. Only a lookup says who has the name now.
-	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return cl.newestSince(ctx, first, shown) })
+	// The certificate may be of any age. Only the proof of a loss, or a lookup, says who has the name now.
+	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return cl.newest(ctx, shown) })
 	// Only the winner's first certificate states the lot of a draw, and a quick edit must not keep that from the losers.
 	if lost, ok := errors.AsType[*fault.LostError](err); ok && cl.isRival(shown) && cl.Stands(shown) && lost.Certified.Record.Owner.Equal(shown.Record.Owner) {
 		return nil, &fault.LostError{Certified: shown, Loser: first}
@@ -116,8 +119,8 @@ func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome,
 }
 
 // concludeSigned is conclude for a claim that has been signed elsewhere.
-func (wr *Writer) concludeSigned(ctx context.Context, r *record.Record, shown *cert.Certified) (*Outcome, error) {
-	cl := &claim{Writer: wr, wanted: r.Content, signed: []*record.Record{r}}
+func (wr *Writer) concludeSigned(ctx context.Context, r *record.Record, shown *cert.Certified, loss *send.LossWatch) (*Outcome, error) {
+	cl := &claim{Writer: wr, loss: loss, wanted: r.Content, signed: []*record.Record{r}}
 	outcome, err := cl.conclude(ctx, shown)
 	if err == nil && !outcome.Certified.Record.SameContent(&r.Content) {
 		return nil, &fault.LostError{Certified: outcome.Certified, Loser: cl.rivalOf(outcome.Certified.Record)}
@@ -144,6 +147,7 @@ type claim struct {
 	isRetry bool
 	keys    []record.Signer
 	signed  []*record.Record // beginning with version 1
+	loss    *send.LossWatch  // nil once it has been used, or if the claim has none
 }
 
 func (wr *Writer) newClaim(wanted record.Content, keys []record.Signer) (_ *claim, err error) {
@@ -297,6 +301,28 @@ func (wr *Writer) linkBackTo(ctx context.Context, later *cert.Certified, r *reco
 	}
 	next.Record, next.Later = r, append([]*record.Record{next.Record}, next.Later...)
 	return next, nil
+}
+
+// newest returns a record that has been the newest of the claim's name during this call. Unless a seat has proven the
+// loss, it begins a lookup, and takes that proof after all if it comes first.
+func (cl *claim) newest(ctx context.Context, shown *cert.Certified) (*cert.Certified, error) {
+	loss := cl.loss
+	if cl.loss = nil; loss == nil { // A second call is for a change of roster.
+		return cl.newestSince(ctx, cl.signed[0], shown)
+	}
+	if proven := loss.Newest(); proven != nil {
+		return proven, nil
+	}
+	looking, stop := loss.Until(ctx)
+	defer stop()
+	now, err := cl.newestSince(looking, cl.signed[0], shown)
+	if err == nil || looking.Err() == nil || ctx.Err() != nil {
+		return now, err
+	}
+	if proven := loss.Newest(); proven != nil {
+		return proven, nil
+	}
+	return cl.newestSince(ctx, cl.signed[0], shown)
 }
 
 // newestSince returns the newest record of a name, for whose first claim a certificate has been shown.

@@ -60,7 +60,7 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, 
 			return nil, &fault.UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.Number, err)}}
 		}
 	}
-	return wr.judge(ctx, r, shown)
+	return wr.judge(ctx, r, shown, nil)
 }
 
 // canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/client/internal/send"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -38,7 +39,12 @@ func (wr *Writer) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, d
 	wr.inBackground(deadline, done, fault.RefusedClosed, func(ctx context.Context) (*Outcome, error) { return wr.SubmitAfter(ctx, nil, r) })
 }
 
-func (wr *Writer) deliverAsync(r *record.Record, isClaim bool, deadline time.Time, done func(*Outcome, error)) {
+func (wr *Writer) deliverAsync(r *record.Record, isClaim bool, deadline time.Time, finish func(*Outcome, error)) {
+	loss := wr.watchLoss(r)
+	done := func(outcome *Outcome, err error) {
+		loss.Close()
+		finish(outcome, err)
+	}
 	decided := func(shown *cert.Certified, err error) {
 		switch {
 		case err != nil:
@@ -47,7 +53,7 @@ func (wr *Writer) deliverAsync(r *record.Record, isClaim bool, deadline time.Tim
 			done(verdict(r, shown))
 		default:
 			closed := &fault.UnknownError{Reasons: []error{fault.ErrClosed}}
-			wr.inBackground(deadline, done, closed, func(ctx context.Context) (*Outcome, error) { return wr.judge(ctx, r, shown) })
+			wr.inBackground(deadline, done, closed, func(ctx context.Context) (*Outcome, error) { return wr.judge(ctx, r, shown, loss) })
 		}
 	}
 	wr.sender.DeliverAsync(r, isClaim, deadline, decided)
@@ -96,13 +102,15 @@ func (wr *Writer) submit(ctx context.Context, prev, r *record.Record, patient bo
 		ctx, cancel = wr.sender.ThroughDraw(ctx, r.Slot().Name)
 		defer cancel()
 	}
+	loss := wr.watchLoss(r)
+	defer loss.Close()
 	shown, err := wr.decide(ctx, prev, r, patient)
 	if err != nil {
 		return nil, err
 	}
 	// The history that judge needs may have to wait for a checkpoint, which can be slow to come while operators restart.
 	for attempt := 0; ; attempt++ {
-		outcome, err := wr.judge(ctx, r, shown)
+		outcome, err := wr.judge(ctx, r, shown, loss)
 		again := patient && fault.RetryAfter(err) > 0 && wr.PauseAfter(ctx, attempt, err)
 		if !again {
 			return outcome, err
@@ -186,11 +194,11 @@ func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patien
 
 // judge says whether r was saved, given what decide has shown. If that is a later version, judge first follows the hash
 // links back to the version that r competed for.
-func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certified) (*Outcome, error) {
+func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certified, loss *send.LossWatch) (*Outcome, error) {
 	if isVerdict(r, shown) {
 		return verdict(r, shown)
 	} else if mayMove(r) {
-		return wr.concludeSigned(ctx, r, shown)
+		return wr.concludeSigned(ctx, r, shown, loss)
 	}
 	certified, err := wr.reader.LinkBack(ctx, shown, r.Version)
 	if !wr.Stands(shown) { // The walk may have been the first thing to reach an honest server.
@@ -204,6 +212,14 @@ func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certi
 
 // mayMove reports whether operators may make r a later version than it states.
 func mayMove(r *record.Record) bool { return r.Version == 1 && r.Since != 0 }
+
+// watchLoss returns nil for a record whose rival's certificate would be verdict enough.
+func (wr *Writer) watchLoss(r *record.Record) *send.LossWatch {
+	if !mayMove(r) {
+		return nil
+	}
+	return wr.sender.WatchLoss(r)
+}
 
 // isVerdict reports whether a certificate of any age shows what has become of r.
 func isVerdict(r *record.Record, shown *cert.Certified) bool {

@@ -149,3 +149,11 @@ func (ms *Marks) Certificates() (all []*cert.Certified) {
 	}
 	return all
 }
+
+// CertifiedIn returns the updates that nine have been heard to endorse for a bundle.
+func (ms *Marks) CertifiedIn(b *lanes.Bundle) wire.Selection {
+	if t := ms.tallies[b.Key().Tag()]; t != nil {
+		return t.complete
+	}
+	return wire.Selection{}
+}

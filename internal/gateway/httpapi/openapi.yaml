@@ -645,6 +645,11 @@ components:
       required: [seat, certified, bundled, roster_changes, record]
       properties:
         seat: { type: integer, description: The seat that replied. }
+        loss:
+          type: string
+          description: >-
+            A Loss of the protocol, in base64. It proves that the record was the name's newest after the envelope had been sealed,
+            and so spares a claimant who has lost the lookup. It may be missing.
         certified: { $ref: "#/components/schemas/Certified" }
         bundled: { $ref: "#/components/schemas/Bundled" }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }

@@ -84,7 +84,7 @@ func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none fo
 	if err != nil {
 		return none, &client.UnknownError{Reasons: []error{err}}
 	}
-	return forwarding.Reply{Certified: outcome.Certified, Bundled: outcome.Bundled}, nil
+	return forwarding.Reply{Certified: outcome.Certified, Bundled: outcome.Bundled, Loss: outcome.Loss}, nil
 }
 
 // catchUpWithRoster has the mirror's client follow any change that it has missed, as it must to verify a fresh answer. If that

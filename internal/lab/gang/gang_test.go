@@ -61,6 +61,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 	}{
 		{"delay", leader, []string{"bypass"}, []string{"made-up claims", "stolen updates", "churn", "muddle", "land"}},
 		{"delay", follower, []string{"dally", "shun"}, []string{"made-up claims", "refused copy", "own shares only", "false shares"}},
+		{"tease:coax", follower, nil, nil},
 		{"halt:stall", leader, nil, nil},
 		{"halt:deceive", leader, nil, nil},
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},

@@ -137,6 +137,8 @@ type client struct {
 	spoilt   bool           // its envelope is, so it may be refused for good
 	outcome  *record.Record // once it holds a certificate
 	refused  bool           // for good
+	floor    uint64         // the name's newest version that could be certified when its claim was sealed
+	proven   bool           // it has been given the proof of a loss
 	ahead    bool           // it has signed ahead, so it is owed an outcome only once the record before its own has won
 }
 
@@ -144,6 +146,9 @@ func (w *world) newClient(r *record.Record) *client {
 	c := &client{world: w, record: r}
 	if w.isClaim(r) {
 		c.envelope = w.seal(r)
+		if newest := w.referee.newest[r.Slot().Name]; newest != nil {
+			c.floor = newest.Version
+		}
 	}
 	return c
 }
@@ -246,6 +251,12 @@ func (c caller) Send(message wire.Message) {
 		}
 		if c.outcome == nil {
 			c.believe(m.Certified)
+		}
+		if m.Loss != nil && c.at.verifier.Loss(m.Loss, c.envelope.Identity(), r) == nil {
+			c.note("losses proven")
+			if c.proven = true; r.Version < c.floor {
+				c.violate("%v proves that %v is the newest, after version %d was certified", c.at, r.Slot(), c.floor)
+			}
 		}
 	case *wire.Answer:
 		if certified := m.Certified(&m.Items[0]); certified != nil {

@@ -61,12 +61,15 @@ type Outcome struct {
 	// Bundled is the seat's word that it sent the client's write to its peers itself. A seat that drops its clients' writes can
 	// still pass on their outcomes, so being quick to answer does not show that a seat is worth using.
 	Bundled bool
+	// Loss, unless it is nil, shows that the record was the name's newest after the client had sealed its claim.
+	Loss *cert.Loss
 }
 
 func (m *Outcome) Code(c *codec.Codec) {
 	m.Slot.Code(c)
 	codec.Pointer(&m.Certified, c)
 	c.Bool(&m.Bundled)
+	codec.Optional(&m.Loss, c)
 }
 
 // OutcomeSlot reports whether the message that begins with head is an Outcome, and for which slot.

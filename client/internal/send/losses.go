@@ -1,0 +1,106 @@
+package send
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A LossWatch waits for the proof that an outcome of a claim shows its name's newest record.
+//
+// It outlasts the claim's delivery. A liar could otherwise send an outcome with no proof just ahead of the honest one,
+// and the loser would need a whole lookup after all.
+type LossWatch struct {
+	writes *writes
+	claim  *record.Record
+
+	// These are guarded by the lock of writes.
+	write  *write // the last that has carried the claim
+	newest *cert.Certified
+	under  *roster.Roster
+	stop   context.CancelFunc // see Until
+}
+
+// WatchLoss must be called before the claim is delivered. The caller must Close the result.
+func (sn *Sender) WatchLoss(claim *record.Record) *LossWatch {
+	ws := sn.writesOf(claim.Slot().Name)
+	watch := &LossWatch{writes: ws, claim: claim}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.lossWatches.add(claim.Slot(), watch)
+	return watch
+}
+
+// Close ends the watch, which may be nil.
+func (lw *LossWatch) Close() {
+	if lw == nil {
+		return
+	}
+	lw.writes.mu.Lock()
+	defer lw.writes.mu.Unlock()
+	lw.writes.lossWatches.remove(lw.claim.Slot(), lw)
+}
+
+// Until returns a context that also ends when a proof comes.
+func (lw *LossWatch) Until(ctx context.Context) (context.Context, context.CancelFunc) {
+	lw.writes.mu.Lock()
+	defer lw.writes.mu.Unlock()
+	if ctx, lw.stop = context.WithCancel(ctx); lw.newest != nil {
+		lw.stop()
+	}
+	return ctx, lw.stop
+}
+
+// Newest returns a record that was its name's newest at some moment since WatchLoss, as a fresh lookup would. It
+// returns nil if no proof has come, or if the roster has changed since.
+func (lw *LossWatch) Newest() *cert.Certified {
+	lw.writes.mu.Lock()
+	defer lw.writes.mu.Unlock()
+	if lw.under != lw.writes.Verifier.Roster() {
+		return nil
+	}
+	return lw.newest
+}
+
+// followLosses tells the watches of a write that has just begun. Its envelope is younger than they are.
+func (ws *writes) followLosses(w *write) {
+	for _, watch := range ws.lossWatches[w.record.Slot()] {
+		if watch.claim == w.record {
+			watch.write = w
+		}
+	}
+}
+
+// proveLoss gives a verified outcome to the watch whose envelope its proof is for.
+func (ws *writes) proveLoss(m *wire.Outcome) {
+	if m.Loss == nil {
+		return
+	}
+	ws.mu.Lock()
+	isIdle := func(watch *LossWatch) bool { return watch.write == nil || watch.newest != nil }
+	watches := slices.DeleteFunc(slices.Clone(ws.lossWatches[m.Slot]), isIdle)
+	envelopes := make([]seal.Envelope, len(watches))
+	for i, watch := range watches {
+		envelopes[i] = watch.write.envelope
+	}
+	ws.mu.Unlock()
+
+	under := ws.Verifier.Roster()
+	isFor := func(e seal.Envelope) bool { return ws.Verifier.Loss(m.Loss, e.Identity(), m.Certified.Record) == nil }
+	at := slices.IndexFunc(envelopes, isFor)
+	if at < 0 {
+		return
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if watch := watches[at]; watch.newest == nil {
+		if watch.newest, watch.under = m.Certified, under; watch.stop != nil {
+			watch.stop()
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package desk
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/roster"
+)
+
+// letdowns is what a seat remembers of its peers' lanes of one class.
+//
+// A liar can show a bundle only to the seats that its clients will ask next, and each such write then waits for a round
+// of receipts. A new client cannot know that, but the seats see it happen again and again. So a seat does not wait for
+// a lane that has lately let its clients down. See journal/five-at-once.md.
+type letdowns struct {
+	// owed is the cost of clients' writes that each lane must get through, before it is waited for again.
+	owed [roster.MaxSeats]int
+	// wasted is the cost that the seat has bundled needlessly for want of waiting, less its allowance for that. A mob can
+	// make an honest lane fail, by handing it spoilt envelopes. So while this is above 0, every lane is waited for.
+	wasted int
+}
+
+const (
+	// amends is how many writes a lane must get through for each that it has not.
+	amends = 10
+	// mostOwed is in the lane's time, so that an honest seat soon lives a mishap down.
+	mostOwed = 5 * time.Second
+	// One in wasteShare of the writes that a seat bundles may be needless, which makes 1.2 bundles for each write.
+	wasteShare = 6
+	// benefitOfDoubt is how much longer a lane is given before it is blamed, than before its writes are backed up.
+	benefitOfDoubt = 100 * time.Millisecond
+)
+
+// shuns reports whether a bundle that has just come is not to be waited for. A backup with a price costs allowance.
+func (d *Desk) shuns(b *lanes.Bundle) bool {
+	l := &d.letdowns[b.Class()]
+	return l.owed[b.Seat] > 0 && l.wasted <= 0 && !b.Priced && d.parts.Lanes.Queue() <= d.world.QueueAim
+}
+
+// isShunned reports whether shuns held for a bundle when it came.
+func (d *Desk) isShunned(b *lanes.Bundle) bool {
+	c := d.cargoes[b]
+	return c != nil && c.shunned
+}
+
+// expect notes that a client of this seat's waits for a write in a bundle.
+func (d *Desk) expect(at lanes.Item) {
+	c := d.cargoes[at.Bundle]
+	if c == nil || c.Seat == d.world.Self || c.judged {
+		return
+	}
+	if c.expected.Len() == 0 {
+		d.onTrial = append(d.onTrial, c)
+	}
+	c.expected.Add(at.Index)
+}
+
+// judgeLanes goes through the bundles that have had their time. A lane gets no credit for writes that another had
+// brought first, since a liar could copy any number of those.
+func (d *Desk) judgeLanes() {
+	d.onTrial = slices.DeleteFunc(d.onTrial, func(c *cargo) bool {
+		class, grace, through := c.Class(), benefitOfDoubt, c.Assured.With(c.Due)
+		if class == lanes.Updates { // Those need one more message, which liars can keep back although they give receipts.
+			grace, through = grace+d.world.FetchAfter/2, d.parts.Marks.CertifiedIn(c.Bundle)
+		}
+		if d.mayBeQueued(c.Bundle) || d.awaitsReceiptsFor(c.Bundle, grace) {
+			return false
+		}
+		late := c.expected.Without(through)
+		failed := late.Len()
+		if d.parts.Lanes.Queue() > d.world.QueueAim { // Honest bundles then overtake each other, and backups would add to the queue.
+			failed = 0
+		}
+		each := c.Cost() / c.Len()
+		l, carried := &d.letdowns[class], each*c.expected.Without(late).Without(c.copied).Len()
+		owed := l.owed[c.Seat] + amends*each*failed - carried
+		l.owed[c.Seat], c.judged = min(max(owed, 0), d.capacity(class, mostOwed)), true
+		if c.shunned {
+			l.wasted += carried
+		}
+		return true
+	})
+}
+
+// allowWaste takes the cost of a bundle that this seat has sent.
+func (d *Desk) allowWaste(class lanes.Class, cost int) {
+	l := &d.letdowns[class]
+	l.wasted = max(l.wasted-cost/wasteShare, -world.AmountIn(time.Second, class.Rate(d.rules()))/wasteShare)
+}
