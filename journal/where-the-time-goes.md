@@ -90,6 +90,50 @@ We tried pacing all of an operator's messages but its votes to 32 MB/s. No packe
 **The load generator has next to nothing of its own to save.** In `claims`, 3% of its processor time was outside the client library, the kernel and the runtime. The rest is what real clients do: 15% each for TCP connections and for handshakes, 19% for verifying, and 8% for a newcomer's key exchanges.
 To share any of that among clients would ease the workload. So it is late when the clients' own work grows, and the cure is for them to dial less.
 
+## Midway: no epoch ends, and it still collapses
+
+This build had rejoins that stop nobody, the mirrors' savings, and a limit on a seat's bytes in flight, which was then given up. The machines were of family 26.
+`claims` had a p99 of 1.06, 1.04, 1.20 and 1.10 s. In `bad-leader` 30% of claims had no outcome, and 5 views ended. In `siege` 0.3% had none.
+
+|  | Before the attack, 1 to 8 s | `bad-leader`, 25 to 50 s | `siege`, 25 to 60 s |
+|---|---|---|---|
+| **A claim, ms: median; p99** | **642; 811** | **20,366; 29,930** | **5,941; 26,589** |
+| The limit: median city; farthest | 463; 533 | 763; 871 | 749; 793 |
+| **Its phases, ms: typical; slowest 1%** | |  |  |
+| Until it leaves the client | 5; 191 | 8,060; 15,308 | 3,557; 10,140 |
+| Until it reaches the seat that carries it | 6; 29 | 9,523; 13,202 | 1,154; 16,140 |
+| At that desk | 11; 10 | 219; 188 | 162; 156 |
+| Nine receipts | 189; 167 | 351; 334 | 349; 315 |
+| The log | 255; 266 | 464; 441 | 479; 428 |
+| Copies, and five shares | 56; 64 | 97; 89 | 94; 89 |
+| Opening and drawing | 11; 18 | 61; 64 | 42; 36 |
+| Nine endorsements | 97; 85 | 219; 210 | 235; 214 |
+| The reply | 10; 171 | 406; 146 | 76; 92 |
+| A loser's lookup | 1; 57 | 39; 39 | 1; 0 |
+| Refusals of it | 0.0; 0.0 | 10.1; 3.9 | 1.6; 2.1 |
+| **A typical block, ms after its first decision: half of the honest operators; 90%; the last** | |  |  |
+| Decided | 22; 36; 47 | 37; 70; 112 | 36; 66; 95 |
+| Five shares in hand | 77; 92; 115 | 137; 162; 188 | 122; 142; 164 |
+| Drawn | 86; 118; 137 | 183; 243; 314 | 146; 174; 232 |
+| Certified | 185; 205; 215 | 449; 488; 517 | 354; 392; 434 |
+| Last to draw | seat 9 in 58%, with 3.1 cores withheld | seat 9 in 34%, with 0.9 cores withheld | seat 12 in 21%, with 0.2 cores withheld |
+| **An honest operator's 8 cores: half; 90%; most** | |  |  |
+| Computing | 1.9; 2.1; 2.2 | 2.6; 2.8; 2.8 | 2.1; 2.3; 2.4 |
+| Sending and receiving: its system calls, the kernel and the tunnel | 2.2; 2.3; 2.3 | 2.4; 2.5; 2.6 | 2.2; 2.3; 2.4 |
+| Waiting for the disk | 0.1; 0.2; 0.2 | 0.1; 0.1; 0.1 | 0.1; 0.1; 0.1 |
+| Withheld by the host | 0.5; 1.0; 3.1 | 0.4; 0.9; 0.9 | 0.5; 1.0; 1.3 |
+| Idle, waiting for peers | 2.8; 3.4; 3.7 | 2.4; 2.7; 2.7 | 2.8; 3.4; 3.8 |
+| Its link, MB/s out | 27; 29; 31 | 42; 55; 58 | 38; 42; 42 |
+| A relay's cores that were not idle | 2.5; 2.8; 3.4 | 2.9; 3.2; 3.4 | 2.3; 2.8; 3.1 |
+| A load machine's | 2.5; 3.1; 3.5 | 3.7; 3.8; 3.9 | 2.1; 2.6; 3.1 |
+
+Inside the registry a claim now took 1.2 s. But an honest seat bundled only 1,200 claims a second, and spent its loop on 8,000 refusals. Pages fell to 3.3 MB/s, and the mirrors' certificates to 4.6. The liars drew 17 of an honest seat's 37 MB/s in the siege, by asking for help.
+
+Four variants followed, of that limit and of the liars' share. **They prove little, since one honest operator's host withheld 2 to 5 of its 8 cores in all four.** With the limit nearly off the seats bundled 20,000 claims a second, and the median was 2.8 s.
+
+**There one operator drew 95% of the blocks 0.9 s after the others, though it had opened them in time.** Its loop was full, and ticked 20 to 30 times a second. A tick drew at most 512 items, so that votes need not wait. So it could draw only 15,000 a second, and the fuller it was, the fewer.
+The desk's answers had the same bound. Now `World.Stint` widens such bounds with the time since the last tick that left work undone.
+
 ## Pushing one shard to its limit
 
 These are of 904cf6b0, on 13 operators and 13 load machines of 8 cores (EPYC family 25, with AVX-512), in the same sites. They had packets of 60,000 bytes, no relays, `--lanes 4` and `--submit`. Machines of 16 cores were not to be had.

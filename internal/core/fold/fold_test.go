@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -24,6 +25,25 @@ func TestABacklogIsDrawnOverSeveralTurnsWithNoPause(t *testing.T) {
 		wake := l.Wake()
 		if f.drawn != want || want < blocks && wake != l.Now+1 || want == blocks && wake != world.Never {
 			t.Fatalf("%d blocks are drawn, want %d, and the next turn is in %v", f.drawn, want, wake-l.Now)
+		}
+	}
+}
+
+func TestALoopThatSeldomTicksDrawsMoreEachTime(t *testing.T) {
+	l := newLog(t)
+	f := New(l.Term, l.Signer, nil, l.State)
+	for height := range uint64(40) {
+		f.jobs = append(f.jobs, &job{height: 1 + height, items: drawnAtOnce, opening: opening{stage: opened}})
+	}
+	for _, turn := range []struct {
+		after  time.Duration
+		blocks uint64
+	}{{time.Second, 1}, {time.Millisecond, 1}, {30 * time.Millisecond, 6}, {time.Second, 16}, {time.Millisecond, 1}} {
+		before := f.drawn
+		l.Now += turn.after
+		f.Tick()
+		if l.Wake(); f.drawn-before != turn.blocks {
+			t.Fatalf("a turn after %v has drawn %d blocks, want %d", turn.after, f.drawn-before, turn.blocks)
 		}
 	}
 }

@@ -63,6 +63,7 @@ type World struct {
 
 	env    Env
 	wake   time.Duration
+	paused time.Duration // when the last Tick was, if it left work for the next, or 0
 	help   [roster.MaxSeats]Pace
 	proofs [roster.MaxSeats]Pace
 	err    error
@@ -140,8 +141,21 @@ func (w *World) Reached(at time.Duration) bool {
 
 // Wake returns the earliest time for which Reached has said no, since Wake was last called. It ends a Tick.
 func (w *World) Wake() (at time.Duration) {
-	at, w.wake, w.Cause = w.wake, Never, 0
+	at, w.wake, w.Cause, w.paused = w.wake, Never, 0, 0
+	if at == w.Now+1 {
+		w.paused = w.Now
+	}
 	return at
+}
+
+// Stint returns how much of a backlog a turn may work off, given the amount that takes about a millisecond. A full loop ticks only
+// every 30 to 100 ms. With a fixed amount for each Tick, it would finish least just when it has most to finish.
+func (w *World) Stint(amount int) int {
+	const every, most = 5 * time.Millisecond, 16
+	if w.paused == 0 {
+		return amount
+	}
+	return amount * int(min(max((w.Now-w.paused)/every, 1), most))
 }
 
 // Send passes m to some peers, and never to the operator itself.
