@@ -1,5 +1,7 @@
 # One schedule of hedges, and a fair queue
 
+[A later schedule](five-at-once.md) has replaced the times on this page, and the loser's lookup.
+
 ## The problem
 
 Beside four determined liars, most of a slow claim's time passed in the client. A seat that had once bundled for a client had each write to itself for 2 s, and each further seat for 1.25 s. [Suspicion, witnesses and a track record](hedged-writes.md) were meant to move the client away from liars, and [under attack they moved it back](beside-determined-liars.md).

@@ -4,7 +4,7 @@
 
 **How it shows.** [On separate machines](../beside-determined-liars.md#the-whole-workloads), the claims' p99 is 14 s in `bad-leader.json` and 23 s in `siege.json`. With `--submit` the first has 12% refused at the start of the attack. [That was 70%](../at-the-full-rate.md), for as long as it lasted.
 
-Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. What is left there follows the ends of epochs and the falls of leaders.
+Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. [Asking five seats in turn](../five-at-once.md) has brought it near to its limit where operators have room to spare. On separate machines the seats still let in less than a landrush, since their loops and [their own links](../flights.md) are full.
 
 **The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
