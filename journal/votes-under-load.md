@@ -153,3 +153,11 @@ So the aim is met whenever neither happens. These are single runs or pairs with 
 - **Packets are no lever.** An operator in a calm rush sent 28,600 a second for 28 MB, where full ones would be 19,500.
 
 ## Where it stands
+
+**The aim, a p99 within 20 ms of the calm one, is still missed.** With every lane and port flooded, on 3 cores each, votes took 45 to 56 ms against a calm 10, and up to 13 ms more in the outbox. [The porter's page](the-porter.md#measurements) has the runs.
+
+What stands in the way:
+
+- **The collector.** One vote in fifteen meets it at the operator that a mob goes for, and then takes three to six times as long. Its workers run at the votes' priority on every spare processor, and Go offers no way to lower them. Only a process with nothing but the log would escape it, and that needs the signer's frames to be split.
+- **Single turns of 7 to 9 ms** at each checkpoint: `Fold.land`, and encoding and indexing the fold's state. To spread the first, the fold would have to tell a winner that has landed from one that has not, in the lookups on which its verdicts rest.
+- **The loop is half full** in a siege on separate machines, and waits for memory. Over a third of it is the desk, and no other part is above a tenth or so.
