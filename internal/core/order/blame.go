@@ -50,10 +50,19 @@ func (l *Log) HeldUp() bool {
 	return oldest != world.Never && l.term.Reached(oldest+l.term.Patience/4)
 }
 
+// leaderHeard returns when the leader last spoke. One that has hung up can say no more, so its silence need not be waited out.
+func (l *Log) leaderHeard() time.Duration {
+	heard := l.heardFrom[l.Leader()]
+	if l.term.Gone.Has(l.Leader()) {
+		return min(heard, l.term.Now-l.Patience())
+	}
+	return heard
+}
+
 // complaintDue returns when the operator is to complain, unless the leader loses the race sooner, or world.Never.
 func (l *Log) complaintDue() time.Duration {
 	t, patience, waiting := l.term, l.Patience(), l.oldestOwed()
-	heard := l.heardFrom[l.Leader()]
+	heard := l.leaderHeard()
 	switch {
 	case heard == longAgo:
 		return longAgo

@@ -56,6 +56,8 @@ type World struct {
 	Cause time.Duration
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
+	// Gone holds the peers that have closed every connection to this operator, as a process does that is killed.
+	Gone roster.Set
 	// Accusations gathers the evidence that the parts have come across.
 	Accusations []*cert.Evidence
 	// Filing counts the pieces of work on the ledger that are running. No catch-up may start meanwhile.
