@@ -87,8 +87,9 @@ function signUniquely(message, seed) {
 async function decrypt(text, passphrase) {
   const decrypter = new Decrypter();
   decrypter.addPassphrase(passphrase);
+  const [block = ''] = text.match(/-----BEGIN AGE ENCRYPTED FILE-----.*?-----END AGE ENCRYPTED FILE-----/s) ?? []; // People add notes around it.
   try {
-    return await decrypter.decrypt(armor.decode(text), 'text');
+    return await decrypter.decrypt(armor.decode(block), 'text');
   } catch (cause) {
     throw new Error('the passphrase is wrong, or the file is damaged', { cause });
   }

@@ -3,7 +3,7 @@ import { watch } from './live.js';
 import { clearLookup, lookUp, nextStep } from './lookup.js';
 import { offer, startOwning } from './own.js';
 import { findMirrors, gateway, openRegistry, pin, saved, signs, unpin } from './registry.js';
-import { short } from './text.js';
+import { short, typedName } from './text.js';
 
 /** `differs` is null while the mirror has not sent its genesis file. */
 function showTrust({ verifier, pinned }, differs) {
@@ -73,12 +73,12 @@ async function lookUpAddress() {
   if (location.hash === '#own') clearLookup();
   if (!location.hash.startsWith('#/')) return;
   $('name').value = new URLSearchParams(`name=${location.hash.slice(2)}`).get('name');
-  await lookUp(await opening, $('name').value.trim());
+  await lookUp(await opening, typedName($('name').value));
 }
 
 $('search').onsubmit = (event) => {
   event.preventDefault();
-  const address = `#/${encodeURIComponent($('name').value.trim())}`;
+  const address = `#/${encodeURIComponent(typedName($('name').value))}`;
   if (address !== location.hash) history.pushState(null, '', address);
   lookUpAddress();
 };

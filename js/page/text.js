@@ -10,6 +10,9 @@ export function unicode(name) {
   }
 }
 
+/** Returns the name in what a person has typed, which may be a site's address, as copied from a browser. */
+export const typedName = (typed) => typed.trim().replace(/^(?:https?:\/\/)?([^\s/?#:@]+\.ark\.?)(?::\d+)?(?:[/?#].*)?$/i, '$1');
+
 /** Spells out the characters that could hide or reorder what is around them. */
 export const visible = (text) => text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
 

@@ -75,7 +75,11 @@ func Slips(name string, data []byte) (slips []string) {
 	for _, f := range records.flaws(name + ".") {
 		slips = append(slips, f.why)
 	}
-	return slips
+	if len(m.slips) > 0 {
+		return slips // A mistyped line would be reported twice, the second time for what it does not mean.
+	}
+	_, includes := IncludeOf(name, data)
+	return append(slips, records.pitfalls(name+".", includes)...)
 }
 
 // A slip is an entry that does not say what it seems to.
