@@ -73,7 +73,8 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		owning.PinCommand(), owning.AppointCommand(), owning.DismissCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Own many names:", bulk.Command(h))
-	add("Keys:", owning.KeygenCommand(), owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
+	add("Keys:", owning.KeygenCommand(), h.RegisterSponsor(owning.ProtectCommand()), owning.LabelCommand(),
+		owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
 	add("Read and check:", reading.LookupCommand(), bulk.AvailableCommand(h), reading.HistoryCommand(), reading.ProveCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())
 	add("Serve:", serving.DNSCommand(), serving.UpdatesCommand(), serving.MirrorCommand(), serving.OperatorCommand())

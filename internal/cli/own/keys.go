@@ -25,7 +25,7 @@ A lost key loses its names, and a stolen key gives them away. Nobody can give th
 A copy, or a second key that can sign alone, helps against loss. It does NOT help against theft:
 the thief signs first, and removes your other keys. What helps is an owner of two keys out of three,
 kept in different places, or a key kept offline and a name that is delegated with NS records.
-docs/owning.md shows both.`,
+"ark protect" sets up the first, and docs/owning.md shows both.`,
 		Example: "  ark keygen\n  ark keygen --encrypt laptop.key",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -38,18 +38,23 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 			} else if other == name {
 				return exit.Errorf(exit.Usage, "a name cannot include itself. The manager claims another name, with a key of its own.")
 			}
-			revise := func(from *record.Record) ([]byte, error) { return a.appoint(cmd.Context(), from, other) }
-			// The line names the other name's newest version, which may have moved on since an earlier run.
-			recognises := func(from *record.Record, data []byte) bool {
-				include, _ := zone.IncludeOf(name, data)
-				return include.Name == other && bytes.Equal(data, zone.WithInclude(from.Data, include))
-			}
-			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise, recognises: recognises})
+			return a.write(cmd.Context(), &f, a.appointment(cmd.Context(), name, other))
 		},
 	}
 	f.register(cmd)
 	f.base.register(cmd)
 	return cmd
+}
+
+// appointment returns the change that makes another name's owner the manager.
+func (a *App) appointment(ctx context.Context, name, other string) change {
+	revise := func(from *record.Record) ([]byte, error) { return a.appoint(ctx, from, other) }
+	// The line names the other name's newest version, which may have moved on since an earlier run.
+	recognises := func(from *record.Record, data []byte) bool {
+		include, _ := zone.IncludeOf(name, data)
+		return include.Name == other && bytes.Equal(data, zone.WithInclude(from.Data, include))
+	}
+	return change{Verb: set, Name: name, redoable: true, revise: revise, recognises: recognises}
 }
 
 // appoint returns a version's data with a line that includes another name from its newest version on.

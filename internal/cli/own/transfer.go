@@ -150,8 +150,7 @@ func (a *App) confirmHandover(ch change, from *record.Record, next *record.Conte
 		question = "Only the new owner will be able to change it, or give it back."
 	}
 	a.Notef("about to %s %s, which is at version %d", ch.Verb, ch.Name, from.Version)
-	shell.PrintField(a.Stderr, "owner now", shell.DescribeOwner(&from.Owner))
-	shell.PrintField(a.Stderr, "new owner", shell.DescribeOwner(&ch.Owner))
+	a.printOwners(a.Stderr, "owner now", &from.Owner, &ch.Owner)
 	switch {
 	case ch.requested:
 		shell.PrintField(a.Stderr, "", "has signed a request. Check by another channel that it is from whom you think.")

@@ -106,16 +106,19 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 }
 
 // DescribeOwner lists an owner's keys, and says how many of them must sign.
-func DescribeOwner(o *record.Owner) string {
+func DescribeOwner(o *record.Owner) string { return DescribeOwnerBy(o, record.PublicKey.Checksummed) }
+
+// DescribeOwnerBy is DescribeOwner for a caller that has more to say of each key.
+func DescribeOwnerBy(o *record.Owner, describe func(record.PublicKey) string) string {
 	switch {
 	case o.IsNobody():
 		return "nobody: the name is free to claim"
 	case len(o.Keys) == 1:
-		return o.Keys[0].Checksummed()
+		return describe(o.Keys[0])
 	}
 	text := fmt.Sprintf("any %d of these %d keys:", o.Threshold, len(o.Keys))
 	for _, key := range o.Keys {
-		text += "\n" + key.Checksummed()
+		text += "\n" + describe(key)
 	}
 	return text
 }
