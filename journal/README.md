@@ -86,6 +86,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [safe-defaults](safe-defaults.md) | defaults in place of warnings, for readers and signers |
 | [mending-records](mending-records.md) | rewriting slips before they are signed, and reading stored data by the letter |
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
+| [protecting-a-name](protecting-a-name.md) | two keys of three in one command, and labels that a draft cannot forge |
 | [page-for-owners](page-for-owners.md) | a page that loses nothing, and signs only at home |
 | [index-of-keys](index-of-keys.md) | finding a key's names, in an index that is trusted for nothing |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
