@@ -27,7 +27,7 @@ To write 0 in place of `back` needs an index with an entry for every version. To
 Five equal offers show that a base is true. The harder question was the history: an operator that votes looks healthy, so the next disk gets wiped or the next seat changes hands. Only a holder of the whole history offers a base, so one count answers both.
 
 **The first rule was eight, and it was wrong.** It let all the honest peers outvote four silent liars, and left four honest holders. With four seats that is one. In 3 of 600 seeds the simulator handed over three seats in a row. Two newcomers took bases, and the third found the history only at a liar and at retired keys, and never voted.
-Nine leave five honest holders, who outlast four more faults. No seed of 500 then failed. The price is that four liars who keep their offers back make a newcomer fetch everything, as it always did. Beside the newcomer, that is a fifth fault.
+Nine leave five honest holders, who outlast four more faults. None of some 2,000 seeds then failed in that way. The price is that four liars who keep their offers back make a newcomer fetch everything, as it always did. Beside the newcomer, that is a fifth fault.
 
 Liars have a second way to do that: show the newcomer checkpoint 1 before anybody else speaks. A ledger with a checkpoint takes no base, since its node may be folding on it. So a newcomer asks for offers before it fetches anything, and a checkpoint from before the cut does not move it.
 
@@ -40,12 +40,16 @@ The fold takes `ErrNotReady` from a read for a name with no record. So a live re
 
 ## Measurements
 
-`BenchmarkReturn` in cmd/ark runs 13 real operators on a quiet AMD EPYC with 32 cores, over loopback, with their files cached, while 16 clients update names. The peers together serve 125 MB/s. One operator is killed, and later wiped. Records have 130 bytes of data. The runs took turns, three of each.
+`BenchmarkReturn` in cmd/ark runs 13 real operators on a quiet AMD EPYC with 32 cores, over loopback, with their files cached, while 16 clients update names. The peers together serve 125 MB/s. One operator is killed, and later wiped. Records have 130 bytes of data. Each row has three runs.
 
-| 4 million names | Ledger | Restart | Its memory | Wiped, to a vote | Its memory | Fetched |
+| Names, and versions of each | Ledger | Restart | Its memory | Wiped, to a vote | Its memory | Fetched |
 |---|--:|--:|--:|--:|--:|--:|
-| One version each | 1.0 GB | 0.99 to 1.07 s | 517 to 532 MB | 10.9 to 11.0 s | 604 to 621 MB | 1,024 MB |
-| 10.19, just after a cut | 11.8 GB | 0.88 to 0.92 s | 488 to 508 MB | 12.0 to 12.1 s | 605 to 627 MB | 1,143 MB |
+| 4 million, 1 | 1.0 GB | 0.99 to 1.07 s | 517 to 532 MB | 10.9 to 11.0 s | 604 to 621 MB | 1,024 MB |
+| 4 million, 10.19: just after a cut | 11.8 GB | 0.88 to 0.92 s | 488 to 508 MB | 12.0 to 12.1 s | 605 to 627 MB | 1,143 MB |
+| 4 million, 10.13: shortly before the next | 11.8 GB | 1.04 to 1.09 s | 655 to 667 MB | 14.3 to 14.4 s | 608 to 644 MB | 1,348 MB |
+| 40 million, 1 | 10.3 GB | 3.5 to 4.5 s | 777 to 789 MB | 87.2 to 87.4 s | 940 to 946 MB | 10,375 MB |
+
+The last two rows are from a later build, in which a rejoin ends [one life](lives.md). Ten versions cost at most 1.3 times what one does. Without a base the second and third rows would need 94 s for the link alone, and the last row needs 83.
 
 A wiped operator's first 2 s go to making sure that its key runs nowhere else. The returning operator did not copy its history in these runs, for want of disk.
 On six busy cores it used 3.6 µs of processor for each name, so the link is the limit wherever it has two cores to spare. To make the first base of 2.9 GB took 7 s of one core without pauses.
@@ -63,3 +67,4 @@ The first version started in 1.7 to 2.1 s with a million names of ten versions, 
 - **An operator with an old checkpoint** fetches all the pages since, and so does every mirror.
 - **The first base** is due only after a count of all pages, so an operator that has none reads its ledger once more after each start, in the background.
 - **A rescue** reads every page, as before.
+- **[A very slow disk](bugs/slow-disk-stays-behind.md)** is not helped. Its trouble is the five syncs of each checkpoint, and not the download.
