@@ -178,9 +178,6 @@ func (r *reads) deliver(a *ask, m *cert.Answer, top *cert.Top, vouchers []roster
 		a.open--
 		if q.answeredBy == nil {
 			q.answeredAt, q.answeredBy = arrived, a
-			if a.to.Seat != conn.NoSeat {
-				q.blameRefusers(arrived)
-			}
 		}
 		for l := q.first; l != nil; l = l.next {
 			if !l.ended {

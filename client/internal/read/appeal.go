@@ -183,13 +183,3 @@ func (r *reads) appeal(c candidate, late []*query, now time.Time) {
 		r.send(c, some, now, plain)
 	}
 }
-
-// blameRefusers bans the mirrors that turned away a query which a seat has answered on appeal. Supervise would not, since it forgives a
-// server that refuses promptly.
-func (q *query) blameRefusers(now time.Time) {
-	for _, a := range q.asked {
-		if a.appealed && a.stage == refused && a.to.Seat == conn.NoSeat {
-			a.to.standing.strike(now, outrunBan)
-		}
-	}
-}

@@ -42,7 +42,7 @@ func TestThePanelLeadsPastRelaysThoughALiarIsReachedDirectly(t *testing.T) {
 func TestAServerThatSitsOnAnAppealIsLeft(t *testing.T) {
 	r := newRig(t, 2)
 	r.step(0, 0)
-	r.debt, r.lastResort = 1e6, r.now.Add(time.Hour)
+	r.debt = 1e6
 	r.step(0, 2, 2, 0)
 	r.now = r.now.Add(limits.LookupTimeout/2 + time.Millisecond)
 	r.bypass(r.now)
@@ -65,7 +65,7 @@ func TestAnAskThatIsOutrunStandsForItsOtherNames(t *testing.T) {
 	q.answeredAt, q.answeredBy, q.first.ended, quick.queries[0] = r.now, quick, true, nil
 	r.speak(0, 1)
 	r.step(time.Second, 0)
-	if r.standing(r.Servers[0]).ban == 0 || r.asks[slow.ID] == nil || slow.queries[1] != censored {
+	if r.standing(r.Servers[0]).stateAt(r.now) != banned || r.asks[slow.ID] == nil || slow.queries[1] != censored {
 		t.Fatal("the slower server should be banned, and its answer for the second name awaited")
 	}
 }

@@ -3,8 +3,6 @@ package read
 import (
 	"cmp"
 	"time"
-
-	"github.com/ark-registry/ark/client/internal/limits"
 )
 
 const (
@@ -12,7 +10,7 @@ const (
 	firstPatience = 500 * time.Millisecond
 	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
 	overdueHandicap = 3 * firstPatience
-	// outrunBan and forgersBan are how long a server is banned for its first offence of each kind.
+	// outrunBan and forgersBan are how long a server is banned for each kind of offence.
 	outrunBan, forgersBan = 2 * time.Second, 32 * time.Second
 )
 
@@ -47,7 +45,6 @@ type health struct {
 	isBehind    bool  // it has missed the patience of an ask that was sent after heard
 	rest        state // resting or full, until restsUntil
 	restsUntil  time.Time
-	ban         time.Duration // the length of the last one
 	bannedUntil time.Time
 }
 
@@ -88,7 +85,7 @@ func (h *health) handicap(now time.Time) time.Duration {
 	case overdue:
 		return overdueHandicap
 	case banned:
-		return h.ban
+		return max(outrunBan, h.bannedUntil.Sub(now))
 	}
 	return 0
 }
@@ -126,19 +123,14 @@ func (h *health) refused(until time.Time, overloaded bool) {
 // lost notes that the connection has broken.
 func (h *health) lost() { h.raced = 0 }
 
-// strike bans the server for some time, or for four times as long if an earlier ban has ended lately. Bans grow no further, since whoever can
-// delay the way to an honest server can have it outrun again and again, and the reader must return to it soon after that has stopped.
+// strike bans the server for some time. Bans do not grow, since whoever can delay the way to an honest server can have it outrun again and
+// again, and the reader must return to it soon after that has stopped.
 func (h *health) strike(now time.Time, length time.Duration) {
-	switch since := now.Sub(h.bannedUntil); {
-	case since > limits.Grudge:
-		h.ban = length
-	case since > 0:
-		h.ban = 4 * length
-	default:
-		h.ban = max(h.ban, length)
+	h.raced, h.usual = 0, 0
+	if until := now.Add(length); until.After(h.bannedUntil) {
+		h.bannedUntil = until
 	}
-	h.raced, h.usual, h.bannedUntil = 0, 0, now.Add(h.ban)
 }
 
-// pardon lifts the ban, and forgets that there was one.
-func (h *health) pardon() { h.ban, h.bannedUntil = 0, time.Time{} }
+// pardon lifts the ban.
+func (h *health) pardon() { h.bannedUntil = time.Time{} }

@@ -146,7 +146,6 @@ type reads struct {
 	lastRace        time.Time
 	lastProbe       time.Time
 	lastAnswer      time.Time // from any server
-	lastResort      time.Time // when an ask was last hedged with no credit
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time

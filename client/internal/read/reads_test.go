@@ -167,7 +167,6 @@ func TestABacklogEarnsNoCreditForAskingTwice(t *testing.T) {
 	const rounds, each = 300, 10
 	r := newRig(t, 4)
 	for range rounds { // nothing is answered
-		r.lastResort = r.now // That hedge needs no credit.
 		r.step(100*time.Millisecond, each)
 		r.speak(0, 1, 2, 3)
 	}

@@ -11,7 +11,7 @@ import (
 
 // Each of these guards a rule by which a crowd of Clients keeps from making a slow registry slower.
 
-func TestTheHedgeThatNeedsNoCreditIsRationed(t *testing.T) {
+func TestAReaderInDebtHedgesNothing(t *testing.T) {
 	r := newRig(t, 2)
 	r.step(0, 0)
 	r.debt = 1e6
@@ -19,11 +19,10 @@ func TestTheHedgeThatNeedsNoCreditIsRationed(t *testing.T) {
 		r.step(time.Millisecond, 1, i+1, 0)
 		r.speak(0, 1)
 	}
-	r.step(limits.LookupTimeout/2, 0, 10, 1)
-	r.speak(0, 1)
-	r.step(raceEvery/2, 0, 10, 1)
-	r.speak(0, 1)
-	r.step(raceEvery, 0, 10, 2)
+	for range 4 {
+		r.step(raceEvery, 0, 10, 0)
+		r.speak(0, 1)
+	}
 }
 
 func TestAReaderLeavesTheOperatorsAloneForHalfOfItsTime(t *testing.T) {

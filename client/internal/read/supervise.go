@@ -15,15 +15,10 @@ func (r *reads) credit(part float64) int {
 	return int(part*float64(leastCredit+r.rate.in(creditTime)) - r.debt)
 }
 
-// hedge has another server asked for all that is open in a, if the debt allows it.
-//
-// One large ask can leave a debt that takes minutes to pay, in which a server could leave out any name. So now and then an ask that
-// has had half of its time is hedged all the same, and that is enough to find such a server out.
-func (r *reads) hedge(a *ask, now time.Time) {
+// hedge has another server asked for all that is open in a, if the debt allows it. Otherwise a name waits for the panel, which needs no credit.
+func (r *reads) hedge(a *ask) {
 	if r.credit(1) > 0 {
 		r.debt += float64(r.backUp(a))
-	} else if now.Sub(a.sent) > limits.LookupTimeout/2 && now.Sub(r.lastResort) > raceEvery && r.backUp(a) > 0 {
-		r.lastResort = now
 	}
 }
 
@@ -51,17 +46,17 @@ func (r *reads) supervise(now time.Time) {
 			if a.stage == awaited && !a.to.standing.hasOvertaken(a.sent) {
 				a.to.standing.isBehind = true
 			} else {
-				r.hedge(a, now)
+				r.hedge(a)
 			}
 		case a.lone && rivalled:
-			r.hedge(a, now)
+			r.hedge(a)
 		}
 	}
 	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
 	for _, a := range r.asks {
 		if a.stage == awaited && !a.backedUp && (a.to.standing.isBehind || a.to.silent(now, quietLimit)) {
 			r.probe(now)
-			r.hedge(a, now)
+			r.hedge(a)
 		}
 	}
 }
