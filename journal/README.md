@@ -130,6 +130,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [before-the-redesign](before-the-redesign.md) † | the one commit that the redesign is measured against, its reports, and overload over packets |
 | [bottlenecks](bottlenecks.md) † | what limited it, one after another |
 | [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
+| [lookups-at-half](lookups-at-half.md) | what a lookup costs a mirror, a reader and a DNS gateway, and why that did not halve |
+| [readers-rules](readers-rules.md) | why lookups failed when the log stalled, and which of the reader's rules earn their places |
 | [cost-of-a-lookup](cost-of-a-lookup.md) | what 300,000 lookups a second put on an operator's link: prefixes, upstream mirrors, and readers who strayed |
 | [private-lookups](private-lookups.md) | a fresh proof that a name is free which names nothing, and the feed of changes |
 | [private-by-default](private-by-default.md) | which lookups of the libraries and of HTTP hide a free name unasked, and which cannot |

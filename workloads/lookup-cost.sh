@@ -34,7 +34,7 @@ measure() {
 workload names 13 1 1
 "$arklab" up "$work/names.json" --dir "$work/lab" --mirrors 1 --trusted 0.0.0.0/0 "$@" >"$work/up.txt" 2>&1 &
 lab=$!
-until grep -q 'operators are ready' "$work/up.txt"; do
+until grep -qs 'operators are ready' "$work/up.txt"; do
 	kill -0 "$lab" || { cat "$work/up.txt" >&2; exit 1; }
 	sleep 0.2
 done
