@@ -50,7 +50,7 @@ Figures are the p99 in the attack, in ms. Only about 150 lookups are newcomers'.
 | The hedge without credit | **Removed.** The panel needs no credit either, and the test of a mirror that puts a reader in debt passes without it |
 | The ban on mirrors that refused a name which the panel answered | **Removed.** A refusal already costs a mirror its record, and the trial gives the operators one. The tests of 39 mirrors that refuse in turn pass without it |
 | Bans that grow | **Removed.** It changed nothing alone |
-| One more server beside a slow favourite | Kept. The victims did worse in both runs that had neither this nor growing bans, so one of the two is needed, and this is the shorter. The three removals were not run together without it |
+| One more server beside a slow favourite | Kept. The victims did worse in both runs that had neither this nor growing bans, so one of the two is needed, and this is the shorter. No workload ran with just the three removals together |
 | A new reader's second server | Kept. Newcomers' p99 was about 850 ms in all three runs without it |
 | The trial for callers who gave up | Kept. No test had needed it, and I nearly removed it. A reader behind silent relays, whose callers cancel after 400 ms, fails 2 lookups of 20 with it and all without. That is now [a test](../client/hurry_test.go) |
 | A challenger in each race | Kept. Without it and seven others, a reader whose mirrors had failed it stayed with an operator, in the one test that failed |
