@@ -391,6 +391,8 @@ These are in the order of their names.
 | [install-turns-a-later-proxy-off](install-turns-a-later-proxy-off.md) | After `ark browse --install`, Firefox dropped a proxy that the user had set since |
 | [audit-alarm-for-a-locked-copy](audit-alarm-for-a-locked-copy.md) | `ark audit --follow` exited with 8 if it could not open its own copy |
 | [failing-witness-hides-a-fork](failing-witness-hides-a-fork.md) | A mirror did not log another history at a witness that was failing already |
+| [damaged-archive-stops-a-start](damaged-archive-stops-a-start.md) | An operator with a damaged archive could stop soon after a start |
+| [base-offered-without-the-history](base-offered-without-the-history.md) | An operator that had lost a file of its archive still vouched for the history |
 
 ## Lost writes and wrong answers
 

@@ -92,6 +92,30 @@ func TestVotesNeedNothingInTheArchive(t *testing.T) {
 	wantState(t, a.Registry, l, a.peer.Checkpoint(), a.newest)
 }
 
+func TestVotesNeedNothingInTheArchiveFromTheStart(t *testing.T) {
+	a := newAged(t, 14, 100)
+	fs := a.withArchive()
+	for _, name := range filesOf(fs, farFiles) {
+		fs.Put(name, fs.Contents()[name][:30])
+	}
+	wantState(t, a.Registry, a.open(archived(fs)), a.peer.Checkpoint(), a.newest)
+}
+
+func TestALedgerThatHasLostAFileOfItsArchiveOffersNoBase(t *testing.T) {
+	a := newAged(t, 14, 100)
+	fs := a.withArchive()
+	if len(a.open(archived(fs)).Bases()) == 0 {
+		t.Fatal("the whole ledger offers none")
+	}
+	a.Must(fs.Remove(filesOf(fs, farFiles)[1]))
+	l := a.open(archived(fs))
+	for l.CheckPages() {
+	}
+	if len(l.Bases()) > 0 {
+		t.Error("it vouches for a history that it lacks")
+	}
+}
+
 func TestALedgerIsNotServedOrAuditedWithoutItsArchive(t *testing.T) {
 	a := newAged(t, 14, 100)
 	near := half{a.withArchive(), ""}

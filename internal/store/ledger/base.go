@@ -206,12 +206,12 @@ func (l *Ledger) closeBases() {
 	}
 }
 
-// Bases returns the bases that the ledger offers, newest first. It offers none unless it holds the whole history.
+// Bases returns the bases that the ledger offers, newest first. It offers none while it knows of a page that it lacks.
 func (l *Ledger) Bases() (offered []wire.Base) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	k := l.Checkpoint()
-	if k == nil || l.log.floor.Load() > 0 {
+	if k == nil || l.log.floor.Load() > 0 || l.log.lacks(0) < k.Pages {
 		return nil
 	}
 	for _, b := range []*base{l.bases.newest.Load(), l.bases.earlier.Load()} {
