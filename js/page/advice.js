@@ -29,10 +29,16 @@ export function advise(registry, name, text, before) {
   const accept = ({ mended, error, warnings }) => ({
     mended: typeof mended === 'string' && isRespelling(before ?? text, text, mended) ? mended : text,
     unserved: withOwnFindings(name, text, error ? String(error).split('\n').map((complaint) => explained(complaint, text)) : []),
-    warnings: [warnings].flat().filter(Boolean).map((warning) => visible(String(warning))),
+    warnings: [warnings].flat().filter(Boolean).map((warning) => visible(withoutFlags(String(warning)))),
   });
   return registry.read('advice', accept, { body: { name, data: text, before }, limitMS: LIMIT_MS }).catch(() => null);
 }
+
+/**
+ * Drops the remedy of a mirror's complaint that needs the flag --import, which the page does not have.
+ * @type {(complaint: string) => string}
+ */
+export const withoutFlags = (complaint) => complaint.replace(/(?:, or|\.) [^.,]{1,60} --import\b[^.,]*/g, '');
 
 /**
  * Returns the words of a line, without the quotes and invisible characters that mending adds or takes away, and with hosts in ASCII.
@@ -91,7 +97,7 @@ function explained(complaint, text) {
   const [, number = 0, reason = complaint] = complaint.match(/^line (\d+): (.*)/) ?? [];
   const line = Number(number) - 1;
   const row = /** @type {{name: string, type?: string, value: string} | undefined} */ (toRows(text)?.[line]);
-  const words = (row?.type && rowProblem({ ...row, type: row.type })?.words) || reason.replace(/\.?$/, ', says the mirror.');
+  const words = (row?.type && rowProblem({ ...row, type: row.type })?.words) || withoutFlags(reason).replace(/\.?$/, ', says the mirror.');
   return { line, record: visible(text.split('\n')[line] ?? '').trim(), words: visible(words) };
 }
 

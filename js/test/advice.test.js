@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { isRespelling } from '../page/advice.js';
+import { isRespelling, withoutFlags } from '../page/advice.js';
 
 test('a mirror may respell a new line', () => {
   for (const [typed, mended] of [
@@ -36,4 +36,10 @@ test('a mirror may give a line the TTL that it shared with a removed one, and no
   const [before, typed] = ['www 30 A 192.0.2.1\nwww A 192.0.2.2\n', 'www A 192.0.2.2\n'];
   assert.ok(isRespelling(before, typed, 'www 30 A 192.0.2.2\n'));
   for (const mended of ['www 31 A 192.0.2.2\n', 'www 30 A 192.0.2.3\n', 'ftp 30 A 192.0.2.2\n']) assert.ok(!isRespelling(before, typed, mended), mended);
+});
+
+test('a complaint keeps its cause and its other remedy, and loses a flag of the command line', () => {
+  assert.equal(withoutFlags('write its records out, or let --import do that'), 'write its records out');
+  assert.equal(withoutFlags("it looks like another domain. Move another domain's records with --import. If you do"), 'it looks like another domain. If you do');
+  assert.equal(withoutFlags('xn--import.example. has no address'), 'xn--import.example. has no address');
 });
