@@ -24,6 +24,10 @@ type Clerk struct {
 	term  *world.Term
 	marks Marks
 
+	// Asking is the nonce of the operator's own request while it votes from its disk. It is not done before the log has that, so
+	// the end of the epoch lets it in.
+	Asking *[16]byte
+
 	rejoins  []*wire.Rejoin // for the next report
 	passedOn wire.Lives     // that the requests which it has dealt with would begin
 	// lives is all that the operator has known. After a restart that may be more than its fold shows.
@@ -74,6 +78,11 @@ func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
 	}
 }
 
+func (c *Clerk) isLeftOut(e *Epoch) bool {
+	last := &e.Rejoins[c.term.Self]
+	return c.Asking != nil && *c.Asking != last.Nonce && last.Life < cert.LastLife
+}
+
 // Fill puts into a report what the operator has to say about lives and the epoch, and reports whether any of that is news.
 func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 	t := c.term
@@ -93,7 +102,7 @@ func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 	}
 	c.marks.AwaitFirsts(awaited)
 	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
-	r.Done = !c.done && e.Closing(t.Size) && c.marks.AllSettled()
+	r.Done = !c.done && e.Closing(t.Size) && c.marks.AllSettled() && !c.isLeftOut(e)
 	c.change, c.done, c.closed = c.change || r.Change, c.done || r.Done, c.closed || r.Done
 	return len(r.Rejoins) > 0 || r.Drained != 0 || r.Change || r.Done
 }

@@ -28,6 +28,7 @@ var lives = []mutation{
 	{"taking an earlier grant for this one", livesGo, theSeeds, []string{" && e.Rejoins[seat].Nonce == nonce", ""}},
 	{"counting the firsts of a life that has ended", "../net/wire/lives.go", theAttack("WithTheFirstsOfALifeThatHasEnded") + "/peer", []string{"return life >= k[seat]", "return true"}},
 	{"endorsing on firsts that know of its own end", "lanes/reports.go", theAttack("WithTheFirstsOfALifeThatHasEnded") + "/itself", []string{" && !outlivesSelf", " && (true || !outlivesSelf)"}},
+	{"ending an epoch before the log has its request", clerkGo, "^TestTheEndOfAnEpochLetsInAnOperatorThatHelps$", []string{" && !c.isLeftOut(e)", ""}},
 	{"forgetting in a restart which lives have ended", clerkGo, theSeeds, []string{"c.lives.Raise(&f.Report.Lives)", ""}},
 	{"preparing a block that has outlived it", orderGo, theAttack("ByKeepingAnOldLifeVoting"), []string{" || l.Outlived(b) || l.tip", " || l.tip"}},
 	{"committing a block that has outlived it", orderGo, theAttack("ByKeepingAnOldLifeVoting") + "/shown", []string{"b == nil || l.Outlived(b) ||", "b == nil ||"}},
@@ -466,5 +467,33 @@ func TestAttackByGivingOneReceiptInManyLives(t *testing.T) {
 			}
 		}
 		w.mustHaveChurned()
+	})
+}
+
+// The epoch cannot end without an operator that has booted, and its request to rejoin is slow to reach its peers.
+func TestTheEndOfAnEpochLetsInAnOperatorThatHelps(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.claimed("a.ark")
+		m := w.at(1)
+		w.at(3).crash(time.Minute)
+		mend := w.drop(func(from, to *machine, said wire.Message) bool {
+			p, ok := said.(*wire.Pulse)
+			if !ok || from != m || p.Rejoin == nil {
+				return false
+			}
+			bare := *p
+			bare.Rejoin = nil
+			w.after(ms, func() { to.turn(0, func() { to.node.Receive(from.seat, &bare) }) })
+			return true
+		})
+		m.crash(0)
+		w.until(func() bool { return m.status().State == wire.Live })
+		w.amendSlightly()
+		w.pass(2 * time.Second)
+		mend()
+		w.until(func() bool { return w.at(0).status().Epoch > 0 })
+		if w.at(0).standing().Rejoins[m.seat].Granted == 0 {
+			w.violate("the epoch has ended, and the operator must ask again")
+		}
 	})
 }
