@@ -154,7 +154,19 @@ So the aim is met whenever neither happens. These are single runs or pairs with 
 
 ## Where it stands
 
-**The aim, a p99 within 20 ms of the calm one, is still missed.** With every lane and port flooded, on 3 cores each, votes took 45 to 56 ms against a calm 10, and up to 13 ms more in the outbox. [The porter's page](the-porter.md#measurements) has the runs.
+**The aim, a p99 within 20 ms of the calm one, is still missed.** A calm vote takes 10 or 11 ms.
+
+These ran in turn, with `--lanes 2.67 --scale 0.4 --pin 6`, and `--porters` for the new code. *Before* is f9346cf2, and *after* is ab7414ae. That also has lives, a new schedule of hedges and cheaper checks, so the gain is not this page's alone.
+Times are p99 in ms, under attack. A vote's leaves out the outbox, whose work used to be on the loop.
+
+| | Votes | Outbox | Claims, worst class | Updates | Peak, GB | Cores | Retries, thousands |
+|---|---|---|---|---|---|---|---|
+| `flood.json`, before | 281, 55, 93 | | 1,663, 1,221, 1,212 | 918, 541, 549 | 2.7 to 3.0 | 4.2 to 4.8 | 2 to 8 |
+| After | 53, 43, 39 | 3, 14, 4 | 1,098, 1,081, 1,073 | 696, 684, 688 | 2.1 to 2.2 | 4.8 to 5.1 | 17 to 21 |
+| `siege.json`, before | 115, 90 | | 2,458, 2,834 | 1,458, 1,933 | 3.3 to 3.4 | 4.5 to 4.7 | 0 |
+| After | 57, 37 | 15, 4 | 1,475, 1,384 | 647, 614 | 2.4 to 2.6 | 4.9 to 5.1 | 10 to 21 |
+
+No run left a call without an outcome, or had a violation. Before the attack an operator took 1.7 to 1.9 cores, against 1.1 to 1.3. The rise in the load's retries has not been traced.
 
 What stands in the way:
 
