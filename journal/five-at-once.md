@@ -43,7 +43,7 @@ A client cannot learn early that its write is being carried. The word of four se
 A bundle's detour by way of a seat is at most the client's round trip to that seat, which is why that is the right pause.
 Three random seats would all lie for 1.4% of claims, which is too many for a p99. A client that stays still uses two seats until a write is slow. We first made it wary when a far seat answered, but liars who pass on outcomes would have kept it at ease.
 
-An update is never marked as a hedge. On a path that thieves delay, the demand that followed a notice was delayed too, which had doubled the siege's updates in those cities.
+An update is marked as a hedge only while over 64 writes are under way. At first none was, and their certificates then filled a slow link until a large job failed. On a path that thieves delay, the demand that followed a notice was delayed too, which had doubled the siege's updates in those cities.
 
 ### Lanes that are not waited for
 
@@ -77,3 +77,11 @@ A client that has several claims of one name still begins a lookup for some. Dra
 ## What it costs
 
 A newcomer makes five handshakes where it made two, and sends its write five times, also when nobody lies. Beside careless liars a claim was sent 4.1 times, against 2.2.
+
+In a shortened `readers.json` with links of 6 MB/s, the lookups' p99 rose from 0.48 to 1.45 s, and 2 of 60,000 were refused where none had been. That of claims rose from 0.92 to 1.01 s. Beside `tease` the claims' p99 was 1.52 s, and that of updates 0.96 s.
+`overload`, `blip`, `opening` and `heist` were not compared, and there is no run of real processes on one machine.
+
+## At the full size
+
+On separate machines, `bad-leader.json` still left 17% of the claims without an outcome. In its last phase newcomers had a median of 1.5 s and all had outcomes, while clients that stay had one of 8 s. After a refusal such a client sends a seat only one write for each that is answered, and each further refusal undoes its growth.
+[Two for each](../experiments/admission/double-credit.patch) passes the client's tests of overload, and its gain has not been measured here.
