@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,10 +38,11 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, 
 	if r.Name != record.RosterName {
 		return nil, &fault.RefusedError{Reason: roster.ErrBadRoster}
 	}
-	if err := wr.canSpare(ctx, r, handover); err != nil {
-		return nil, err
+	tooFew, late := wr.canSpare(ctx, r, handover), wr.awaitShards(ctx, r)
+	if followsAChange := r.Version > 2; tooFew != nil && late == nil && followsAChange { // Nobody is live while that one takes effect.
+		tooFew = wr.canSpare(ctx, r, handover)
 	}
-	if err := wr.awaitShards(ctx, r); err != nil {
+	if err := cmp.Or(tooFew, late); err != nil {
 		return nil, err
 	}
 	ctx, cancel := wr.sender.ThroughDraw(ctx, r.Slot().Name)
