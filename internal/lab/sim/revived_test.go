@@ -76,7 +76,7 @@ func reviveAMark(t *testing.T, restart bool) {
 		w.pass(time.Second)
 		mend()
 		w.settle()
-		w.assume(w.referee.hasWon(release.Digest()) || w.present().Epoch > 0)
+		w.assume(w.referee.hasWon(release.Digest()) || w.at(0).standing().Rejoins[victim.seat].Life > 0) // A birth withdraws the receipt.
 	})
 }
 
