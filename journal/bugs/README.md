@@ -378,6 +378,7 @@ These are in the order of their names.
 | [watch-misses-a-manager](watch-misses-a-manager.md) | `ark watch` was silent while a thief took a name's manager |
 | [watch-misses-a-theft](watch-misses-a-theft.md) | `ark watch` said nothing of a theft if the home had only added records to the name |
 | [watch-skips-a-dismissed-manager](watch-skips-a-dismissed-manager.md) | `ark watch` did not report what a manager had done, if it had been dismissed since the last look |
+| [watches-end-the-porter](watches-end-the-porter.md) | A few watchers could end the connections of all of a porter's clients |
 | [wide-check-failing-plans](wide-check-failing-plans.md) | Plans of the wide check broke timed promises on crowded cores |
 | [wide-judge-excuses](wide-judge-excuses.md) | The wide check's judge had been taught to excuse three things |
 | [windows-keys-unguarded](windows-keys-unguarded.md) | On Windows, `ark` did not check who may read a key, and a new key might not outlast a power cut |

@@ -14,6 +14,10 @@ import (
 // every client's connection, so no request is begun while more than mostBacklog waits there.
 const mostBacklog, backlogPause = 16 << 20, 10 * time.Millisecond
 
+// Watches are answered long after they were begun, and tens of thousands can fall due together. So a watcher whose outcome finds more than
+// mostForWatches waiting loses its connection, as one that does not read would.
+const mostForWatches = 4 * mostBacklog
+
 // A visitor is a stranger whose connection the porter holds. It has a goroutine only while one of its requests is being handled, since
 // the collector must look through every goroutine.
 type visitor struct {
@@ -163,6 +167,10 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // Send implements transport.Conn. A reply that cannot be enclosed ends this connection, where the uplink would end everybody's.
 func (v *visitor) Send(m wire.Message) {
+	if _, isWatched := m.(*wire.Outcome); isWatched && transport.Backlog(v.uplink) > mostForWatches {
+		v.Close()
+		return
+	}
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	var err error

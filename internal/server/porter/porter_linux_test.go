@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -189,6 +191,46 @@ func TestOneClientsNonsenseEndsOnlyItsOwnConnection(t *testing.T) {
 	posing := h.dial(2, transport.Dialer{})
 	posing.Send(&wire.Enclosed{Caller: &wire.Caller{Key: h.Keys[1].Public()}})
 	h.expectServed(posing, "a stranger who has sent what only a porter does")
+	h.expectServed(bystander, "a bystander")
+}
+
+// Their outcomes come to more than an uplink may queue, and the porter is stopped meanwhile, as on a machine that is short of processor.
+func TestWatchesThatFallDueTogetherEndNobodyElsesConnection(t *testing.T) {
+	const sources, watchesEach = 16, 4
+	h := newHouse(t, inproc.Options{})
+	c, owner := h.Client(), record.Owner{Threshold: record.MaxKeys}
+	var keys []record.PrivateKey
+	for i := range record.MaxKeys {
+		keys = append(keys, record.GenerateKey())
+		owner.Keys = append(owner.Keys, keys[i].Public())
+	}
+	slices.SortFunc(owner.Keys, func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) })
+	first, _ := record.Content{Name: "large.ark", Version: 1, Owner: owner}.Sign(h.Genesis.ID(), nil, keys...)
+	large := first.Next()
+	large.Data = []byte(strings.Repeat(";", record.MaxData))
+	second, _ := large.Sign(h.Genesis.ID(), first, keys...)
+	h.eventually("saving", func() error { _, err := c.Save(t.Context(), first); return err })
+
+	bystander := h.dial(1, transport.Dialer{})
+	var mob []transport.Conn
+	for i := range sources {
+		mob = append(mob, h.dial(byte(2+i), transport.Dialer{}))
+	}
+	for range watchesEach {
+		for _, conn := range mob {
+			conn.Send(&wire.Watch{Slots: slices.Repeat([]record.Slot{second.Slot()}, wire.MaxSubmit)})
+			h.expectServed(conn, "a watcher")
+			time.Sleep(25 * time.Millisecond) // This keeps within the budget of all strangers.
+		}
+	}
+	pid, woken := h.PorterPid(0), make(chan error, 1)
+	if pid == 0 {
+		t.Fatal("the operator has no porter")
+	}
+	syscall.Kill(pid, syscall.SIGSTOP)
+	time.AfterFunc(2*time.Second, func() { woken <- syscall.Kill(pid, syscall.SIGCONT) })
+	h.eventually("saving", func() error { _, err := c.SaveAfter(t.Context(), first, second); return err })
+	<-woken
 	h.expectServed(bystander, "a bystander")
 }
 
