@@ -342,6 +342,7 @@ These are in the order of their names.
 | [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
 | [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read seemed not to end on SIGTERM |
 | [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
+| [survey-moves-a-true-basis](survey-moves-a-true-basis.md) | The simulator's referee took a true basis in a liar's survey for a forgery |
 | [suspended-job-wedges-a-tight-home](suspended-job-wedges-a-tight-home.md) | Ctrl-Z in a job made its home unreadable, if the disk had no room for a copy of the database |
 | [third-boot-calls-for-a-person](third-boot-calls-for-a-person.md) | An operator that only waited its turn to rejoin called for a vouch |
 | [transfer-keeps-the-manager](transfer-keeps-the-manager.md) | After `ark transfer`, the seller's manager still wrote the buyer's records |

@@ -50,6 +50,7 @@ type referee struct {
 	gate   gateLog
 	filling
 
+	foretold     []*record.Record // that a replay has found only with a liar's survey
 	forgeries    []*wire.Snapshot
 	forgedStates map[record.Digest]*fold.State // by checkpoint
 }
@@ -433,6 +434,7 @@ func (r *referee) unsaved() string {
 
 // audit checks that every ledger has the very records that were certified, and that no honest operator stands accused.
 func (r *referee) audit() {
+	r.judgeForetold()
 	for _, m := range r.serving() {
 		if m.node == nil || m.onForgery { // Only a run that is excused from progress ends with one so.
 			continue
