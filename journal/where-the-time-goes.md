@@ -134,6 +134,59 @@ Four variants followed, of that limit and of the liars' share. **They prove litt
 **There one operator drew 95% of the blocks 0.9 s after the others, though it had opened them in time.** Its loop was full, and ticked 20 to 30 times a second. A tick drew at most 512 items, so that votes need not wait. So it could draw only 15,000 a second, and the fuller it was, the fewer.
 The desk's answers had the same bound. Now `World.Stint` widens such bounds with the time since the last tick that left work undone.
 
+## After: better in one attack, and worse elsewhere
+
+These are of 40938a8a, on family 26, with load machines of 6 cores. **The host of honest seat 11 withheld 3 to 4 of its 8 cores**, which beside four liars is a fifth fault. So they do not separate the build from the machines.
+
+| Workload | Claims' p99 by phase, s | Claims with no outcome | Changes of view | Dials for each newcomer |
+|---|---|--:|--:|--:|
+| `claims` | 1.10, 1.56, 3.1, 3.6 | 0 | 0 | 13 |
+| `leader` | 4.7, 3.9, 1.15 | 0 | 2 | 13 |
+| `bad-leader` | 1.8, 28, 30 | 17% | 0 | 15 |
+| `siege` | 3.3, 30, 22, 17 | 34% | 21 | 18 |
+
+|  | Before the attack, 1 to 8 s | `bad-leader`, 25 to 50 s | `siege`, 25 to 60 s |
+|---|---|---|---|
+| **A claim, ms: median; p99** | **652; 905** | **5,364; 29,853** | **7,253; 29,914** |
+| The limit: median city; farthest | 463; 533 | 763; 871 | 749; 793 |
+| **Its phases, ms: typical; slowest 1%** | |  |  |
+| Until it leaves the client | 5; 14 | 2,277; 26,337 | 93; 8,241 |
+| Until it reaches the seat that carries it | 6; 129 | 1,601; 1,997 | 3,822; 19,970 |
+| At that desk | 10; 20 | 465; 265 | 794; 295 |
+| Nine receipts | 197; 256 | 390; 359 | 827; 348 |
+| The log | 257; 287 | 491; 476 | 1,017; 514 |
+| Copies, and five shares | 57; 30 | 80; 72 | 97; 84 |
+| Opening and drawing | 12; 12 | 42; 35 | 61; 89 |
+| Nine endorsements | 100; 81 | 461; 282 | 725; 311 |
+| The reply | 9; 111 | 109; 91 | 62; 91 |
+| A loser's lookup | 0; 0 | 52; 12 | 19; 12 |
+| Refusals of it | 0.0; 0.0 | 3.3; 0.8 | 11.4; 3.0 |
+| **A typical block, ms after its first decision: half of the honest operators; 90%; the last** | |  |  |
+| Decided | 22; 40; 68 | 18; 48; 70 | 35; 90; 154 |
+| Five shares in hand | 71; 103; 169 | 106; 124; 185 | 133; 177; 314 |
+| Drawn | 81; 117; 604 | 130; 177; 415 | 160; 223; 600 |
+| Certified | 189; 209; 609 | 598; 654; 710 | 822; 857; 931 |
+| Last to draw | seat 11 in 99%, with 4.0 cores withheld | seat 11 in 75%, with 3.2 cores withheld | seat 11 in 92%, with 3.9 cores withheld |
+| **An honest operator's 8 cores: half; 90%; most** | |  |  |
+| Computing | 1.9; 2.0; 2.2 | 2.2; 2.4; 2.4 | 1.8; 2.0; 2.0 |
+| Sending and receiving: its system calls, the kernel and the tunnel | 2.1; 2.3; 2.4 | 2.2; 2.3; 2.5 | 2.1; 2.2; 2.3 |
+| Waiting for the disk | 0.1; 0.2; 0.2 | 0.1; 0.1; 0.1 | 0.1; 0.1; 0.1 |
+| Withheld by the host | 0.5; 1.8; 4.0 | 0.6; 2.0; 3.2 | 0.5; 1.0; 3.9 |
+| Idle, waiting for peers | 3.0; 3.1; 3.9 | 2.7; 3.0; 3.4 | 3.1; 3.7; 4.1 |
+| Its link, MB/s out | 30; 34; 38 | 38; 46; 46 | 28; 29; 30 |
+| A relay's cores that were not idle | 2.5; 3.0; 3.3 | 2.7; 3.0; 3.3 | 2.6; 3.0; 3.2 |
+| A load machine's | 3.1; 3.9; 4.9 | 3.8; 4.4; 5.3 | 3.1; 4.1; 5.0 |
+
+**In `bad-leader` the log no longer stops, and newcomers no longer storm.** Every newcomer had an outcome. In the last 35 s their median was 1.7 s, and their p99 4.8 s.
+**The clients that stay connected starve instead.** A quarter of their claims had no outcome, and the slowest 1% spent 26 s in their own client. After a refusal a client only replaces the writes that a seat answers, so it does not regain its share. That is our reading, and it is not proven.
+
+**`siege` is worse than before.** Seat 11 drew last in 92% of the blocks, 21 views ended, and the backlog outlasted the run. Outside the thieves' cities no lookup was refused, and their p99 was 0.70 s.
+
+**`claims` is worse than midway.** It ran again on family 25, where two honest operators lacked 2.5 and 2.9 cores, and took 1.24, 1.44, 1.31 and 5.0 s. In its last phase a seat sent 18% more bundles' bytes than midway, and 50% more to relayed clients. Between those builds clients began to ask five seats sooner, and losers to get their proof with the outcome. That may be the cost of it.
+In the first 18 s of `leader`, 0.3% of lookups failed as unavailable, and the others' p99 was 3.7 s. We did not find out why.
+
+That second `claims` had one more change: a seat that has refused is sent two writes for each that it answers. It was to be compared with 40938a8a in `bad-leader`, but a mistake in our script kept both runs from starting. **The next runs should be that comparison, and `claims` before and after 0beaa9a1, on operators that have their cores.**
+
 ## Pushing one shard to its limit
 
 These are of 904cf6b0, on 13 operators and 13 load machines of 8 cores (EPYC family 25, with AVX-512), in the same sites. They had packets of 60,000 bytes, no relays, `--lanes 4` and `--submit`. Machines of 16 cores were not to be had.

@@ -6,6 +6,8 @@
 
 Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. [Asking five seats in turn](../five-at-once.md) has brought it near to its limit where operators have room to spare. On separate machines the seats still let in less than a landrush, since their loops and [their own links](../flights.md) are full.
 
+**On separate machines it is not cured.** Beside a slow honest operator, [40938a8a left 17% of claims with no outcome in `bad-leader.json`, and 34% in `siege.json`](../where-the-time-goes.md#after-better-in-one-attack-and-worse-elsewhere).
+
 **The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
 
