@@ -84,4 +84,4 @@ In a shortened `readers.json` with links of 6 MB/s, the lookups' p99 rose from 0
 ## At the full size
 
 On separate machines, `bad-leader.json` still left 17% of the claims without an outcome. In its last phase newcomers had a median of 1.5 s and all had outcomes, while clients that stay had one of 8 s. After a refusal such a client sends a seat only one write for each that is answered, and each further refusal undoes its growth.
-[Two for each](../experiments/admission/double-credit.patch) passes the client's tests of overload, and its gain has not been measured here.
+[Two for each](../experiments/admission/double-credit.patch) passes the client's tests of overload, and [one run at full size](where-the-time-goes.md#last-this-release-and-double-credit-on-the-same-machines) did not prove a gain.

@@ -9,6 +9,10 @@ They were written before the machines were started. One machine offers 5% of the
 2. **What does each large change gain there?** The same machines run again after it.
 3. **What limits one shard at 100,000 claims a second?**
 
+One more was asked before the last series.
+
+4. **On the same machines, at full size, what is the claims' p99 in `claims`, and how does `bad-leader` do with and without double credit?**
+
 ## The setting
 
 There were 13 operators of 8 cores, 39 relays of 4 and 39 load machines of 4, in [the usual 8 sites](protocol-4-on-separate-machines.md#on-separate-machines), with 0.1% loss and packets of 1,500 bytes. The workloads were unchanged.
@@ -185,7 +189,35 @@ These are of 40938a8a, on family 26, with load machines of 6 cores. **The host o
 **`claims` is worse than midway.** It ran again on family 25, where two honest operators lacked 2.5 and 2.9 cores, and took 1.24, 1.44, 1.31 and 5.0 s. In its last phase a seat sent 18% more bundles' bytes than midway, and 50% more to relayed clients. Between those builds clients began to ask five seats sooner, and losers to get their proof with the outcome. That may be the cost of it.
 In the first 18 s of `leader`, 0.3% of lookups failed as unavailable, and the others' p99 was 3.7 s. We did not find out why.
 
-That second `claims` had one more change: a seat that has refused is sent two writes for each that it answers. It was to be compared with 40938a8a in `bad-leader`, but a mistake in our script kept both runs from starting. **The next runs should be that comparison, and `claims` before and after 0beaa9a1, on operators that have their cores.**
+That second `claims` had one more change: a seat that has refused is sent two writes for each that it answers. It was to be compared with 40938a8a in `bad-leader`, but a mistake in our script kept both runs from starting. It made both builds' genesis files at once from one cache. On every machine one of the two failed, and the script ignored that.
+
+## Last: this release, and double credit, on the same machines
+
+These three ran in this order on one set of machines of family 26, with load machines of 6 cores and the temporary tracing. The release is 5b8a44d2. The other build is 453d2592 with [double-credit.patch](../experiments/admission/double-credit.patch), so it also lacks the release's last two changes to the client.
+
+| Workload | Build | Claims' p99 by phase, s | Claims with no outcome | Most cores withheld from an honest operator |
+|---|---|---|--:|---|
+| `claims` | 5b8a44d2 | **1.07, 1.03, 1.03, 1.04** | 0 | 1.9 in the worst phase at the full rate |
+| `bad-leader` | 5b8a44d2 | 1.9, 29, 30 | **12.4%** | **2.4** from seat 8 over the attack, and 2.9 from 25 to 50 s |
+| `bad-leader` | Double credit | 1.6, 29, 29 | **4.9%** | 1.2 over the attack |
+
+No view ended while load was offered. In each `bad-leader` one ended over 20 s later, when the last claims were still waiting.
+
+**`claims` is as fast as midway, or faster.** So the 3.6 and 5.0 s above probably came from the hosts, and not from the client's changes. One slow honest operator is then enough to triple the p99.
+
+| `bad-leader`: the attack's first 15 s; its last 35 s | 5b8a44d2 | Double credit |
+|---|---|---|
+| Claims with no outcome | 23%; 11% | 5.6%; 6.0% |
+| Uncontested claims' median, s | 3.7; 8.0 | **6.6**; 2.5 |
+| Newcomers' p99, s | 7.6; 3.7 | **10.7**; 3.2 |
+| Updates' p99, s | 2.2; 2.5 | 2.1; 2.3 |
+| Lookups' p99, s | 0.97; 0.80 | **1.46**; 0.70 |
+| A typical claim's wait in its own client, from 25 to 50 s, in seconds | 4.3 | 0.27 |
+| That of the slowest 1% | 25 | 25 |
+| The median honest operator's link then, MB/s out | 34 | **49** |
+
+**Double credit is no cure, and its gain is not proven.** Fewer claims had no outcome, but the slowest still spent 25 s in their own client, and newcomers and lookups were slower as the attack began. Every newcomer had an outcome in both runs.
+The machines were the same, but their hosts were not as busy: seat 8 drew last in 82% of the release's blocks, and had its cores back in the next run. That alone may explain the difference. The patch stays an experiment. It needs several runs in turn with the release, in `claims` too, since its one run there took 5.0 s.
 
 ## Pushing one shard to its limit
 
