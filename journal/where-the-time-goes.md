@@ -13,6 +13,11 @@ One more was asked before the last series.
 
 4. **On the same machines, at full size, what is the claims' p99 in `claims`, and how does `bad-leader` do with and without double credit?**
 
+These were asked before the series that followed it.
+
+5. **Does the collapse end if desks refuse nothing, or if windows never narrow?** Each is tried as a crude patch, before anybody builds it well.
+6. **What does each redesign of the desk, the lanes, the loop and the leader gain at full size?**
+
 ## The setting
 
 There were 13 operators of 8 cores, 39 relays of 4 and 39 load machines of 4, in [the usual 8 sites](protocol-4-on-separate-machines.md#on-separate-machines), with 0.1% loss and packets of 1,500 bytes. The workloads were unchanged.
