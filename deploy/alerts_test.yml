@@ -36,6 +36,7 @@ tests:
       - {series: 'ark_operator_awaits{instance="booted", what="vouch"}', values: 1x20}
       - {series: 'ark_operator_awaits{instance="booted", what="true-end"}', values: 0x20}
       - {series: 'ark_operator_awaits{instance="newcomer", what="true-end"}', values: 1x20}
+      - {series: 'ark_operator_awaits{instance="outdated", what="upgrade"}', values: 1x20}
       - {series: 'ark_operator_awaits{instance="rejoined", what="vouch"}', values: 1x12 0x7}
 
       - {series: 'ark_operator_waiting_writes{instance="cut-off"}', values: 3x20}
@@ -100,6 +101,7 @@ tests:
           - {labels: '{alertname="ArkLinkDown", instance="firewalled"}', value: 1}
           - {labels: '{alertname="ArkOperatorAwaitsVouch", instance="booted"}', value: 1}
           - {labels: '{alertname="ArkOperatorAwaitsTrueEnd", instance="newcomer"}', value: 1}
+          - {labels: '{alertname="ArkOperatorAwaitsUpgrade", instance="outdated"}', value: 1}
 
   - interval: 1m
     input_series:

@@ -24,10 +24,11 @@ const (
 // Revised reports whether draws and allowances follow the rules that came with Revision2.
 func (r Rules) Revised() bool { return r.Revision >= Revision2 }
 
+// NeedsUpgrade reports whether the revision is later than any that this release can run.
+func (r Rules) NeedsUpgrade() bool { return r.Revision > NewestRevision }
+
 // Known reports whether this release can judge claims by these rules.
-func (r Rules) Known() bool {
-	return r.Unicode == record.UnicodeVersion && r.Revision <= NewestRevision
-}
+func (r Rules) Known() bool { return r.Unicode == record.UnicodeVersion && !r.NeedsUpgrade() }
 
 // RecordFormat returns the format in which writers make their records.
 func (r Rules) RecordFormat() record.Format {

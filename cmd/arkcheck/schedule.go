@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -68,32 +67,6 @@ func (s *schedule) play(episodes []func(), rounds int) {
 			if !healed {
 				return
 			}
-		}
-	}
-}
-
-// upgrade moves every operator to the newer program in turn, and then two honest ones back, unless the older refuses their files.
-// Writes must go on while each is down, if the liars leave room for that, and once it has returned. It stops at a stall.
-func (s *schedule) upgrade(older, newer string) {
-	install := func(seat int, program string) bool {
-		s.cluster.Install(seat, program)
-		s.note("stop %d, and install %s", seat, filepath.Base(program))
-		wentOn := s.spare() == 0 || s.load.DemandProgress(s.ctx, "during "+s.latest)
-		return s.heal() && wentOn
-	}
-	for _, seat := range s.anyone(loopback.Seats) {
-		if !install(seat, newer) {
-			return
-		}
-	}
-	for _, seat := range s.honest(2) {
-		program := older
-		if s.cluster.Refuses(s.ctx, seat, older) {
-			s.note("%d cannot go back, since the older program refuses its files", seat)
-			program = newer
-		}
-		if !install(seat, program) {
-			return
 		}
 	}
 }

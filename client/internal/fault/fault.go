@@ -30,6 +30,7 @@ var (
 
 	ErrNoAllowance = errors.New("the operators have used up their allowances of claims for now")
 	ErrCursorLost  = errors.New("the cursor is no place in this registry's ledger")
+	ErrLagging     = errors.New("not every operator can follow that revision of the rules")
 	ErrNoIndex     = errors.New("no mirror with an index of keys is known")
 )
 

@@ -41,6 +41,8 @@ type Status struct {
 	PagesHave, PagesWant, BytesFetched uint64
 
 	Version string // of its software
+	// Revision is the highest revision of the rules that it can run.
+	Revision int
 	// Links holds the round trip from it to each seat. That is 0 for itself, and for a peer that it cannot reach.
 	Links []time.Duration
 	// Lanes holds, for each seat, the cost in bytes of that seat's bundles that wait for this operator's receipt.
@@ -48,7 +50,7 @@ type Status struct {
 	// Unproven is set while the operator has not fully rejoined, and so still counts as a fault, though it may be live and vote. It answers for
 	// no lookup until an epoch has granted its request. If it lost its disk in a draw's window, this stays set until that is drawn.
 	Unproven bool
-	// Awaits is what the operator needs from a person before it can take part: "vouch", "true-end", or "" for nothing.
+	// Awaits is what the operator needs from a person before it can take part: "vouch", "true-end", "upgrade", or "" for nothing.
 	Awaits string
 	// Outgoing is set, even beside Err, while the shard has yet to take up a change of this seat's key, if the old key's operator answers.
 	Outgoing *Outgoing
@@ -131,7 +133,7 @@ func StatusOf(ctx context.Context, s *conn.Server) Status {
 		links = append(links, time.Duration(microseconds)*time.Microsecond)
 	}
 	return Status{
-		Version: m.Release, Links: links, Lanes: m.Lanes, Unproven: m.Unproven, Awaits: m.Awaits.String(),
+		Version: m.Release, Revision: m.Revision, Links: links, Lanes: m.Lanes, Unproven: m.Unproven, Awaits: m.Awaits.String(),
 		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint,
 		Epoch: m.Epoch, View: m.View, Leader: m.Leader, Height: m.Height, Waiting: m.Waiting, Present: m.Present, Convicted: m.Convicted,
 		PagesHave: m.PagesHave, PagesWant: m.PagesWant, BytesFetched: m.BytesFetched,

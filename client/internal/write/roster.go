@@ -18,29 +18,40 @@ import (
 
 // ChangeRoster submits the next roster, signed by the offline keys, and hands the certified change to every shard.
 func (wr *Writer) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
-	return wr.changeRoster(ctx, r, false, false)
+	return wr.changeRoster(ctx, r, waiver{}, false)
 }
 
 // HandOverSeat is Save for a change of roster whose seat will stay live: the outgoing operator runs until its epoch has ended, and the new key has
 // a directory that is prepared for it, or the outgoing one's.
 func (wr *Writer) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome, error) {
-	return wr.saveRoster(ctx, r, true)
+	return wr.saveRoster(ctx, r, waiver{handover: true})
 }
 
-func (wr *Writer) saveRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
+// ReviseWithout is Save for a change of roster that raises the revision of the rules, although some seats may be unable to follow.
+func (wr *Writer) ReviseWithout(ctx context.Context, r *record.Record, seats roster.Set) (*Outcome, error) {
+	return wr.saveRoster(ctx, r, waiver{excused: seats})
+}
+
+// A waiver is what the submitter of a change of roster answers for, so that it is not checked.
+type waiver struct {
+	handover bool       // the seat that changes hands stays live
+	excused  roster.Set // these seats need not be able to run the new revision
+}
+
+func (wr *Writer) saveRoster(ctx context.Context, r *record.Record, waived waiver) (*Outcome, error) {
 	if err := wr.permit(r); err != nil {
 		return nil, err
 	}
-	return wr.changeRoster(ctx, r, handover, true)
+	return wr.changeRoster(ctx, r, waived, true)
 }
 
-func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, patient bool) (*Outcome, error) {
+func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, waived waiver, patient bool) (*Outcome, error) {
 	if r.Name != record.RosterName {
 		return nil, &fault.RefusedError{Reason: roster.ErrBadRoster}
 	}
-	tooFew, late := wr.canSpare(ctx, r, handover), wr.awaitShards(ctx, r)
+	tooFew, late := wr.canSpare(ctx, r, waived), wr.awaitShards(ctx, r)
 	if followsAChange := r.Version > 2; tooFew != nil && late == nil && followsAChange { // Nobody is live while that one takes effect.
-		tooFew = wr.canSpare(ctx, r, handover)
+		tooFew = wr.canSpare(ctx, r, waived)
 	}
 	if err := cmp.Or(tooFew, late); err != nil {
 		return nil, err
@@ -67,7 +78,7 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, handover, 
 
 // canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
 // outgoing operator stays, under its new key. That is so for one seat only, however many the change moves.
-func (wr *Writer) canSpare(ctx context.Context, change *record.Record, handover bool) error {
+func (wr *Writer) canSpare(ctx context.Context, change *record.Record, waived waiver) error {
 	accounts := wr.surveyor.Status(ctx)
 	present := wr.Verifier.Roster()
 	if change.Version > present.Version()+1 { // The operators may have the roster before it all the same, and would take it unchecked.
@@ -77,11 +88,16 @@ func (wr *Writer) canSpare(ctx context.Context, change *record.Record, handover 
 	if err != nil {
 		return nil // it has been made already, or the operators will say what is wrong with it
 	}
+	if next.Rules.Revision > present.Rules.Revision {
+		if err := canFollow(accounts, next, waived.excused); err != nil {
+			return err
+		}
+	}
 	staying, handedOver := make([]int, len(wr.Shards)), make([]bool, len(wr.Shards))
 	for _, a := range accounts {
 		was, will := a.Operator, next.Operators[a.Seat]
 		stays := was.Key == will.Key && was.SealingKey == will.SealingKey && was.Addrs[a.Shard] == will.Addrs[a.Shard]
-		if a.State == wire.Live.String() && (stays || handover && !handedOver[a.Shard]) {
+		if a.State == wire.Live.String() && (stays || waived.handover && !handedOver[a.Shard]) {
 			staying[a.Shard]++
 			handedOver[a.Shard] = handedOver[a.Shard] || !stays
 		}

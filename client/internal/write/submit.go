@@ -17,7 +17,7 @@ import (
 // SaveAfter is Save for a caller that has the record which r follows.
 func (wr *Writer) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
 	if r.Name == record.RosterName {
-		return wr.saveRoster(ctx, r, false)
+		return wr.saveRoster(ctx, r, waiver{})
 	}
 	if err := wr.permitCall(ctx, r); err != nil {
 		return nil, err

@@ -22,15 +22,10 @@ import (
 func (a *App) RosterCommand() *cobra.Command {
 	sign := a.own.SignCommand()
 	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
-	submit := a.own.SubmitCommand()
-	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off because the command
-	// cannot check the promise, and the registry stops if it is broken. Give it only if both of the conditions in its help hold. No gain
-	// was measured; see journal/changing-the-roster.md and journal/bugs/moved-seat-counted.md.
-	submit.Flags().BoolVar(&a.own.Handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
 	return shell.Group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
 of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.
 docs/recovery.md has the whole procedure.`,
-		a.rosterShowCommand(), a.rosterProposeCommand(), a.rosterAmendCommand(), sign, submit)
+		a.rosterShowCommand(), a.rosterProposeCommand(), a.rosterAmendCommand(), sign, a.rosterSubmitCommand())
 }
 
 func (a *App) rosterShowCommand() *cobra.Command {

@@ -67,6 +67,10 @@ func (w *writer) explain(err error) error {
 		return exit.Errorf(exit.NoOwner, "%s has never been claimed, so claim it without --from.", w.target)
 	case errors.Is(err, client.ErrTaken):
 		return exit.Errorf(exit.Lost, "%s has an owner. To see who: ark lookup %[1]s", w.target)
+	case errors.Is(err, client.ErrLagging):
+		return exit.Errorf(exit.Unavailable, "nothing was written, since %s.\n"+
+			"Submit it again once they have upgraded and \"ark status\" shows them, or leave them behind with \"ark roster submit --without\".",
+			shell.OneLine(refused.Reason.Error()))
 	case refused.Temporary():
 		return exit.Errorf(exit.Unavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err)
 	case exit.Of(refused) == exit.Usage:

@@ -3,19 +3,22 @@
 package own
 
 import (
+	"context"
 	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/record"
 )
 
 // An App is one run of a command that writes.
 type App struct {
 	*home.Home
+	// SaveRoster, unless it is nil, saves a change of roster in place of the client's usual call.
+	SaveRoster func(*client.Client, context.Context, *record.Record) (*client.Outcome, error)
 
 	claimAt      time.Time       // when to send the command's claim; zero for at once
 	lastProgress client.Progress // the last that was shown
-	Handover     bool            // the write is a change of roster whose new key takes over the old key's directory
 	hasWarned    bool            // the claim's data is being checked a second time
 	others       *otherNames     // nil unless the write is one of a Batch
 }

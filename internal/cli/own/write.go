@@ -114,8 +114,8 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 			return err
 		}
 		writes := a.newWriter(c)
-		if a.Handover {
-			writes.Registry = handingOver{c}
+		if a.SaveRoster != nil {
+			writes.Registry = governing{c, a}
 		}
 		if w.turn, err = writes.Take(ctx, name); errors.Is(err, context.Canceled) {
 			return fmt.Errorf("nothing was written: %w", shell.ErrInterrupted)
@@ -151,12 +151,15 @@ func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (b
 	}
 }
 
-// handingOver saves a change of roster whose seat stays live.
-type handingOver struct{ *client.Client }
+// governing saves a change of roster by App.SaveRoster.
+type governing struct {
+	*client.Client
+	app *App
+}
 
-func (c handingOver) SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error) {
+func (c governing) SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error) {
 	if r.Name == record.RosterName {
-		return c.HandOverSeat(ctx, r)
+		return c.app.SaveRoster(c.Client, ctx, r)
 	}
 	return c.Client.SaveAfter(ctx, prev, r)
 }

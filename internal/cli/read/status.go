@@ -49,6 +49,7 @@ type operatorView struct {
 	Fetched     uint64        `json:"bytes_fetched"`
 	Accuses     []string      `json:"accuses,omitempty"`
 	Version     string        `json:"version,omitempty"`
+	Revision    int           `json:"highest_revision,omitzero"`
 	LinksMS     []float64     `json:"links_ms,omitempty"` // by seat; 0 for itself, and for those in CannotReach
 	CannotReach []string      `json:"cannot_reach,omitempty"`
 }
@@ -89,7 +90,7 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, Unproven: s.Unproven, Awaits: s.Awaits, RoundTripMS: s.RoundTrip.Seconds() * 1000,
 		Roster: s.Roster, Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting, LaneBytes: s.Lanes,
 		Accuses:   shell.OperatorNames(r, s.Convicted),
-		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
+		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version, Revision: s.Revision,
 	}
 	for seat, roundTrip := range s.Links[:min(len(s.Links), len(r.Operators))] {
 		view.LinksMS = append(view.LinksMS, roundTrip.Seconds()*1000)
@@ -194,6 +195,9 @@ func (a *App) status(ctx context.Context, c *client.Client, links, lanes bool) e
 		for _, rescue := range shell.ViewRescues(v) {
 			a.Field("rescued", rescue)
 		}
+		if upgrade := describeUpgrade(v.Roster(), all); upgrade != "" {
+			a.Field("upgrade", upgrade)
+		}
 		for _, shard := range shards {
 			a.printShard(shard)
 			a.printAwaited(shard)
@@ -267,6 +271,7 @@ func (a *App) printAwaited(s shardView) {
 			"  ark operator vouch --config FILE"},
 		{wire.ATrueEnd, "Its administrator asks the outgoing party for the \"end\" in that operator's log, and starts it again with:\n" +
 			"  ark operator run --config FILE --true-end DIGEST"},
+		{wire.AnUpgrade, "Each administrator installs a release that can run the roster's revision of the rules, and restarts the operator."},
 	} {
 		var names []string
 		for _, o := range s.Operators {

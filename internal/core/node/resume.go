@@ -10,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/trust"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A resumption is how an operator gets to where it can begin a term. It needs three things:
@@ -271,6 +272,12 @@ func (n *Node) join() {
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
+	case current.Rules.NeedsUpgrade(): // By older rules it would sign other winners and checkpoints than its peers, and so be a liar.
+		if n.waitedIn != e.Number {
+			n.waitedIn = e.Number
+			w.Log.Error("this operator takes no part until it is upgraded, since its release cannot run the roster's revision of the rules",
+				"roster", e.Roster, "revision", current.Rules.Revision, "highest", roster.NewestRevision)
+		}
 	case n.signer.MayHaveDisavowed(e.Roster): // Only a later change has brought it back, and it waits for that one's epoch.
 	case n.signer.HasLeft(e.Roster, e.Number): // A retired key has shown it two chains. It waits for a checkpoint of a later roster.
 	case n.signer.Lost && n.lag() > uint64(w.Kept): // It may never get nearer to a busy shard, and must have its grant before it is needed.

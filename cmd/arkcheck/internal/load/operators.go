@@ -21,12 +21,16 @@ func (l *Load) Roster() *roster.Roster { return l.clients[Observer].Verifier().R
 // ChangeRoster submits a change until it is certified, calls meanwhile, and waits for a new epoch, as docs/recovery.md says to.
 // Failing at either is recorded as a lack of progress.
 func (l *Load) ChangeRoster(ctx context.Context, change *record.Record, meanwhile func()) bool {
+	return l.changeRoster(ctx, change, meanwhile, l.clients[Observer].HandOverSeat)
+}
+
+func (l *Load) changeRoster(ctx context.Context, change *record.Record, meanwhile func(), submit func(context.Context, *record.Record) (*client.Outcome, error)) bool {
 	window := history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: change.Name, Note: "a change of roster"}
 	epoch := l.Foremost(ctx).Epoch
 	changed := insist(ctx, func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, attempt)
 		defer cancel()
-		_, err := l.clients[Observer].HandOverSeat(ctx, change)
+		_, err := submit(ctx, change)
 		if err != nil {
 			window.Error = err.Error()
 		}

@@ -196,6 +196,19 @@ func (c *Cluster) DraftNewKey(present *roster.Roster, seat int) (keyFile string,
 	return keyFile, change
 }
 
+// DraftRevision returns a change of roster to another revision of the rules, which all the offline keys needed have signed, or nil.
+func (c *Cluster) DraftRevision(present *roster.Roster, revision int) *record.Record {
+	genesis, rules := new(roster.Genesis), present.Rules
+	rules.Revision = revision
+	content, err := present.Amend(rules)
+	if !c.try(err) || !c.try(json.Unmarshal(c.Genesis, genesis)) {
+		return nil
+	}
+	change, err := content.Sign(genesis.ID(), present.Record, c.workload.OfflineKeys(present.Size().Quorum())...)
+	c.try(err)
+	return change
+}
+
 // Rekey stops a seat as systemd would, and has it sign with the key in a file from its next start, on the same directory.
 func (c *Cluster) Rekey(seat int, keyFile string) {
 	c.Install(seat, c.operators[seat].program)

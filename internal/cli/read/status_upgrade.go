@@ -1,0 +1,32 @@
+package read
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/roster"
+)
+
+// describeUpgrade says who has yet to state, in every shard, that it can run the revision after the roster's. It returns "" if no
+// operator can. A liar may state any number, so no later revision is reported on.
+func describeUpgrade(r *roster.Roster, all []client.Status) string {
+	next := r.Rules.Revision + 1
+	var able, lagging roster.Set
+	for _, s := range all {
+		if s.Revision >= next {
+			able = able.With(s.Seat)
+		} else {
+			lagging = lagging.With(s.Seat)
+		}
+	}
+	switch {
+	case able == 0:
+		return ""
+	case lagging == 0:
+		return fmt.Sprintf("every operator can run revision %d, so the parties can switch: ark roster amend --revision %[1]d", next)
+	}
+	return fmt.Sprintf("%d of %d operators can run revision %d, which waits for %s",
+		int(r.Size())-lagging.Len(), r.Size(), next, shell.OneLine(strings.Join(shell.OperatorNames(r, lagging), ", ")))
+}
