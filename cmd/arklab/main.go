@@ -42,7 +42,8 @@ func root() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 		PersistentPreRunE: checkOutputs,
 	}
-	cmd.AddCommand(benchCommand(), dnsCommand(), upCommand(), checkCommand(), mergeCommand(), verdictCommand(), breakdownCommand(), plotCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand(), porterCommand())
+	cmd.AddCommand(benchCommand(), dnsCommand(), upCommand(), checkCommand(), mergeCommand(), verdictCommand(), breakdownCommand(), plotCommand(), curveCommand())
+	cmd.AddCommand(genesisCommand(), nodeCommand(), mirrorCommand(), newKeyCommand(), forwardCommand(), porterCommand())
 	return cmd
 }
 

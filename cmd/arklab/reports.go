@@ -121,6 +121,47 @@ spent their cores. A figure of several machines is given for the middle one, for
 	}
 }
 
+// checkPicture takes the place of checkOutputs, which lets only JSON be replaced.
+func checkPicture(cmd *cobra.Command, _ []string) error {
+	if out := cmd.Flag("out").Value.String(); filepath.Ext(out) != ".svg" {
+		return fmt.Errorf("--out %s: choose a name that ends in .svg, since other files are never overwritten", out)
+	}
+	return nil
+}
+
+func curveCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "curve RUN... --out FILE.svg",
+		Short: "Draw the rate and the latency of claims against the number of shards",
+		Long: `Draw the rate and the latency of claims against the number of shards, with a column for each phase, and print the same figures as a
+table. The runs must be of one workload, scaled by their numbers of shards.
+
+` + runsHelp,
+		Example:           "  arklab curve '1/r*.json' '4/r*.json' '16/r*.json' '32/r*.json' --out shards.svg",
+		Args:              cobra.MinimumNArgs(2),
+		PersistentPreRunE: checkPicture,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			runs, err := readRuns(args)
+			if err != nil {
+				return err
+			}
+			curve, err := plot.NewGrowth(runs)
+			if err != nil {
+				return err
+			}
+			var svg bytes.Buffer
+			if err := curve.Draw(&svg); err != nil {
+				return err
+			}
+			curve.Table(cmd.OutOrStdout())
+			return os.WriteFile(out, svg.Bytes(), 0o644)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "curve.svg", "write to `FILE`")
+	return cmd
+}
+
 func plotCommand() *cobra.Command {
 	var options plot.Options
 	var out string
@@ -131,15 +172,9 @@ func plotCommand() *cobra.Command {
 		Long: `Draw the latency and the rates of each second of some runs, side by side and to one scale, with their phases, faults and attacks.
 
 ` + runsHelp,
-		Example: "  arklab plot 'Two leaders die=parts/r*.json' --mark '10=both killed' --out leader.svg",
-		Args:    cobra.MinimumNArgs(1),
-		// This takes the place of checkOutputs, which lets only JSON be replaced.
-		PersistentPreRunE: func(*cobra.Command, []string) error {
-			if filepath.Ext(out) != ".svg" {
-				return fmt.Errorf("--out %s: choose a name that ends in .svg, since other files are never overwritten", out)
-			}
-			return nil
-		},
+		Example:           "  arklab plot 'Two leaders die=parts/r*.json' --mark '10=both killed' --out leader.svg",
+		Args:              cobra.MinimumNArgs(1),
+		PersistentPreRunE: checkPicture,
 		RunE: func(_ *cobra.Command, args []string) error {
 			runs, err := readRuns(args)
 			if err != nil {

@@ -51,6 +51,55 @@ one 1 undelayed      500       -       -       -    0.00%          4  parts 2
 	}
 }
 
+// inShards writes the reports of two parts of a run in which shard k takes k+1 seconds, and returns a pattern for them. The last shard
+// leaves one claim in ten unresolved.
+func inShards(t *testing.T, shards int) string {
+	dir := t.TempDir()
+	for part := range 2 {
+		recorder, r := report.NewRecorder(1, time.Minute), report.New()
+		recorder.SetShards(shards)
+		for i := range 100 * shards {
+			ticket := report.Ticket{Class: report.ClaimUncontested, Shard: i / 100}
+			recorder.Offer(ticket)
+			if ticket.Shard < shards-1 || i%10 > 0 {
+				recorder.Complete(ticket, time.Duration(ticket.Shard+1)*time.Second)
+			}
+		}
+		r.Workload, r.Shards, r.Seconds, r.PhaseEnds, r.Hardware = "curve", shards, 2, []float64{2}, []string{"any"}
+		r.AddPeriods(recorder.Periods())
+		if err := r.Write(filepath.Join(dir, fmt.Sprint("r", part, ".json"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return filepath.Join(dir, "r*.json")
+}
+
+func TestPartsAreMergedByShard(t *testing.T) {
+	parts, _ := filepath.Glob(inShards(t, 3))
+	got, err := arklab(t, append([]string{"merge"}, parts...)...)
+	for _, want := range []string{"claims' p99 by shard: 1000 2000 3000\n", "refused or unresolved by shard: 0 0 20\n"} {
+		if err != nil || !strings.Contains(got, want) {
+			t.Errorf("%v, and no %q in\n%s", err, want, got)
+		}
+	}
+}
+
+func TestCurveOfRunsWithMoreShards(t *testing.T) {
+	one, out := inShards(t, 1), filepath.Join(t.TempDir(), "curve.svg")
+	const want = "| 1 | 100 | 90.00% | 1,000 | 1,000 | 1,000 |\n| 4 | 400 | 97.50% | 2,007 | 4,000 | 4,000 |\n"
+	if got, err := arklab(t, "curve", inShards(t, 4), one, "--out", out); err != nil || !strings.HasSuffix(got, want) {
+		t.Errorf("%v, and\n%s\nwhich should end in\n%s", err, got, want)
+	}
+	if svg, _ := os.ReadFile(out); !strings.Contains(string(svg), ">100 for each shard<") {
+		t.Errorf("the picture lacks its title: %s", svg)
+	}
+	for _, other := range []string{one, siegeInParts(t)} {
+		if _, err := arklab(t, "curve", one, other, "--out", out); err == nil {
+			t.Errorf("%s and %s make a curve", one, other)
+		}
+	}
+}
+
 func TestPlotOfParts(t *testing.T) {
 	parts, out := siegeInParts(t), filepath.Join(t.TempDir(), "plot.svg")
 	words := func(args ...string) []string {

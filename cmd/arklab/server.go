@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -122,6 +124,7 @@ type serverFlags struct {
 	genesis, wan, cache, key string
 	trusted                  []string
 	first, supervised, only  bool
+	second                   bool
 	startAt                  float64
 }
 
@@ -149,26 +152,69 @@ func mirrorCommand() *cobra.Command {
 	// --upstream overrides the mirrors' own choice, which journal/one-feed-for-a-city.md measures. It is off so that runs are alike; give it
 	// to try another arrangement.
 	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS` (default: one that it finds)")
+	// --shard lets a small machine serve a part of a registry of many shards. It is off because clients must then find out by trial which
+	// mirror has which shard. A relay is listed for all shards, so give it only to other mirrors.
+	cmd.Flags().IntSliceVar(&f.Shards, "shard", nil, "follow and serve only these `SHARDS` (default: all)")
 	return cmd
+}
+
+func newKeyCommand() *cobra.Command {
+	f := &serverFlags{}
+	f.Mirror = -1
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "new-key WORKLOAD.json --genesis FILE --seat N",
+		Short: "Give a seat of a running cluster its second key",
+		Long: `Make a cluster's first change of roster, which gives a seat a second key that is derived from the workload's seed. It ends when
+every shard has the change, and may run on all of the seat's machines at once. Then start the seat's servers again with --second-key,
+and its operators with --init and an empty directory.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := f.complete(args); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			began := time.Now()
+			if err := cluster.GiveSecondKey(ctx, f.Workload, f.Genesis, f.Links, f.Seat); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "every shard has a new key for operator %d, after %.1f s\n", f.Seat, time.Since(began).Seconds())
+			return nil
+		},
+	}
+	f.registerCluster(cmd)
+	cmd.Flags().IntVar(&f.Seat, "seat", 0, "the seat, from 0")
+	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to keep trying")
+	cmd.MarkFlagRequired("seat")
+	return cmd
+}
+
+// registerCluster adds the flags that say which cluster this is, and how it is reached. --wan and --network are as for a whole cluster,
+// where main.go explains them.
+func (f *serverFlags) registerCluster(cmd *cobra.Command) {
+	f.workload.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the genesis `FILE`")
+	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
+	flags.Var(networkFlag{&f.Links.Packets}, "network", "packets: delay nothing, and dial from the lab's addresses in 10.0.0.0/8")
+	statedFlag(cmd, &f.Links.Stated)
 }
 
 func (f *serverFlags) command(use, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\nIt prints its state and its costs each second, as a line of JSON.", Args: cobra.ExactArgs(1), RunE: f.run}
-	f.workload.register(cmd)
+	f.registerCluster(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the genesis `FILE`")
 	flags.StringVar(&f.Dir, "dir", "", "the data `DIR`")
 	// --init and --init-only let an operator vote without rejoining. They are off because an operator that has lost its disk must not pass
 	// for a new one. Give one of them at a seat's first start, and never again. No gain was measured; journal/bugs/old-disks.md says how far
 	// such a directory is believed.
 	flags.BoolVar(&f.first, "init", false, "this is the first start; without it, an empty directory means lost memory")
 	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")
-	// --preload-cache is as for the genesis, above. --wan, --network, --trusted and --profile are as for a whole cluster, where main.go and
+	flags.BoolVar(&f.second, "second-key", false, "the seat has its second key, by \"arklab new-key\": be its honest newcomer, or one of its relays")
+	// --preload-cache is as for the genesis, above. --trusted and --profile are as for a whole cluster, where main.go and
 	// bench.go explain them.
 	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
-	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
-	flags.Var(networkFlag{&f.Links.Packets}, "network", "packets: delay nothing, and dial from the lab's addresses in 10.0.0.0/8")
-	statedFlag(cmd, &f.Links.Stated)
 	flags.StringVar(&f.Listen, "listen", "", "listen at `ADDR` (default: as in the genesis file)")
 	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
@@ -190,13 +236,19 @@ func (f *serverFlags) complete(args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if r := f.Genesis.Roster; f.Seat < 0 || f.Seat >= int(r.Size()) || f.Shard < 0 || f.Shard >= r.Shards() || f.Mirror >= len(f.Genesis.Mirrors) {
+	r := f.Genesis.Roster
+	noShard := func(shard int) bool { return shard < 0 || shard >= r.Shards() }
+	noSeat := f.Seat < 0 || f.Seat >= int(r.Size())
+	if noSeat || slices.ContainsFunc(append(f.Shards, f.Shard), noShard) || f.Mirror >= len(f.Genesis.Mirrors) {
 		return fmt.Errorf("%s has %d seats, %d shards and %d mirrors, each numbered from 0", f.genesis, r.Size(), r.Shards(), len(f.Genesis.Mirrors))
 	}
 	if f.Genesis.Roster.Operators[0].Key != f.Workload.OperatorKey(0).Public() {
 		return fmt.Errorf("%s was not derived from this workload's seed", f.genesis)
 	}
-	f.Key = f.Workload.OperatorKey(f.Seat)
+	f.Key = f.Workload.OperatorKey(f.City())
+	if f.second {
+		f.Key = f.Workload.SecondKey(f.City())
+	}
 	if f.key != "" {
 		f.Key, err = keyfile.Read(f.key)
 		if err != nil {

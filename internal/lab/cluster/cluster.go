@@ -197,7 +197,7 @@ func (c *Cluster) seat(seats ...int) (processes []*process) {
 	return processes
 }
 
-func (c *Cluster) honest(p *process) bool { return c.Workload.Liar(p.Server.city()) == nil }
+func (c *Cluster) honest(p *process) bool { return c.Workload.Liar(p.Server.City()) == nil }
 
 // Profile starts profiles, in dir, of one honest operator that no fault is aimed at and one honest mirror.
 func (c *Cluster) Profile(dir string) (stop func()) {

@@ -28,7 +28,7 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, end time.Duration, 
 	var liars sync.WaitGroup
 	defer liars.Wait()
 	for _, p := range c.processes {
-		if role := c.Workload.Liar(p.Server.city()); role != nil {
+		if role := c.Workload.Liar(p.Server.City()); role != nil {
 			liars.Go(func() {
 				begun := reach(role.From)
 				if begun {

@@ -32,8 +32,8 @@ func GangConfig(w *workload.Workload, genesis *roster.Genesis, behaviours []stri
 
 // recruit returns what stands between the server and its connections: nothing, unless a liar runs it.
 func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error) {
-	role := s.Workload.Liar(s.city())
-	newcomer := s.Mirror < 0 && s.Key.Public() != s.Genesis.Roster.Operators[s.Seat].Key
+	role := s.Workload.Liar(s.City())
+	newcomer := s.Key.Public() != s.Genesis.Roster.Operators[s.City()].Key
 	if role == nil || newcomer {
 		return nil, nil
 	}
@@ -66,7 +66,7 @@ func (s *Server) shareMob(cfg *gang.Config) {
 	cfg.Members = len(members)
 	cfg.Place = slices.IndexFunc(members, func(l workload.Liar) bool { return l.Operator == s.Seat })
 	for number := cfg.Place; number < s.Workload.MobAddresses && s.Workload.Mob == nil; number += cfg.Members {
-		cfg.Mob = append(cfg.Mob, s.network.Dialer(wan.Host{Kind: wan.Mob, City: s.city(), Number: number}))
+		cfg.Mob = append(cfg.Mob, s.network.Dialer(wan.Host{Kind: wan.Mob, City: s.City(), Number: number}))
 	}
 }
 
@@ -87,7 +87,7 @@ func Schedule(ctx context.Context, member *gang.Member, attack workload.Attack, 
 // CallOff ends the attacks of the determined liars, so that a run can make its last checks. Other liars go on lying.
 func (c *Cluster) CallOff() {
 	for _, p := range c.processes {
-		if role := c.Workload.Liar(p.Server.city()); role != nil && role.Determined() {
+		if role := c.Workload.Liar(p.Server.City()); role != nil && role.Determined() {
 			c.order(p, func(o *Orders) { o.Relent = true })
 		}
 	}

@@ -83,21 +83,31 @@ func (c *Cluster) changeRoster(ctx context.Context, seat int) (keyPath string, e
 	if err != nil {
 		return "", err
 	}
-	if err := c.submit(ctx, seat, change); err != nil {
+	matrix, err := wan.Read(c.WANPath, int(workload.Operators))
+	if err != nil {
+		return "", err
+	}
+	if err := submitChange(ctx, c.Genesis, wan.Links{Matrix: matrix, Packets: c.Packets}, seat, change); err != nil {
 		return "", err
 	}
 	c.clerk.roster, err = roster.Parse(change)
 	return keyPath, err
 }
 
-// submit offers a change of roster from a client in a city, again and again until every shard has it.
-func (c *Cluster) submit(ctx context.Context, city int, change *record.Record) error {
-	matrix, err := wan.Read(c.WANPath, int(workload.Operators))
+// GiveSecondKey makes a registry's first change of roster, which gives a seat to its second key. The change is the same wherever it is
+// derived, so all of the seat's machines can make it at once, and each then knows when to start its newcomer.
+func GiveSecondKey(ctx context.Context, w *workload.Workload, genesis *roster.Genesis, links wan.Links, seat int) error {
+	change, err := rig.GiveSeat(genesis.ID(), genesis.Roster, seat, w.SecondKey(seat), w.OfflineKeys(w.Size().Quorum()))
 	if err != nil {
 		return err
 	}
-	network := wan.Links{Matrix: matrix, Packets: c.Packets}.Network(c.Genesis)
-	submitter, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: c.Genesis, Memory: client.NoMemory, Dial: network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: clerkNumber})})
+	return submitChange(ctx, genesis, links, seat, change)
+}
+
+// submitChange offers a change of roster from a client in a city, again and again until every shard has it.
+func submitChange(ctx context.Context, genesis *roster.Genesis, links wan.Links, city int, change *record.Record) error {
+	dial := links.Network(genesis).Dialer(wan.Host{Kind: wan.Client, City: city, Number: clerkNumber})
+	submitter, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: genesis, Memory: client.NoMemory, Dial: dial})
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (all Accounts) Stages(earlier Accounts, seconds float64) (stages report.Sta
 		if !now.Honest || now.Core == nil || !now.sameLife(then) || seconds <= 0 {
 			continue
 		}
-		own := report.OperatorStages{Seat: now.Number, Loop: (now.Strain.Busy - then.Strain.Busy) / seconds}
+		own := report.OperatorStages{Seat: now.Number, Shard: now.Shard, Loop: (now.Strain.Busy - then.Strain.Busy) / seconds}
 		for stage := range world.Stages {
 			timing, worst := now.Core.Stages[stage].Since(then.Core.Stages[stage]), &stages.Times[stage]
 			t := report.StageTime{Stage: stage.String(), P50: timing.Quantile(0.5), P99: timing.Quantile(0.99)}
@@ -43,8 +43,8 @@ func (all Accounts) Machines(earlier Accounts, phase int, seconds float64) (mach
 	for i, now := range all {
 		if then := earlier[i]; now.Honest && now.sameLife(then) && now.Machine != (report.Reading{}) {
 			m := now.Machine.Since(then.Machine, seconds)
-			if m.Phase, m.Role, m.Number = phase, report.HonestOperator, now.Number; now.Shard < 0 {
-				m.Role = report.Mirror
+			if m.Phase, m.Role, m.Number = phase, report.Mirror, now.Number; now.Shard >= 0 {
+				m.Role, m.Shard = report.HonestOperator, now.Shard
 			}
 			machines = append(machines, m)
 		}

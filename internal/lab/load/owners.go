@@ -137,6 +137,7 @@ func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
 
 // write starts the change of an owner that is marked busy.
 func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
+	ticket.Shard = l.shardOf(o.name)
 	if o.unsure {
 		l.consult(l.cityNear(c.caller.city), o.name, func(op check.Op) {
 			l.Checker.Add(&op)

@@ -199,15 +199,10 @@ func Draw(w io.Writer, runs []Run, o Options) error {
 		heading(page, top, row)
 		top -= headingHeight
 		for column, plot := range row.plots(runs, o) {
-			each := (width - margin) / vg.Length(len(runs))
-			left := vg.Length(column) * each
-			cell := draw.Canvas{Canvas: svg, Rectangle: vg.Rectangle{Min: vg.Point{X: left, Y: top - row.height}, Max: vg.Point{X: left + each, Y: top}}}
-			// The plots of a column must begin at one place, however wide the numbers on their axes are.
-			cell.Min.X += gutter - (plot.DataCanvas(cell).Min.X - left)
-			plot.Draw(cell)
+			area := drawInColumn(page, plot, column, len(runs), top, row.height)
 			if i == 0 {
-				page.FillText(lettering(13, ink), vg.Point{X: left + gutter, Y: height - 15}, runs[column].title(o))
-				nameMarks(plot.DataCanvas(cell), plot, runs[column].Marks)
+				page.FillText(lettering(13, ink), vg.Point{X: area.Min.X, Y: height - 15}, runs[column].title(o))
+				nameMarks(area, plot, runs[column].Marks)
 			}
 		}
 		top -= row.height

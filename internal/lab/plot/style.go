@@ -127,6 +127,17 @@ func heading(page draw.Canvas, top vg.Length, p panel) {
 	}
 }
 
+// drawInColumn draws a plot in one of so many columns, and returns the area of its curves.
+func drawInColumn(page draw.Canvas, plot *gonum.Plot, column, columns int, top, height vg.Length) draw.Canvas {
+	each := (width - margin) / vg.Length(columns)
+	left := vg.Length(column) * each
+	cell := draw.Canvas{Canvas: page.Canvas, Rectangle: vg.Rectangle{Min: vg.Point{X: left, Y: top - height}, Max: vg.Point{X: left + each, Y: top}}}
+	// The plots of a column must begin at one place, however wide the numbers on their axes are.
+	cell.Min.X += gutter - (plot.DataCanvas(cell).Min.X - left)
+	plot.Draw(cell)
+	return plot.DataCanvas(cell)
+}
+
 // A backdrop is what lies behind a run's curves: the grid, the ends of the phases, and the marks.
 type backdrop struct{ *report.Report }
 

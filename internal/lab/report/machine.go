@@ -68,7 +68,8 @@ const (
 type Machine struct {
 	Phase  int    `json:"phase"` // from 0
 	Role   string `json:"role"`
-	Number int    `json:"number"` // the seat, the mirror or the part
+	Number int    `json:"number"`         // the seat, the mirror or the part
+	Shard  int    `json:"shard,omitzero"` // an operator's
 
 	// These are in cores. Other is the kernel's work for the network, and other programs. Withheld is what the host of a virtual machine kept back.
 	Own      float64 `json:"own_cores"`

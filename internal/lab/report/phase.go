@@ -84,6 +84,9 @@ func (p *Period) Sum(of ...Class) *Stats {
 	return all
 }
 
+// Claims returns the stats of the three classes of claims as one.
+func (p *Period) Claims() *Stats { return p.Sum(claimClasses[:]...) }
+
 // A Span holds the operations of a phase or of a second, and again those that no thief could delay.
 type Span struct {
 	Period
@@ -108,6 +111,8 @@ type Phase struct {
 	OneShot Period `json:"one_shot"`
 	// Cities holds the operations by the city of their client.
 	Cities []Period `json:"cities,omitempty"`
+	// Shards holds them by the shard of their name, if there are several.
+	Shards []Period `json:"shards,omitempty"`
 }
 
 func (p *Phase) merge(q *Phase) {
@@ -115,6 +120,7 @@ func (p *Phase) merge(q *Phase) {
 	p.Races.merge(&q.Races)
 	p.OneShot.merge(&q.OneShot)
 	p.Cities = mergeEach(p.Cities, q.Cities, (*Period).merge)
+	p.Shards = mergeEach(p.Shards, q.Shards, (*Period).merge)
 }
 
 // mergeEach merges two lists place by place, and lengthens the first if it is the shorter.

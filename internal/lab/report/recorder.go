@@ -19,6 +19,8 @@ type Recorder struct {
 
 	delayed   roster.Set // cities
 	undelayed []row      // the seconds again, without those cities; nil if there are none
+
+	shards [][]row // the phases again, by shard; nil if the registry has only one
 }
 
 type bySort struct{ resident, oneShot row }
@@ -42,12 +44,23 @@ func (r *Recorder) SetDelayed(cities roster.Set) {
 	}
 }
 
+// SetShards says how many shards the registry has. It must be called before anything is counted.
+func (r *Recorder) SetShards(shards int) {
+	if shards == 1 {
+		return
+	}
+	for range r.phases {
+		r.shards = append(r.shards, make([]row, shards))
+	}
+}
+
 // A Ticket stands for an operation that has been offered. It is unresolved until it is completed or refused.
 type Ticket struct {
 	Class   Class
 	Phase   int
 	Due     time.Duration
 	City    int
+	Shard   int  // of its name
 	OneShot bool // its client connected for this one operation
 	Victim  bool // it is a lookup or an update of a name that the liars try to freeze
 }
@@ -69,7 +82,11 @@ func (r *Recorder) count(t Ticket, change func(*cell)) {
 	if t.OneShot {
 		inPhase = &r.phases[t.Phase][t.City].oneShot
 	}
-	for _, row := range r.inSeconds(append(make([]*row, 0, 3), inPhase), t.City, t.Due) {
+	rows := append(make([]*row, 0, 4), inPhase)
+	if r.shards != nil {
+		rows = append(rows, &r.shards[t.Phase][t.Shard])
+	}
+	for _, row := range r.inSeconds(rows, t.City, t.Due) {
 		change(&row[t.Class])
 		switch {
 		case t.Victim && t.Class == Lookup:
@@ -150,6 +167,11 @@ func (r *Recorder) phase(cities *[workload.Operators]bySort) Phase {
 func (r *Recorder) Periods() (phases []Phase, series []Span) {
 	for i := range r.phases {
 		phases = append(phases, r.phase(&r.phases[i]))
+	}
+	for i, shards := range r.shards {
+		for shard := range shards {
+			phases[i].Shards = append(phases[i].Shards, period(&shards[shard]))
+		}
 	}
 	busy := 0
 	for i := range r.seconds {

@@ -18,6 +18,7 @@ type Stages struct {
 // OperatorStages are those of one operator.
 type OperatorStages struct {
 	Seat  int         `json:"seat"`
+	Shard int         `json:"shard,omitzero"`
 	Times []StageTime `json:"times"`
 	Loop  float64     `json:"loop_busy"`
 }

@@ -135,5 +135,23 @@ func (p *Phase) summary(number int, line func(format string, args ...any)) {
 	if claims > 0 {
 		line("%5d claims' p99 by city: %s", number, strings.Join(byCity, " "))
 	}
+	byShard := func(what string, figure func(*Period) float64) {
+		var figures []string
+		some := false
+		for i := range p.Shards {
+			f := figure(&p.Shards[i])
+			figures, some = append(figures, fmt.Sprintf("%.0f", f)), some || f > 0
+		}
+		if some {
+			line("%5d %s by shard: %s", number, what, strings.Join(figures, " "))
+		}
+	}
+	byShard("claims' p99", func(s *Period) float64 { return s.Claims().P99 })
+	byShard("updates' p99", func(s *Period) float64 { return s.Update.P99 })
+	byShard("lookups' p99", func(s *Period) float64 { return s.Lookup.P99 })
+	byShard("refused or unresolved", func(s *Period) float64 {
+		all := s.Sum(Lookup, ClaimUncontested, ClaimWon, ClaimLost, Update)
+		return float64(all.Offered - all.Completed)
+	})
 	p.Races.summary(number, line)
 }

@@ -41,7 +41,7 @@ func (p *Period) verdict() string {
 		return fmt.Sprintf("%.0f", p99)
 	}
 	refused, unresolved := 0.0, int64(0)
-	for _, s := range []*Stats{p.Sum(claimClasses[:]...), &p.Update, &p.Lookup} {
+	for _, s := range []*Stats{p.Claims(), &p.Update, &p.Lookup} {
 		refused, unresolved = max(refused, float64(s.Refused)/float64(max(s.Offered, 1))), unresolved+s.Unresolved
 	}
 	return fmt.Sprintf("%7s %7s %7s %7s %7.2f%% %10d",

@@ -27,10 +27,15 @@ func NewKey(dir string, registry record.Digest, present *roster.Roster, seat int
 	if err != nil {
 		return "", nil, err
 	}
+	change, err := GiveSeat(registry, present, seat, key, offline)
+	return path, change, err
+}
+
+// GiveSeat returns the change of roster that gives a seat to a key, as some offline keys have signed it.
+func GiveSeat(registry record.Digest, present *roster.Roster, seat int, key record.PrivateKey, offline []record.PrivateKey) (*record.Record, error) {
 	content, err := present.Replace(seat, WithKey(present.Operators[seat], key))
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	change, err := content.Sign(registry, present.Record, offline...)
-	return path, change, err
+	return content.Sign(registry, present.Record, offline...)
 }

@@ -12,6 +12,9 @@ import (
 // OperatorKey derives the first signing key of a seat.
 func (w *Workload) OperatorKey(seat int) record.PrivateKey { return w.Key("@operator", uint64(seat)) }
 
+// SecondKey derives the signing key that takes a seat over from its first, on separate machines.
+func (w *Workload) SecondKey(seat int) record.PrivateKey { return w.Key("@second", uint64(seat)) }
+
 // OfflineKey derives the key with which a seat signs changes of roster.
 func (w *Workload) OfflineKey(seat int) record.PrivateKey { return w.Key("@offline", uint64(seat)) }
 
