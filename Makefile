@@ -6,7 +6,7 @@ RACE   := .ci/race -timeout $(LIMIT)
 export PATH := $(PATH):/usr/sbin
 
 # These packages' tests read no real clock, and take every core that they can get.
-CLOCKLESS := ./cert/... ./seal/... ./internal/simd/... ./internal/core/... ./internal/lab/sim/... ./internal/layout/... ./internal/server/catchup/... ./internal/store/... ./internal/trust/...
+CLOCKLESS := ./cert/... ./internal/follow/... ./seal/... ./internal/simd/... ./internal/core/... ./internal/lab/sim/... ./internal/layout/... ./internal/server/catchup/... ./internal/store/... ./internal/trust/...
 # Most other tests start a registry, whose clients give up in real time. They run apart from those, and few at once. Left to
 # itself, go test would run as many packages as there are cores, and in each of them as many tests. See journal/steady.md.
 CLOCKED := $$(go list ./... | grep -vxF "$$(go list $(CLOCKLESS))")

@@ -6,7 +6,7 @@ import "fmt"
 // more of them. Whoever acted on a change and then forgot it would trust retired keys again, so the change takes effect only once store
 // has returned nil. Calls of store do not overlap, and must not call Follow. A reader that stops at a fork calls it with Heard.
 // Nothing is stored by default, since a Verifier has no disk. Call Keep in a server, so that a crash or a lost ledger does not bring back
-// its trust in retired keys. No gain was measured; see journal/bugs/five-seated-signers.md.
+// its trust in retired keys.
 func (v *Verifier) Keep(store func(changes []*Certified) error) {
 	v.adopting.Lock()
 	defer v.adopting.Unlock()

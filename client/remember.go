@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/heard"
 )
@@ -40,12 +41,12 @@ func (cfg *Config) openMemory(v *cert.Verifier) error {
 	return nil
 }
 
-// keepRemembering is heard.Keep for cfg.Memory.
+// keepRemembering is follow.Remember for cfg.Memory.
 func (cfg Config) keepRemembering(v *cert.Verifier) (stop func() error) {
 	if cfg.Memory == NoMemory {
 		return func() error { return nil }
 	}
-	return heard.Keep(v, cfg.store, func(err error) {
+	return follow.Remember(v, cfg.store, func(err error) {
 		slog.Warn("until the .ark roster can be stored, a restart would trust retired keys", "err", err)
 	})
 }

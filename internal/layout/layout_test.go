@@ -221,6 +221,23 @@ func (tr tree) curvesInClients() (faults []string) {
 	return faults
 }
 
+// rostersAskedElsewhere finds where the product makes its own request for the changes of roster. One that asks for too
+// few would leave its Verifier on a forged branch.
+func (tr tree) rostersAskedElsewhere() (faults []string) {
+	for pkg, files := range tr.packages {
+		for _, file := range files {
+			for node := range ast.Preorder(file) {
+				literal, ok := node.(*ast.CompositeLit)
+				asks := ok && literal.Type != nil && types.ExprString(literal.Type) == "wire.GetRosters"
+				if asks && pkg != "internal/follow" && !within(pkg, "internal/lab") {
+					faults = append(faults, pkg+" asks for the changes of roster, and should leave that to internal/follow")
+				}
+			}
+		}
+	}
+	return faults
+}
+
 func check(t *testing.T, rule func(tree) []string) {
 	tr := load(t, os.DirFS("../.."))
 	if !slices.Contains(tr.reached("cmd/ark"), "internal/core/node") {
@@ -235,6 +252,7 @@ func TestImportsPointDownTheLayout(t *testing.T)         { check(t, tree.upwardI
 func TestTheCoreReachesNoSocketFileOrClock(t *testing.T) { check(t, tree.impurities) }
 func TestArkLinksNothingOfTheLab(t *testing.T)           { check(t, tree.labInProduct) }
 func TestNoPublicPackageLinksOurOwnCurves(t *testing.T)  { check(t, tree.curvesInClients) }
+func TestOnlyTheFollowerAsksForRosters(t *testing.T)     { check(t, tree.rostersAskedElsewhere) }
 
 func TestEachKindOfFaultIsFound(t *testing.T) {
 	source := func(text string) *fstest.MapFile {
@@ -249,15 +267,17 @@ func TestEachKindOfFaultIsFound(t *testing.T) {
 		"internal/lab/liar/liar.go":  source(`import "@cmd/ark"`),
 		"internal/core/node/node.go": source(`import ("time"; "@internal/core/fold"); var _ time.Duration`),
 		"internal/core/fold/fold.go": source(`import ("net/http"; clock "time"); var _, _ = http.Get, clock.Now`),
-		"internal/stray/stray.go":    source(""),
+		"internal/stray/stray.go":    source("var _ = &wire.GetRosters{}"),
 	})
-	got, want := slices.Concat(tr.upwardImports(), tr.impurities(), tr.labInProduct()), []string{
+	got := slices.Concat(tr.upwardImports(), tr.impurities(), tr.labInProduct(), tr.rostersAskedElsewhere())
+	want := []string{
 		"the layout names gone, which does not exist",
 		"client imports internal/lab/liar, which is above it in the layout",
 		"internal/stray has no row in the layout",
 		"internal/core/fold is part of the core or linked by it, and uses net/http.Get",
 		"internal/core/fold is part of the core or linked by it, and uses time.Now",
 		"ark links client, which imports internal/lab/liar",
+		"internal/stray asks for the changes of roster, and should leave that to internal/follow",
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("found:\n%s\nwant:\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))

@@ -125,15 +125,16 @@ func (s *Server) Verify(ctx context.Context, check func() error) error {
 	if err := check(); !errors.Is(err, cert.ErrUnknownRoster) {
 		return err
 	}
-	if _, err := s.GetRosters(ctx, s.Shard.Verifier.Roster().Version()); err != nil {
+	if err := s.FetchRosters(ctx); err != nil {
 		return err
 	}
 	return check()
 }
 
-// GetRosters fetches the server's changes of roster after a version. They have been followed when it returns.
-func (s *Server) GetRosters(ctx context.Context, after uint64) (*wire.Rosters, error) {
-	return Call[*wire.Rosters](ctx, s, func(id uint64) wire.Message { return &wire.GetRosters{ID: id, After: after} })
+// FetchRosters asks the server for newer changes of roster. They have been followed when it returns.
+func (s *Server) FetchRosters(ctx context.Context) error {
+	_, err := Call[*wire.Rosters](ctx, s, func(id uint64) wire.Message { return s.Shard.Follower.Newer(id) })
+	return err
 }
 
 // Poll puts one request to all of servers at once, and returns the results of those that succeed. Once enough have

@@ -42,7 +42,7 @@ func (s *Server) shakeHands(ctx context.Context, raw net.Conn, way route, roundT
 	defer done()
 	dialer := transport.Dialer{
 		Registry: sh.Verifier.ID(), Skip: func(head []byte) bool { return sh.Writes.Superfluous(s, head) },
-		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }, Rosters: follower{s},
+		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }, WrongKey: s.follower().Visit,
 		Checkpoint: s.TakesWrites() && sh.wantsProof(),
 	}
 	if s.Seat == NoSeat {

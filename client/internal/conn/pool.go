@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -30,6 +31,7 @@ type Config struct {
 // A Pool is a Client's connections to every shard, with the roster that it knows and the goroutines that it runs.
 type Pool struct {
 	Verifier *cert.Verifier
+	Follower follow.Follower // of the Verifier
 	Sponsor  Sponsorship
 	Shards   []*Shard
 	Ctx      context.Context // ends when the Pool is closed
@@ -49,6 +51,7 @@ type Pool struct {
 // NewPool makes no connection. Each of its shards must be given its Reads and Writes before it is used.
 func NewPool(ctx context.Context, cfg Config) *Pool {
 	p := &Pool{Verifier: cfg.Verifier, dial: cfg.Dial, Sponsor: cfg.Sponsor}
+	p.Follower = follow.Follower{Verifier: p.Verifier, Judged: p.judged}
 	p.era.Store(newEra(p.Verifier.Roster()))
 	p.askingAround.turns = rand.IntN(1 << 20) // so that a crowd does not begin with one seat
 	p.Ctx, p.cancel = context.WithCancel(context.WithoutCancel(ctx))

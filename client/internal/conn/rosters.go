@@ -36,14 +36,15 @@ func newEra(r *roster.Roster) *Era {
 	return &Era{r, ctx, end}
 }
 
-// Follow takes certified changes to the roster.
-func (p *Pool) Follow(changes ...*cert.Certified) error {
-	err := p.Verifier.Follow(changes...)
+// judged is called after each list of changes to the roster, on the goroutine that has read it.
+func (p *Pool) judged(err error) {
 	if errors.Is(err, cert.ErrForked) {
 		p.cancel() // The seats that it would write to, and seal its claims for, may all be the forger's.
 	}
 	p.Reconsider()
-	return err
+	if err != nil {
+		_ = p.Sleep(p.Ctx, forgeryPause)
+	}
 }
 
 // Reconsider is the one place where a Client drops what it holds on the word of an earlier roster. It returns the present era.
@@ -176,15 +177,10 @@ func (s *Server) askForNews(ctx context.Context) error {
 		conn, err = s.connectBy(ctx, route{failed: relaysTried})
 	}
 	if err == nil {
-		transport.AskForNews(ctx, conn, follower{s})
+		s.follower().Visit(ctx, conn)
 	}
 	return err
 }
-
-// A follower takes the changes of roster that a server shows on a connection which is not kept.
-type follower struct{ *Server }
-
-func (f follower) Follow(changes ...*cert.Certified) error { return f.FollowCopies(changes) }
 
 // FalseFirst compares two booleans for sorting.
 func FalseFirst(a, b bool) int {

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
@@ -51,7 +52,6 @@ type Server struct {
 	conn      transport.Conn // nil while there is none
 	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip time.Duration  // the shortest seen on this connection
-	compared  comparison     // the last time that the server's changes of roster were held against the client's
 	ticker    *time.Timer
 	ticks     int // of this connection
 	idleTicks int
@@ -61,6 +61,10 @@ type Server struct {
 	parked    parking
 	stripes   stripes
 	bypass    *Server // to the operator of a seat that has relays; nil until it is needed
+
+	// mu guards these too.
+	comparison follow.Comparison // of the server's changes of roster with the client's
+	comparedOn transport.Conn    // the connection on which that began
 
 	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
 	answering sync.Mutex
@@ -90,7 +94,7 @@ func (s *Server) Attach(conn transport.Conn, roundTrip time.Duration) {
 	s.unheard.Store(false)
 	s.abridger.Store(nil)
 	if asked := s.beginComparison(); !asked && conn != nil {
-		conn.Send(s.requestForNews())
+		conn.Send(s.Shard.Follower.Newer(0))
 	}
 }
 
@@ -289,13 +293,8 @@ func (s *Server) MarkUsed() { s.used.Store(true) }
 // askRosters does not ask for a second copy of the changes with which a connection begins.
 func (s *Server) askRosters() {
 	if conn, _ := s.State(); !transport.IsFirstArriving(conn) {
-		s.Send(s.requestForNews())
+		s.Send(s.Shard.Follower.Newer(0))
 	}
-}
-
-// requestForNews needs no ID, since no call waits for its reply.
-func (s *Server) requestForNews() *wire.GetRosters {
-	return &wire.GetRosters{After: s.Shard.Verifier.Roster().Version()}
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.

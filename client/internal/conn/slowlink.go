@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/transport"
 )
 
@@ -54,15 +55,22 @@ func (sh *Shard) newsIsArriving() bool {
 	return sending >= sh.Verifier.Size().OneHonest()
 }
 
-// Keep makes a follower a transport.Keeper. It keeps one connection for each server, which is dialled again meanwhile. So a retired key
-// that sends slowly hides nothing.
-func (f follower) Keep(c transport.Conn, ended <-chan struct{}) bool {
-	return f.attempt.newsOnly.CompareAndSwap(nil, &c) && f.Shard.Spawn(func() {
-		for transport.IsFirstArriving(c) && !f.IsConnected() && f.Shard.Sleep(f.Shard.Ctx, listenEvery) == nil {
+// follower returns the Follower for a connection to this server that is made only to ask for changes of roster.
+func (s *Server) follower() follow.Follower {
+	f := s.Shard.Follower
+	f.Linger = s.linger
+	return f
+}
+
+// linger keeps one such connection for each server while the changes arrive. The server is dialled again meanwhile, so a
+// retired key that sends slowly hides nothing.
+func (s *Server) linger(c transport.Conn, ended <-chan struct{}) bool {
+	return s.attempt.newsOnly.CompareAndSwap(nil, &c) && s.Shard.Spawn(func() {
+		for transport.IsFirstArriving(c) && !s.IsConnected() && s.Shard.Sleep(s.Shard.Ctx, listenEvery) == nil {
 		}
 		c.Close()
 		<-ended
-		f.attempt.newsOnly.Store(nil)
+		s.attempt.newsOnly.Store(nil)
 	})
 }
 

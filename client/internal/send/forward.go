@@ -38,7 +38,7 @@ func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.En
 		}
 		switch m := m.(type) {
 		case *wire.Rosters:
-			if err := s.FollowCopies(m.Changes); err != nil {
+			if err := sn.Follower.Take(m); err != nil {
 				return forwarding.Reply{}, fault.Undetermined("the seat's changes of roster do not verify", err)
 			}
 		case *wire.Full:

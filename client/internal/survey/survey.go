@@ -116,7 +116,7 @@ func (sv *Surveyor) gather(ctx context.Context, accounts []Status) (enough bool)
 func StatusOf(ctx context.Context, s *conn.Server) Status {
 	m, err := conn.Call[*wire.Status](ctx, s, func(id uint64) wire.Message { return &wire.GetStatus{ID: id} })
 	if err == nil && m.Roster > s.Shard.Verifier.Roster().Version() {
-		_, err = s.GetRosters(ctx, s.Shard.Verifier.Roster().Version())
+		err = s.FetchRosters(ctx)
 	}
 	if err == nil && m.Checkpoint != nil {
 		err = s.Verify(ctx, func() error { return s.Shard.Verifier.Checkpoint(m.Checkpoint, s.Shard.Number) })

@@ -92,7 +92,7 @@ func (wr *Writer) knock(ctx context.Context, d door) transport.Conn {
 	ctx, cancel := context.WithTimeout(ctx, handInPatience)
 	defer cancel()
 	o := wr.Verifier.Roster().Operators[d.seat]
-	dialer := transport.Dialer{Registry: wr.Verifier.ID(), TCP: wr.DialTCP, Rosters: wr.Verifier}
+	dialer := transport.Dialer{Registry: wr.Verifier.ID(), TCP: wr.DialTCP, WrongKey: wr.Follower.Visit}
 	link, err := dialer.Dial(ctx, o.Addrs[d.shard], d.shard, o.Key)
 	if err != nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client/internal/conn"
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/client/internal/limits"
@@ -65,7 +66,7 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, waived wai
 	if wr.Verifier.Roster().Version()+1 < shown.Record.Version {
 		wr.surveyor.Status(ctx) // learns the versions between
 	}
-	if err := wr.Follow(shown); err != nil {
+	if err := wr.Follower.Take(&wire.Rosters{Changes: []*cert.Certified{shown}}); err != nil {
 		return nil, &fault.UnknownError{Reasons: []error{err}}
 	}
 	for _, sh := range wr.Shards {

@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/dev"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/store/heard"
 	"github.com/ark-registry/ark/roster"
@@ -152,7 +153,7 @@ func (h *Home) KeepRemembering(v *cert.Verifier) (stop func()) {
 	warn := func(err error) {
 		h.Notef("warning: cannot remember the roster, so a later run may trust retired keys: %v", err)
 	}
-	storeLast := heard.Keep(v, store, warn)
+	storeLast := follow.Remember(v, store, warn)
 	return func() {
 		if err := storeLast(); err != nil {
 			warn(err)

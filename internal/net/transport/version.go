@@ -87,7 +87,7 @@ func (c *conn) tellVersions(versions []int) error {
 // hearVersions returns the versions that the server lists, in words for an error message.
 func (c *conn) hearVersions(ctx context.Context) string {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.raw.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	c.raw.SetReadDeadline(time.Now().Add(HandshakeTimeout))
 	list, _ := io.ReadAll(io.LimitReader(c.in, maxVersions)) // The list ends where the connection does.
 	return fmt.Sprint(list)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -126,7 +127,8 @@ func (p *Prober) connect(ctx context.Context, l *Link, key *record.PrivateKey) (
 	limits := transport.Generous
 	limits.Warm = 1 // Like an operator's own links, it then uses BBR from the start.
 	peer := p.Verifier.Roster().Operators[l.seat]
-	dialer := transport.Dialer{Registry: p.Verifier.ID(), Key: key, TCP: p.Dial, Limits: limits, Rosters: p.Verifier}
+	dialer := transport.Dialer{Registry: p.Verifier.ID(), Key: key, TCP: p.Dial, Limits: limits}
+	dialer.WrongKey = follow.Of(p.Verifier).Visit
 	conn, err := dialer.Dial(ctx, peer.Addrs[l.Shard], l.Shard, peer.Key)
 	if err != nil {
 		return nil, fmt.Errorf("it cannot be reached: %w", err)
@@ -143,13 +145,13 @@ func (p *Prober) greet(ctx context.Context, l *Link) error {
 	if err != nil {
 		return err
 	}
-	shortest := greetingLife
+	shortest, rosters := greetingLife, follow.Of(p.Verifier)
 	for range pings {
 		began := time.Now()
-		conn.Send(&wire.GetRosters{After: p.Verifier.Roster().Version()})
+		conn.Send(rosters.Newer(0))
 		m, err := next[*wire.Rosters](conn)
 		if err == nil {
-			shortest, err = min(shortest, time.Since(began)), p.Verifier.Follow(m.Changes...)
+			shortest, err = min(shortest, time.Since(began)), rosters.Take(m)
 		}
 		if err != nil {
 			return fmt.Errorf("it does not answer: %w", err)

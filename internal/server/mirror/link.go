@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -30,6 +31,7 @@ type link struct {
 	service *Service
 	seat    int
 	conn    atomic.Pointer[transport.Conn] // a new pointer for each connection
+	rosters atomic.Pointer[follow.Source]  // of that connection
 	double  double
 	budget  admit.Budget  // of messages, on both connections
 	newest  atomic.Uint64 // the last question that the operator has made a statement on
@@ -38,7 +40,9 @@ type link struct {
 }
 
 func newLink(s *Service, seat int) *link {
-	return &link{service: s, seat: seat, double: double{wanted: make(chan struct{})}, budget: admit.NewBudget(linkMessages)}
+	l := &link{service: s, seat: seat, double: double{wanted: make(chan struct{})}, budget: admit.NewBudget(linkMessages)}
+	l.rosters.Store(follow.Of(s.Verifier).Source(l.send))
+	return l
 }
 
 func (l *link) current() *transport.Conn { return l.conn.Load() }
@@ -58,12 +62,13 @@ func (l *link) watch(slots []record.Slot, hedge bool) {
 func (l *link) run(ctx context.Context) {
 	s := l.service
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return s.Dial(ctx, l.seat) }, func(conn transport.Conn) {
+		l.rosters.Store(follow.Of(s.Verifier).Source(conn.Send))
 		l.conn.Store(&conn)
 		defer l.conn.Store(nil)
 		defer s.lookout.hear(l.seat, time.Time{})
 		hungUp := make(chan struct{})
 		defer close(hungUp)
-		conn.Send(&wire.GetRosters{After: s.Verifier.Handed()}) // All that is hearsay, since it may be a forged branch.
+		l.askRosters()
 		conn.Send(&wire.Follow{})
 		go l.keepUp(hungUp)
 		for l.budget.Wait(ctx) == nil {
@@ -91,7 +96,7 @@ func pause(ctx context.Context, d time.Duration) {
 	}
 }
 
-func (l *link) askRosters() { l.send(&wire.GetRosters{After: l.service.Verifier.Roster().Version()}) }
+func (l *link) askRosters() { l.rosters.Load().Ask() }
 
 func (l *link) keepUp(hungUp <-chan struct{}) {
 	for {
@@ -127,7 +132,7 @@ func (l *link) receive(m wire.Message) (err error) {
 		s.followRoster()
 		err = s.lookout.show(l.seat, m.Certified)
 	case *wire.Rosters:
-		if err = s.Verifier.Follow(m.Changes...); err == nil {
+		if err = l.rosters.Load().Take(m); err == nil {
 			s.followRoster()
 			s.lookout.hear(l.seat, time.Now())
 		}

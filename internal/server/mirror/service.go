@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -184,7 +185,7 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.GetLeaves:
 		s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.leaves(m) })
 	case *wire.GetRosters:
-		news := wire.FirstRosters(m.ID, s.Verifier.News(m.After))
+		news := follow.Of(s.Verifier).Reply(m)
 		source.Requests.Charge(len(news.Changes))
 		conn.Send(news)
 	case *wire.Follow:

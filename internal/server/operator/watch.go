@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/trust"
@@ -21,7 +22,7 @@ const watchFor = 5 * time.Second
 func (o *Operator) watchRoster() {
 	decides := record.HashName(record.RosterName).Shard(o.verifier.Shards())
 	if decides != o.cfg.Shard {
-		o.goRound(decides, func(conn transport.Conn) { o.askRosters(conn, func() {}) })
+		o.goRound(decides, func(conn transport.Conn) { follow.Of(o.verifier).Listen(conn, func() {}) })
 		return
 	}
 	for shard := range o.verifier.Shards() {
@@ -130,20 +131,4 @@ func (o *Operator) dialAsStranger(ctx context.Context, seat, shard int) (transpo
 		return nil, err
 	}
 	return o.cfg.Wrap(conn), nil
-}
-
-// askRosters follows the changes that an operator knows of, and those that it announces later, until the connection ends.
-// It calls heard after each reply that verifies.
-func (o *Operator) askRosters(conn transport.Conn, heard func()) {
-	conn.Send(&wire.GetRosters{After: o.verifier.Roster().Version()})
-	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
-		rosters, ok := m.(*wire.Rosters)
-		if !ok {
-			continue
-		}
-		if err := o.verifier.Follow(rosters.Changes...); err != nil {
-			return
-		}
-		heard()
-	}
 }

@@ -1,7 +1,6 @@
 package members
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -88,25 +87,6 @@ func KeepRosters(keep disk.FS, changes []*cert.Certified) error {
 		return err
 	}
 	return reachedFormat.Write(keep, version(new(uint64(len(changes)+1))))
-}
-
-// WhileKeeping runs a server whose verifier follows a change of roster only once store has taken it. If store fails, the server is
-// stopped, since it would otherwise go on under a roster that it knows to be out of date.
-func WhileKeeping(ctx context.Context, v *cert.Verifier, store func([]*cert.Certified) error, serve func(context.Context) error) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var failure error
-	v.Keep(func(changes []*cert.Certified) error {
-		err := store(changes)
-		if err != nil {
-			failure = fmt.Errorf("storing roster %d: %w", len(changes)+1, err)
-			stop()
-		}
-		return err
-	})
-	err := serve(ctx)
-	v.Keep(nil) // This waits for a call that is under way.
-	return errors.Join(failure, err)
 }
 
 // OpenRosters is RecallRosters, after which it sets a damaged copy aside, and gives each directory the changes that it lacks.

@@ -1,7 +1,6 @@
 package members
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"testing"
@@ -95,19 +94,5 @@ func TestAFileThatIsCutShortCountsAsEmptyOnlyIfWhatIsLeftShowsThat(t *testing.T)
 		if err := open(changed.Contents()["rosters"][:size]); !errors.Is(err, ErrRostersLost) {
 			t.Errorf("%d bytes of a file with a change: %v", size, err)
 		}
-	}
-}
-
-func TestAServerThatCannotStoreAChangeStops(t *testing.T) {
-	g, _, _, informed := kept(t)
-	v, full := cert.NewVerifier(g.Genesis()), errors.New("the disk is full")
-	err := WhileKeeping(t.Context(), v, func([]*cert.Certified) error { return full }, func(ctx context.Context) error {
-		if v.Follow(informed.Changes(0)...) == nil || ctx.Err() == nil {
-			t.Error("it goes on")
-		}
-		return nil
-	})
-	if !errors.Is(err, full) {
-		t.Error(err)
 	}
 }

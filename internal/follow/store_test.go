@@ -1,13 +1,16 @@
-package heard_test
+package follow_test
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/follow"
 	"github.com/ark-registry/ark/internal/lab/inproc"
-	"github.com/ark-registry/ark/internal/store/heard"
 )
 
 func TestAChangeOfRosterIsFollowedWhileTheDiskHangsAndStoredAfterwards(t *testing.T) {
@@ -17,7 +20,7 @@ func TestAChangeOfRosterIsFollowedWhileTheDiskHangsAndStoredAfterwards(t *testin
 		cluster.Rekey(t.Context(), informed, 1)
 		var stored, warnings atomic.Int64
 		mended := make(chan struct{})
-		defer heard.Keep(v, func(changes []*cert.Certified) error {
+		defer follow.Remember(v, func(changes []*cert.Certified) error {
 			<-mended
 			stored.Store(int64(len(changes)))
 			return nil
@@ -31,4 +34,18 @@ func TestAChangeOfRosterIsFollowedWhileTheDiskHangsAndStoredAfterwards(t *testin
 			t.Error("the change is not stored once the disk works")
 		}
 	})
+}
+
+func TestAServerThatCannotStoreAChangeStops(t *testing.T) {
+	informed := amended(clitest.NewCeremony(), 1)
+	v, full := cert.NewVerifier(informed.Genesis()), errors.New("the disk is full")
+	err := follow.WhileKeeping(t.Context(), v, func([]*cert.Certified) error { return full }, func(ctx context.Context) error {
+		if v.Follow(informed.Changes(0)...) == nil || ctx.Err() == nil {
+			t.Error("it goes on")
+		}
+		return nil
+	})
+	if !errors.Is(err, full) {
+		t.Error(err)
+	}
 }

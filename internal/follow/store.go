@@ -1,12 +1,18 @@
-package heard
+package follow
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 )
+
+// Whoever acted on a change of roster and then forgot it would trust retired keys again, so a change is stored before it
+// takes effect. Package members has a server's files, and package heard a reader's. If the disk fails, a server stops,
+// since others can serve in its place. A reader has no such choice, so it goes on, and warns.
 
 const (
 	// hungAfter is how long a change of roster waits for the disk. Until it is followed, no honest server's answer counts.
@@ -14,6 +20,25 @@ const (
 	// againAfter is the pause between attempts on a disk that has failed.
 	againAfter = 5 * time.Second
 )
+
+// WhileKeeping runs a server whose verifier follows a change of roster only once store has taken it. If store fails, the server is
+// stopped, since it would otherwise go on under a roster that it knows to be out of date.
+func WhileKeeping(ctx context.Context, v *cert.Verifier, store func([]*cert.Certified) error, serve func(context.Context) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var failure error
+	v.Keep(func(changes []*cert.Certified) error {
+		err := store(changes)
+		if err != nil {
+			failure = fmt.Errorf("storing roster %d: %w", len(changes)+1, err)
+			stop()
+		}
+		return err
+	})
+	err := serve(ctx)
+	v.Keep(nil) // This waits for a call that is under way.
+	return errors.Join(failure, err)
+}
 
 var errHung = errors.New("the disk does not answer")
 
@@ -28,10 +53,10 @@ type keeper struct {
 	stopped bool
 }
 
-// Keep has v give each change of roster to store before it follows it. To refuse a change that cannot be stored would leave v with
-// retired keys. So if store fails or hangs, warn is told, the change is followed, and store is tried again until it works.
-// stop ends all that, and stores the changes once more.
-func Keep(v *cert.Verifier, store func([]*cert.Certified) error, warn func(error)) (stop func() error) {
+// Remember has a reader's Verifier give each change of roster to store before it follows it. To refuse a change that
+// cannot be stored would leave it with retired keys. So if store fails or hangs, warn is told, the change is followed,
+// and store is tried again until it works. stop ends all that, and stores the changes once more.
+func Remember(v *cert.Verifier, store func([]*cert.Certified) error, warn func(error)) (stop func() error) {
 	k := &keeper{verifier: v, store: store, turn: make(chan struct{}, 1)}
 	v.Keep(func(changes []*cert.Certified) error {
 		if err := k.attemptBriefly(changes); err != nil {
