@@ -625,6 +625,27 @@ test('a claim that is called again after an unknown outcome finds its moved reco
   assert.ok((await claim()) instanceof UnknownError);
   history.push(placed(signed[0], dated(release, 9)));
   newest = dated(await sign('coveted.ark', release.owner, history[0]), 10);
-  assert.equal((await claim()).record.digest, history[0].digest);
-  assert.deepEqual(signed.map(({ version }) => version), [1, 1]);
+  const retried = await claim();
+  assert.ok(retried instanceof ReleasedError, retried);
+  assert.equal(retried.record.digest, newest.digest);
+  assert.equal((await claim({ earlier: [signed[0].bytes] })).record.digest, history[0].digest);
+  assert.deepEqual(signed.map(({ version }) => version), [1, 1, 1]);
 });
+
+for (const [how, optionsOf, isSaved] of [
+  ['bare', () => ({}), false],
+  ['with the earlier record', (signed) => ({ earlier: signed.map(({ bytes }) => bytes) }), true],
+  ['with a request', () => ({ request: 'word' }), true],
+]) {
+  test(`a retry, ${how}, of a claim whose name has since gone to a stranger ${isSaved ? 'hears that it was saved' : 'has lost'}`, async (t) => {
+    let newest = null;
+    const history = [];
+    const { claim, signed } = simulateDated(t, () => (newest ? proof(newest) : silence()), history);
+    assert.ok((await claim(optionsOf(signed))) instanceof UnknownError);
+    history.push(signed[0]);
+    newest = await sign('coveted.ark', theirs.owner, signed[0]);
+    const ended = await claim(optionsOf(signed));
+    assert.equal(ended instanceof LostError, !isSaved, ended);
+    assert.deepEqual([ended.record.digest, ended.newest?.digest], isSaved ? [signed[0].digest, newest.digest] : [newest.digest, undefined]);
+  });
+}
