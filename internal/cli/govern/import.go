@@ -19,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -144,7 +145,7 @@ func (im *importer) checkServers() {
 	for host, name := range im.servers.Range {
 		if _, claimed := im.claimed[record.HashName(zone.Registered(host.(string)))]; !claimed {
 			im.note(im.claimed[record.HashName(name.(string))], "%s: %v. Import the server's name too, or have the claims that name that server enrolled again without it.",
-				name, &zone.UnownedError{Host: host.(string)})
+				name, &compose.UnownedError{Host: host.(string)})
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
@@ -81,8 +81,8 @@ func (a *App) readImport(name string, f *dataFlags) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	imported, err := zone.Import(name, file, origin)
-	if errors.Is(err, zone.ErrNoOrigin) {
+	imported, err := compose.Import(name, file, origin)
+	if errors.Is(err, compose.ErrNoOrigin) {
 		return nil, exit.Errorf(exit.Usage, "%s cannot be read as the records of %s: %w. Name that with --origin.", path, cmp.Or(origin, name), err)
 	} else if err != nil {
 		return nil, exit.Errorf(exit.Usage, "%s: %s", path, shell.Printable(err.Error()))
@@ -102,14 +102,14 @@ func (a *App) readImport(name string, f *dataFlags) ([]byte, error) {
 
 // mendData returns what typed text is meant to be, and says what it has changed. It fails unless that can be served.
 func (a *App) mendData(name string, before, typed []byte) ([]byte, error) {
-	data, warnings, err := zone.Mend(name, before, typed)
+	data, warnings, err := compose.Mend(name, before, typed)
 	a.warnOfRecords(warnings)
 	return data, explainRecords(err)
 }
 
 // checkData fails unless data can be served, and warns of the flaws that were not in the data before.
 func (a *App) checkData(name string, before, data []byte) error {
-	warnings, err := zone.Review(name, before, data)
+	warnings, err := compose.Review(name, before, data)
 	a.warnOfRecords(warnings)
 	return explainRecords(err)
 }
@@ -136,20 +136,20 @@ func (a *App) checkServers(ctx context.Context, name string, before, data []byte
 	if err := a.checkInclude(ctx, name, before, data); err != nil {
 		return err
 	}
-	hosts := zone.NewServers(name, before, data)
+	hosts := compose.NewServers(name, before, data)
 	if len(hosts) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) error {
-		warnings, err := zone.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}, hosts)
+		warnings, err := compose.CheckServerOwners(ctx, &owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}, hosts)
 		if a.warnOfRecords(warnings); err != nil {
 			return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
 		}
 		return nil
 	})
-	if unowned, ok := errors.AsType[*zone.UnownedError](err); ok {
+	if unowned, ok := errors.AsType[*compose.UnownedError](err); ok {
 		return exit.Errorf(exit.Usage, "nothing was written, since %w.\nCorrect the server's name, or claim its name first.", unowned)
 	}
 	return err

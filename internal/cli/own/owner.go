@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -219,7 +220,7 @@ func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 		data = f.inFile // Lines that were typed beside the file must not hide that it is empty.
 	}
 	if f.file != "" && !f.raw { // By the letter, a file with other line ends or curly quotes may have no records.
-		data, _, _ = zone.Mend(from.Name, nil, data)
+		data, _, _ = compose.Mend(from.Name, nil, data)
 	}
 	switch {
 	case isBlank(data) && !isBlank(from.Data):

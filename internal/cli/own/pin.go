@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/dane"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
@@ -110,12 +111,12 @@ func (f *pinning) pinHost(name string, data []byte, host string, pins []string) 
 		if f.next || slices.Contains(pins, value) {
 			continue
 		}
-		if data, err = zone.Remove(name, data, relative+" TLSA "+value); err != nil {
+		if data, err = compose.Remove(name, data, relative+" TLSA "+value); err != nil {
 			return nil, err
 		}
 	}
 	for _, pin := range pins {
-		if data, err = zone.Add(name, data, relative+" TLSA "+pin); err != nil {
+		if data, err = compose.Add(name, data, relative+" TLSA "+pin); err != nil {
 			return nil, err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
@@ -50,12 +50,12 @@ func (a *App) RemoveCommand() *cobra.Command {
 }
 
 func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, error) {
-	lines, warnings, err := zone.MendLines(name, data, lines)
+	lines, warnings, err := compose.MendLines(name, data, lines)
 	if a.warnOfRecords(warnings); err != nil {
 		return nil, err
 	}
 	for _, line := range lines {
-		if data, err = zone.Add(name, data, line); err != nil {
+		if data, err = compose.Add(name, data, line); err != nil {
 			return nil, err
 		}
 	}
@@ -65,11 +65,11 @@ func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, erro
 // removeRecords takes a record that is absent for one that has been removed, so that a script can run twice.
 func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
 	for _, pattern := range patterns {
-		if words := strings.Fields(pattern); len(words) > 2 && zone.BeginsWithHost(words[1:]) {
+		if words := strings.Fields(pattern); len(words) > 2 && compose.BeginsWithHost(words[1:]) {
 			return nil, fmt.Errorf("%q has two hosts. Put each record in quotes", pattern)
 		}
-		switch rest, err := zone.Remove(name, data, pattern); {
-		case errors.Is(err, zone.ErrNoMatch):
+		switch rest, err := compose.Remove(name, data, pattern); {
+		case errors.Is(err, compose.ErrNoMatch):
 			a.Notef("%v", err)
 		case err != nil:
 			return nil, err
@@ -122,7 +122,7 @@ func (a *App) revisingCommand(cmd *cobra.Command, read func(args []string) ([]st
 // recordLines takes each argument for a line, unless the first is one word and the second goes on from it. Then they are the words of a
 // single line, and a text with spaces gets back the quotes that the shell took from it.
 func recordLines(args []string) []string {
-	if len(strings.Fields(args[0])) != 1 || len(args) > 1 && zone.BeginsWithHost(strings.Fields(args[1])) {
+	if len(strings.Fields(args[0])) != 1 || len(args) > 1 && compose.BeginsWithHost(strings.Fields(args[1])) {
 		return args
 	}
 	words := slices.Clone(args)

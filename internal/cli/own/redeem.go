@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/internal/zonetext"
@@ -109,7 +110,7 @@ func (w *writer) absorb(from *record.Record) ([]byte, error) {
 	if err != nil {
 		return nil, &owner.ReadError{Name: from.Name, Cause: err}
 	}
-	data, err := zone.Absorbed(from.Name, handover.WithoutNotes(from.Data), served)
+	data, err := compose.Absorbed(from.Name, handover.WithoutNotes(from.Data), served)
 	if err != nil {
 		return nil, exit.Errorf(exit.Refused, "nothing was written: %v\nAdd --keep-registrar, and then give the name other records with \"ark set\".", err)
 	}

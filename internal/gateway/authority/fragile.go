@@ -7,7 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/pointers"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // The library fails a whole message over some lawful records, and alters others. So it is shown the types in zone.Fragile under numbers
@@ -18,10 +18,10 @@ const firstMask = 200
 
 // swapped gives a fragile type its mask, and a mask its type.
 func swapped(rrtype uint16) uint16 {
-	if i := slices.Index(zone.Fragile, rrtype); i >= 0 {
+	if i := slices.Index(rrtext.Fragile, rrtype); i >= 0 {
 		return firstMask + uint16(i)
-	} else if i := int(rrtype) - firstMask; i >= 0 && i < len(zone.Fragile) {
-		return zone.Fragile[i]
+	} else if i := int(rrtype) - firstMask; i >= 0 && i < len(rrtext.Fragile) {
+		return rrtext.Fragile[i]
 	}
 	return rrtype
 }
@@ -49,7 +49,7 @@ func unmaskFragile(m *dns.Msg) error {
 				continue
 			}
 			data, _ := hex.DecodeString(raw.Rdata)
-			if rr = zone.FromRdata(*h, data); rr == nil {
+			if rr = rrtext.FromRdata(*h, data); rr == nil {
 				return unreadable(h)
 			}
 			section[i] = rr

@@ -14,6 +14,8 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // A ds is the data of a DS record (RFC 5910).
@@ -117,14 +119,14 @@ func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 	}
 	// A record that is held back is judged when it is added, or it would stop the later command that publishes it.
 	wanted, _ := before.withoutHold(had, before)
-	flaw := want.CheckResolvable(d.Name, wanted)
+	flaw := compose.CheckResolvable(want, d.Name, wanted)
 	want = slices.DeleteFunc(want, func(rr dns.RR) bool {
 		return d.governs(rr.Header()) && (d.has(clientHold) || len(d.Servers) == 0 && !isAddress(rr.Header()))
 	})
 	if _, includes := zone.IncludeOf(d.Name, data); d.has(clientHold) && !before.has(clientHold) && (len(want) > 0 || includes) {
 		return nil, refuse(againstPolicy, "%s has records that were not set over EPP, and a hold would leave them in service", d.Name)
 	}
-	rewritten, err := zone.Rewrite(d.Name, data, want)
+	rewritten, err := compose.Rewrite(d.Name, data, want)
 	if err := cmp.Or(err, flaw); err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
 	}
@@ -140,7 +142,7 @@ func (d *domain) withoutHold(had zone.Records, before *domain) (zone.Records, er
 		if set := had.Set(h.Name, h.Rrtype); len(set) > 0 {
 			h.Ttl = set[0].Header().Ttl
 		}
-		if err := zone.Normalize(rr); err != nil {
+		if err := rrtext.Normalize(rr); err != nil {
 			return nil, err
 		} else if !isAddress(h) || d.wouldPublish(strings.TrimSuffix(h.Name, ".")) {
 			all = append(all, rr)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/idna"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -62,7 +63,7 @@ func (f *field) address() netip.Addr {
 // reviewGlue rejects the command if it adds an address that no host can have. It returns a warning for the reply, or "".
 func (c *command) reviewGlue(added []netip.Addr) (notice string) {
 	for _, address := range added {
-		warning, err := zone.CheckGlue(address)
+		warning, err := compose.CheckGlue(address)
 		if err != nil {
 			c.object.reject(againstPolicy, "cannot be saved: %v", err)
 		}

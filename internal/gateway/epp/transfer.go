@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -130,7 +130,7 @@ func (c *command) gain(v *view, code string, months int) (*write, error) {
 		return nil, err
 	}
 	records := served.Records
-	data, err := zone.Absorbed(v.name, v.record().Data, records)
+	data, err := compose.Absorbed(v.name, v.record().Data, records)
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
 	}

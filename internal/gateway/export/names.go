@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
@@ -173,9 +174,9 @@ func (x *Index) difference(ctx context.Context, names []versioned, has, lacks Sn
 		}
 		shared := map[string]bool{}
 		for _, rr := range Records([]Name{other}) {
-			shared[zone.Line(rr)] = true
+			shared[rrtext.Line(rr)] = true
 		}
-		records = append(records, slices.DeleteFunc(Records([]Name{one}), func(rr dns.RR) bool { return shared[zone.Line(rr)] })...)
+		records = append(records, slices.DeleteFunc(Records([]Name{one}), func(rr dns.RR) bool { return shared[rrtext.Line(rr)] })...)
 	}
 	return records, nil
 }

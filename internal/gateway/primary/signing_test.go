@@ -12,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -82,7 +83,7 @@ func expectBINDLoads(t *testing.T, transfer []dns.RR) {
 	const host = "127.0.0.9"
 	var text strings.Builder
 	for _, rr := range transfer[:len(transfer)-1] {
-		fmt.Fprintln(&text, zone.Line(rr))
+		fmt.Fprintln(&text, rrtext.Line(rr))
 	}
 	stop := dnstest.PrepareBIND(t, host, fmt.Sprintf(`zone "ark" { type primary; file %q; };`, dnstest.File(t, "ark.zone", text.String())))()
 	defer stop()

@@ -16,7 +16,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/memo"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -143,7 +143,7 @@ func (s *Server) judge(ctx context.Context, j *job, t target, hs holders) target
 		after[s.id] = own
 		if j.verdict = s.checkRoom(t, data, after); j.verdict != nil {
 			return t
-		} else if j.verdict = s.checkServers(ctx, zone.NewServers(j.name, t.data, data)); j.verdict != nil {
+		} else if j.verdict = s.checkServers(ctx, compose.NewServers(j.name, t.data, data)); j.verdict != nil {
 			return t
 		}
 		hs[s.id], j.isSaved = own, true
@@ -243,11 +243,11 @@ func (s *Server) takeOver(ctx context.Context) {
 
 // checkServers refuses a delegation to a server in a .ark name that anybody could claim.
 func (s *Server) checkServers(ctx context.Context, hosts []string) error {
-	warnings, err := zone.CheckServerOwners(ctx, s.cfg.Registry, hosts)
+	warnings, err := compose.CheckServerOwners(ctx, s.cfg.Registry, hosts)
 	for _, warning := range warnings {
 		s.cfg.Log.Warn("a delegation may not work", "why", warning)
 	}
-	if errors.As(err, new(*zone.UnownedError)) {
+	if errors.As(err, new(*compose.UnownedError)) {
 		return authority.Refuse(dns.RcodeRefused, "%w", err)
 	}
 	return err

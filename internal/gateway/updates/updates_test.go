@@ -25,6 +25,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/authority"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
@@ -640,7 +641,7 @@ func TestRecordsThatTheLibraryMisreadsAreSavedExactly(t *testing.T) {
 		}
 		data := string(w.newest().Data)
 		for _, rr := range records(unportable) { // An update cannot add these, but can remove them.
-			data += zone.Line(rr) + "\n"
+			data += rrtext.Line(rr) + "\n"
 			m = adding()
 			m.Insert([]dns.RR{rr})
 			w.expect(dial(t, network, addr), signed(m, "all"), "REFUSED")

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -65,7 +66,7 @@ func newcomerOnAPhone(t *testing.T, b *browser) {
 	b.agree("#review-edit", "Sign and save as version 2")
 	b.outcome("Saved.*version 2")
 	data := newest("lighthouse.ark").Data
-	if records, err := zone.Parse("lighthouse.ark", data); err != nil || len(records) != 4 || len(zone.Slips("lighthouse.ark", data)) > 0 {
+	if records, err := zone.Parse("lighthouse.ark", data); err != nil || len(records) != 4 || len(compose.Slips("lighthouse.ark", data)) > 0 {
 		t.Fatalf("the form wrote %q: %v", data, err)
 	}
 

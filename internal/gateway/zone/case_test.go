@@ -1,6 +1,10 @@
 package zone
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
+)
 
 // A validator puts an A6 record's prefix name in lower case before it checks the signature (RFC 4034, section 6.2).
 func TestAnA6RecordInHexadecimalHasItsNameInLowerCase(t *testing.T) {
@@ -10,7 +14,7 @@ func TestAnA6RecordInHexadecimalHasItsNameInLowerCase(t *testing.T) {
 		`\# 17 0041414141414141414141414141414141`: "\x00AAAAAAAAAAAAAAAA",
 	} {
 		records, err := Parse("x.ark", []byte("@ A6 "+value))
-		if err != nil || string(Rdata(records[0])) != want {
+		if err != nil || string(rrtext.Rdata(records[0])) != want {
 			t.Errorf("%s: %v, %v", value, records, err)
 		}
 	}

@@ -24,7 +24,7 @@ func TestNoDataIsFarCostlierThanOrdinaryRecords(t *testing.T) {
 		return text
 	}
 	deep := func(labels int) string { return strings.Repeat("a.", labels-1) + "a" }
-	usual := lines(maxEntries, func(i int) string { return fmt.Sprintf("host%d MX 10 mail%[1]d.example.org.", i) })
+	usual := lines(MaxEntries, func(i int) string { return fmt.Sprintf("host%d MX 10 mail%[1]d.example.org.", i) })
 	workOf := buildCounter(t)
 	ordinary := workOf(usual)
 	for what, c := range map[string]struct {
@@ -64,11 +64,11 @@ type work map[string]int
 
 const countedVariable = "ARK_COUNTED_DATA"
 
-// buildCounter compiles these tests with a counter on each statement of this package and of the DNS library, so that loops which allocate
+// buildCounter compiles these tests with a counter on each statement of this package, of rrtext and of the DNS library, so that loops which allocate
 // nothing show too. Work inside the standard library shows only by its calls and its memory.
 func buildCounter(t *testing.T) func(data string) work {
 	program, profile := filepath.Join(t.TempDir(), "counter.exe"), filepath.Join(t.TempDir(), "profile")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-o", program, "-covermode=count", "-coverpkg=.,github.com/miekg/dns,../../zonetext").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-o", program, "-covermode=count", "-coverpkg=.,./rrtext,github.com/miekg/dns,../../zonetext").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	startUp := 0

@@ -1,12 +1,14 @@
 package zone
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -33,16 +35,16 @@ func Exported(name string, data, included []byte, lapsed ...string) (_ Records, 
 	own := read(name, data)
 	records, err := own.merge(name, included)
 	all := len(records)
-	records = records.WithoutServers(lapsed).exportable()
+	records = records.WithoutServers(lapsed).Exportable()
 	return records, len(own.problems) == 0 && err == nil && len(records) == all
 }
 
-// exportable deletes the records that other servers are not given.
-func (rs Records) exportable() Records {
+// Exportable deletes the records that other servers are not given.
+func (rs Records) Exportable() Records {
 	size := 0
 	return withFewTypes(slices.DeleteFunc(rs, func(rr dns.RR) bool {
 		size += dns.Len(rr)
-		return size > maxExportedBytes || !portable(rr)
+		return size > MaxExportedBytes || !rrtext.IsPortable(rr)
 	}))
 }
 
@@ -53,7 +55,33 @@ func AppendName(text []byte, name string, data, included []byte, lapsed ...strin
 		text = fmt.Appendf(text, "; %s has data that is left out\n", name)
 	}
 	for _, rr := range records {
-		text = append(append(text, Line(rr)...), '\n')
+		text = append(append(text, rrtext.Line(rr)...), '\n')
 	}
 	return text
 }
+
+// withFewTypes keeps each host's first MaxRareTypes rare types. An owner's records come before a manager's.
+func withFewTypes(records Records) Records {
+	kept := map[string][]uint16{}
+	return slices.DeleteFunc(records, func(rr dns.RR) bool {
+		h := rr.Header()
+		if !rrtext.IsRare(h.Rrtype) || slices.Contains(kept[h.Name], h.Rrtype) {
+			return false
+		} else if len(kept[h.Name]) == MaxRareTypes {
+			return true
+		}
+		kept[h.Name] = append(kept[h.Name], h.Rrtype)
+		return false
+	})
+}
+
+// MaxRareTypes is how many rare types a host is exported with. BIND refuses a whole zone in which a host
+// has over 100 types. When it loads a signed zone, each type's signatures count as another. So there is room for 50: NSEC, the 21 other
+// portable types, and this many.
+const MaxRareTypes = 28
+
+// MaxExportedBytes bounds a name's records, uncompressed. BIND refuses a zone with a set of over 64 KiB, and Knot cannot digest one of 32.
+const MaxExportedBytes = 32_000
+
+// ErrUnportable is why a record that a gateway could serve is not saved.
+var ErrUnportable = errors.New("the zone's secondary servers would not be given it, since one that dislikes its type or value refuses the whole zone")

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
@@ -65,7 +66,7 @@ func IncludeOf(name string, data []byte) (_ Include, found bool) {
 		if argument, ok := cutInclude(text); ok && p.include(argument) == nil {
 			return p.included, true
 		}
-		if count++; count == maxEntries {
+		if count++; count == MaxEntries {
 			break
 		}
 	}
@@ -95,31 +96,10 @@ func WithoutInclude(data []byte) []byte {
 	return bytes.Join(lines, nil)
 }
 
-// Absorbed returns data that names no manager, given a name's data and the records that it serves with those that it includes.
-func Absorbed(name string, data []byte, served Records) ([]byte, error) {
-	data, err := Rewrite(name, WithoutInclude(data), slices.DeleteFunc(slices.Clone(served), IsGuard))
-	if err != nil {
-		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
-	}
-	return data, nil
-}
-
 // WithInclude returns a name's data with this $INCLUDE line in place of any other. The line comes first, where no open parenthesis can
 // swallow it.
 func WithInclude(data []byte, include Include) []byte {
 	return append(fmt.Appendln(nil, include), WithoutInclude(data)...)
-}
-
-// errComesIntoForce refuses an edit that would activate a line which does nothing so far. A former owner may have hidden it there.
-var errComesIntoForce = errors.New(`a line that is left out now would come into force: remove it with "ark edit"`)
-
-// checkSameManager returns an error if an edit of a name's records changes which $INCLUDE line counts.
-func checkSameManager(name string, before, after []byte) error {
-	was, _ := IncludeOf(name, before)
-	if is, _ := IncludeOf(name, after); is != was {
-		return errComesIntoForce
-	}
-	return nil
 }
 
 // CheckIncludedKept returns an error if an edit of a name's own data would hide a record that it serves from the included text.
@@ -129,7 +109,7 @@ func CheckIncludedKept(name string, before, after, included []byte) error {
 	has, _ := Merge(name, after, included)
 	for _, rr := range slices.DeleteFunc(had, IsGuard) {
 		if h := rr.Header(); !has.Has(rr) && !own.records.Has(rr) && !own.loneDS.Has(rr) {
-			return fmt.Errorf("the %s record of %s, which its manager has set, would no longer be served", typeName(h.Rrtype), h.Name)
+			return fmt.Errorf("the %s record of %s, which its manager has set, would no longer be served", rrtext.TypeName(h.Rrtype), h.Name)
 		}
 	}
 	return nil

@@ -49,3 +49,15 @@ func (rs Records) WithoutServers(hosts []string) Records {
 		return rr.Header().Rrtype == dns.TypeDS && len(left.Set(rr.Header().Name, dns.TypeNS)) == 0
 	})
 }
+
+// ServersInOtherNames returns the name servers in a name's data that lie in other .ark names. Whoever owns such a name, or claims it,
+// decides what the delegation answers.
+func ServersInOtherNames(name string, data []byte) (hosts []string) {
+	records, _ := Parse(name, data)
+	for _, rr := range records {
+		if ns, ok := rr.(*dns.NS); ok && ns.Ns != Apex && Within(ns.Ns, Apex) && !Within(ns.Ns, name+".") && !slices.Contains(hosts, ns.Ns) {
+			hosts = append(hosts, ns.Ns)
+		}
+	}
+	return hosts
+}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // MaxIncludedTTL bounds how long resolvers keep a manager's records after the owner has dismissed the manager.
@@ -39,7 +41,7 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 			h := rr.Header()
 			reason := why(h)
 			if reason != "" {
-				problems = append(problems, fmt.Errorf("the included %s record of %s %s", typeName(h.Rrtype), h.Name, reason))
+				problems = append(problems, fmt.Errorf("the included %s record of %s %s", rrtext.TypeName(h.Rrtype), h.Name, reason))
 			}
 			return reason != ""
 		})
@@ -59,7 +61,7 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 	for _, rr := range admitted {
 		rr.Header().Ttl = min(rr.Header().Ttl, MaxIncludedTTL)
 	}
-	merged, loneDS, hidden := append(owners, admitted...).visible()
+	merged, loneDS, hidden := append(owners, admitted...).Visible()
 	return append(merged, own.records.guards(merged)...), errors.Join(slices.Concat(problems, hidden, loneDS.lackDelegations())...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -45,7 +46,7 @@ func TestTheSharedCasesOfInclusion(t *testing.T) {
 		records, _ := Merge("a.ark", []byte(c.Own), []byte(c.Included))
 		var got []string
 		for _, rr := range records {
-			got = append(got, relative(rr.Header().Name, "a.ark.")+" "+typeName(rr.Header().Rrtype))
+			got = append(got, Relative(rr.Header().Name, "a.ark.")+" "+rrtext.TypeName(rr.Header().Rrtype))
 		}
 		if !slices.Equal(got, c.Served) {
 			t.Errorf("%s: got %q, want %q", c.Why, got, c.Served)
@@ -59,10 +60,10 @@ func TestOnlyIncludedTTLsAreCappedAndEachTextHasItsOwnLimit(t *testing.T) {
 		t.Errorf("got %q, %v", text(records), err)
 	}
 	var own, included []byte
-	for i := range maxEntries + 1 {
+	for i := range MaxEntries + 1 {
 		own, included = fmt.Appendf(own, "o TXT %d\n", i), fmt.Appendf(included, "i TXT %d\n", i)
 	}
-	if records, _ := Merge("a.ark", own, included); len(records) != 2*maxEntries {
+	if records, _ := Merge("a.ark", own, included); len(records) != 2*MaxEntries {
 		t.Errorf("got %d records", len(records))
 	}
 }
@@ -101,7 +102,7 @@ func TestNoIncludedTextChangesAnAnswerOfTheOwners(t *testing.T) {
 		merged, _ := Merge("a.ark", own, included)
 		for _, host := range append(hosts, "z", "z.x", "z.y") {
 			for _, rrtype := range []uint16{dns.TypeA, dns.TypeAAAA, dns.TypeTXT} {
-				host := absolute(host, "a.ark.")
+				host := rrtext.Absolute(host, "a.ark.")
 				if was, is := text(answerOf(alone, host, rrtype)), text(answerOf(merged, host, rrtype)); was != "" && is != was {
 					t.Fatalf("with\n%sincluding\n%s%s has %q, and not %q", own, included, host, is, was)
 				}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 func text(records Records) string {
@@ -75,7 +77,7 @@ func TestARecordIsServedAsItIsWrittenOrElseRefused(t *testing.T) {
 		records, err := Parse("a.ark", []byte(line))
 		got := ""
 		if len(records) > 0 {
-			got = fmt.Sprintf("%x", Rdata(records[0]))
+			got = fmt.Sprintf("%x", rrtext.Rdata(records[0]))
 		}
 		if got != want || (err != nil) != (want == "") {
 			t.Errorf("%s is served as %q, want %q (%v)", line, got, want, err)
@@ -98,10 +100,10 @@ func TestErrorNamesTheLine(t *testing.T) {
 
 func TestRecordsAreBounded(t *testing.T) {
 	var data []byte
-	for i := range 2 * maxEntries {
+	for i := range 2 * MaxEntries {
 		data = fmt.Appendf(data, " TXT %d\n", i)
 	}
-	if records, err := Parse("a.ark", data); err == nil || len(records) != maxEntries {
+	if records, err := Parse("a.ark", data); err == nil || len(records) != MaxEntries {
 		t.Errorf("got %d records, %v", len(records), err)
 	}
 }
@@ -117,12 +119,12 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data string) {
 		records, _ := Parse("a.ark", []byte(data))
 		for _, rr := range records {
-			text := Line(rr)
+			text := rrtext.Line(rr)
 			if _, isOpaque := rr.(*dns.RFC3597); isOpaque { // The library misreads some bytes if it knows their type.
 				text = strings.Replace(text, fmt.Sprint("\tTYPE", rr.Header().Rrtype), "\tTYPE65280", 1)
 			}
 			again, err := dns.NewRR(text)
-			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(Line(rr), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
+			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(rrtext.Line(rr), "\n") || string(rrtext.Rdata(again)) != string(rrtext.Rdata(rr)) {
 				t.Fatalf("kept %q: %v", rr, err)
 			}
 		}

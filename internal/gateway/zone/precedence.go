@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // Data may have been signed for servers that read only the basic records, and leave the extended ones out. If an extended record could
@@ -16,21 +18,21 @@ type rank int
 const (
 	basic    rank = iota
 	extended      // see isExtended
-	opaque        // see scanOpaque
+	opaque        // see ScanOpaque
 )
 
 // isExtended reports whether a record that the library has read, and that Normalize has yet to see, is beyond the basic ones. So is any
 // record that the library cannot read by itself.
 func isExtended(rr dns.RR) bool {
-	unusual := func(name *string) bool { return *name != "." && !plain(strings.ToLower(*name)) }
-	if slices.ContainsFunc(append(namesIn(rr), &rr.Header().Name), unusual) {
+	unusual := func(name *string) bool { return *name != "." && !rrtext.IsPlain(strings.ToLower(*name)) }
+	if slices.ContainsFunc(append(rrtext.NamesIn(rr), &rr.Header().Name), unusual) {
 		return true
 	}
 	switch rr := rr.(type) {
 	case *dns.DS, *dns.SSHFP:
-		return !portable(rr)
+		return !rrtext.IsPortable(rr)
 	case *dns.CSYNC:
-		return !throughWire(dns.Copy(rr))
+		return !rrtext.ThroughWire(dns.Copy(rr))
 	case *dns.RFC3597:
 		return rr.Rdata == ""
 	}
@@ -47,9 +49,9 @@ func reconcile(readings []reading) (records Records, problems []error) {
 			switch {
 			case r.rr == nil || r.rank != rank:
 			case senior.hiddenBy(r.rr.Header()):
-				readings[i].err = fmt.Errorf("this %s record of %s would hide other records", typeName(r.rr.Header().Rrtype), r.rr.Header().Name)
+				readings[i].err = fmt.Errorf("this %s record of %s would hide other records", rrtext.TypeName(r.rr.Header().Rrtype), r.rr.Header().Name)
 			default:
-				readings[i].err = kept.add(r.rr, rdata)
+				readings[i].err = kept.Admit(r.rr, rdata)
 			}
 		}
 	}

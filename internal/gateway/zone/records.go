@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // Records are those of one registered name and its subdomains. There are few, so they are searched in turn. Names given
@@ -112,16 +114,16 @@ func (rs Records) Addresses(host string) []dns.RR {
 	return append(rs.Set(host, dns.TypeA), rs.Set(host, dns.TypeAAAA)...)
 }
 
-// add keeps the rules between records of one name: the earlier line wins.
+// Admit keeps the rules between records of one name: the earlier line wins.
 //
 // It keeps in rdata the Rdata of the records that it compares. Encoding them for each comparison could take 30 ms a name.
-func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
+func (rs *Records) Admit(rr dns.RR, rdata map[dns.RR][]byte) error {
 	h := rr.Header()
 	encoded := func(rr dns.RR) []byte {
 		data := rdata[rr]
 		if data == nil {
-			defer hideOwner(rr)()
-			data = Rdata(rr)
+			defer rrtext.HideOwner(rr)()
+			data = rrtext.Rdata(rr)
 			rdata[rr] = data
 		}
 		return data
@@ -152,15 +154,8 @@ func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
 	return nil
 }
 
-// Rdata returns the uncompressed encoding of a valid record's data.
-func Rdata(rr dns.RR) []byte {
-	wire := make([]byte, dns.Len(rr)+1)
-	end, _ := dns.PackRR(rr, wire, 0, nil, false)
-	return wire[end-int(rr.Header().Rdlength) : end]
-}
-
-// visible leaves out what a DNAME or a delegation hides, and sets apart each DS that has no delegation.
-func (rs Records) visible() (kept, loneDS Records, problems []error) {
+// Visible leaves out what a DNAME or a delegation hides, and sets apart each DS that has no delegation.
+func (rs Records) Visible() (kept, loneDS Records, problems []error) {
 	all := rs
 	rs = nil
 	var redirects Records // those that count; seeking their delegations again for each record would take the cube of the records' number

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -98,7 +99,7 @@ func hostileData() (all []string) {
 			"@ HTTPS 1 ."+numbered(" key653%02d=a", count), "@ HIP 2 20 AQID"+numbered(" s%d", count), "@ AVC"+numbered(" %d", count))
 	}
 	largest := "$ORIGIN " + strings.Repeat("x.", 110) + "ark.\n"
-	for i := range maxEntries {
+	for i := range MaxEntries {
 		largest += fmt.Sprintf("n%d.ark. MX %d x\n", len(all), i)
 	}
 	return append(all, largest)
@@ -122,7 +123,7 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 			want = append(want, records...)
 		}
 		path := dnstest.File(t, "ark.zone", zone.String())
-		for _, rrtype := range Fragile { // The library then keeps their bytes. This test has its process to itself.
+		for _, rrtype := range rrtext.Fragile { // The library then keeps their bytes. This test has its process to itself.
 			delete(dns.TypeToRR, rrtype)
 		}
 		for name, program := range map[string]dnstest.Program{"BIND": dnstest.BIND, "NSD": dnstest.NSD, "Knot": dnstest.Knot} {
@@ -171,7 +172,7 @@ func sameRecords(t *testing.T, got, want []dns.RR) {
 	index := func(records []dns.RR) map[string]dns.RR {
 		byWire := map[string]dns.RR{}
 		for _, rr := range records {
-			byWire[rr.Header().String()+string(Rdata(rr))] = rr
+			byWire[rr.Header().String()+string(rrtext.Rdata(rr))] = rr
 		}
 		return byWire
 	}

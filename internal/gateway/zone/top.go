@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,7 +24,7 @@ type Top struct {
 func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 	for _, server := range servers {
 		switch host := dns.CanonicalName(server); {
-		case !plain(host) || !isHost(host):
+		case !rrtext.IsPlain(host) || !rrtext.IsHost(host):
 			return t, fmt.Errorf("the name server %q is not a host name", server)
 		case Within(host, Apex) && !record.WellSpelt(Registered(host)):
 			return t, fmt.Errorf("the name server %s is under .ark, and not in a name that can be registered", server)
@@ -34,7 +35,7 @@ func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 	if hostmaster != "" {
 		user, domain, _ := strings.Cut(strings.ToLower(hostmaster), "@")
 		domain = dns.Fqdn(domain)
-		if !plain(strings.ReplaceAll(user, ".", "-")+"."+domain) || !isHost(domain) {
+		if !rrtext.IsPlain(strings.ReplaceAll(user, ".", "-")+"."+domain) || !rrtext.IsHost(domain) {
 			return t, fmt.Errorf("the hostmaster %q is not an address like hostmaster@example.org", hostmaster)
 		}
 		t.mailbox = strings.ReplaceAll(user, ".", `\.`) + "." + domain

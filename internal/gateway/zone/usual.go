@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // Nearly every record of a large zone is an address, a name server, an alias or a mail server, written in the plainest way. The library's
@@ -20,7 +22,7 @@ func (p *parser) usual(text string) dns.RR {
 		return word
 	}
 	word := next()
-	if beginsWithDigit(word) {
+	if rrtext.BeginsWithDigit(word) {
 		ttl, err := strconv.ParseUint(word, 10, 32)
 		if err != nil {
 			return nil
@@ -39,7 +41,7 @@ func (p *parser) usual(text string) dns.RR {
 		}
 	}
 	value := next()
-	if value == "" || text != "" || h.Ttl >= 1<<31 || p.origin != p.top || !isHost(h.Name) || !Within(h.Name, p.top) {
+	if value == "" || text != "" || h.Ttl >= 1<<31 || p.origin != p.top || !rrtext.IsHost(h.Name) || !Within(h.Name, p.top) {
 		return nil
 	}
 	if isAddress(&h) {
@@ -58,7 +60,7 @@ func (p *parser) usual(text string) dns.RR {
 		value += "." + p.origin
 	}
 	switch {
-	case value == "." || !isHost(value):
+	case value == "." || !rrtext.IsHost(value):
 	case h.Rrtype == dns.TypeNS:
 		return &dns.NS{Hdr: h, Ns: value}
 	case h.Rrtype == dns.TypeCNAME:

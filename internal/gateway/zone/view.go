@@ -3,6 +3,8 @@ package zone
 import (
 	"fmt"
 	"strings"
+
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
 // A View is what a name serves, as the commands and the HTTP API show it.
@@ -33,7 +35,7 @@ func (s *Served) View() View {
 	view, inclusion := View{Records: []RecordView{}, Lapsed: s.Lapsed}, s.Inclusion
 	for _, rr := range s.Records {
 		h := rr.Header()
-		view.Records = append(view.Records, RecordView{h.Name, h.Ttl, typeName(h.Rrtype), valueOf(rr)})
+		view.Records = append(view.Records, RecordView{h.Name, h.Ttl, rrtext.TypeName(h.Rrtype), rrtext.ValueOf(rr)})
 	}
 	if inclusion == nil {
 		return view
