@@ -45,26 +45,47 @@ func (l *Lanes) Whole() (seats roster.Set) {
 // Pulse takes a peer's word on the lanes from which it wants whole envelopes.
 func (l *Lanes) Pulse(peer int, p *wire.Pulse) { l.demands.ofPeers[peer] = p.Whole }
 
-// wantingWhole returns the peers that want whole envelopes from a seat's lane.
+// wantingWhole returns the peers that are owed whole envelopes from a seat's lane.
 func (l *Lanes) wantingWhole(seat int) (peers roster.Set) {
-	for peer, named := range l.demands.ofPeers {
-		if named.Has(seat) {
+	for peer := range int(l.term.Size) {
+		if l.owesWhole(peer, seat) {
 			peers |= world.One(peer)
 		}
 	}
 	return peers
 }
 
-// copyFor returns a bundle in the form that a peer wants, as far as this operator has that.
+// demanding counts the seats that want whole envelopes from a lane, this one included.
+func (l *Lanes) demanding(seat int) (count int) {
+	for _, named := range l.demands.ofPeers {
+		if named.Has(seat) {
+			count++
+		}
+	}
+	if l.term.Now < l.demands.until[seat] {
+		count++
+	}
+	return count
+}
+
+// owesWhole reports whether a peer is to be sent whole envelopes from a lane. They are twice the size of slips, and liars
+// could demand them for nothing. So five must ask, of whom one is honest.
+func (l *Lanes) owesWhole(peer, seat int) bool {
+	return l.demands.ofPeers[peer].Has(seat) && l.demanding(seat) >= l.term.Size.OneHonest()
+}
+
+// copyFor returns a bundle in the form that a peer is owed, as far as this operator has that.
 func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
-	if l.demands.ofPeers[peer].Has(b.Seat) && l.isWhole(b.Hand.Bundle) {
+	if l.owesWhole(peer, b.Seat) && l.isWhole(b.Hand.Bundle) {
 		return b.Hand.Bundle
 	}
 	return b.Hand.CopyFor(peer)
 }
 
-// spurns reports whether a bundle has been cut, although its lane must bring whole envelopes.
+// spurns reports whether a bundle has been cut, although its lane must bring whole envelopes. Nine must have asked for
+// those, so that an honest sender has heard five.
 func (l *Lanes) spurns(m *wire.Bundle) bool {
 	now := l.term.Now
-	return now >= l.demands.from[m.Seat] && now < l.demands.until[m.Seat] && !l.isWhole(m)
+	inForce := now >= l.demands.from[m.Seat] && now < l.demands.until[m.Seat]
+	return inForce && l.demanding(m.Seat) >= l.term.Size.Quorum() && !l.isWhole(m)
 }

@@ -14,6 +14,7 @@ import (
 func (r *rig) fetchFromAMisdealersLane(holders, haveWhole roster.Set) *wire.Bundle {
 	const misdealer = 5
 	r.demandWhole(misdealer)
+	r.demandAlong(misdealer, 0b1111_1111_0)
 	r.Pass(r.Patience)
 	whole := &wire.Bundle{Seat: misdealer, Envelopes: []seal.Envelope{r.envelope}}
 	b := r.Need(whole.Key(), wire.All(1), holders)
@@ -30,6 +31,34 @@ func (r *rig) fetchFromAMisdealersLane(holders, haveWhole roster.Set) *wire.Bund
 		}
 	}
 	return b.Bundle
+}
+
+// demandAlong has some peers ask for whole envelopes from a lane.
+func (r *rig) demandAlong(lane int, peers roster.Set) {
+	for peer := range peers.Seats() {
+		r.Pulse(peer, &wire.Pulse{Whole: world.One(lane)})
+	}
+}
+
+func TestFourLiarsCannotDrawWholeEnvelopes(t *testing.T) {
+	r := newRig(t)
+	if r.demandAlong(r.Self, 0b11110); r.owesWhole(1, r.Self) {
+		t.Error("a liar is owed whole envelopes, although only four ask")
+	}
+	if r.demandAlong(r.Self, world.One(5)); !r.owesWhole(5, r.Self) || r.owesWhole(6, r.Self) {
+		t.Error("whole envelopes should go to the five who ask, and to nobody else")
+	}
+}
+
+// The others have restarted since the lane misdealt, so its seat sends slips.
+func TestAnOperatorThatAloneWantsWholeEnvelopesTakesSlips(t *testing.T) {
+	r := newRig(t)
+	r.demandWhole(5)
+	r.demandAlong(5, 0b11110)
+	r.Pass(r.Patience)
+	if slips := (&wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{r.envelope}}).CopyFor(r.Self); r.spurns(slips) {
+		t.Error("the operator would drop all of an honest seat's bundles")
+	}
 }
 
 func TestFourLiarsCannotPassOffACutCopyFromALaneThatMisdeals(t *testing.T) {
