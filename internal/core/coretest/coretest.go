@@ -102,11 +102,16 @@ func (r *Rig) Pass(d time.Duration) {
 // Work does all that is waiting to be done in the background.
 func (r *Rig) Work() {
 	for len(r.work) > 0 {
-		for _, work := range world.Take(&r.work) {
-			work()()
-		}
+		r.WorkOnce()
 	}
 	r.check(r.Err())
+}
+
+// WorkOnce is Work, but leaves whatever the results start.
+func (r *Rig) WorkOnce() {
+	for _, work := range world.Take(&r.work) {
+		work()()
+	}
 }
 
 // StartWork does the oldest piece of background work, and returns the turn that takes its result.

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/early"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/teller"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -132,17 +133,17 @@ func TestOneTurnAnswersOnlySoManyClaimsOfADraw(t *testing.T) {
 	const turns = 3
 	r, claimants := newRig(t), new(mob)
 	claim := r.Claim("example")
-	for range turns * shownAtOnce / wire.MaxBundle {
+	for range turns * teller.ShownAtOnce / wire.MaxBundle {
 		b := r.store(r.envelopes(wire.MaxBundle, claim))
 		r.desk.Submit(&member{claimants}, seal.Hash(b.Envelopes...), nil, true)
 		r.judge(b, claim.Slot(), nil)
 	}
 	r.certifyEarly(r.Update(claim, 1))
 	for turn := 1; turn <= turns; turn++ {
-		if claimants.outcomes != turn*shownAtOnce {
+		if claimants.outcomes != turn*teller.ShownAtOnce {
 			t.Fatalf("%d have an outcome after turn %d", claimants.outcomes, turn)
 		}
-		r.desk.Tick()
+		r.tell()
 	}
 }
 

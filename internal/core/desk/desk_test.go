@@ -164,20 +164,24 @@ func TestAnUnansweredWriteIsBundledAgainInTheNextTermAndThenRefused(t *testing.T
 }
 
 func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
-	r, c := newRig(t), new(client)
+	r, c := newRig(t), new(watcher)
 	claim := r.Claim("example")
 	update := r.Update(claim, "a")
 	for range 100 {
 		r.desk.Watch(c, update.Slot())
 		r.desk.Submit(c, nil, []*record.Record{update}, true)
 	}
-	it, name := r.desk.items.Get(update.Digest()), claim.Slot().Name
-	for _, at := range r.Dice.Perm(len(r.desk.tickets)) {
+	it, order := r.desk.items.Get(update.Digest()), r.Dice.Perm(len(r.desk.tickets))
+	r.tell()
+	for _, at := range order[:len(order)/2] {
 		closed := r.desk.tickets[at]
-		r.desk.close(closed)
-		if left := r.desk.waiting.Get(name); len(left) != r.desk.Waiting() || slices.Contains(left, closed) || slices.Contains(it.tickets, closed) {
-			t.Fatalf("ticket %d is closed, and another has left the lists in its place", at)
+		if r.desk.close(closed); slices.Contains(it.tickets, closed) {
+			t.Fatalf("ticket %d is closed, and another has left the list in its place", at)
 		}
+	}
+	left := r.desk.Waiting()
+	if r.certifyEarly(update); c.outcomes != left || r.desk.Waiting() > 0 || len(it.tickets) > 0 {
+		t.Fatalf("of the %d that were left, %d have an outcome and %d still wait", left, c.outcomes, r.desk.Waiting())
 	}
 }
 

@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"cmp"
+
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -8,7 +10,10 @@ import (
 // Unfiled returns a page of a name's versions that the ledger does not have yet, from a slot's downwards. Each is certified, or comes before
 // one that is, so no rival can take its place. There are none unless the operator has the certificate of that slot or a later one.
 func (d *Desk) Unfiled(from record.Slot) (page []*record.Record) {
-	certified := d.certificate(from)
+	if d.parts == nil {
+		return nil
+	}
+	certified := cmp.Or(d.parts.Marks.Certificate(from), d.parts.Fold.Certificate(from))
 	if certified == nil {
 		return nil
 	}

@@ -14,7 +14,8 @@ func TestAHedgeIsToldOfAnOutcomeOnlyOnceThereIsOneAndTakesNoProof(t *testing.T) 
 	claim := r.Claim("example")
 	e, update := r.sealer.Seal(claim), r.Update(claim, 1)
 	r.arrive(e)
-	if r.submit(Hedging{claimant}, e); len(claimant.refusals) > 0 {
+	r.submit(Hedging{claimant}, e)
+	if r.tell(); len(claimant.refusals) > 0 {
 		t.Fatalf("before its envelope is opened, the claimant is told %v", claimant.refusals)
 	}
 	filing, err := r.Ledger.Prepare([]*record.Record{claim})
@@ -26,10 +27,11 @@ func TestAHedgeIsToldOfAnOutcomeOnlyOnceThereIsOneAndTakesNoProof(t *testing.T) 
 	}
 	r.desk.Verdicts([]fold.Verdict{{Item: e.Identity(), Slot: claim.Slot()}})
 	r.submit(Hedging{claimant}, e)
-	if !slices.Equal(claimant.refusals, []wire.Reason{wire.Elsewhere, wire.Elsewhere}) || len(r.desk.proofs) > 0 {
-		t.Fatalf("the claimant is told %v, and %d proofs are to be read", claimant.refusals, len(r.desk.proofs))
+	if r.tell(); !slices.Equal(claimant.refusals, []wire.Reason{wire.Elsewhere, wire.Elsewhere}) { // A proof would take two more jobs.
+		t.Fatalf("the claimant is told %v", claimant.refusals)
 	}
-	if r.desk.Submit(Hedging{owner}, nil, []*record.Record{update}, true); len(owner.refusals) > 0 {
+	r.desk.Submit(Hedging{owner}, nil, []*record.Record{update}, true)
+	if r.tell(); len(owner.refusals) > 0 {
 		t.Fatalf("before its update is certified, the owner is told %v", owner.refusals)
 	}
 	if r.certifyEarly(update); !slices.Equal(owner.refusals, []wire.Reason{wire.Elsewhere}) || r.desk.Waiting() > 0 {

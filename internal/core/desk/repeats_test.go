@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/teller"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -30,7 +31,14 @@ func (m *member) Send(reply wire.Message) {
 // certifyEarly gives an update its certificate, although the log has not settled it.
 func (r *rig) certifyEarly(update *record.Record) {
 	r.endorseEarly(update)
-	r.desk.Certified(update.Slot())
+	r.tell()
+}
+
+// tell has the teller do one job, and gives the desk the turn that takes its replies.
+func (r *rig) tell() {
+	r.desk.Hear()
+	r.desk.teller.Tick()
+	r.WorkOnce()
 }
 
 // endorseEarly does that without telling the desk.
@@ -91,10 +99,10 @@ func TestOneTurnAnswersOnlySoManyWritesThatNoBundleHasPaidFor(t *testing.T) {
 		for range 20 {
 			before := m.outcomes
 			r.Pass(time.Millisecond)
-			r.desk.Tick()
+			r.tell()
 			most = max(most, m.outcomes-before)
 		}
-		if most > shownAtOnce || m.outcomes != members*each {
+		if most > teller.ShownAtOnce || m.outcomes != members*each {
 			t.Errorf("%s: %d of %d have an outcome, and one turn sent %d", name, m.outcomes, members*each, most)
 		}
 	}
@@ -106,11 +114,13 @@ func TestAWriteThatWasBundledDoesNotWaitBehindWatches(t *testing.T) {
 	e := r.sealer.Seal(claim)
 	r.submit(&member{owner}, e)
 	r.arrive(e)
-	for range 2 * shownAtOnce {
+	for range 2 * teller.ShownAtOnce {
 		r.desk.Watch(stranger, claim.Slot())
 	}
-	r.certifyEarly(r.Update(claim, 1))
-	if r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: claim.Slot()}); owner.outcomes != 1 || stranger.outcomes != shownAtOnce {
+	r.endorseEarly(r.Update(claim, 1))
+	r.desk.Hear()
+	r.desk.Verdict(fold.Verdict{Item: e.Identity(), Slot: claim.Slot()})
+	if r.tell(); owner.outcomes != 1 || stranger.outcomes != teller.ShownAtOnce {
 		t.Errorf("the owner has %d outcomes, and the stranger %d", owner.outcomes, stranger.outcomes)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/teller"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -31,42 +32,30 @@ func (d *Desk) warmVerdicts(some []fold.Verdict) {
 		}
 	}
 	d.items.Warm(len(verdicts), func(i int) record.Digest { return verdicts[i].Item })
-	d.waiting.Warm(len(verdicts), func(i int) record.NameHash { return verdicts[i].Slot.Name })
-	lists := make([][]*ticket, 0, warmedAtOnce)
+	firsts := make([]*ticket, 0, warmedAtOnce)
 	for _, v := range verdicts {
-		if it := d.items.Get(v.Item); it != nil {
-			lists = append(lists, it.tickets)
+		if it := d.items.Get(v.Item); it != nil && len(it.tickets) > 0 {
+			firsts = append(firsts, it.tickets[0])
 		}
 	}
-	warmTickets(lists)
+	warmTickets(firsts)
 }
 
-func (d *Desk) warmWaiting(some []record.Slot) {
-	d.waiting.Warm(len(some), func(i int) record.NameHash { return some[i].Name })
-	names, lists := make([]*record.NameHash, 0, warmedAtOnce), make([][]*ticket, 0, warmedAtOnce)
-	for i := range some {
-		if list := d.waiting.Get(some[i].Name); len(list) > 0 {
-			names, lists = append(names, &some[i].Name), append(lists, list)
-		}
+func warmReplies(some []teller.Reply) {
+	tickets := make([]*ticket, 0, warmedAtOnce)
+	for _, reply := range some {
+		tickets = append(tickets, reply.For.(*ticket))
 	}
-	if d.parts != nil {
-		d.parts.Fold.Warm(len(names), func(i int) record.NameHash { return *names[i] })
-	}
-	warmTickets(lists)
+	warmTickets(tickets)
 }
 
-// warmTickets reads the first of each list, and then its item and its place.
-func warmTickets(lists [][]*ticket) {
-	firsts, touched := make([]*ticket, 0, warmedAtOnce), 0
-	for _, list := range lists {
-		if len(list) > 0 {
-			firsts = append(firsts, list[0])
-		}
+// warmTickets reads each, and then its item and its place.
+func warmTickets(tickets []*ticket) {
+	touched := 0
+	for _, t := range tickets {
+		touched += int(t.began) + t.inItem
 	}
-	for _, t := range firsts {
-		touched += int(t.began) + t.inWaiting
-	}
-	for _, t := range firsts {
+	for _, t := range tickets {
 		if t.item != nil && t.place != nil {
 			touched += t.item.bundles + len(t.item.tickets) + int(t.item.turn) + t.place.amount
 		}

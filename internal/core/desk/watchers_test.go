@@ -28,7 +28,6 @@ func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
 
 		if way == "early" {
 			r.endorseEarly(update)
-			r.desk.Certified(update.Slot())
 		} else {
 			records := []*record.Record{claim, update}
 			next, err := r.Ledger.Prepare(records)
@@ -40,8 +39,7 @@ func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
 		const most = 2048
 		for before, turns := 0, 0; before < watches; before, turns = w.outcomes, turns+1 {
 			r.Pass(time.Millisecond)
-			r.desk.Tick()
-			if r.Work(); w.outcomes-before > most || turns > 1000 {
+			if r.tell(); w.outcomes-before > most || turns > 1000 {
 				t.Errorf("%s: turn %d sent %d outcomes of %d", way, turns, w.outcomes-before, watches)
 				break
 			}
@@ -58,13 +56,13 @@ func TestOneTurnAnswersOnlySoManyCopiesOfAWrite(t *testing.T) {
 	}
 	copies := r.desk.Waiting()
 	r.endorseEarly(update)
-	if r.desk.Certified(update.Slot()); copies-r.desk.Waiting() > 2048 {
+	if r.tell(); copies-r.desk.Waiting() > 2048 {
 		t.Errorf("one turn sent %d outcomes", copies-r.desk.Waiting())
 	}
 	for range 20 {
 		before := r.desk.Waiting()
 		r.Pass(time.Millisecond)
-		if r.desk.Tick(); before-r.desk.Waiting() > 2048 {
+		if r.tell(); before-r.desk.Waiting() > 2048 {
 			t.Errorf("a later turn sent %d outcomes", before-r.desk.Waiting())
 		}
 	}
@@ -81,12 +79,13 @@ func TestOneTurnAnswersOnlySoManyLateCopiesOfAWrite(t *testing.T) {
 	for range 20 {
 		r.desk.Submit(new(watcher), nil, slices.Repeat([]*record.Record{update}, 250), true)
 	}
+	r.tell()
 	if sent := 5000 - r.desk.Waiting() - int(r.Counters.Refused); sent > 2048 {
 		t.Errorf("one turn sent %d outcomes", sent)
 	}
 	for range 20 {
 		r.Pass(time.Millisecond)
-		r.desk.Tick()
+		r.tell()
 	}
 	if r.desk.Waiting() > 0 {
 		t.Errorf("%d copies have no outcome", r.desk.Waiting())

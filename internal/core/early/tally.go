@@ -13,17 +13,16 @@ import (
 // A tally counts the early endorsements of one bundle's updates, all at once. Each update needs nine of its own, whatever else those
 // nine have endorsed, so one that has a rival holds up no other.
 type tally struct {
-	wire.Subtrees
-	marks    []*mark                           // by item, as far as the operator has marked them in this bundle
-	endorsed [roster.MaxSeats]wire.Selection   // by each seat
-	runs     [roster.MaxSeats][]wire.SignedRun // that prove it
-	offered  [roster.MaxSeats]int              // how many items each seat has had this operator check
-	complete wire.Selection                    // the items that nine have endorsed
-	handed   wire.Selection                    // those of them whose marks know that
+	proofs
+	marks    []*mark                         // by item, as far as the operator has marked them in this bundle
+	endorsed [roster.MaxSeats]wire.Selection // by each seat
+	offered  [roster.MaxSeats]int            // how many items each seat has had this operator check
+	complete wire.Selection                  // the items that nine have endorsed
+	handed   wire.Selection                  // those of them whose marks know that
 }
 
-func newTally(b *lanes.Bundle) *tally {
-	return &tally{Subtrees: wire.Subtrees{Bundle: b.Bundle}, marks: make([]*mark, b.Len())}
+func (ms *Marks) newTally(b *lanes.Bundle) *tally {
+	return &tally{proofs: proofs{Subtrees: wire.Subtrees{Bundle: b.Bundle}, size: ms.term.Size}, marks: make([]*mark, b.Len())}
 }
 
 // mostOffers is how many times over a seat may have a bundle's items checked. A few bytes can name hundreds of items, and so cost
@@ -33,7 +32,7 @@ const mostOffers = 3
 // Arrived begins to count the endorsements of a bundle that has come, unless that has begun.
 func (ms *Marks) Arrived(b *lanes.Bundle) {
 	if tag := b.Key().Tag(); b.Class() == lanes.Updates && ms.tallies[tag] == nil {
-		ms.tallies[tag] = newTally(b)
+		ms.tallies[tag] = ms.newTally(b)
 	}
 }
 
@@ -45,7 +44,7 @@ func (ms *Marks) tallyOf(b *lanes.Bundle) *tally {
 	if t := ms.tallies[b.Key().Tag()]; t != nil && t.Bundle.Key() == b.Key() {
 		return t
 	}
-	return newTally(b)
+	return ms.newTally(b)
 }
 
 // markIn returns the mark of one of a tally's updates, or nil if that has none.
@@ -79,6 +78,7 @@ func (ms *Marks) certify(t *tally) {
 	if 2*news.Len() > len(t.marks) {
 		ms.warm(t.Bundle.Updates, certificate)
 	}
+	var fresh wire.Selection
 	for i := range news.Indexes() {
 		m := ms.markIn(t, i)
 		if m == nil {
@@ -88,7 +88,11 @@ func (ms *Marks) certify(t *tally) {
 			continue
 		}
 		m.tally, m.index = t, i
+		fresh.Add(i)
 		ms.noteCertified(m)
+	}
+	if fresh.Len() > 0 {
+		ms.Certified = append(ms.Certified, &Certified{updates: t.Bundle.Updates, items: fresh, proofs: t.proofs.copy()})
 	}
 }
 
@@ -97,7 +101,6 @@ func (ms *Marks) noteCertified(m *mark) {
 	if newest := ms.certified.Get(name); newest == nil || newest.Record.Version < m.Record.Version {
 		ms.certified.Set(name, m)
 	}
-	ms.Certified = append(ms.Certified, m.Record.Slot())
 	ms.term.Counters.Early++
 }
 
@@ -113,29 +116,29 @@ func (ms *Marks) Adopt(c *cert.Certified) {
 		ms.store(m)
 	}
 	if !m.isCertified() {
-		m.quorum = q
+		m.quorum, ms.Certified = q, append(ms.Certified, &Certified{updates: []*record.Record{m.Record}, items: wire.All(1), adopted: q})
 		ms.noteCertified(m)
 	}
 }
 
 // certificate is for a mark that isCertified. Most operators are never asked for a given certificate, so it is put together only here.
-func (m *mark) certificate(size roster.Size) *cert.Certified {
+func (m *mark) certificate() *cert.Certified {
 	if m.quorum == nil {
-		m.quorum = &cert.Quorum{Entry: cert.EarlyEntry(m.Record), Members: make([]cert.Member, 0, size.Quorum())}
-		for _, runs := range &m.tally.runs {
-			at := slices.IndexFunc(runs, func(run wire.SignedRun) bool { return run.Items.Has(m.index) })
-			if at >= 0 && len(m.quorum.Members) < size.Quorum() {
-				m.quorum.Members = append(m.quorum.Members, m.tally.Member(runs[at], m.index))
-			}
-		}
+		m.quorum = m.tally.quorumOf(m.index)
 	}
 	return &cert.Certified{Record: m.Record, Certificate: m.quorum}
 }
 
+// IsCertified reports whether a record of a slot, or of a later version, has been certified early and is not in the ledger yet.
+func (ms *Marks) IsCertified(slot record.Slot) bool {
+	m := ms.certified.Get(slot.Name)
+	return m != nil && m.Record.Version >= slot.Version
+}
+
 // Certificate returns the newest record of a slot's name that has been certified early, unless that is older than the slot.
 func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
-	if m := ms.certified.Get(slot.Name); m != nil && m.Record.Version >= slot.Version {
-		return m.certificate(ms.term.Size)
+	if ms.IsCertified(slot) {
+		return ms.certified.Get(slot.Name).certificate()
 	}
 	return nil
 }
@@ -144,7 +147,7 @@ func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
 func (ms *Marks) Certificates() (all []*cert.Certified) {
 	for _, m := range ms.all {
 		if m.isCertified() {
-			all = append(all, m.certificate(ms.term.Size))
+			all = append(all, m.certificate())
 		}
 	}
 	return all

@@ -44,8 +44,18 @@ func (r *rig) certifies(want ...uint64) {
 		}
 		got = append(got, c.Record.Version)
 	}
-	if !slices.Equal(got, want) || len(r.Certified) != len(want) {
-		r.t.Fatalf("versions %v are certified, and %d slots announced; wanted %v", got, len(r.Certified), want)
+	announced := 0
+	for _, l := range r.Certified {
+		slots, indexes := l.Slots()
+		for at, i := range indexes {
+			if c := l.Certificate(i); r.Verifier.Certified(c) != nil || c.Record.Slot() != slots[at] {
+				r.t.Fatalf("version %d is announced with no certificate of its own", slots[at].Version)
+			}
+		}
+		announced += len(slots)
+	}
+	if !slices.Equal(got, want) || announced != len(want) {
+		r.t.Fatalf("versions %v are certified, and %d slots announced; wanted %v", got, announced, want)
 	}
 }
 

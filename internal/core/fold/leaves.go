@@ -62,18 +62,6 @@ func (f *Fold) Stored(name record.NameHash) cert.Leaf {
 	}
 }
 
-// IsUnfiled reports whether the fold can tell, with no lookup in the ledger, that the ledger has yet to reach a slot.
-func (f *Fold) IsUnfiled(slot record.Slot) bool {
-	if k := f.term.Ledger.Checkpoint(); k == nil || k.Number != f.certified {
-		return false
-	}
-	if w := f.newest.Get(slot.Name); w != nil && w.leaf.Slot == slot {
-		return true
-	}
-	leaf, ok := f.fetched.Lookup(slot.Name)
-	return ok && leaf.version < slot.Version
-}
-
 // Warm makes Newest and Stored quicker, for a moment, for name(0) to name(n-1).
 func (f *Fold) Warm(n int, name func(i int) record.NameHash) {
 	f.newest.Warm(n, name)

@@ -3,10 +3,10 @@ package fold
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/ballot"
-	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -14,31 +14,35 @@ import (
 // losses holds the operators' word on the names that claims have lost. It spares each loser a lookup, and a loser for
 // whom it is missing makes one. So none of it is stored, and operators need not agree on it.
 type losses struct {
-	lossLists map[listKey]*lossList
-	lossOf    world.Table[record.Digest, loss] // by the identity of the envelope
+	lossLists map[listKey]*Losses
 	// lossesAhead counts each seat's entries for blocks that had yet to be drawn, since the last checkpoint.
 	lossesAhead [roster.MaxSeats]int
 }
 
-type loss struct {
-	list  *lossList
-	index int
+// Losses are up to 32 of one block's losers. Peers that are quicker may vouch before this operator has drawn it.
+// Once it has, the exported field and methods are safe for concurrent use.
+type Losses struct {
+	Envelopes []record.Digest
+	key       listKey
+	claims    []*record.Record
+	rivals    []*record.Record // the winners of their names, or nil for one that is in the ledger
+
+	since  uint64 // the checkpoint at which it was first heard of
+	voters roster.Set
+	vouching
+	shown atomic.Pointer[vouching] // a copy of that, or nil until the operator has vouched
 }
 
-// A lossList is up to 32 of one block's losers. Peers that are quicker may vouch before this operator has drawn it.
-type lossList struct {
-	key       listKey
-	since     uint64 // the checkpoint at which it was first heard of
-	envelopes []record.Digest
-
+// A vouching is what the operators have said of a list of losses.
+type vouching struct {
 	// These are set in a later turn than the envelopes.
 	newest []cert.Leaf
 	hashed cert.Losses
 	own    cert.Entry
 
-	voters roster.Set
 	votes  []cert.Signed
-	proven uint32 // a bit for each envelope that nine have vouched for
+	proven uint32 // a bit for each envelope that a quorum has vouched for
+	quorum int
 }
 
 // vouchForLosses lists the claims of a block that has just been drawn, if their names have other records.
@@ -47,55 +51,63 @@ func (f *Fold) vouchForLosses(j *job) {
 	if j.waited {
 		return
 	}
-	var envelopes []record.Digest
-	var newest []cert.Leaf
+	var lists []*Losses
+	var l *Losses
 	for i, claim := range j.claims {
 		if claim == nil {
 			continue
 		}
-		leaf, w := cert.Leaf{Slot: record.Slot{Name: claim.Slot().Name}}, f.newest.Get(claim.Slot().Name)
-		if w != nil && w.Record == claim { // No more may be left out, or a list would depend on how far the ledger has come.
+		var rival *record.Record
+		if w := f.newest.Get(j.dockets[i].slot.Name); w != nil {
+			rival = w.Record
+		}
+		if rival == claim { // No more may be left out, or a list would depend on how far the ledger has come.
 			continue
-		} else if w != nil {
-			leaf = w.leaf
 		}
-		l, envelope := f.lossList(listKey{j.height, uint64(len(envelopes) / cert.MaxLosses)}), j.envelopes[i].Digest()
-		// Two seats may have bundled the envelope, and the first bundle may have won.
-		if isWinner := w != nil && w.Owner.Equal(claim.Owner); !isWinner && f.lossOf.Get(envelope).list == nil {
-			f.lossOf.Set(envelope, loss{l, len(envelopes) % cert.MaxLosses})
+		if l == nil || len(l.Envelopes) == cert.MaxLosses {
+			l = f.lossList(listKey{j.height, uint64(len(lists))})
+			l.Envelopes, l.claims, l.rivals = make([]record.Digest, 0, cert.MaxLosses), make([]*record.Record, 0, cert.MaxLosses), make([]*record.Record, 0, cert.MaxLosses)
+			lists = append(lists, l)
 		}
-		envelopes, newest = append(envelopes, envelope), append(newest, leaf)
+		l.Envelopes, l.claims, l.rivals = append(l.Envelopes, j.envelopes[i].Digest()), append(l.claims, claim), append(l.rivals, rival)
 	}
-	for from := 0; from < len(envelopes); from += cert.MaxLosses {
-		l := f.lossList(listKey{j.height, uint64(from / cert.MaxLosses)})
-		l.envelopes = envelopes[from:min(from+cert.MaxLosses, len(envelopes))]
-		f.vouch(l, newest[from:][:len(l.envelopes)])
+	if len(lists) > 0 {
+		f.Losers = append(f.Losers, lists...)
+		f.vouch(lists)
 	}
 }
 
-// vouch says this operator's entry for a list. A leaf with no version stands for the one in the ledger.
-func (f *Fold) vouch(l *lossList, newest []cert.Leaf) {
-	t, known := f.term, f.certified
-	var hashed cert.Losses
-	var leftOut uint32
+// vouch says this operator's entry for each of some lists.
+func (f *Fold) vouch(lists []*Losses) {
+	t, known, words := f.term, f.certified, make([]vouching, len(lists))
 	t.Background(func() error {
-		for i := range newest {
-			if name := newest[i].Slot.Name; newest[i].Slot.Version == 0 {
-				newest[i] = t.Ledger.Newest(name)
+		for at, l := range lists {
+			newest := make([]cert.Leaf, len(l.Envelopes))
+			for i, rival := range l.rivals {
+				if rival != nil {
+					newest[i] = cert.Leaf{Slot: rival.Slot(), Digest: rival.Digest()}
+				} else {
+					newest[i] = t.Ledger.Newest(l.claims[i].Slot().Name)
+				}
 			}
+			hashed := cert.NewLosses(l.Envelopes, newest)
+			words[at] = vouching{newest: newest, hashed: hashed, own: hashed.Entry(l.key.height, l.key.round, f.signer.Doubts(newest, known))}
 		}
-		hashed, leftOut = cert.NewLosses(l.envelopes, newest), f.signer.Doubts(newest, known)
 		return nil
 	}, func() {
-		l.newest, l.hashed, l.own = newest, hashed, hashed.Entry(l.key.height, l.key.round, leftOut)
-		f.signer.Say(l.own)
-		f.weighLosses(l)
+		for at, l := range lists {
+			words[at].votes = l.votes
+			l.vouching = words[at]
+			l.shown.Store(&words[at])
+			f.signer.Say(l.own)
+			f.weighLosses(l)
+		}
 	})
 }
 
-func (f *Fold) lossList(key listKey) *lossList {
+func (f *Fold) lossList(key listKey) *Losses {
 	if f.lossLists[key] == nil {
-		f.lossLists[key] = &lossList{key: key, since: f.certified}
+		f.lossLists[key] = &Losses{key: key, since: f.certified}
 	}
 	return f.lossLists[key]
 }
@@ -119,56 +131,62 @@ func (f *Fold) VouchedFor(v ballot.Vote) {
 	}
 }
 
-func (l *lossList) isProven() bool {
-	return len(l.envelopes) > 0 && uint64(l.proven) == 1<<len(l.envelopes)-1
+func (l *Losses) isProven() bool {
+	return len(l.Envelopes) > 0 && uint64(l.proven) == 1<<len(l.Envelopes)-1
 }
 
-func (l *lossList) vouches(vote *cert.Signed, index int) bool {
+// vouched returns a bit for each envelope that a vote vouches for, and for each place beyond those.
+func (v *vouching) vouched(vote *cert.Signed) uint32 {
+	if vote.Digest != v.own.Digest {
+		return 0
+	}
 	_, leftOut := cert.LossesRound(vote.Round)
-	return vote.Digest == l.own.Digest && leftOut>>index&1 == 0
+	return ^leftOut
 }
 
-// weighLosses announces the envelopes for which a ninth operator has now vouched.
-func (f *Fold) weighLosses(l *lossList) {
+// weighLosses announces a list if a ninth operator has now vouched for some of its envelopes.
+func (f *Fold) weighLosses(l *Losses) {
 	quorum := f.term.Size.Quorum()
 	if l.newest == nil || len(l.votes) < quorum {
 		return
 	}
-	for i, envelope := range l.envelopes {
-		vouchers := 0
-		for at := range l.votes {
-			if l.vouches(&l.votes[at], i) {
-				vouchers++
-			}
+	byAtLeast := [roster.MaxSeats + 1]uint32{1<<len(l.Envelopes) - 1} // the envelopes that so many have vouched for
+	for at := range l.votes {
+		for count, vouched := at+1, l.vouched(&l.votes[at]); count > 0; count-- {
+			byAtLeast[count] |= byAtLeast[count-1] & vouched
 		}
-		if vouchers >= quorum && l.proven>>i&1 == 0 {
-			l.proven, f.Lost = l.proven|1<<i, append(f.Lost, envelope)
-		}
+	}
+	if byAtLeast[quorum] != l.proven {
+		l.proven, l.quorum, f.Vouched = byAtLeast[quorum], quorum, append(f.Vouched, l)
+		l.shown.Store(new(l.vouching))
 	}
 }
 
-// ExpectsLoss reports whether an envelope has lost, and the proof of that is likely to be on its way.
-func (f *Fold) ExpectsLoss(envelope record.Digest) bool {
-	at := f.lossOf.Get(envelope)
-	if at.list == nil {
-		return false
-	}
-	_, leftOut := cert.LossesRound(at.list.own.Round)
-	return (at.list.proven|leftOut)>>at.index&1 == 0
+// HasWon reports whether the claim at an index is a copy of the winner. Two seats may have bundled the envelope.
+func (l *Losses) HasWon(index int) bool {
+	return l.rivals[index] != nil && l.rivals[index].Owner.Equal(l.claims[index].Owner)
 }
 
-// Loss returns the proof that a slot's record was the newest after an envelope was sealed, or nil if there is none.
-func (f *Fold) Loss(envelope record.Digest, newest record.Slot) *cert.Loss {
-	at := f.lossOf.Get(envelope)
-	l := at.list
-	if l == nil || l.proven>>at.index&1 == 0 || l.newest[at.index].Slot != newest {
+// Expects reports whether the proof of a loss is likely to be on its way.
+func (l *Losses) Expects(index int) bool {
+	v := l.shown.Load()
+	if v == nil {
+		return true
+	}
+	_, leftOut := cert.LossesRound(v.own.Round)
+	return (v.proven|leftOut)>>index&1 == 0
+}
+
+// Proof returns the proof that a slot's record was the newest after an envelope was sealed, or nil if there is none.
+func (l *Losses) Proof(index int, newest record.Slot) *cert.Loss {
+	v := l.shown.Load()
+	if v == nil || v.proven>>index&1 == 0 || v.newest[index].Slot != newest {
 		return nil
 	}
-	place := cert.Place{Count: len(l.envelopes), Index: at.index, Path: l.hashed.Path(at.index)}
-	proof, quorum := &cert.Loss{Height: l.key.height, List: l.key.round, Place: place}, f.term.Size.Quorum()
-	proof.Vouchers = make([]cert.Voucher, 0, quorum)
-	for i := 0; len(proof.Vouchers) < quorum; i++ {
-		if vote := &l.votes[i]; l.vouches(vote, at.index) {
+	place := cert.Place{Count: len(l.Envelopes), Index: index, Path: v.hashed.Path(index)}
+	proof := &cert.Loss{Height: l.key.height, List: l.key.round, Place: place, Vouchers: make([]cert.Voucher, 0, v.quorum)}
+	for i := 0; len(proof.Vouchers) < v.quorum; i++ {
+		if vote := &v.votes[i]; v.vouched(vote)>>index&1 != 0 {
 			_, leftOut := cert.LossesRound(vote.Round)
 			proof.Vouchers = append(proof.Vouchers, cert.Voucher{LeftOut: leftOut, Member: vote.Member})
 		}
@@ -177,18 +195,8 @@ func (f *Fold) Loss(envelope record.Digest, newest record.Slot) *cert.Loss {
 	return proof
 }
 
-// forgetLosses keeps each list for two whole checkpoints, since a client's hedge may come after the first.
+// forgetLosses keeps each list for two whole checkpoints, as long as the teller does.
 func (f *Fold) forgetLosses() {
 	clear(f.lossesAhead[:])
-	maps.DeleteFunc(f.lossLists, func(_ listKey, l *lossList) bool {
-		if l.since+2 >= f.certified {
-			return false
-		}
-		for _, envelope := range l.envelopes {
-			if f.lossOf.Get(envelope).list == l {
-				f.lossOf.Delete(envelope)
-			}
-		}
-		return true
-	})
+	maps.DeleteFunc(f.lossLists, func(_ listKey, l *Losses) bool { return l.since+2 < f.certified })
 }
