@@ -77,8 +77,10 @@ func (f *Fold) nominate(j *job) error {
 		})
 	}
 	j.candidates, j.ranks = make([]candidate, len(contests)), nil
+	winners := make([]winner, len(contests)) // side by side, since the loop goes through them in this order
 	for i, c := range contests {
-		j.candidates[i] = candidate{winner: newWinner(c.winner), before: c.before, isNext: c.isNext, entry: c.won}
+		winners[i] = *newWinner(c.winner)
+		j.candidates[i] = candidate{winner: &winners[i], before: c.before, isNext: c.isNext, entry: c.won}
 	}
 	return nil
 }

@@ -31,8 +31,8 @@ func (f *Fold) Prefetch(records []*record.Record, then func()) {
 		return nil
 	}, func() {
 		f.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })
-		// If a checkpoint has landed meanwhile, a leaf may be from before it, and nothing would bring that up to date.
-		for i := 0; i < len(records) && f.certified == at && f.fetched.Len() < mostFetched; i++ {
+		// If a later checkpoint has been forgotten meanwhile, a leaf may be from before it, and nothing would bring that up to date.
+		for i := 0; i < len(records) && f.forgotten <= at && f.fetched.Len() < mostFetched; i++ {
 			f.fetched.Set(records[i].Slot().Name, fetched{leaves[i].Slot.Version, leaves[i].Digest, at})
 		}
 		then()
@@ -52,6 +52,18 @@ func (f *Fold) leavesOf(records []*record.Record) []cert.Leaf {
 
 // Stored returns a name's leaf in the ledger, as of the last checkpoint that has landed or the next.
 func (f *Fold) Stored(name record.NameHash) cert.Leaf {
+	w := f.newest.Get(name)
+	for f.isUnfiled(w) {
+		w = w.before
+	}
+	if w != nil {
+		return w.leaf
+	}
+	return f.fetchedLeaf(name)
+}
+
+// fetchedLeaf is Stored for a name of which no winner that has landed is among the newest.
+func (f *Fold) fetchedLeaf(name record.NameHash) cert.Leaf {
 	switch leaf, ok := f.fetched.Lookup(name); {
 	case !ok:
 		return f.term.Ledger.Newest(name)
@@ -68,7 +80,7 @@ func (f *Fold) Warm(n int, name func(i int) record.NameHash) {
 	f.fetched.Warm(n, name)
 }
 
-// refresh takes a leaf of a checkpoint that has landed. Those of one name must come in the order in which they won.
+// refresh takes a leaf of a checkpoint that is being forgotten. Those of one name must come in the order in which they won.
 func (f *Fold) refresh(landed cert.Leaf) {
 	if leaf, ok := f.fetched.Lookup(landed.Slot.Name); ok {
 		f.fetched.Set(landed.Slot.Name, fetched{landed.Slot.Version, landed.Digest, leaf.at})

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/lanes"
@@ -25,6 +26,7 @@ func TestAFetchedLeafIsNeverOlderThanTheLedger(t *testing.T) {
 			}
 			f.filings = []*filing{{number: 1, winners: []*winner{f.award(newWinner(claim))}}}
 			f.land(f.filings[0])
+			f.forgetLanded()
 		}
 		f.Prefetch([]*record.Record{claim}, func() {})
 		land("before")
@@ -54,8 +56,30 @@ func TestAClaimLosesToOneThatHasLandedSinceItWasLookedUp(t *testing.T) {
 		t.Error("a recent winner is overlooked")
 	}
 	f.land(f.filings[0])
+	f.forgetLanded()
 	late.claims = nil
 	if f.draw(late); len(late.winners) > 0 {
 		t.Error("the slot has a second winner")
+	}
+}
+
+func TestWinnersThatHaveLandedAreKeptForABlockThatWasOpenedBefore(t *testing.T) {
+	l := newLog(t)
+	f, landed, fresh := New(l.Term, l.Signer, nil, l.State), l.Claim("landed"), l.Claim("fresh")
+	late := &job{height: 1, items: 2, opening: opening{stage: opened, tried: 5, claims: []*record.Record{landed, fresh}, envelopes: []lanes.Item{inLane(0), inLane(0)}}}
+	if err := f.nominate(late); err != nil {
+		t.Fatal(err)
+	}
+	f.jobs, f.filings = []*job{late}, []*filing{{number: 1, winners: []*winner{f.award(newWinner(landed))}}}
+	f.land(f.filings[0])
+	if f.forgetLanded(); f.isStillNext(late, late.candidates[0]) || !f.isStillNext(late, late.candidates[1]) {
+		t.Error("the winner is overlooked, or a claim of a free name must be looked up again")
+	}
+	if f.Stored(landed.Slot().Name).Digest != landed.Digest() || len(slices.Collect(f.Unfiled(landed.Slot().Name))) > 0 {
+		t.Error("the winner does not count as being in the ledger")
+	}
+	f.jobs = nil
+	if f.forgetLanded(); f.newest.Len() > 0 {
+		t.Error("the winner is kept for no block")
 	}
 }

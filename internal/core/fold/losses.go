@@ -25,7 +25,7 @@ type Losses struct {
 	Envelopes []record.Digest
 	key       listKey
 	claims    []*record.Record
-	rivals    []*record.Record // the winners of their names, or nil for one that is in the ledger
+	rivals    []*record.Record // the winners of their names, or nil for one that must be read from the ledger
 
 	since  uint64 // the checkpoint at which it was first heard of
 	voters roster.Set
@@ -54,15 +54,12 @@ func (f *Fold) vouchForLosses(j *job) {
 	var lists []*Losses
 	var l *Losses
 	for i, claim := range j.claims {
-		if claim == nil {
+		if claim == nil || j.dockets[i].won { // No more may be left out, or a list would depend on how far the ledger has come.
 			continue
 		}
 		var rival *record.Record
 		if w := f.newest.Get(j.dockets[i].slot.Name); w != nil {
 			rival = w.Record
-		}
-		if rival == claim { // No more may be left out, or a list would depend on how far the ledger has come.
-			continue
 		}
 		if l == nil || len(l.Envelopes) == cert.MaxLosses {
 			l = f.lossList(listKey{j.height, uint64(len(lists))})

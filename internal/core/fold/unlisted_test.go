@@ -13,7 +13,9 @@ func TestAWinnerThatIsNotListedYetHasNoCertificate(t *testing.T) {
 		t.Fatal(err)
 	}
 	f := new(Fold)
-	f.newest.Set(r.Slot().Name, newWinner(r))
+	w := newWinner(r)
+	w.goesIn = 1
+	f.newest.Set(r.Slot().Name, w)
 	if f.Certificate(r.Slot()) != nil || len(f.Certificates()) > 0 {
 		t.Error("it has a certificate")
 	}

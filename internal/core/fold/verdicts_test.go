@@ -27,6 +27,7 @@ func TestAForgeryLosesToAWinnerWheneverThatHasLanded(t *testing.T) {
 				t.Fatal("the ledger does not take the record")
 			}
 			f.land(f.filings[0])
+			f.forgetLanded()
 		}
 		want := record.ErrBadSignature
 		if rival != "none" {

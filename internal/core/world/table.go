@@ -3,7 +3,9 @@ package world
 import (
 	"hash/maphash"
 	"iter"
-	"runtime"
+	"unsafe"
+
+	"github.com/ark-registry/ark/internal/simd"
 )
 
 // A Table is a map for the core's largest indexes, which gain and lose an entry for every write. The zero Table is empty.
@@ -20,45 +22,57 @@ type Table[K comparable, V any] struct {
 // tableParts is how many pieces grow by themselves, so that no turn has to move a whole Table.
 const tableParts = 32
 
-// A tablePart has a power of two of cells, or none, and at least half of them are empty.
+// A tablePart has a power of two of cells, or none, and at least half of them are empty. The hashes lie apart from the cells, since most
+// lookups are of keys that it lacks, and those then read only an array that is a tenth of the size.
 type tablePart[K comparable, V any] struct {
-	cells []cell[K, V]
-	count int
+	hashes []uint32 // 0 where the cell is empty
+	cells  []cell[K, V]
+	count  int
 }
 
 type cell[K comparable, V any] struct {
-	hash  uint64 // 0 if the cell is empty
 	value V
 	key   K
 }
 
-func (t *Table[K, V]) hash(key K) uint64 {
+// hash returns a key's part, and its hash there.
+func (t *Table[K, V]) hash(key K) (*tablePart[K, V], uint32) {
 	if t.seed == (maphash.Seed{}) {
 		t.seed = maphash.MakeSeed()
 	}
-	return maphash.Comparable(t.seed, key) | 1<<63
+	hash := maphash.Comparable(t.seed, key)
+	return &t.parts[hash>>32%tableParts], uint32(hash) | 1<<31
 }
 
 // home returns the cell at which the search for a hash begins.
-func (p *tablePart[K, V]) home(hash uint64) int { return int(hash/tableParts) & (len(p.cells) - 1) }
+func (p *tablePart[K, V]) home(hash uint32) int { return int(hash) & (len(p.hashes) - 1) }
 
-func (p *tablePart[K, V]) after(at int) int { return (at + 1) & (len(p.cells) - 1) }
+func (p *tablePart[K, V]) after(at int) int { return (at + 1) & (len(p.hashes) - 1) }
 
-// find returns the cell that has a key, or the empty one in which it belongs. The part must have cells.
-func (p *tablePart[K, V]) find(hash uint64, key K) int {
-	for at := p.home(hash); ; at = p.after(at) {
-		if c := &p.cells[at]; c.hash == 0 || c.hash == hash && c.key == key {
-			return at
-		}
+// probe returns the first cell from some place on that is empty or has a hash. The part must have cells.
+func (p *tablePart[K, V]) probe(at int, hash uint32) int {
+	for p.hashes[at] != 0 && p.hashes[at] != hash {
+		at = p.after(at)
 	}
+	return at
+}
+
+// find returns the cell that has a key, or the empty one in which it belongs.
+func (p *tablePart[K, V]) find(hash uint32, key K) int {
+	at := p.probe(p.home(hash), hash)
+	for p.hashes[at] != 0 && p.cells[at].key != key {
+		at = p.probe(p.after(at), hash)
+	}
+	return at
 }
 
 func (p *tablePart[K, V]) grow() {
-	old := p.cells
-	p.cells = make([]cell[K, V], max(2*len(old), 4))
-	for i := range old {
-		if c := &old[i]; c.hash != 0 {
-			p.cells[p.find(c.hash, c.key)] = *c
+	hashes, cells, size := p.hashes, p.cells, max(2*len(p.hashes), 4)
+	p.hashes, p.cells = make([]uint32, size), make([]cell[K, V], size)
+	for i, hash := range hashes {
+		if hash != 0 {
+			at := p.probe(p.home(hash), 0)
+			p.hashes[at], p.cells[at] = hash, cells[i]
 		}
 	}
 }
@@ -77,86 +91,89 @@ func (t *Table[K, V]) Lookup(key K) (none V, found bool) {
 	if t.count == 0 { // It may have no seed yet, and a lookup must write nothing, since several goroutines may make one at once.
 		return none, false
 	}
-	hash := t.hash(key)
-	p := &t.parts[hash%tableParts]
-	if p.count == 0 {
-		return none, false
+	if p, hash := t.hash(key); p.count > 0 {
+		if at := p.find(hash, key); p.hashes[at] != 0 {
+			return p.cells[at].value, true
+		}
 	}
-	c := &p.cells[p.find(hash, key)]
-	return c.value, c.hash != 0
+	return none, false
 }
 
 // Set gives a key a value.
 func (t *Table[K, V]) Set(key K, value V) {
-	hash := t.hash(key)
-	p := &t.parts[hash%tableParts]
+	p, hash := t.hash(key)
 	if 2*p.count >= len(p.cells) {
 		p.grow()
 	}
-	c := &p.cells[p.find(hash, key)]
-	if c.hash == 0 {
+	at := p.find(hash, key)
+	if p.hashes[at] == 0 {
 		p.count++
 		t.count++
 	}
-	c.hash, c.key, c.value = hash, key, value
+	p.hashes[at], p.cells[at] = hash, cell[K, V]{value, key}
 }
 
 // Delete removes a key, if it is there.
 func (t *Table[K, V]) Delete(key K) {
-	hash := t.hash(key)
-	p := &t.parts[hash%tableParts]
+	p, hash := t.hash(key)
 	if p.count == 0 {
 		return
 	}
 	gap := p.find(hash, key)
-	if p.cells[gap].hash == 0 {
+	if p.hashes[gap] == 0 {
 		return
 	}
 	// A search ends at an empty cell. So each later entry whose search passes the gap moves into it (Knuth's Algorithm 6.4R).
 	mask := len(p.cells) - 1
-	for at := p.after(gap); p.cells[at].hash != 0; at = p.after(at) {
-		if (at-p.home(p.cells[at].hash))&mask >= (at-gap)&mask {
-			p.cells[gap], gap = p.cells[at], at
+	for at := p.after(gap); p.hashes[at] != 0; at = p.after(at) {
+		if (at-p.home(p.hashes[at]))&mask >= (at-gap)&mask {
+			p.hashes[gap], p.cells[gap], gap = p.hashes[at], p.cells[at], at
 		}
 	}
-	p.cells[gap] = cell[K, V]{}
+	p.hashes[gap], p.cells[gap] = 0, cell[K, V]{}
 	p.count--
 	t.count--
 }
 
-// Warm brings the cells of key(0) to key(n-1) into the processor's cache, and changes nothing. A few thousand at most will stay there.
+// Warm brings the places of key(0) to key(n-1) into the processor's cache, and changes nothing. A few thousand at most will stay there.
 func (t *Table[K, V]) Warm(n int, key func(i int) K) {
 	// Each step has a short loop of its own, so that the processor can have the reads of many rounds under way together.
 	const together = 64
 	var keys [together]K
-	var places [3 * together]*uint64
+	var parts [together]*tablePart[K, V]
+	var hashes [together]uint32
 	for first := 0; first < n && t.count > 0; first += together {
 		some := keys[:min(together, n-first)]
 		for i := range some {
 			some[i] = key(first + i)
 		}
-		wanted := places[:0]
 		for i := range some {
-			hash := t.hash(some[i])
-			if p := &t.parts[hash%tableParts]; len(p.cells) > 0 {
-				at := p.home(hash) // Few searches go beyond the third cell.
-				wanted = append(wanted, &p.cells[at].hash, &p.cells[p.after(at)].hash, &p.cells[p.after(at+1)].hash)
+			if parts[i], hashes[i] = t.hash(some[i]); parts[i].count > 0 {
+				prefetch(&parts[i].hashes[parts[i].home(hashes[i])])
 			}
 		}
-		var sum uint64
-		for _, place := range wanted {
-			sum += *place
+		for i, p := range parts[:len(some)] {
+			if p.count == 0 {
+				continue
+			}
+			if at := p.probe(p.home(hashes[i]), hashes[i]); p.hashes[at] != 0 {
+				prefetch(&p.cells[at])
+			}
 		}
-		runtime.KeepAlive(sum) // or the compiler would leave the reads out
 	}
+}
+
+// prefetch asks the processor for a value, and does not wait.
+func prefetch[T any](value *T) {
+	simd.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
 }
 
 // Values yields every value, in an order that differs from run to run. The Table must not be changed meanwhile.
 func (t *Table[K, V]) Values() iter.Seq[V] {
 	return func(yield func(V) bool) {
 		for i := range t.parts {
-			for at := range t.parts[i].cells {
-				if c := &t.parts[i].cells[at]; c.hash != 0 && !yield(c.value) {
+			for at, hash := range t.parts[i].hashes {
+				if hash != 0 && !yield(t.parts[i].cells[at].value) {
 					return
 				}
 			}
@@ -167,9 +184,10 @@ func (t *Table[K, V]) Values() iter.Seq[V] {
 // DeleteFunc removes the entries whose values drop picks. It may ask more than once about an entry that stays.
 func (t *Table[K, V]) DeleteFunc(drop func(V) bool) {
 	for i := range t.parts {
-		for at := range t.parts[i].cells {
-			for c := &t.parts[i].cells[at]; c.hash != 0 && drop(c.value); {
-				t.Delete(c.key)
+		p := &t.parts[i]
+		for at := range p.hashes {
+			for p.hashes[at] != 0 && drop(p.cells[at].value) {
+				t.Delete(p.cells[at].key)
 			}
 		}
 	}
