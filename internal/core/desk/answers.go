@@ -79,8 +79,8 @@ func (d *Desk) Land(slots []record.Slot) { d.teller.Land(slots) }
 
 // Survey answers all whose outcome is in the ledger, however it came there.
 func (d *Desk) Survey() {
-	for _, t := range d.tickets {
-		if !t.closed && t.request != nil {
+	for t := range d.tickets.all() {
+		if t.request != nil {
 			d.teller.Ask(t.request)
 		}
 	}
@@ -108,6 +108,9 @@ func (d *Desk) reply(replies []teller.Reply) {
 
 func (d *Desk) answer(t *ticket, reply teller.Reply) {
 	switch {
+	case reply.Roster != d.world.Verifier.Roster():
+		d.ask(t, teller.Request{Slot: reply.Slot, Kind: reply.Kind, Write: reply.Write, Paid: reply.Paid})
+		return
 	case t.peek != nil:
 		d.showNewest(t, reply.Answer)
 	case t.getsANotice():

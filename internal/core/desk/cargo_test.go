@@ -81,7 +81,7 @@ func TestDroppedBundlesAreForgottenOverSeveralTurns(t *testing.T) {
 	if r.desk.Tick(); len(r.desk.cargoes) != len(bundles)/2 || r.Wake() != r.Now+1 {
 		t.Errorf("%d of %d bundles are left after one turn, or no other is asked for", len(r.desk.cargoes), len(bundles))
 	}
-	if r.desk.Tick(); len(r.desk.cargoes)+r.desk.glimpses.Len()+r.desk.items.Len() > 0 {
+	if r.desk.Tick(); len(r.desk.cargoes)+r.desk.glimpses.writes+r.desk.items.Len() > 0 {
 		t.Error("some writes are kept for ever")
 	}
 }

@@ -171,10 +171,10 @@ func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
 		r.desk.Watch(c, update.Slot())
 		r.desk.Submit(c, nil, []*record.Record{update}, true)
 	}
-	it, order := r.desk.items.Get(update.Digest()), r.Dice.Perm(len(r.desk.tickets))
+	it, order := r.desk.items.Get(update.Digest()), r.Dice.Perm(r.desk.Waiting())
 	r.tell()
 	for _, at := range order[:len(order)/2] {
-		closed := r.desk.tickets[at]
+		closed := r.desk.tickets.list[at]
 		if r.desk.close(closed); slices.Contains(it.tickets, closed) {
 			t.Fatalf("ticket %d is closed, and another has left the list in its place", at)
 		}

@@ -16,21 +16,19 @@ const warmedAtOnce = 256
 
 // warm makes the next lookups of some writes quicker.
 func (d *Desk) warm(digests []record.Digest) {
-	d.warmEach(len(digests), func(i int) record.Digest { return digests[i] })
+	d.glimpses.warm(digests)
+	d.items.Warm(len(digests), func(i int) record.Digest { return digests[i] })
 }
 
 func (d *Desk) warmEach(n int, digest func(i int) record.Digest) {
-	d.glimpses.Warm(n, func(i int) uint64 { return prefixOf(digest(i)) })
-	d.items.Warm(n, digest)
+	digests := make([]record.Digest, n)
+	for i := range digests {
+		digests[i] = digest(i)
+	}
+	d.warm(digests)
 }
 
-func (d *Desk) warmVerdicts(some []fold.Verdict) {
-	verdicts := make([]*fold.Verdict, 0, warmedAtOnce)
-	for i := range some {
-		if d.glimpsedIn(some[i].Via) == nil {
-			verdicts = append(verdicts, &some[i])
-		}
-	}
+func (d *Desk) warmVerdicts(verdicts []*fold.Verdict) {
 	d.items.Warm(len(verdicts), func(i int) record.Digest { return verdicts[i].Item })
 	firsts := make([]*ticket, 0, warmedAtOnce)
 	for _, v := range verdicts {

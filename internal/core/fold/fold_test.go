@@ -77,6 +77,7 @@ func TestAWinnerCanBeAskedForWhileItsBlockIsBeingDrawn(t *testing.T) {
 	l := newLog(t)
 	f, j := New(l.Term, l.Signer, nil, l.State), &job{height: 1, items: drawnAtOnce + 1, opening: opening{stage: opened}}
 	j.envelopes = []lanes.Item{{Bundle: &lanes.Bundle{Bundle: new(wire.Bundle)}}}
+	j.dockets = make([]docket, 1)
 	for i := range j.items {
 		j.candidates = append(j.candidates, candidate{winner: newWinner(l.Claim(fmt.Sprint("name", max(i, 1))))})
 	}

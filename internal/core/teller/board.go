@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A board is all that the jobs keep from one to the next.
@@ -17,6 +18,7 @@ type board struct {
 	patience time.Duration // for the proof of a loss
 
 	now          time.Duration
+	roster       *roster.Roster // when the job began
 	waiting      world.Table[record.NameHash, []*Request]
 	paid, unpaid pickup
 	postponed    []*Request // whose proofs were of no use, and must be read again at the next checkpoint
@@ -61,7 +63,7 @@ func newBoard(w *world.World) *board {
 
 // work is one job.
 func (b *board) work(now time.Duration, orders []func()) result {
-	b.now, b.result = now, result{}
+	b.now, b.roster, b.result = now, b.verifier.Roster(), result{}
 	b.resume(&b.paid)
 	b.resume(&b.unpaid)
 	for _, do := range orders {
@@ -188,6 +190,7 @@ func (b *board) show(r *Request, c *cert.Certified) {
 }
 
 func (b *board) tell(reply Reply) {
+	reply.Roster = b.roster
 	b.replies = append(b.replies, reply)
 	b.close(reply.Request)
 }

@@ -49,7 +49,7 @@ func (b *board) proven(requests []*Request, checkpoint *cert.CertifiedCheckpoint
 			b.tell(Reply{Request: r})
 		case r.Kind == Peek:
 			b.showNewest(r, checkpoint, items[i])
-		case checkpoint != nil && items[i].Version() >= r.least && b.currency.Holds(b.verifier, checkpoint.Certificate):
+		case checkpoint != nil && items[i].Version() >= r.least && b.currency.holds(b.verifier, checkpoint.Certificate):
 			b.show(r, &cert.Certified{Record: items[i].Record, Checkpoint: checkpoint, Path: items[i].Path})
 		default:
 			b.postponed = append(b.postponed, r)

@@ -12,7 +12,7 @@ import (
 // recent holds the records that have won their slots, or have been certified early, and that the ledger does not have yet.
 type recent struct {
 	versions world.Table[record.NameHash, *version] // the highest of each name
-	currency Currency
+	currency currency
 }
 
 // A version is one of those records. A slot has two if its record was certified early and has also been drawn.
@@ -104,25 +104,25 @@ func (rs *recent) firstCertified(slot record.Slot) (found *version) {
 // certificateOf returns nil, and retires the version, if a client would refuse its certificate.
 func (b *board) certificateOf(v *version) *cert.Certified {
 	c := v.list.Certificate(v.index)
-	if v.retired = !b.currency.Holds(b.verifier, c.Certificate); v.retired {
+	if v.retired = !b.currency.holds(b.verifier, c.Certificate); v.retired {
 		return nil
 	}
 	return c
 }
 
-// A Currency tells whether a client will accept a certificate. It will not if the roster has since lost a signer's key, and then waits for
+// A currency tells whether a client will accept a certificate. It will not if the roster has since lost a signer's key, and then waits for
 // the next checkpoint. All the certificates of one list of winners share their members, so it remembers the last that it has found good.
-type Currency struct {
+type currency struct {
 	first  *cert.Member
 	roster *roster.Roster
 }
 
-// Holds is true of the nil Quorum, which an import's checkpoint has.
-func (c *Currency) Holds(v *cert.Verifier, q *cert.Quorum) bool {
+// holds is true of the nil Quorum, which an import's checkpoint has.
+func (c *currency) holds(v *cert.Verifier, q *cert.Quorum) bool {
 	if q == nil {
 		return true
 	}
-	asked := Currency{&q.Members[0], v.Roster()}
+	asked := currency{&q.Members[0], v.Roster()}
 	if asked != *c && v.Retired(q) {
 		return false
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A Request is a wait for a certified record of a slot, or of a later version. It must not be changed once it has been asked.
@@ -53,6 +54,8 @@ type Reply struct {
 	Certified *cert.Certified
 	Loss      *cert.Loss   // if there is proof that a Claim is being shown its name's newest record
 	Answer    *cert.Answer // to a Peek
+	// Roster is one under which clients accept the certificates. After a change they may not, and the request must be made again.
+	Roster *roster.Roster
 }
 
 // A Teller is one operator's. It outlasts the terms.
