@@ -25,7 +25,7 @@ func TestTheHorizonHoldsEveryFirstVersionThatIsEndorsed(t *testing.T) {
 		{"a draw", func() { w.NoteWinners(7, claims) }, 7},
 		{"a restart", func() { w.Reset(5); w.Note(claim) }, crowd.Unknown},
 		{"the same draw again", func() { w.NoteWinners(7, claims) }, 7},
-		{"a later checkpoint with records", func() { w.Land(8, claims, 8) }, 8},
+		{"a later checkpoint with records", func() { w.Land(8, []record.Slot{claim.Slot()}, 8) }, 8},
 		{"one without", func() { w.Land(9, nil, 8) }, 8},
 	} {
 		step.do()

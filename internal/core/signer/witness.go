@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -25,8 +26,10 @@ type Witness struct {
 	floor    uint64    // a checkpoint that holds everything else that the operator has endorsed
 	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
-	// endorsed is kept by prefix, since that is all that a question tells of a name. A list nearly always has one name.
-	endorsed world.Table[cert.Prefix, []endorsed]
+	// endorsed is kept by prefix, since that is all that a question tells of a name. It has no pointers, since the collector would
+	// otherwise trace several checkpoints' worth of them. Any further names with the same prefix are among the sharers.
+	endorsed world.Table[cert.Prefix, endorsed]
+	sharers  map[cert.Prefix][]endorsed
 
 	// horizon is the checkpoint, perhaps still to come, that the last first version which the fold has endorsed goes into.
 	horizon uint64
@@ -43,11 +46,14 @@ type endorsed struct {
 }
 
 // A note is some records that have yet to be indexed, and the checkpoint that they go into, or 0 if that is not known.
-type note landing
+type note struct {
+	checkpoint uint64
+	records    []*record.Record
+}
 
 type landing struct {
 	checkpoint uint64
-	records    []*record.Record
+	slots      []record.Slot
 }
 
 // Reset stops the statements, and starts afresh from a checkpoint. Before Open, Note must be told of every endorsement that
@@ -59,7 +65,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
-	w.endorsed, w.landings = world.Table[cert.Prefix, []endorsed]{}, nil
+	w.endorsed, w.sharers, w.landings = world.Table[cert.Prefix, endorsed]{}, map[cert.Prefix][]endorsed{}, nil
 	w.horizon, w.unplaced = 0, map[record.NameHash]struct{}{}
 }
 
@@ -108,7 +114,11 @@ func (w *Witness) catchUp() {
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
 	for _, n := range w.takeNotes() {
-		w.inSteps(n.records, func(slot record.Slot) {
+		slots := make([]record.Slot, len(n.records))
+		for i, r := range n.records {
+			slots[i] = r.Slot()
+		}
+		w.inSteps(slots, func(slot record.Slot) {
 			if slot.Version == 1 && n.checkpoint == 0 {
 				w.unplaced[slot.Name] = struct{}{}
 			} else if slot.Version == 1 {
@@ -123,26 +133,56 @@ func (w *Witness) catchUp() {
 func (w *Witness) note(slot record.Slot) {
 	prefix, fresh := cert.PrefixOf(slot.Name), endorsed{name: slot.Name, version: slot.Version}
 	switch e := w.find(slot.Name); {
+	case e == nil && w.endorsed.Place(prefix) == nil:
+		w.endorsed.Set(prefix, fresh)
 	case e == nil:
-		w.endorsed.Set(prefix, append(w.endorsed.Get(prefix), fresh))
+		w.sharers[prefix] = append(w.sharers[prefix], fresh)
 	case slot.Version > e.version:
 		*e = fresh
 	}
 }
 
+// with yields the names that have a prefix. They may be changed in place.
+func (w *Witness) with(prefix cert.Prefix) iter.Seq[*endorsed] {
+	return func(yield func(*endorsed) bool) {
+		if first := w.endorsed.Place(prefix); first == nil || !yield(first) {
+			return
+		}
+		others := w.sharers[prefix]
+		for i := 0; i < len(others) && yield(&others[i]); {
+			i++
+		}
+	}
+}
+
 func (w *Witness) find(name record.NameHash) *endorsed {
-	sharing := w.endorsed.Get(cert.PrefixOf(name))
-	if i := slices.IndexFunc(sharing, func(e endorsed) bool { return e.name == name }); i >= 0 {
-		return &sharing[i]
+	for e := range w.with(cert.PrefixOf(name)) {
+		if e.name == name {
+			return e
+		}
 	}
 	return nil
 }
 
-// Land notes that the operator has reached a checkpoint, which adds these records. A mirror may lag by as many checkpoints as
+// remove takes a name that find has returned.
+func (w *Witness) remove(e *endorsed) {
+	prefix := cert.PrefixOf(e.name)
+	others := w.sharers[prefix]
+	if len(others) == 0 {
+		w.endorsed.Delete(prefix)
+		return
+	}
+	last := len(others) - 1
+	if *e, w.sharers[prefix] = others[last], others[:last]; last == 0 {
+		delete(w.sharers, prefix)
+	}
+}
+
+// Land notes that the operator has reached a checkpoint, which adds these slots. A mirror may lag by as many checkpoints as
 // are remembered, and still be answered relative to its own.
-func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered int) {
+func (w *Witness) Land(checkpoint uint64, slots []record.Slot, remembered int) {
 	w.catchUp()
-	w.inSteps(records, func(slot record.Slot) {
+	w.inSteps(slots, func(slot record.Slot) {
 		if e := w.find(slot.Name); e != nil && e.version == slot.Version {
 			e.landed = checkpoint
 		}
@@ -150,32 +190,29 @@ func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered i
 	var oldest landing
 	w.mu.Lock()
 	// A checkpoint that adds nothing is not counted, or an idle registry would leave a mirror behind in a few seconds.
-	if w.newest = checkpoint; len(records) > 0 {
-		w.landings = append(w.landings, landing{checkpoint, records})
+	if w.newest = checkpoint; len(slots) > 0 {
+		w.landings = append(w.landings, landing{checkpoint, slots})
 	}
 	if len(w.landings) > remembered {
 		oldest, w.landings[0], w.landings = w.landings[0], landing{}, w.landings[1:]
 		w.floor = oldest.checkpoint
 	}
 	w.mu.Unlock()
-	w.inSteps(oldest.records, func(slot record.Slot) {
-		prefix := cert.PrefixOf(slot.Name)
-		if rest := slices.DeleteFunc(w.endorsed.Get(prefix), func(e endorsed) bool { return e.landed == oldest.checkpoint }); len(rest) > 0 {
-			w.endorsed.Set(prefix, rest)
-		} else {
-			w.endorsed.Delete(prefix)
+	w.inSteps(oldest.slots, func(slot record.Slot) {
+		if e := w.find(slot.Name); e != nil && e.landed == oldest.checkpoint {
+			w.remove(e)
 		}
 	})
 }
 
-// inSteps calls change for each record under the lock, which it lets go now and then. In a landrush a checkpoint has so many
+// inSteps calls change for each slot under the lock, which it lets go now and then. In a landrush a checkpoint has so many
 // records that statements and endorsements would otherwise wait for tens of milliseconds.
-func (w *Witness) inSteps(records []*record.Record, change func(record.Slot)) {
-	for some := range slices.Chunk(records, cert.MaxWinners) {
+func (w *Witness) inSteps(slots []record.Slot, change func(record.Slot)) {
+	for some := range slices.Chunk(slots, cert.MaxWinners) {
 		w.mu.Lock()
-		w.endorsed.Warm(len(some), func(i int) cert.Prefix { return cert.PrefixOf(some[i].Slot().Name) })
-		for _, r := range some {
-			change(r.Slot())
+		w.endorsed.Warm(len(some), func(i int) cert.Prefix { return cert.PrefixOf(some[i].Name) })
+		for _, slot := range some {
+			change(slot)
 		}
 		w.mu.Unlock()
 	}
@@ -208,7 +245,7 @@ func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64)
 	if crowd.IsHorizon(prefix) {
 		return w.horizonBeyond(checkpoint)
 	}
-	for _, e := range w.endorsed.Get(prefix) {
+	for e := range w.with(prefix) {
 		if e.landed == 0 || e.landed > checkpoint {
 			version = max(version, e.version)
 		}
@@ -240,7 +277,7 @@ func (w *Witness) NamesBehind(s *cert.Statement, q *cert.Question) (names []reco
 	for _, x := range s.Exceptions {
 		if prefix := q.Asks[x.Ask].Names[x.Position]; !listed[prefix] {
 			listed[prefix] = true
-			for _, e := range w.endorsed.Get(prefix) {
+			for e := range w.with(prefix) {
 				names = append(names, e.name)
 			}
 		}

@@ -22,7 +22,11 @@ func TestIdleCheckpointsDoNotLeaveAMirrorBehind(t *testing.T) {
 	land := func(records ...*record.Record) {
 		newest++
 		w.Note(records...)
-		w.Land(newest, records, remembered)
+		var slots []record.Slot
+		for _, r := range records {
+			slots = append(slots, r.Slot())
+		}
+		w.Land(newest, slots, remembered)
 	}
 	want := func(mirror, checkpoint uint64, exceptions int) {
 		t.Helper()

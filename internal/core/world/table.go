@@ -88,15 +88,23 @@ func (t *Table[K, V]) Get(key K) V {
 
 // Lookup is Get, and also reports whether the key has a value.
 func (t *Table[K, V]) Lookup(key K) (none V, found bool) {
+	if value := t.Place(key); value != nil {
+		return *value, true
+	}
+	return none, false
+}
+
+// Place returns where a key's value is until the next Set or Delete, or nil if it has none.
+func (t *Table[K, V]) Place(key K) *V {
 	if t.count == 0 { // It may have no seed yet, and a lookup must write nothing, since several goroutines may make one at once.
-		return none, false
+		return nil
 	}
 	if p, hash := t.hash(key); p.count > 0 {
 		if at := p.find(hash, key); p.hashes[at] != 0 {
-			return p.cells[at].value, true
+			return &p.cells[at].value
 		}
 	}
-	return none, false
+	return nil
 }
 
 // Set gives a key a value.
