@@ -265,7 +265,8 @@ func TestAttackByRestartingAfterDone(t *testing.T) {
 		repairs := w.network.drops
 		w.drop(func(from, to *machine, m wire.Message) bool {
 			learns := is[*wire.Checkpoint](m) || says(m, cert.KindCheckpoint) || victim.life > 1 && !is[*wire.Pulse](m)
-			return repairs(from, to, m) || to == victim && learns
+			// The checkpoint with the change needs the victim's signature, so the victim must have the one before.
+			return repairs(from, to, m) || to == victim && learns && w.referee.roster().Version() > 1
 		})
 		w.closeEpoch(1)
 		w.until(func() bool { return victim.wordIn(0).done })
