@@ -360,7 +360,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 			t.Fatalf("%+v", r)
 		}
 		written := make(chan error)
-		writer.SubmitAsync(claim(cluster, "waiting.ark", alice), time.Now().Add(5*time.Second), func(_ *client.Outcome, err error) { go func() { written <- err }() })
+		writer.SubmitAfterAsync(nil, claim(cluster, "waiting.ark", alice), time.Now().Add(5*time.Second), func(_ *client.Outcome, err error) { go func() { written <- err }() })
 		_, err := c.Lookup(ctx, "a.ark")
 		wantRefused(t, err, client.ErrUnavailable)
 		if err := <-written; !errors.Is(err, client.ErrOutcomeUnknown) {
@@ -566,7 +566,7 @@ func TestWhatIsPendingIsBoundedAndEndsWithClose(t *testing.T) {
 		c, errs := cluster.ClientWith(client.Config{MaxPending: 2}), make(chan error, 6)
 		for range 3 {
 			c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { errs <- err })
-			c.SubmitAsync(claim(cluster, "a.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { errs <- err })
+			c.SubmitAfterAsync(nil, claim(cluster, "a.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { errs <- err })
 		}
 		c.Close()
 		for _, reason := range []error{client.ErrOverloaded, client.ErrOverloaded, client.ErrClosed, client.ErrClosed, client.ErrClosed, client.ErrClosed} {

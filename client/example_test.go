@@ -114,3 +114,98 @@ func ExampleClient_LookupAsync() {
 	fmt.Println(count, "names are free")
 	// Output: 1000 names are free
 }
+
+// A program that stores each record before it leaves can learn after a crash what became of it. Save sends the very
+// same record again, so the change is made once.
+func ExampleClient_With() {
+	ctx, c, stop := connect()
+	defer stop()
+
+	var stored []byte // A real program writes these bytes to its disk, and syncs them.
+	careful := c.With(client.Options{BeforeSend: func(r *record.Record) error {
+		stored = r.Bytes()
+		return nil
+	}})
+	key := record.GenerateKey()
+	if _, err := careful.Claim(ctx, "shop.ark", record.Sole(key.Public()), nil, key); err != nil {
+		log.Fatal(err)
+	}
+
+	// After the crash:
+	pending, err := record.Parse(stored)
+	if err != nil {
+		log.Fatal(err)
+	}
+	outcome, err := c.With(client.Options{Repeated: true}).Save(ctx, pending)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("it was saved as version", outcome.Certified.Record.Version)
+	// Output: it was saved as version 1
+}
+
+// An edit names the version that it was made from. If another edit has come first, nothing is written.
+func ExampleClient_Set() {
+	ctx, c, stop := connect()
+	defer stop()
+
+	key := record.GenerateKey()
+	claimed, err := c.Claim(ctx, "shop.ark", record.Sole(key.Public()), nil, key)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, data := range []string{"@ A 192.0.2.1", "@ A 192.0.2.2"} {
+		_, err := c.Set(ctx, claimed.Certified.Record, []byte(data), key)
+		if lost, ok := errors.AsType[*client.LostError](err); ok {
+			fmt.Printf("lost to %s\n", lost.Certified.Record.Data)
+		} else if err != nil {
+			log.Fatal(err)
+		} else {
+			fmt.Println("saved", data)
+		}
+	}
+	// Output:
+	// saved @ A 192.0.2.1
+	// lost to @ A 192.0.2.1
+}
+
+// The feed has every record of the registry once. A program stores its Cursor, and pauses when that has caught up.
+func ExampleClient_Changes() {
+	ctx, c, stop := connect()
+	defer stop()
+
+	cursor, err := c.CursorNow(ctx)
+	if err != nil {
+		log.Fatal(err)
+	}
+	key := record.GenerateKey()
+	if _, err := c.Claim(ctx, "shop.ark", record.Sole(key.Public()), nil, key); err != nil {
+		log.Fatal(err)
+	}
+	var records []*record.Record
+	for len(records) == 0 {
+		if cursor.CaughtUp() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if records, cursor, err = c.Changes(ctx, cursor); err != nil {
+			log.Fatal(err)
+		}
+	}
+	fmt.Println(records[0].Name, "has reached version", records[0].Version)
+	// Output: shop.ark has reached version 1
+}
+
+// connect does what the first example shows, for a registry of its own.
+func connect() (_ context.Context, _ *client.Client, stop func()) {
+	genesis, stopRegistry := registry()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	c, err := client.Dial(ctx, client.Config{Genesis: genesis, Memory: client.NoMemory})
+	if err != nil {
+		log.Fatal(err)
+	}
+	return ctx, c, func() {
+		c.Close()
+		cancel()
+		stopRegistry()
+	}
+}

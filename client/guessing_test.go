@@ -29,7 +29,7 @@ func TestASeatCannotTryADictionaryOnASealedClaim(t *testing.T) {
 					time.Sleep(time.Microsecond)
 				}
 			}, 0)
-			d.connected().SubmitAsync(d.claim(secret), time.Now().Add(time.Second), func(*client.Outcome, error) {})
+			d.connected().SubmitAfterAsync(nil, d.claim(secret), time.Now().Add(time.Second), func(*client.Outcome, error) {})
 			time.Sleep(time.Second)
 			d.mu.Lock()
 			defer d.mu.Unlock()

@@ -42,10 +42,10 @@ func (c *Client) Certificate(ctx context.Context, name string, version uint64) (
 }
 
 // Dates are the two dates of a version that registries show. Each is zero if it has none.
-//
-//	Claimed time.Time // of the claim that the version goes back to, unless hundreds of versions lie between them
-//	Changed time.Time // the version's own, unless it is the claim
-type Dates = read.Dates
+type Dates struct {
+	Claimed time.Time // of the claim that the version goes back to, unless hundreds of versions lie between them
+	Changed time.Time // the version's own, unless it is the claim
+}
 
 // Dates says when a version and its claim were certified, to about a second, by the operators' agreed time. Each date
 // is proven by the page of the ledger that holds the version, which may take 256 KiB. This shows the name's hash.
@@ -53,7 +53,8 @@ type Dates = read.Dates
 // A version has no date if it was imported, carried over by a rescue or certified before the registry kept time. Nor
 // has it one for about its first second.
 func (c *Client) Dates(ctx context.Context, of record.Slot) (Dates, error) {
-	return c.reader.Dates(ctx, of)
+	dates, err := c.reader.Dates(ctx, of)
+	return Dates(dates), err
 }
 
 // VersionDates proves the dates of so many versions of a name, from one downwards, as Dates does. It leaves out those
@@ -86,13 +87,16 @@ func (c *Client) Consistency(ctx context.Context, k *cert.Checkpoint, earlierPag
 }
 
 // A Cursor is a place in the registry's ledger, as text that can be stored. It holds at every server. The empty one is the beginning.
-// Its method CaughtUp reports whether it was the end of the ledger when it was returned, which is how to tell when to pause.
-type Cursor = read.Cursor
+type Cursor string
+
+// CaughtUp reports whether the Cursor was the end of the ledger when it was returned, which is how to tell when to pause.
+func (cur Cursor) CaughtUp() bool { return read.Cursor(cur).CaughtUp() }
 
 // CursorNow returns the end of the ledger. Every write that is made after the call comes after it, and so may an update that was saved in
 // the last few seconds. To follow some names, take it first, and then look them up.
 func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
-	return c.reader.CursorNow(ctx)
+	now, err := c.reader.CursorNow(ctx)
+	return Cursor(now), err
 }
 
 // Changes returns the records that come next in the ledger, up to about a megabyte from each shard, and the Cursor after them. From one
@@ -104,11 +108,13 @@ func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
 // A saved update reaches those within a second or two, unless the operators are replacing their leader. With an error, it returns no
 // record and the Cursor that it was given.
 func (c *Client) Changes(ctx context.Context, after Cursor) ([]*record.Record, Cursor, error) {
-	return c.reader.Changes(ctx, after)
+	records, next, err := c.reader.Changes(ctx, read.Cursor(after))
+	return records, Cursor(next), err
 }
 
 // ChangesIn is Changes for the shard with some number. Changes fails while any shard is down, so a program that must go on
 // following the others keeps a Cursor for each.
 func (c *Client) ChangesIn(ctx context.Context, shard int, after Cursor) ([]*record.Record, Cursor, error) {
-	return c.reader.ChangesIn(ctx, shard, after)
+	records, next, err := c.reader.ChangesIn(ctx, shard, read.Cursor(after))
+	return records, Cursor(next), err
 }

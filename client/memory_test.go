@@ -65,7 +65,7 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 				victim, before := cluster.ClientWith(client.Config{Dial: onlyTheLiar}), heapMiB()
 				for i := range writes {
 					r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
-					victim.SubmitAsync(r, time.Time{}, func(*client.Outcome, error) {})
+					victim.SubmitAfterAsync(nil, r, time.Time{}, func(*client.Outcome, error) {})
 					(<-submitted).Send(lie(cluster, r))
 					// The liar's status comes after its lie on the same connection, so the lie has been dealt with by then.
 					check(t, victim.Status(t.Context())[liar].Err)

@@ -38,7 +38,7 @@ func (c *Client) lookupPrivatelyAsync(name string, deadline time.Time, done func
 			ctx, cancel = context.WithDeadline(ctx, deadline)
 			defer cancel()
 		}
-		done(c.reader.LookupPrivately(promptly(ctx), name))
+		done(resultOf(c.reader.LookupPrivately(c.promptly(ctx), name)))
 	})
 	if !started {
 		done(nil, fault.RefusedClosed)

@@ -23,14 +23,14 @@ func TestASeatCannotSaveUpGuessesAtASealedClaim(t *testing.T) {
 			d.direct(silent, 0)
 			c := d.connected()
 			for i := range dictionary {
-				c.SubmitAsync(d.claim(fmt.Sprintf("earlier%d.ark", i)), time.Now().Add(20*time.Second), func(*client.Outcome, error) {})
+				c.SubmitAfterAsync(nil, d.claim(fmt.Sprintf("earlier%d.ark", i)), time.Now().Add(20*time.Second), func(*client.Outcome, error) {})
 			}
 			time.Sleep(30 * time.Second)
 			liar, stolen := d.seen()[0], d.certify(d.claim("other.ark")).Certificate
 			if liar.seat != 0 {
 				t.Fatalf("the burst went to seat %d", liar.seat)
 			}
-			c.SubmitAsync(d.claim(secret), time.Now().Add(5*time.Second), func(*client.Outcome, error) {})
+			c.SubmitAfterAsync(nil, d.claim(secret), time.Now().Add(5*time.Second), func(*client.Outcome, error) {})
 			time.Sleep(10 * time.Millisecond)
 			for i := range dictionary {
 				guess := d.claim(word(i))

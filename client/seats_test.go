@@ -141,7 +141,7 @@ func TestAClaimOfAReleasedNameIsSealedHoweverItIsSubmitted(t *testing.T) {
 			"after-another": {func(c *client.Client, _, r *record.Record) (*client.Outcome, error) { return c.SaveAfter(s.ctx, r, r) }, true},
 			"async": {func(c *client.Client, _, r *record.Record) (o *client.Outcome, err error) {
 				ended := make(chan struct{})
-				c.SubmitAsync(r, time.Time{}, func(outcome *client.Outcome, failure error) { o, err = outcome, failure; close(ended) })
+				c.SubmitAfterAsync(nil, r, time.Time{}, func(outcome *client.Outcome, failure error) { o, err = outcome, failure; close(ended) })
 				<-ended
 				return o, err
 			}, true},

@@ -49,7 +49,7 @@ func (c *Client) Save(ctx context.Context, r *record.Record) (*Outcome, error) {
 // SaveAfter is Save for a caller that has the record which r follows. That saves the time of a lookup, and keeps the operators
 // from learning beforehand that a released name is wanted. If prev is nil or is another record, it is ignored.
 func (c *Client) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
-	return c.writer.SaveAfter(ctx, prev, r)
+	return outcomeOf(c.writing(ctx).SaveAfter(ctx, prev, r))
 }
 
 // Submit is Save for a caller that has its own way to deal with overload. It gives up as soon as more seats than can lie have
@@ -60,17 +60,12 @@ func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error)
 
 // SubmitAfter is Submit for a caller that has the record which r follows. See SaveAfter.
 func (c *Client) SubmitAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
-	return c.writer.SubmitAfter(ctx, prev, r)
+	return outcomeOf(c.writing(ctx).SubmitAfter(ctx, prev, r))
 }
 
-// SubmitAsync is Submit without the wait. It calls done once, perhaps before it returns; done must not block.
-func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	c.SubmitAfterAsync(nil, r, deadline, done)
-}
-
-// SubmitAfterAsync is SubmitAfter without the wait. See SubmitAsync.
+// SubmitAfterAsync is SubmitAfter without the wait. It calls done once, perhaps before it returns; done must not block.
 func (c *Client) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	c.writer.SubmitAfterAsync(prev, r, deadline, done)
+	c.writer.SubmitAfterAsync(prev, r, deadline, func(o *write.Outcome, err error) { done(outcomeOf(o, err)) })
 }
 
 // Update is Submit. Only a lookup or the record before can show that r is no claim, which would have to be sealed. See SubmitAfter.

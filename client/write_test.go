@@ -112,7 +112,7 @@ func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
 		expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
 		expect(t, cluster, false, 2)(laptop.Set(ctx, read, []byte("from the laptop"), alice))
 		lost := make(chan error, 1)
-		laptop.SubmitAsync(claim(cluster, "a.ark", bob), time.Time{}, func(_ *client.Outcome, err error) { lost <- err })
+		laptop.SubmitAfterAsync(nil, claim(cluster, "a.ark", bob), time.Time{}, func(_ *client.Outcome, err error) { lost <- err })
 		expect(t, cluster, false, 1)(nil, <-lost)
 		if versions := len(must(desk.History(ctx, "a.ark"))); versions != 3 {
 			t.Fatalf("%d versions", versions)

@@ -47,6 +47,9 @@ type Change struct {
 	// Retry says that an earlier run may have saved this claim with no id to show it. The claim then takes no released
 	// name. Make sets it by itself if the Store has such a claim.
 	Retry bool
+	// WasClaimed says that the name of a claim is known to have been claimed before. Each claim that is sent is paid for,
+	// so the name is then read first.
+	WasClaimed bool
 	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
 	Current *client.Result
 	// Kept spares the read of the history. It returns the caller's copy of an earlier version, or nil, and is not trusted.

@@ -285,7 +285,6 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
 	if t.settled != nil {
-		ctx = client.Repeated(ctx)
 		// A claim reads nothing first. If it repeats a saved one, it must not fail for a reference that has lapsed since.
 		if earlier := t.settled.result; from == nil && earlier != nil && earlier.Certified.Record.SameAsked(&next) {
 			next.Extensions = earlier.Certified.Record.Extensions
@@ -298,15 +297,16 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 		}
 	}
 	version, hasSigned := next.Version, false
-	storing := client.WithBeforeSend(ctx, func(signed *record.Record) error {
+	store := func(signed *record.Record) error {
 		version, hasSigned = signed.Version, true
 		if ch.Hold != nil {
 			return ch.Hold(ctx, func() error { return t.remember(signed) })
 		}
 		return t.remember(signed)
-	})
+	}
+	registry := t.w.Registry.With(client.Options{Repeated: ch.WasClaimed || t.settled != nil, BeforeSend: store})
 	next.Request = ch.id
-	result, err := resultOf(t.w.Registry.SignAndSave(storing, from, next, ch.Keys...))
+	result, err := resultOf(registry.SignAndSave(ctx, from, next, ch.Keys...))
 	if errors.Is(err, record.ErrBadSignature) && !hasSigned {
 		return nil, &NotOwnerError{ch.Name, next.Signer(from)}
 	} else if err != nil {

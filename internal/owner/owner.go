@@ -29,16 +29,16 @@ type Registry interface {
 	Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error)
 	Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error)
 	Since(ctx context.Context, name string) (uint64, error)
-	SignAndSave(
-		ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer,
-	) (*client.Outcome, error)
-	SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error)
+	// With returns the client that makes a write.
+	With(client.Options) *client.Client
 }
 
 // A Writer makes changes to names. It is safe for concurrent use: writes to one name take turns, and all others run side by side.
 // Only Registry is required.
 type Writer struct {
 	Registry Registry
+	// SaveRoster, unless it is nil, saves a change of roster in place of the Registry.
+	SaveRoster func(context.Context, *record.Record) (*client.Outcome, error)
 	// Store holds the entries of requests. Processes that share one take turns too. If Store is nil nothing is stored, and
 	// a write whose outcome is unknown may take effect after the next has been asked for. That suits a gateway whose
 	// protocol already has its callers read before they retry.
@@ -156,6 +156,14 @@ func (w *Writer) enqueue(ctx context.Context, name string, waiting func()) (leav
 func (t *Turn) Close() error {
 	t.leave()
 	return nil
+}
+
+// save sends a signed record. The one before it may be nil.
+func (w *Writer) save(ctx context.Context, prev, signed *record.Record, isRepeated bool) (*Result, error) {
+	if signed.Name == record.RosterName && w.SaveRoster != nil {
+		return resultOf(w.SaveRoster(ctx, signed))
+	}
+	return resultOf(w.Registry.With(client.Options{Repeated: isRepeated}).SaveAfter(ctx, prev, signed))
 }
 
 func (w *Writer) limit(ctx context.Context) (context.Context, context.CancelFunc) {

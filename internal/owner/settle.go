@@ -90,7 +90,7 @@ func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, e
 			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
 		}
 	}
-	return resultOf(t.w.Registry.SaveAfter(client.Repeated(ctx), nil, signed))
+	return t.w.save(ctx, nil, signed, true)
 }
 
 // begin makes sure that no Signed entry is replaced before its outcome is known.
@@ -106,7 +106,8 @@ func (t *Turn) begin(ctx context.Context) error {
 // Send saves a record that has been signed elsewhere. The record before it may be nil; otherwise it spares a lookup.
 // The status is Saved if that version has the record's content and id, whichever of the owner's keys have signed it.
 // It is Duplicate if only the id differs.
-func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, error) {
+// For isRepeated, see client.Options.
+func (t *Turn) Send(ctx context.Context, prev, signed *record.Record, isRepeated bool) (*Result, error) {
 	if err := t.begin(ctx); err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record) (*Result, 
 	if err := t.store.Put(&entry); err != nil {
 		return nil, t.failed(entry.ID, signed.Version, &client.RefusedError{Reason: &StoreError{err}})
 	}
-	result, err := resultOf(t.w.Registry.SaveAfter(ctx, prev, signed))
+	result, err := t.w.save(ctx, prev, signed, isRepeated)
 	if err != nil {
 		return nil, t.failed(entry.ID, signed.Version, err)
 	}

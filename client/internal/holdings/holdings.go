@@ -39,17 +39,12 @@ type Finder struct{ reader *read.Reader }
 // NewFinder returns a Finder that proves each name with a Reader.
 func NewFinder(reader *read.Reader) *Finder { return &Finder{reader} }
 
-// A Listing is what has been found of a key's names. Each record is proven fresh, and its owner includes the key. Nothing proves that no
-// name is missing: mirrors can leave one out, and they learn of a write a second or two after it is saved.
+// Listing is documented in package client.
 type Listing struct {
-	// Signed has the names that the key has signed a version of, since it last became an owner. They are in order.
-	Signed []*record.Record
-	// Given has the others, in order. Anybody can give a name to any key, without its holder's consent.
-	Given []*record.Record
-	// MoreGiven is set if the limit on those has been reached, and mirrors list more.
+	Signed    []*record.Record
+	Given     []*record.Record
 	MoreGiven bool
-	// Mirrors is how many mirrors have given their whole list, in the shard where the fewest have.
-	Mirrors int
+	Mirrors   int
 }
 
 // NamesOf finds the names whose owner includes a key, in the indexes of several mirrors, which learn the key.

@@ -15,12 +15,12 @@ import (
 // filingTime is about how long a saved update takes to reach the ledger. The feed itself waits for a claim.
 const filingTime = 2 * time.Second
 
-// A Scan is how far the feed of all changes has been searched for some keys' names. It can be stored as JSON.
+// Scan is documented in package client.
 type Scan struct {
 	Keys     []record.PublicKey `json:"keys"`
 	MaxGiven int                `json:"max_given"`
 
-	Cursor    read.Cursor     `json:"cursor"`
+	Cursor    string          `json:"cursor"`
 	Signed    map[string]bool `json:"signed"`
 	Given     map[string]bool `json:"given"`
 	MoreGiven bool            `json:"more_given"`
@@ -39,7 +39,7 @@ func (fd *Finder) ScanNames(
 	for isLast := false; !isLast; {
 		isLast = time.Now().After(filed)
 		request, cancel := context.WithTimeout(ctx, patience)
-		records, next, err := fd.reader.Changes(request, s.Cursor)
+		records, next, err := fd.reader.Changes(request, read.Cursor(s.Cursor))
 		cancel()
 		if errors.Is(err, fault.ErrCursorLost) && s.Cursor != "" { // A rescue has given pages up.
 			s.Cursor, isLast = "", false
@@ -53,7 +53,7 @@ func (fd *Finder) ScanNames(
 		for _, r := range records {
 			s.take(r, judges)
 		}
-		s.Cursor, isLast = next, isLast && next.CaughtUp()
+		s.Cursor, isLast = string(next), isLast && next.CaughtUp()
 		step(len(records))
 		if next.CaughtUp() {
 			_ = fd.reader.Shards[0].Sleep(ctx, time.Until(filed)) // The next request fails in the same way.

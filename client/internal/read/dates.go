@@ -23,10 +23,10 @@ const (
 	datedTogether = 8
 )
 
-// Dates are the two dates of a version that registries show. Each is zero if it has none.
+// Dates is documented in package client.
 type Dates struct {
-	Claimed time.Time // of the claim that the version goes back to
-	Changed time.Time // the version's own, unless it is the claim
+	Claimed time.Time
+	Changed time.Time
 }
 
 // Dates returns the dates of a version and of its claim.

@@ -13,24 +13,20 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Result is a verified answer to a lookup. It keeps the whole message that it came in alive, so a cache should hold a
-// copy: record.Parse(bytes.Clone(r.Record.Bytes())).
+// Result is documented in package client.
 type Result struct {
-	Name     string         // canonical
-	Record   *record.Record // nil if the name has never been claimed; a released name has a record with no owner
-	Fresh    bool           // at least as new as any write saved before the lookup began
-	Vouchers roster.Set     // the operators who vouch for that
-	// AsOf is when the server last knew its checkpoint to be up to date, by its own unproven word. It is zero if the server does not know,
-	// and for a fresh Result.
-	AsOf time.Time
+	Name     string
+	Record   *record.Record
+	Fresh    bool
+	Vouchers roster.Set
+	AsOf     time.Time
 
 	ask    *cert.Ask
 	answer *cert.Answer
 	item   *cert.Item
 }
 
-// Proof returns the ask and a one-item answer, which anyone can check with cert.Verifier.Answer. The ask holds the hashes
-// of the other names that this Client looked up at that moment, unless it came from LookupWithNonce or LookupStale.
+// Proof returns the ask and a one-item answer.
 func (r *Result) Proof() (*cert.Ask, *cert.Answer) {
 	answer := *r.answer
 	answer.Items = []cert.Item{*r.item}

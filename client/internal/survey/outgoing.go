@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Outgoing is the account of the operator that held a seat before the newest change of roster. Its fields are as in Status.
-type Outgoing struct {
+// Outgoing is documented in package client.
+type Outgoing = struct {
 	Operator      roster.Operator
 	State, Awaits string
 }

@@ -20,39 +20,31 @@ import (
 // A Surveyor puts questions to every operator.
 type Surveyor struct{ *conn.Pool }
 
-// Status is one operator's own account of one shard. Only the checkpoint is verified.
+// Status is documented in package client.
 type Status struct {
 	Shard, Seat int
 	Operator    roster.Operator
-	Err         error // why there is no account; the fields below are then zero
+	Err         error
 	RoundTrip   time.Duration
 
-	State      string                    // "starting", "recovering", "live", "cut off" or "retired"
-	Roster     uint64                    // version
-	Checkpoint *cert.CertifiedCheckpoint // nil until it has one that is not retired
-	Epoch      uint64                    // the number of the checkpoint at which it began
-	View       uint64
-	Leader     int        // the seat that leads that view
-	Height     uint64     // of the last block that is decided
-	Waiting    int        // writes that it has taken and not answered
-	Present    roster.Set // itself, and the live operators that it hears from
-	Convicted  roster.Set // those that it holds evidence against
-	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded.
+	State                              string
+	Roster                             uint64
+	Checkpoint                         *cert.CertifiedCheckpoint
+	Epoch                              uint64
+	View                               uint64
+	Leader                             int
+	Height                             uint64
+	Waiting                            int
+	Present                            roster.Set
+	Convicted                          roster.Set
 	PagesHave, PagesWant, BytesFetched uint64
 
-	Version string // of its software
-	// Revision is the highest revision of the rules that it can run.
+	Version  string
 	Revision int
-	// Links holds the round trip from it to each seat. That is 0 for itself, and for a peer that it cannot reach.
-	Links []time.Duration
-	// Lanes holds, for each seat, the cost in bytes of that seat's bundles that wait for this operator's receipt.
-	Lanes []int
-	// Unproven is set while the operator has not fully rejoined, and so still counts as a fault, though it may be live and vote. It answers for
-	// no lookup until an epoch has granted its request. If it lost its disk in a draw's window, this stays set until that is drawn.
+	Links    []time.Duration
+	Lanes    []int
 	Unproven bool
-	// Awaits is what the operator needs from a person before it can take part: "vouch", "true-end", "upgrade", or "" for nothing.
-	Awaits string
-	// Outgoing is set, even beside Err, while the shard has yet to take up a change of this seat's key, if the old key's operator answers.
+	Awaits   string
 	Outgoing *Outgoing
 }
 

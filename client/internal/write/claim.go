@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -22,6 +23,45 @@ func (wr *Writer) Claim(ctx context.Context, name string, owner record.Owner, da
 		return nil, &fault.RefusedError{Reason: err}
 	}
 	return wr.claimAny(ctx, record.Content{Name: name, Owner: owner, Data: data}, keys)
+}
+
+// Reclaim claims the version after one release.
+func (wr *Writer) Reclaim(
+	ctx context.Context, name string, released uint64, owner record.Owner, data []byte, keys ...record.Signer,
+) (*Outcome, error) {
+	cl, err := wr.newClaim(record.Content{Name: name, Owner: owner, Data: data}, keys)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		began := wr.Reconsider()
+		outcome, err := cl.followRelease(ctx, released)
+		// If the roster has changed meanwhile, retired keys may have passed an old release off as the newest version.
+		if _, unknown := errors.AsType[*fault.UnknownError](err); unknown || wr.Reconsider() == began {
+			return outcome, err
+		}
+	}
+}
+
+func (cl *claim) followRelease(ctx context.Context, released uint64) (*Outcome, error) {
+	now, err := cl.reader.LookupPatiently(ctx, cl.wanted.Name)
+	switch {
+	case err != nil && len(cl.signed) > 0:
+		return nil, fault.Undetermined("the name's newest version could not be read", err)
+	case err != nil:
+		return nil, err
+	case released == 0 || now.Record == nil || now.Record.Version < released:
+		return nil, &fault.RefusedError{Reason: fault.ErrNotCertified}
+	case now.Record.SameAsked(&cl.wanted):
+		return &Outcome{Certified: now.Certified(), Unchanged: !slices.ContainsFunc(cl.signed, now.Record.SameRequest)}, nil
+	case now.Record.Version > released || !now.Record.Released():
+		return nil, &fault.LostError{Certified: now.Certified(), Loser: cl.rivalOf(now.Record)}
+	}
+	signed, err := cl.signAfter(ctx, now.Record)
+	if err != nil {
+		return nil, err
+	}
+	return cl.saveOwn(ctx, now.Record, signed)
 }
 
 // Since returns the Content.Since of a claim that is first made now.
@@ -51,7 +91,7 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 		return nil, err
 	}
 	if wanted.Request.IsZero() {
-		cl.isNew, cl.signed = !isRepeated(ctx), wr.unsettled.of(&cl.wanted)
+		cl.isNew, cl.signed = !wr.isRepeated, wr.unsettled.of(&cl.wanted)
 	}
 	if cl.isRetry = len(cl.signed) > 0; cl.isRetry {
 		cl.wanted.Request = cmp.Or(cl.signed[0].Request, cl.wanted.Request)
@@ -89,7 +129,7 @@ func (cl *claim) signFirst(ctx context.Context) error {
 // send delivers the claim's version 1, and goes on until the claim has an outcome.
 func (cl *claim) send(ctx context.Context) (*Outcome, error) {
 	first := cl.signed[0]
-	if err := cl.permitCall(ctx, first); err != nil {
+	if err := cl.permitCall(first); err != nil {
 		return nil, err
 	}
 	ctx, cancel := cl.sender.ThroughDraw(ctx, first.Slot().Name)
@@ -174,7 +214,7 @@ func (cl *claim) signAfter(ctx context.Context, release *record.Record) (*record
 	return r, err
 }
 
-// isTelling reports whether no other request can have signed the same record as this call. See randomised.
+// isTelling reports whether no other request can have signed the same record as this call. See record.Uniquely.
 func (cl *claim) isTelling(own *record.Record) bool {
 	return !own.Request.IsZero() || slices.ContainsFunc(cl.keys, isSecret)
 }
@@ -206,7 +246,7 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 		case overtaken != nil && cl.isRetry:
 			return nil, &fault.LostError{Certified: current}
 		case overtaken != nil:
-			return nil, fault.Undetermined("this claim or an older one is saved, and overtaken", record.ErrNeedsFormat2)
+			return nil, &fault.UnknownError{Reasons: []error{fmt.Errorf("%w: %v", fault.ErrClaimedBefore, record.ErrNeedsFormat2)}}
 		case !isOpen && !(cl.isNew && now.Released()):
 			return nil, &fault.LostError{Certified: current, Loser: cl.rivalOf(now)}
 		}

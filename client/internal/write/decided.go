@@ -14,18 +14,9 @@ import (
 // A seat cannot see which name a sealed claim is for. It charges for each envelope, holds it until the draw, and refuses it if the registry
 // is closed, even if the claim's version was decided long ago. This file finds such an outcome by reading the name.
 
-type repeatedKey struct{}
-
-// Repeated returns a context under which a name's version 1 is sent only if a private lookup shows that it has no outcome.
-func Repeated(ctx context.Context) context.Context {
-	return context.WithValue(ctx, repeatedKey{}, true)
-}
-
-func isRepeated(ctx context.Context) bool { return ctx.Value(repeatedKey{}) != nil }
-
 // deliverClaim is deliver for a patient caller's claim.
 func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Certified, error) {
-	if isRepeated(ctx) && r.Version == 1 {
+	if wr.isRepeated && r.Version == 1 {
 		if shown, err := wr.readOutcomePatiently(ctx, r); err != nil {
 			return nil, fault.Undetermined("whether the name has been claimed could not be read", err)
 		} else if shown != nil {
@@ -38,7 +29,7 @@ func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Cer
 			return decided, nil
 		}
 	}
-	if _, tooDear := errors.AsType[*send.PriceError](err); tooDear && isRepeated(ctx) {
+	if _, tooDear := errors.AsType[*send.PriceError](err); tooDear && wr.isRepeated {
 		return nil, fault.Undetermined("it may have been sent before, and the rules may change", err)
 	}
 	return shown, err

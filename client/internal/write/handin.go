@@ -3,6 +3,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,23 @@ func (wr *Writer) HandIn(ctx context.Context, certified *cert.Certified) {
 			exchange(ctx, link, certified)
 		}
 	})
+}
+
+// Restore saves a record again that a rescue has left out. A rescue of protocol 4 may have frozen its version until
+// operators have been handed its certificate.
+func (wr *Writer) Restore(ctx context.Context, old *cert.Certified) (*cert.Certified, error) {
+	for {
+		outcome, err := wr.With(true, nil).SaveAfter(ctx, nil, old.Record)
+		if err == nil {
+			return outcome.Certified, nil
+		}
+		if !errors.Is(err, wire.Frozen.Err()) {
+			return nil, err
+		}
+		if wr.HandIn(ctx, old); wr.Sleep(ctx, time.Second) != nil {
+			return nil, err
+		}
+	}
 }
 
 // HandInToHalted gives the newest of some certificates to each operator that has halted since the last call, and

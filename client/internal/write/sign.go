@@ -2,11 +2,7 @@ package write
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"slices"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/ark-registry/ark/client/internal/fault"
 	"github.com/ark-registry/ark/internal/zonetext"
@@ -32,7 +28,7 @@ func (wr *Writer) sign(
 		next.Since = wanted.Since
 	}
 	if next.Format == record.Format1 {
-		keys = randomised(keys)
+		keys, _ = record.Uniquely(keys...) // With no id, two requests for one change differ only if their signatures do.
 	} else if !wanted.Request.IsZero() {
 		next.Request = wanted.Request
 	}
@@ -70,18 +66,6 @@ func (wr *Writer) saveOwn(ctx context.Context, from, signed *record.Record) (*Ou
 	return outcome, err
 }
 
-// randomised is for a registry that has yet to take format 2. Its records have no id, so two requests for one change
-// differ only if their signatures do. That takes the secret: a key in an agent always signs alike.
-func randomised(keys []record.Signer) []record.Signer {
-	keys = slices.Clone(keys)
-	for i, key := range keys {
-		if secret, ok := key.(secretKey); ok {
-			keys[i] = randomisedKey{secret}
-		}
-	}
-	return keys
-}
-
 // A secretKey is a record.PrivateKey, or a pointer to one.
 type secretKey interface {
 	record.Signer
@@ -91,16 +75,4 @@ type secretKey interface {
 func isSecret(key record.Signer) bool {
 	_, ok := key.(secretKey)
 	return ok
-}
-
-type randomisedKey struct{ secretKey }
-
-// SignMessage hashes random bytes into the nonce beside the secret and the message, so bad randomness leaks no key.
-func (k randomisedKey) SignMessage(message []byte) (record.Signature, error) {
-	seed := k.Seed()
-	signature, err := ed25519.NewKeyFromSeed(seed[:]).Sign(rand.Reader, message, &ed25519.Options{AddedRandomness: true})
-	if err != nil {
-		return record.Signature{}, err
-	}
-	return record.Signature(signature), nil
 }

@@ -19,7 +19,7 @@ func (wr *Writer) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outco
 	if r.Name == record.RosterName {
 		return wr.saveRoster(ctx, r, waiver{})
 	}
-	if err := wr.permitCall(ctx, r); err != nil {
+	if err := wr.permitCall(r); err != nil {
 		return nil, err
 	}
 	return wr.submit(ctx, prev, r, true)

@@ -3,7 +3,6 @@
 package write
 
 import (
-	"context"
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
@@ -17,46 +16,45 @@ import (
 
 // A Writer makes a Client's writes, and says what became of each.
 type Writer struct {
-	unsettled unsettled
+	unsettled *unsettled
 	*conn.Pool
 	reader     *read.Reader
 	sender     *send.Sender
 	surveyor   *survey.Surveyor
 	beforeSend func(*record.Record) error
 	lookups    []sharedLookups // by shard
-	handedIn   sync.Map        // has the doors of halted operators that have taken all the certificates
+	handedIn   *sync.Map       // has the doors of halted operators that have taken all the certificates
+
+	isRepeated bool                       // Options.Repeated
+	store      func(*record.Record) error // Options.BeforeSend
 }
 
 // NewWriter returns a Writer that shows each record to beforeSend, unless that is nil, as client.Config.BeforeSend describes.
 func NewWriter(reader *read.Reader, sender *send.Sender, surveyor *survey.Surveyor, beforeSend func(*record.Record) error) *Writer {
 	return &Writer{
 		Pool: reader.Pool, reader: reader, sender: sender, surveyor: surveyor, beforeSend: beforeSend,
-		lookups: make([]sharedLookups, len(reader.Shards)),
+		lookups: make([]sharedLookups, len(reader.Shards)), unsettled: new(unsettled), handedIn: new(sync.Map),
 	}
 }
 
-// An Outcome shows that a write is saved. A write that is not saved has an error instead.
+// Outcome is documented in package client.
 type Outcome struct {
-	// Certified is the record that holds the write, with what certifies it.
 	Certified *cert.Certified
-	// Unchanged is set if the name was already as the caller asked, so that no new version was needed.
 	Unchanged bool
-	// Duplicate is set if that record makes the very change that was asked for, but is another request's.
 	Duplicate bool
 }
 
-type beforeSendKey struct{}
-
-// WithBeforeSend returns a context under which each record of a name that a call is about to send is
-// first shown to store.
-func WithBeforeSend(ctx context.Context, store func(*record.Record) error) context.Context {
-	return context.WithValue(ctx, beforeSendKey{}, store)
+// With returns a Writer for calls that have client.Options.
+func (wr *Writer) With(isRepeated bool, store func(*record.Record) error) *Writer {
+	with := *wr
+	with.isRepeated, with.store = isRepeated, store
+	return &with
 }
 
-// permitCall shows a record to the function of WithBeforeSend, and then to Config.BeforeSend.
-func (wr *Writer) permitCall(ctx context.Context, r *record.Record) error {
-	if store, ok := ctx.Value(beforeSendKey{}).(func(*record.Record) error); ok {
-		if err := store(r); err != nil {
+// permitCall shows a record to Options.BeforeSend, and then to Config.BeforeSend.
+func (wr *Writer) permitCall(r *record.Record) error {
+	if wr.store != nil {
+		if err := wr.store(r); err != nil {
 			return &fault.RefusedError{Reason: err}
 		}
 	}

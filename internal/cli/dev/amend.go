@@ -22,7 +22,7 @@ func (c *Cluster) Amend(ctx context.Context) (amended bool, _ error) {
 	}
 	defer registry.Close()
 	// The lookup brings any changes of roster.
-	if _, err := registry.Lookup(client.OutlastRosters(ctx), record.RosterName); err != nil {
+	if _, err := registry.With(client.Options{OutlastRosters: true}).Lookup(ctx, record.RosterName); err != nil {
 		return false, err
 	}
 	current := registry.Verifier().Roster()

@@ -29,7 +29,9 @@ func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 // Connected runs use with a client, for as long as ctx lasts. A command that ended while a chain of rosters was arriving would lose it,
 // and so would every later run. So its lookups wait for one, up to --timeout.
 func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
-	return h.connected(client.OutlastRosters(ctx), use)
+	return h.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		return use(ctx, c.With(client.Options{OutlastRosters: true}))
+	})
 }
 
 func (h *Home) connected(ctx context.Context, use func(context.Context, *client.Client) error) error {

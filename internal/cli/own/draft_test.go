@@ -99,7 +99,7 @@ func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T
 	var output strings.Builder
 	a := New(&home.Home{Dir: u.Dir, Timeout: time.Minute, Shell: &shell.Shell{Stdout: &output, Stderr: &output}})
 	err := a.writing(t.Context(), signed.Name, &writeFlags{}, func(w *writer) error {
-		result := clitest.Must(w.turn.Send(w.ctx, nil, signed))
+		result := clitest.Must(w.turn.Send(w.ctx, nil, signed, false))
 		u.Rescued("another")
 		return w.finishFirstClaim(d, result)
 	})

@@ -290,7 +290,7 @@ func (r *Row) Write(ctx context.Context, journal Journal) (err error) {
 	if err := w.settle(); err != nil {
 		return err
 	}
-	result, err := w.turn.Make(w.sending(asked.Verb), *asked)
+	result, err := w.make(*asked)
 	if w.noteAttempt(r.change, r.batch.keys, result, err); err != nil {
 		return errors.Join(w.explain(err), w.Files(w.client.Verifier()).Commit(w.target))
 	}

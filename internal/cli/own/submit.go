@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
@@ -54,10 +53,9 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	}
 	f.wait = f.wait && d.previous.Free() // Only a claim has anything to wait for.
 	return a.writing(ctx, signed.Name, f, func(w *writer) error {
-		if kept, _ := w.KeptRecord(w.client.Verifier(), w.target, 1); kept != nil && kept.Digest() == signed.Digest() {
-			w.ctx = client.Repeated(w.ctx) // The claim need not be paid for again.
-		}
-		result, err := w.turn.Send(w.ctx, d.previous, signed)
+		kept, _ := w.KeptRecord(w.client.Verifier(), w.target, 1)
+		isRepeated := kept != nil && kept.Digest() == signed.Digest() // The claim need not be paid for again.
+		result, err := w.turn.Send(w.ctx, d.previous, signed, isRepeated)
 		switch {
 		case err != nil:
 			return err

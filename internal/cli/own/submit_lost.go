@@ -45,14 +45,14 @@ func (a *App) submitAgain(ctx context.Context, paths []string, f *writeFlags) er
 
 func (w *writer) sendAgain(old *cert.Certified) error {
 	r := old.Record
-	result, err := w.turn.Send(client.Repeated(w.ctx), nil, r)
+	result, err := w.turn.Send(w.ctx, nil, r, true)
 	// An older release's rescue may have kept the version for whoever has its certificate.
 	thawing, cancel := w.limit(w.ctx)
 	defer cancel()
 	for isFrozen(err) && thawing.Err() == nil {
 		w.client.HandIn(thawing, old)
 		pace.Sleep(thawing, time.Second)
-		result, err = w.turn.Send(client.Repeated(w.ctx), nil, r)
+		result, err = w.turn.Send(w.ctx, nil, r, true)
 	}
 	switch {
 	case errors.Is(err, client.ErrFutureVersion):

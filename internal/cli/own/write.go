@@ -115,7 +115,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		}
 		writes := a.newWriter(c)
 		if a.SaveRoster != nil {
-			writes.Registry = governing{c, a}
+			writes.SaveRoster = func(ctx context.Context, r *record.Record) (*client.Outcome, error) { return a.SaveRoster(c, ctx, r) }
 		}
 		if w.turn, err = writes.Take(ctx, name); errors.Is(err, context.Canceled) {
 			return fmt.Errorf("nothing was written: %w", shell.ErrInterrupted)
@@ -151,17 +151,10 @@ func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (b
 	}
 }
 
-// governing saves a change of roster by App.SaveRoster.
-type governing struct {
-	*client.Client
-	app *App
-}
-
-func (c governing) SaveAfter(ctx context.Context, prev, r *record.Record) (*client.Outcome, error) {
-	if r.Name == record.RosterName {
-		return c.app.SaveRoster(c.Client, ctx, r)
-	}
-	return c.Client.SaveAfter(ctx, prev, r)
+// make makes a change, and tells the turn if the home shows that the name of a claim has been claimed.
+func (w *writer) make(ch owner.Change) (*owner.Result, error) {
+	ch.WasClaimed = ch.Verb == claim && w.ShowsClaimed(w.client.Verifier(), w.target)
+	return w.turn.Make(w.ctx, ch)
 }
 
 // settle finishes the write that an earlier command left pending, if there is one, and keeps its certificate.
@@ -207,7 +200,7 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 		}
 		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
-	result, err := w.turn.Make(w.sending(ch.Verb), request)
+	result, err := w.make(request)
 	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && repeat.Made != 0 && ch.Verb == set && canAsk() {
 		w.Notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
 		if err := w.Confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
@@ -223,14 +216,6 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 		return errors.Join(reason, w.turn.Reported())
 	}
 	return w.finish(result)
-}
-
-// sending returns the context for a write. Each claim that is sent is paid for, so a name that the home shows to have been claimed is read first.
-func (w *writer) sending(verb owner.Verb) context.Context {
-	if verb == claim && w.ShowsClaimed(w.client.Verifier(), w.target) {
-		return client.Repeated(w.ctx)
-	}
-	return w.ctx
 }
 
 // noteAttempt tells the home of a name that a change has made the user's, or may have.

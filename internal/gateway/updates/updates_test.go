@@ -313,9 +313,9 @@ type hooked struct {
 	beforeSet func()
 }
 
-func (h hooked) SignAndSave(ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer) (*client.Outcome, error) {
+func (h hooked) With(o client.Options) *client.Client {
 	h.beforeSet()
-	return h.Client.SignAndSave(ctx, from, next, keys...)
+	return h.Client.With(o)
 }
 
 func TestAnUpdateIsAppliedOnce(t *testing.T) {

@@ -44,7 +44,7 @@ func (s *script) flood() {
 	})
 	send(1500, func() {
 		r := s.sign(record.Content{Name: users.SecretName(), Version: 1, Owner: record.Sole(s.owners.Keys[0].Public())}, nil)
-		pick(clients).SubmitAsync(r, time.Now().Add(lookupLimit), func(*client.Outcome, error) {})
+		pick(clients).SubmitAfterAsync(nil, r, time.Now().Add(lookupLimit), func(*client.Outcome, error) {})
 	})
 	send(500, func() { senders.Go(func() { loiter(ctx, dial, pick(servers).addr()) }) })
 	browser := newBrowser(flooder)
