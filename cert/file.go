@@ -21,8 +21,8 @@ const (
 	datedBlock       = "ARK DATED V2"
 )
 
-// otherBlock matches the types of block that another version may write, and captures that version.
-var otherBlock = regexp.MustCompile(`^ARK [A-Z]+ V([0-9]+)$`)
+// otherBlock matches the types of block that another version may write.
+var otherBlock = regexp.MustCompile(`^ARK [A-Z]+ V[0-9]+$`)
 
 // A File holds certificates, lookups or evidence, to be checked offline. It starts with the changes to the roster, so that the
 // genesis file is all that its reader needs. It is stored as PEM.
@@ -99,11 +99,8 @@ func (f *File) add(block *pem.Block) error {
 }
 
 func unknownBlock(kind string) error {
-	switch match := otherBlock.FindStringSubmatch(kind); {
-	case match == nil:
+	if !otherBlock.MatchString(kind) {
 		return fmt.Errorf("%w: a block of type %q is neither a certificate nor evidence", record.ErrMalformed, kind)
-	case match[1] == "1":
-		return fmt.Errorf("a block of type %q is %w", kind, record.ErrProtocol1)
 	}
 	return fmt.Errorf("a block of type %q is %w", kind, record.ErrUnsupported)
 }

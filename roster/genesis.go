@@ -16,8 +16,6 @@ import (
 const (
 	// genesisFormat names the version of the genesis file, and starts the bytes of which the id is the hash.
 	genesisFormat = "ark/genesis/2"
-	// protocol1Format is recognised only so that the error can say what the file is.
-	protocol1Format = "ark/genesis/1"
 )
 
 // ErrBadGenesis is wrapped by the error for a genesis file that is damaged or has been edited.
@@ -94,9 +92,6 @@ func ParseGenesis(text []byte) (*Genesis, error) {
 	}
 	err := json.Unmarshal(text, &head)
 	if err == nil && head.Format != nil && *head.Format != genesisFormat {
-		if *head.Format == protocol1Format {
-			return nil, fmt.Errorf("the genesis file is %w", record.ErrProtocol1)
-		}
 		return nil, fmt.Errorf("the genesis file's format, %q, is %w", *head.Format, record.ErrUnsupported)
 	}
 	g, err := parseGenesis(text)

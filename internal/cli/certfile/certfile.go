@@ -88,10 +88,8 @@ func ParseText(path string, text []byte) (file cert.File, err error) {
 	switch {
 	case bytes.HasPrefix(text, []byte("-----BEGIN "+claimBlock)):
 		return file, exit.Errorf(exit.Invalid, "%s keeps a draw that was lost. Check it with \"ark verify --draw\".", path)
-	case errors.Is(err, record.ErrProtocol1):
-		return file, exit.Errorf(exit.Error, "%s: %w.\nThe file has been left as it is. Only the release of ark that wrote it can read it.", path, err)
 	case errors.Is(err, record.ErrUnsupported):
-		return file, exit.Errorf(exit.Error, "%s: %w.\nThe file has been left as it is. Upgrade ark to read it.", path, err)
+		return file, exit.Errorf(exit.Error, "%s: %w.\nThe file has been left as it is. Upgrade ark to read it, if a newer release wrote it.", path, err)
 	case err != nil:
 		return file, exit.Errorf(exit.Invalid, "%s is damaged, or is neither a certificate nor evidence: %w", path, err)
 	}

@@ -82,9 +82,9 @@ func (c *Cluster) open() error {
 	switch {
 	case isNew:
 		err = c.create()
-	case errors.Is(err, record.ErrProtocol1):
-		return fmt.Errorf("the registry in %s was made by an earlier release, for version 1 of the protocol, and has been left as it is.\n"+
-			"To start afresh without its names, run \"rm -r %[1]s\"; or keep it, and use another --home", c.Dir)
+	case errors.Is(err, record.ErrUnsupported):
+		return fmt.Errorf("the registry in %s was made by another release, and has been left as it is: %w.\n"+
+			"To start afresh without its names, run \"rm -r %[1]s\"; or keep it, and use another --home", c.Dir, err)
 	}
 	if err != nil {
 		return err

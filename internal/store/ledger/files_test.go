@@ -32,7 +32,7 @@ func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestALedgerOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
+func TestALedgerOfProtocol1IsRefusedAndLeftAlone(t *testing.T) {
 	m := newMove(t)
 	for _, files := range [][]string{{pagesFile, headFile}, {pagesFile}, {headFile}} {
 		fs := faultfs.NewMemory()
@@ -42,7 +42,7 @@ func TestALedgerOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
 		}
 		before := fs.Contents()
 		_, err := ledger.Open(fs, m.Verifier, 0)
-		if !errors.Is(err, record.ErrProtocol1) || !errors.Is(err, disk.ErrUnknownFormat) || !maps.Equal(fs.Contents(), before) {
+		if !errors.Is(err, disk.ErrUnknownFormat) || !maps.Equal(fs.Contents(), before) {
 			t.Errorf("%v: %v", files, err)
 		}
 	}

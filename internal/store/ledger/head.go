@@ -14,7 +14,7 @@ const headFile = "ledger-checkpoint"
 
 var (
 	// Version 3 keeps earlier releases out, since they would take the first file of pages for the whole ledger.
-	headFormat  = disk.Format{Kind: headFile, Version: 3, Alike: 2, Protocol1: 1, MaxSize: 1 << 20}
+	headFormat  = disk.Format{Kind: headFile, Version: 3, Alike: 2, MaxSize: 1 << 20}
 	spareFormat = disk.Format{Kind: "ledger-spare", Version: 1, MaxSize: headFormat.MaxSize}
 )
 

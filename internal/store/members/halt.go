@@ -13,7 +13,7 @@ import (
 // These two files are for a rescue: see package rescue.
 var (
 	haltedFormat   = disk.Format{Kind: "halted", Version: 2}
-	outcomesFormat = disk.Format{Kind: "outcomes", Version: 2, Protocol1: 1}
+	outcomesFormat = disk.Format{Kind: "outcomes", Version: 2}
 )
 
 // ErrHalted means that the operator has given a survey of its disk, and must sign nothing more under that roster.

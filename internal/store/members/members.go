@@ -19,9 +19,9 @@ import (
 )
 
 var (
-	rostersFormat = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1, MaxSize: 256 << 20}
+	rostersFormat = disk.Format{Kind: "rosters", Version: 2, MaxSize: 256 << 20}
 	// Version 3 is there to be refused by the builds that speak version 2 of the protocol. See journal/bugs/going-back.md.
-	evidenceFormat = disk.Format{Kind: "evidence", Version: 3, Alike: 2, Protocol1: 1}
+	evidenceFormat = disk.Format{Kind: "evidence", Version: 3, Alike: 2}
 )
 
 type certifiedList []*cert.Certified

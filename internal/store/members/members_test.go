@@ -71,7 +71,7 @@ func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestFilesOfProtocol1AreNamedAndLeftAlone(t *testing.T) {
+func TestFilesOfProtocol1AreRefusedAndLeftAlone(t *testing.T) {
 	for _, name := range []string{"rosters", "evidence", "outcomes"} {
 		g, fs := stored(t)
 		g.Must(disk.Format{Kind: name, Version: 1}.Write(fs, new(certifiedList)))
@@ -80,7 +80,7 @@ func TestFilesOfProtocol1AreNamedAndLeftAlone(t *testing.T) {
 		if err == nil {
 			_, err = LoadOutcomes(fs)
 		}
-		if !errors.Is(err, record.ErrProtocol1) || !maps.Equal(fs.Contents(), before) {
+		if !errors.Is(err, disk.ErrUnknownFormat) || !maps.Equal(fs.Contents(), before) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

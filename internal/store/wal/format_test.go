@@ -10,7 +10,6 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/record"
 )
 
 func holding(t *testing.T, payloads ...[]byte) *faultfs.Memory {
@@ -90,7 +89,7 @@ func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 }
 
 // The first line of protocol 1's log is only a few bytes from today's, and must not pass for a damaged one.
-func TestALogOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
+func TestALogOfProtocol1IsRefusedAndLeftAlone(t *testing.T) {
 	for version := 1; version <= 2; version++ {
 		fs, line := filled(t, 10), string(disk.Format{Kind: "wal", Version: version}.Line())
 		for name, contents := range fs.Contents() {
@@ -98,7 +97,7 @@ func TestALogOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
 		}
 		before := fs.Contents()
 		_, _, err := Open(fs)
-		if !errors.Is(err, record.ErrProtocol1) || !errors.Is(err, disk.ErrUnknownFormat) || errors.Is(err, ErrCorrupt) || !maps.Equal(fs.Contents(), before) {
+		if !errors.Is(err, disk.ErrUnknownFormat) || errors.Is(err, ErrCorrupt) || !maps.Equal(fs.Contents(), before) {
 			t.Errorf("version %d: %v", version, err)
 		}
 	}
