@@ -68,10 +68,10 @@ func TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther(t *testing.T) {
 	genuine, dropped := w.changes[0], w.forgedBranch()[0]
 	misled, informed := NewVerifier(w.genesis), NewVerifier(w.genesis)
 	must(0, errors.Join(misled.Follow(dropped), informed.Follow(genuine)))
-	if err := misled.Follow(genuine); err != nil || misled.Roster().Record != genuine.Record {
+	if err := misled.Follow(genuine); err != nil || misled.Roster().Record.Digest() != genuine.Record.Digest() {
 		t.Error("it keeps the rival:", err)
 	}
-	if err := informed.Follow(dropped); !errors.Is(err, ErrRivalRoster) || informed.Roster().Record != genuine.Record {
+	if err := informed.Follow(dropped); !errors.Is(err, ErrRivalRoster) || informed.Roster().Record.Digest() != genuine.Record.Digest() {
 		t.Error("it has gone over to the rival:", err)
 	}
 }
