@@ -17,3 +17,11 @@ A lookup's own five seconds were kept under the same lock.
 The calls with a callback, such as `LookupAsync`, are still ended under the lock.
 
 **The cost.** One more goroutine for each call that blocks. A write that is overdue in this way is called unknown, even if it never left.
+
+## It came back for claims
+
+The plans `liars` and `rescues` broke P38 again on crowded cores, as a backlog drained. The check now times a plain timer beside its clients. That was at most 0.8 s late while claims were up to 4.9 s late, so the machine was not the whole cause.
+
+A claim now watches for the proof of its loss. It began and ended that watch on the caller's goroutine, under the shard's lock, and the old test's claim was of a kind that has none. The watches have a lock of their own now. `TestEveryWriteEndsThoughTheClientsLocksAreHeld` fails without it.
+
+That does not explain the late lookups and updates. The one overdue call whose stack was caught inside the client was ready to run, behind 624 other goroutines. In the worst ten seconds of another run, the process had 0.4 of a core.

@@ -19,7 +19,7 @@ type LossWatch struct {
 	writes *writes
 	claim  *record.Record
 
-	// These are guarded by the lock of writes.
+	// These are guarded by Sender.watching.
 	write  *write // the last that has carried the claim
 	newest *cert.Certified
 	under  *roster.Roster
@@ -30,8 +30,8 @@ type LossWatch struct {
 func (sn *Sender) WatchLoss(claim *record.Record) *LossWatch {
 	ws := sn.writesOf(claim.Slot().Name)
 	watch := &LossWatch{writes: ws, claim: claim}
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
+	sn.watching.Lock()
+	defer sn.watching.Unlock()
 	ws.lossWatches.add(claim.Slot(), watch)
 	return watch
 }
@@ -41,15 +41,15 @@ func (lw *LossWatch) Close() {
 	if lw == nil {
 		return
 	}
-	lw.writes.mu.Lock()
-	defer lw.writes.mu.Unlock()
+	lw.writes.sender.watching.Lock()
+	defer lw.writes.sender.watching.Unlock()
 	lw.writes.lossWatches.remove(lw.claim.Slot(), lw)
 }
 
 // Until returns a context that also ends when a proof comes.
 func (lw *LossWatch) Until(ctx context.Context) (context.Context, context.CancelFunc) {
-	lw.writes.mu.Lock()
-	defer lw.writes.mu.Unlock()
+	lw.writes.sender.watching.Lock()
+	defer lw.writes.sender.watching.Unlock()
 	if ctx, lw.stop = context.WithCancel(ctx); lw.newest != nil {
 		lw.stop()
 	}
@@ -59,8 +59,8 @@ func (lw *LossWatch) Until(ctx context.Context) (context.Context, context.Cancel
 // Newest returns a record that was its name's newest at some moment since WatchLoss, as a fresh lookup would. It
 // returns nil if no proof has come, or if the roster has changed since.
 func (lw *LossWatch) Newest() *cert.Certified {
-	lw.writes.mu.Lock()
-	defer lw.writes.mu.Unlock()
+	lw.writes.sender.watching.Lock()
+	defer lw.writes.sender.watching.Unlock()
 	if lw.under != lw.writes.Verifier.Roster() {
 		return nil
 	}
@@ -69,6 +69,8 @@ func (lw *LossWatch) Newest() *cert.Certified {
 
 // followLosses tells the watches of a write that has just begun. Its envelope is younger than they are.
 func (ws *writes) followLosses(w *write) {
+	ws.sender.watching.Lock()
+	defer ws.sender.watching.Unlock()
 	for _, watch := range ws.lossWatches[w.record.Slot()] {
 		if watch.claim == w.record {
 			watch.write = w
@@ -82,12 +84,14 @@ func (ws *writes) proveLoss(m *wire.Outcome) {
 		return
 	}
 	ws.mu.Lock()
+	ws.sender.watching.Lock()
 	isIdle := func(watch *LossWatch) bool { return watch.write == nil || watch.newest != nil }
 	watches := slices.DeleteFunc(slices.Clone(ws.lossWatches[m.Slot]), isIdle)
 	envelopes := make([]seal.Envelope, len(watches))
 	for i, watch := range watches {
 		envelopes[i] = watch.write.envelope
 	}
+	ws.sender.watching.Unlock()
 	ws.mu.Unlock()
 
 	under := ws.Verifier.Roster()
@@ -96,8 +100,8 @@ func (ws *writes) proveLoss(m *wire.Outcome) {
 	if at < 0 {
 		return
 	}
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
+	ws.sender.watching.Lock()
+	defer ws.sender.watching.Unlock()
 	if watch := watches[at]; watch.newest == nil {
 		if watch.newest, watch.under = m.Certified, under; watch.stop != nil {
 			watch.stop()
