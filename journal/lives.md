@@ -57,12 +57,14 @@ The p99 of all cities is set by the clients that live beside a liar, and lives d
 
 The model holds with the rules above, and breaks without each of its 23. The simulator's storms now start a spare beside a running operator, and have liars make up requests, births and Lives. They found two bugs in the first build. A birth let a seat's receipt be counted again at the bundle's own seat, and 17 of those overran an array. And an operator that began its new life read its frames again without the one that it was filling, so that it could come to hold two rivals as first. A scripted attack found a third: a window stopped waiting for a stalled rejoin once the honest claimant had given up.
 
-## What the checks lack
+## The gaps in the checks
 
-A tester, a model, read the tests that this change removed, and found these gaps. None is closed yet.
+A tester, a model, read the tests that this change removed, and found five gaps. Another has closed them.
 
-- The referee used to demand, at every rejoin, that each certified or shown record was in the next checkpoint. It now does that only at a change of roster. At the grant of a life it sees only the consequences.
-- No test carries a window that protocol 4 has adjourned over an epoch's end, though an upgrade still runs that code.
-- No mutation shows that `TestLaggardsAreNotLedBackToAnEarlierLife` can fail, and none guards the pacing of recaps across terms.
-- `TestUpdatesNeedNoLeaderWhileLiarsRejoin` and `TestAttackByRejoiningToKeepTheLead` do not check that a liar has rejoined, and the lab's `churn` asks for a rejoin but never completes one.
-- The storms count a doubled key among the four faults, so two processes with one key are hardly simulated beside four liars.
+| The gap | Now |
+|---|---|
+| The referee saw only the consequences of a grant | It [demands](../internal/lab/sim/grants.go) that the granting checkpoint has settled all that the seat's earlier lives ever endorse, and all that anybody had endorsed or shown when the life was asked for |
+| No test carried a window that protocol 4 had adjourned over an epoch's end | A scenario starts from disks that 95d457b7 left in such a window. It catches two mutations. No operator in it leaps beyond that end |
+| No mutation failed `TestLaggardsAreNotLedBackToAnEarlierLife`, or guarded the pacing of recaps across terms | That test could not fail: its bait had gained pages that nobody served, so no laggard took it. It now demands that one does. Each has a mutation, of which the first takes out two guards |
+| Two scenarios did not check that a liar had rejoined, and the lab's liars never completed a rejoin | Both check that the log has each liar's birth. The aim `rejoin` is granted life after life. `delay`, `freeze` and `steal` still only ask, so their figures can be compared with earlier ones |
+| Two processes with one key were hardly simulated beside a full set of liars | `TestKeysThatRunTwiceBesideAllTheLiarsHarmNoWrite` has 80 such storms |

@@ -19,7 +19,7 @@ a log needs a plausible chain of blocks, locks and reports, and writing that wou
 side of the honest operators, and the adversary tampers with what they say. It withholds, stalls, censors, forks, spoils shares, boasts in reports, and tells each operator that it has voted alike.
 
 **The referee counts what could be assembled.** It takes the liars to have signed everything. A record, block or checkpoint counts as certified once enough honest operators have sent its entry.
-It must then have no rival, be valid, be in the checkpoint that ends its epoch, reach every ledger, and be demanded by every statement of its endorsers.
+It must then have no rival, be valid, be in the checkpoint that ends its epoch or grants a later request to rejoin, reach every ledger, and be demanded by every statement of its endorsers.
 A claim counts as shown with the first honest share. Its block must be decided by then, and no claim that is made afterwards may win.
 
 **It also holds each operator to the rules.** Forgetting a lock in a restart does harm only under a precise attack at that very moment, which chance does not supply. The referee

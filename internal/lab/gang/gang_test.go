@@ -146,3 +146,14 @@ func TestTargets(t *testing.T) {
 		}
 	})
 }
+
+func TestALiarThatRejoinsIsLetInAgainAndAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, play{liars: []int{3}, behaviours: []string{"rejoin"}})
+		s.attack()
+		s.await("a third grant", func() bool { return s.Standing(0).Rejoins[3].GrantedLife >= 3 })
+		s.save(patience, s.Client(), nil, s.claim("a.ark"))
+		s.callOff()
+		s.judge()
+	})
+}

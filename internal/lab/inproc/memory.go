@@ -4,6 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 )
@@ -35,6 +38,15 @@ func (c *Cluster) Unplug(seats ...int) {
 			c.notes.Delete(fs)
 		}
 	}
+}
+
+// Standing returns the epoch at the checkpoint of a running operator's first shard, or an empty one.
+func (c *Cluster) Standing(seat int) *epoch.Epoch {
+	s := c.running[seat][0].Stats().Snapshot
+	if s == nil {
+		return new(epoch.Epoch)
+	}
+	return &must(fold.Restore(&s.Checkpoint.Checkpoint, s.Fold, cert.NewOperatorVerifier(c.Genesis))).Epoch
 }
 
 // Vouch is "ark operator vouch".

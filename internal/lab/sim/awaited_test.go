@@ -12,9 +12,13 @@ import (
 
 // These scenarios are about a draw's window that waits, so that an operator which its claims need can rejoin.
 
+const theAdjournedWindow = "^TestAWindowThatTheLastReleaseAdjourned"
+
 var awaiting = []mutation{
 	{"a window that stops waiting for a stalled rejoin", "fold/absence.go", theAttack("ByNeverLettingAnOperatorRejoinInAWindow"), []string{"g.Began++", ""}},
 	{"a wiped holder that seems ready", "node/status.go", "^TestAWipedHolderIsNotReady", []string{" || n.term.lacksShares()", ""}},
+	{"reading no waiting bundle of an earlier epoch", termGo, theAdjournedWindow, []string{"append(world.Take(&n.earlier), found...)", "frames"}},
+	{"dropping the waiting bundles with the epoch", termGo, theAdjournedWindow, []string{"len(state.Gate.Waiting) > 0 { // The next", "false { // The next"}},
 }
 
 func TestAWindowWaitsForAnOperatorThatMustRejoin(t *testing.T) {

@@ -76,6 +76,7 @@ func (r *referee) learnState(m *machine, k *cert.CertifiedCheckpoint) {
 		s := m.snapshot()
 		if state, err := fold.Restore(&k.Checkpoint, s.Fold, m.verifier); err == nil {
 			r.snapshots[at], r.states[at] = s, state
+			r.learnGrants(at, &state.Epoch)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (r *referee) examineDisk(m *machine) {
 func (r *referee) delivered(to *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
-		r.blocks[m.Block.Digest()] = m.Block
+		r.meetBlock(to.shard, m.Block)
 	case *wire.Bundle:
 		r.meetBundle(m)
 	case *wire.Pulse:

@@ -20,8 +20,8 @@ func TestLaggardsAreNotLedBackToAnEarlierLife(t *testing.T) {
 			informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 			t.Parallel()
 			side(t, cutOff, func(w *world) {
-				for w.at(0).checkpoint < 20 {
-					w.claimed(w.coin(0))
+				for w.at(0).checkpoint < 12 { // It must have no pages, since nobody would serve those to the four.
+					w.pass(100 * ms)
 				}
 				genuine := w.at(0).snapshot()
 				w.assume(w.at(0).status().Epoch == 0)
@@ -52,6 +52,7 @@ func TestLaggardsAreNotLedBackToAnEarlierLife(t *testing.T) {
 						}
 						f.pass(100 * ms)
 					}
+					f.assume(!shown || f.machines[7].checkpoint == genuine.Checkpoint.Number)
 				})
 				var laggards []*machine
 				for seat := range cutOff.Seats() {

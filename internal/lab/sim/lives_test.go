@@ -49,6 +49,9 @@ var lives = []mutation{
 		"return life+1 >= l.lives[seat] && life <= l.lives[seat]+1", "return true", "for life := l.lives[seat];", "for life := cert.LifeOf(in.end);"}},
 	{"bearing with a leader that signs two blocks in two lives", detoursGo, theAttack("ByFalseBlocksInTwoLives"), []string{"first.Header.Life() != prepare.Header.Life()", "false"}},
 	{"repairing in any order while a rejoin waits", clerkGo, theAttack("ByCrowdingOutTheRepairsThatARejoinNeeds"), []string{"c.marks.AwaitFirsts(awaited)", ""}},
+	{"pacing recaps across terms", termGo, "^TestEpochsInQuickSuccessionWaitForNoRecap$", []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
+	{"going back to an earlier life", resumeGo + " " + memoryGo, "^TestLaggardsAreNotLedBackToAnEarlierLife$", []string{
+		"life > n.signer.Life()", "life != n.signer.Life()", "e.Rejoins[w.Self].Nonce != n.nonce && !n.heedless()", "false"}},
 	{"resting while a seat rejoins", foldGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{"f.epoch.LastEvent()", "f.term.Epoch"}},
 }
 

@@ -73,3 +73,21 @@ func TestALeaderThatReconnectsIsNotSentWhatItHasHeard(t *testing.T) {
 		}
 	})
 }
+
+// A peer takes no part in an epoch before it has had a recap. Those are paced, and one epoch's must not count against the next.
+func TestEpochsInQuickSuccessionWaitForNoRecap(t *testing.T) {
+	s := usual(4, setOf(3))
+	s.limits.LaneQueue, s.limits.TallyLife = 3*s.limits.LaneQueue, 3*s.limits.TallyLife // Their pace must be slower than the changes.
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.claimed("a.ark")
+		m := w.at(0)
+		for range 8 {
+			before := m.node.Stats().Recaps
+			w.endEpoch(m)
+			if w.pass(200 * ms); m.node.Stats().Recaps < before+2 {
+				w.violate("%v has not sent both honest peers a recap in epoch %d", m, m.status().Epoch)
+			}
+		}
+	})
+}

@@ -16,7 +16,8 @@ import (
 
 // The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
 // honest operators have sent it. This file judges what they say together, rules.go what each says alone, bonds.go what each
-// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, gate.go when each opens claims, and reads.go what they tell readers.
+// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, gate.go when each opens claims,
+// grants.go what a new life begins with, and reads.go what they tell readers.
 type referee struct {
 	*world
 	rosters    []*roster.Roster // that are certified
@@ -44,10 +45,11 @@ type referee struct {
 	bundles     map[wire.BundleKey]*wire.Bundle
 	tagged      map[wire.BundleTag]*wire.Bundle // the same
 
-	shares map[seal.Share]*record.Record // of the claims that have been sealed
-	shown  map[record.Slot]showing
-	reads  []*read
-	gate   gateLog
+	shares  map[seal.Share]*record.Record // of the claims that have been sealed
+	shown   map[record.Slot]showing
+	reads   []*read
+	gate    gateLog
+	rejoins grantLog
 	filling
 
 	foretold     []*record.Record // that a replay has found only with a liar's survey
@@ -95,7 +97,8 @@ type tally struct {
 	roster    *roster.Roster
 	endorsed  []*record.Record
 	seats     roster.Set
-	lives     wire.Lives // the last in which each has
+	lives     wire.Lives    // the last in which each has
+	since     time.Duration // when the first of them did
 	certified bool
 }
 
@@ -107,7 +110,7 @@ func newReferee(w *world) referee {
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
-		horizons: map[record.Slot]uint64{}, gate: newGateLog(),
+		horizons: map[record.Slot]uint64{}, gate: newGateLog(), rejoins: newGrantLog(),
 		filling:   filling{map[record.Digest]*record.Record{}, map[record.Digest]time.Duration{}, map[string][]*record.Record{}},
 		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
@@ -147,7 +150,7 @@ func (r *referee) isDoomed(digest record.Digest) bool {
 func (r *referee) overhear(from *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
-		r.blocks[m.Block.Digest()] = m.Block
+		r.meetBlock(from.shard, m.Block)
 	case *wire.Bundle:
 		r.meetBundle(m)
 	}
@@ -228,7 +231,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 		}
 	}
 	if own == nil {
-		own = &tally{subject: s, digest: e.Digest, roster: m.verifier.RosterAt(h.Roster)}
+		own = &tally{subject: s, digest: e.Digest, roster: m.verifier.RosterAt(h.Roster), since: r.now}
 		r.tallies[s], r.allTallies = append(r.tallies[s], own), append(r.allTallies, own)
 	}
 	own.seats, own.endorsed = own.seats.With(m.seat), r.endorsed(m, e)

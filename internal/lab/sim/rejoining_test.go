@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -36,6 +37,15 @@ func (w *world) churn() {
 		}
 	}
 	w.after(200*ms, w.churn)
+}
+
+// assumeLiarsHaveRejoined ends a script in which the log has not taken a request and a birth of each.
+func (w *world) assumeLiarsHaveRejoined() {
+	at := w.serving()[0].status()
+	newest := w.referee.blocks[w.referee.decided[place{0, at.Epoch, at.Height}]]
+	for liar := range w.liars.Seats() {
+		w.assume(cert.LifeOf(newest.Next[liar]) > 0)
+	}
 }
 
 // mustHaveChurned demands that the liars' rejoins have ended no epoch and no view.
@@ -71,6 +81,7 @@ func TestUpdatesNeedNoLeaderWhileLiarsRejoin(t *testing.T) {
 		claim := w.claimed("a.ark")
 		w.churn()
 		w.pass(2 * time.Second)
+		w.assumeLiarsHaveRejoined()
 		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
 		for _, wait := range []time.Duration{100 * ms, 2 * time.Second} {
 			w.pass(wait)
@@ -122,6 +133,7 @@ func TestAttackByRejoiningToKeepTheLead(t *testing.T) {
 				w.await(w.absent)
 				w.churn()
 				w.pass(2 * time.Second)
+				w.assumeLiarsHaveRejoined()
 				w.network.latency, w.adversary.vices, w.adversary.victims = latency, censoring, setOf(12)
 				w.drop(func(_, to *machine, m wire.Message) bool { return to.lies && is[*wire.Bundle](m) })
 				w.inTime(4*time.Second, "a claim", func() { w.mustWin(w.insistAt(w.sign("a.ark", nil), w.honest())) })

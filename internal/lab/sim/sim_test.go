@@ -34,7 +34,7 @@ var hardCases = []string{
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
 	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "keys seated again", "snapshots offered as bait",
 	"winners replayed", "early updates replayed", "surveys forged", "disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
-	"forged checkpoints that the deceived have signed", "restarts with a grant", "orderly stops", "rejoins feigned", "keys that ran twice",
+	"forged checkpoints that the deceived have signed", "restarts with a grant", "orderly stops", "rejoins feigned", "keys that ran twice", "grants examined",
 }
 
 func TestSeeds(t *testing.T) {
