@@ -2,14 +2,20 @@ package main
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/record"
 )
 
 // startLeavingOut has the gateway create shop.ark, and stops the only operator whose ledger will be left once that has the name.
@@ -83,22 +89,76 @@ func TestPollTellsOfACreateThatARescueLeavesOutAndThatComesBack(t *testing.T) {
 	}
 }
 
+// rescueByTwoCertificates wipes all operators but the first, which collects two certificates. If one of those rests on a checkpoint that
+// no ledger has any more, the plan rightly refuses until it is told to go on. It reports whether that was so.
+func rescueByTwoCertificates(t *testing.T, cluster *inproc.Cluster, handIn func(context.Context)) (hasNewerCheckpoint bool) {
+	for seat := 1; seat < 4; seat++ {
+		cluster.Wipe(seat)
+	}
+	handedIn := 0
+	dnstest.Eventually(t, "both certificates are handed in", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		go handIn(ctx)
+		handedIn += cluster.Halt(ctx, 0, 0).Added
+		return handedIn >= 2
+	})
+	survey := clitest.Must(rescue.Halt(cluster.Disks[0][0], cluster.Genesis, 0, cluster.Keys[0]))
+	isNewer := func(c *cert.Certified) bool {
+		return c.Checkpoint != nil && c.Checkpoint.Number > survey.Checkpoint.Number
+	}
+	if hasNewerCheckpoint = slices.ContainsFunc(survey.Certificates, isNewer); hasNewerCheckpoint {
+		cluster.RescueWithoutNewestLedger(0, 1, 2, 3)
+	} else {
+		cluster.Rescue(0, 1, 2, 3)
+	}
+	return hasNewerCheckpoint
+}
+
+// A writer that hears of its outcome late gets a path in a checkpoint, in place of nine endorsements.
+func TestWritesThatOnlyALostCheckpointProvesAreKept(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	c, key := cluster.Client(), record.GenerateKey()
+	dnstest.Eventually(t, "the first ledger has a checkpoint", func() bool { k := c.Status(t.Context())[0].Checkpoint; return k != nil && k.Number > 0 })
+	cluster.Stop(0)
+	var kept []*cert.Certified
+	keep := func(outcome *client.Outcome, err error) *record.Record {
+		saved := clitest.Must(outcome, err).Certified.Record
+		var found *client.Result
+		dnstest.Eventually(t, "a checkpoint has the write", func() bool {
+			found, _ = c.Lookup(t.Context(), saved.Name)
+			return found != nil && found.Certified().Checkpoint != nil
+		})
+		kept = append(kept, found.Certified())
+		return saved
+	}
+	claim := keep(c.Claim(t.Context(), "late.ark", record.Sole(key.Public()), nil, key))
+	update := keep(c.Set(t.Context(), claim, []byte("; later"), key))
+	handIn := func(ctx context.Context) {
+		for pace.Sleep(ctx, 100*time.Millisecond) {
+			c.HandInToHalted(ctx, func() []*cert.Certified { return kept })
+		}
+	}
+	if !rescueByTwoCertificates(t, cluster, handIn) {
+		t.Fatal("no certificate has shown a newer checkpoint")
+	}
+	var found *client.Result
+	dnstest.Eventually(t, "the registry answers", func() bool {
+		found, _ = c.Lookup(t.Context(), claim.Name)
+		return found != nil
+	})
+	if found.Record == nil || found.Record.Digest() != update.Digest() {
+		t.Errorf("the rescue has left %v of %v", found.Record, update.Slot())
+	}
+}
+
 // Every operator that has heard of the update loses its disk, so only the gateway can prove it.
 func TestARunningGatewayLosesNothingWhenAllTheSignersAreGone(t *testing.T) {
 	cluster, session := startLeavingOut(t)
 	clitest.Must(session.Want(1000, epptest.Domain("update", "shop.ark", "<add>"+epptest.Servers("a.example.net")+"</add>")))
 	clitest.Must(session.Want(1000, epptest.Domain("create", "late.ark", "")))
-	for seat := 1; seat < 4; seat++ {
-		cluster.Wipe(seat)
-	}
-	handedIn := 0
-	dnstest.Eventually(t, "the gateway hands both certificates in", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		handedIn += cluster.Halt(ctx, 0, 0).Added
-		return handedIn >= 2
-	})
-	cluster.Rescue(0, 1, 2, 3)
+	rescueByTwoCertificates(t, cluster, func(context.Context) {})
 	for name, server := range map[string]string{"shop.ark": "a.example.net", "late.ark": ""} {
 		var reply *epptest.Reply
 		dnstest.Eventually(t, "the registry answers", func() bool {
