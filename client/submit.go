@@ -11,7 +11,8 @@ import (
 // DraftClaim returns what Claim would sign, given the name's newest record or nil. Like the other drafts, it is for keys
 // that are kept apart: each signs the content's Message, and the finished record goes to Save.
 //
-// These functions know no registry, so they use the oldest format that can follow from. record.After takes the format.
+// These functions know no registry, so they keep the format of from, except that a claim of a released name is in format 2.
+// A registry refuses that until its roster has revision 3. Until then, start such a claim with record.After, which takes the format.
 func DraftClaim(name string, from *record.Record, owner record.Owner, data []byte) (record.Content, error) {
 	return write.DraftClaim(name, from, owner, data)
 }

@@ -23,7 +23,8 @@ func After(name string, prev *Record, format Format) Content {
 	return next
 }
 
-// Next is After in the format of r, except that a claim of a released name is in format 2.
+// Next is After in the format of r, except that a claim of a released name is in format 2. No format suits every registry there:
+// one below revision 3 takes only format 1, and any other only format 2. Give After the registry's format to serve both.
 func (r *Record) Next() Content {
 	if r.Released() {
 		return After(r.Name, r, Format2)

@@ -139,6 +139,7 @@ func (s *script) handIn(file string, unreliable []int) (flags []string) {
 		for _, c := range versions {
 			if c.Certificate != nil && !slices.ContainsFunc(c.Certificate.Members, isReliable) {
 				owed.Certificates = append(owed.Certificates, c)
+				s.billing.untraced = append(s.billing.untraced, c.Record.Digest())
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package wide
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
@@ -49,31 +48,11 @@ func (s *script) sponsors() {
 		})
 	})
 	// A claim that another seat has bundled first is on that seat's bill, as one of its public's.
-	own := s.billOf(sponsor, seat, seat)
+	own := s.statement(seat, s.operators[seat][0])[sponsor]
 	s.rec.check(quotasAreKept, own.Won >= lot && own.Won <= 2*lot && own.Units >= own.Won, time.Nanosecond,
 		"seat %d bills %+v for the sponsor's %d claims, half of which came just before a crash", seat, own, 2*lot)
 	for _, other := range s.honestSeats(3) {
-		same := s.billOf(sponsor, seat, other)
+		same := s.statement(seat, s.operators[other][0])[sponsor]
 		s.rec.check(quotasAreKept, same == own, time.Nanosecond, "seat %d bills %+v, and operator %d says %+v", seat, own, other, same)
 	}
-}
-
-type bill struct{ Won, Units int }
-
-// billOf returns a sponsor's line in one seat's statement, as some operator gives that.
-func (s *script) billOf(sponsor string, seat, operator int) bill {
-	var statement struct {
-		Sponsors []struct {
-			Sponsor string
-			bill
-		}
-	}
-	command := s.ark("operator", "statement", "--json", "--from", "2000-01-01", "--seat", fmt.Sprint(seat), "--config", s.configure(s.operators[operator][0]))
-	must(json.Unmarshal(get(command.Output()), &statement))
-	for _, line := range statement.Sponsors {
-		if line.Sponsor == sponsor {
-			return line.bill
-		}
-	}
-	return bill{}
 }

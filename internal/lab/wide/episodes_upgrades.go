@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/users"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -56,6 +57,16 @@ func (s *script) upgradeAtOnce() {
 		took, ok := s.until(stall, func() bool { return s.lookup(pick(s.clients), kindRead, name) })
 		return s.rec.check(upgradesLoseNothing, ok, took, "a name from the older release was read in %.1f s", took.Seconds())
 	})
+}
+
+// revise is the last step of an upgrade, and brings records of format 2 while the load goes on.
+func (s *script) revise() {
+	s.note("the roster is amended to revision 3")
+	s.changeRoster(func(r *roster.Roster) (record.Content, error) {
+		rules := r.Rules
+		rules.Revision = roster.Revision3
+		return r.Amend(rules)
+	}, func() {})
 }
 
 var checkpointInStatus = regexp.MustCompile(`at checkpoint (\d+)`)

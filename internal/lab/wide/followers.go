@@ -51,7 +51,7 @@ func (l *load) follow(c *caller, f *feed) bool {
 	defer cancel()
 	records, next, err := c.Changes(ctx, f.cursor)
 	if f.isLost = errors.Is(err, client.ErrCursorLost); f.isLost {
-		l.rec.check(feedsOmitNothing, l.hasRescue(), 0, "a cursor is lost, though nothing was given up: %v", err)
+		l.rec.check(feedsOmitNothing, l.hasAnyOf(rescuing), 0, "a cursor is lost, though nothing was given up: %v", err)
 	}
 	for _, r := range records {
 		f.got[r.Name] = append(f.got[r.Name], r.Bytes())

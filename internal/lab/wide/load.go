@@ -59,7 +59,7 @@ func pick[T any](of []T) T { return of[intN(len(of))] }
 
 func newLoad(ctx context.Context, c *cluster) *load {
 	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), owners: users.NewOwners(c.genesis.ID(), intN)}
-	if c.hasRescue() {
+	if c.hasAnyOf(rescuing) {
 		l.certificates = map[string]map[uint64]*cert.Certified{}
 	}
 	l.observer = l.dial(viaGo)
@@ -124,6 +124,7 @@ func (l *load) run(stop <-chan struct{}) {
 		}
 		l.transfer()
 	})
+	l.repeat(stop, 0, l.timeOwnProcess)
 	if l.followers {
 		l.startFollowers(stop)
 	}
@@ -143,6 +144,16 @@ func (l *load) run(stop <-chan struct{}) {
 			default:
 			}
 		}
+	}
+}
+
+// timeOwnProcess notes when a plain timer of this process is late. That excuses no late call, but shows whether the client or the machine is to blame.
+func (l *load) timeOwnProcess() {
+	const pause = 20 * time.Millisecond
+	began := time.Now()
+	time.Sleep(pause)
+	if late := time.Since(began) - pause; late > 10*pause {
+		l.rec.check(callsEndInTime, true, late, "a plain timer beside the clients was %.1f s late, at %.1f s", late.Seconds(), l.rec.Now().Seconds())
 	}
 }
 
@@ -229,6 +240,10 @@ func patience() time.Duration {
 func (l *load) claim(name string, prev *record.Record) {
 	token, owner := l.token(), l.newOwner(record.Owner{})
 	next, _ := client.DraftClaim(name, prev, owner, dataOf(token))
+	if format := l.observer.Verifier().Roster().Rules.RecordFormat(); next.Format > format { // as DraftClaim says to do until the amendment
+		next = record.After(name, prev, format)
+		next.Owner, next.Data = owner, dataOf(token)
+	}
 	switch dice := intN(40); {
 	case dice == 0:
 		l.cliWrite("claim", name, token, "--key", l.path("owner-%d.key", intN(len(l.owners.Keys))))

@@ -31,13 +31,13 @@ type plan struct {
 	relays, wan                         string
 	older                               string // the program that the honest begin with, if it is not this release's
 	lanes                               float64
-	lab, followers                      bool
+	lab, followers, bills               bool
 	liars                               []int
 	lies, episodes                      []string
 }
 
-func (p plan) hasRescue() bool {
-	return slices.ContainsFunc(p.episodes, func(name string) bool { return slices.Contains(rescuing, name) })
+func (p plan) hasAnyOf(episodes []string) bool {
+	return slices.ContainsFunc(p.episodes, func(name string) bool { return slices.Contains(episodes, name) })
 }
 
 type options struct {
@@ -77,7 +77,9 @@ var suite = []namedPlan{
 	{"draws", "--followers --rate 20 --mirrors 2 --liars 3,8 --episodes draws"},
 	{"absence", "--rate 20 --mirrors 2 --relays none --liars 1,4,7,10 --lies corner+rig:befriend --episodes draw-absence"},
 	{"registrars", "--rate 20 --shards 2 --liars 3,8 --episodes key-lists,bulk-jobs,epp,managers,sponsors"},
-	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
+	{"bills", "--bills --rate 20 --mirrors 2 --relays none --liars 1,4,7,10 --lies overbill,overbill:poach,equivocate+forge+stale,withhold+replay " +
+		"--episodes kill-all,rescue,begin-draws,kill-all,rescue"},
+	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn,revise,calm"},
 }
 
 // chosenPlans leaves out the plan "upgrade" unless there is a release to upgrade from.
@@ -147,6 +149,8 @@ func parse(args []string) (o options, recordings []string, err error) {
 	// --followers is off so that a plan's load stays what its earlier runs had. Give it to any plan but "upgrade" after a change to these
 	// ways of reading. It has no gain to measure; journal/check-of-the-opening.md has such runs.
 	flags.BoolVar(&o.followers, "followers", false, "add private lookups, feeds of changes, included names and a DNS gateway that holds the ledger")
+	// --bills is off because rationing changes how claims travel. Give it to any plan but "upgrade" after a change to the bills or to the rescue.
+	flags.BoolVar(&o.bills, "bills", false, "ration claims from the start, add a sponsor, and compare the bills with the ledger at the end")
 	// --liars adds liars to a plan of your own. There are none by default, so that a failure can be put down to the episodes; the suite's
 	// plans choose theirs. Give it once the episodes pass without. journal/wide-check.md has runs with up to five.
 	flags.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
@@ -185,6 +189,8 @@ func (o options) validate() error {
 		return errors.New("the episode copy-old needs --followers")
 	case o.liars == nil && slices.Contains(o.episodes, "draw-absence"):
 		return errors.New("the episode draw-absence needs --liars")
+	case o.bills && (o.relays != "none" || o.hasAnyOf(unrationing)):
+		return fmt.Errorf("--bills needs --relays none, and goes with none of the episodes %v", unrationing)
 	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade-in-turn")):
 		return errors.New("an upgrade needs --upgrade-from")
 	}

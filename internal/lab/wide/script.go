@@ -15,11 +15,11 @@ import (
 // A script harms a cluster under load. After each episode it repairs all that it broke, and demands that everything recovers.
 type script struct {
 	*load
-	rng    *rand.Rand
-	out    io.Writer
-	latest string  // the last thing that was done
-	owed   promise // by which the operators must return after this episode, if it is not that of a plain restart
-
+	rng     *rand.Rand
+	out     io.Writer
+	latest  string  // the last thing that was done
+	owed    promise // by which the operators must return after this episode, if it is not that of a plain restart
+	billing billing
 }
 
 // A harm is one step of an episode that has several.
@@ -97,6 +97,7 @@ var episodes = map[string]func(*script){
 	"rekey":            (*script).rekey,
 	"rekey-all":        (*script).rekeyAll,
 	"amend":            (*script).amend,
+	"revise":           (*script).revise,
 	"many-changes":     (*script).manyChanges,
 	"sleepers":         (*script).sleepers,
 	"long-sleepers":    (*script).longSleepers,
@@ -108,6 +109,7 @@ var episodes = map[string]func(*script){
 	"draws":        (*script).draws,
 	"rations":      (*script).rations,
 	"draw-absence": (*script).drawAbsence,
+	"begin-draws":  (*script).beginDraws,
 	"sponsors":     (*script).sponsors,
 
 	"bulk-jobs": (*script).bulkJobs,
@@ -126,10 +128,16 @@ var episodes = map[string]func(*script){
 // play runs the plan's episodes under load, and then audits every name. It stops at an episode from which the registry does not
 // recover, which has broken a promise.
 func (s *script) play() {
+	if s.bills {
+		s.listSponsors()
+	}
 	if s.open() {
 		stop := make(chan struct{})
 		var loading sync.WaitGroup
 		loading.Go(func() { s.load.run(stop) })
+		if s.bills {
+			loading.Go(func() { s.claimAsSponsor(stop) })
+		}
 		s.sleep(3 * time.Second)
 		s.snapshot(s.mirrors...)
 		for i, name := range s.episodes {
@@ -144,7 +152,9 @@ func (s *script) play() {
 	}
 	s.note("audit")
 	s.demandProgress(progress, stall, "at the end") // It also gives the writes whose callers gave up the time to land.
-	s.audit()
+	if s.audit(); s.bills {
+		s.judgeBills()
+	}
 }
 
 // open starts the registry. The server for dynamic updates comes last, since its names have to be claimed first.
