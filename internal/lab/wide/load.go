@@ -124,7 +124,6 @@ func (l *load) run(stop <-chan struct{}) {
 		}
 		l.transfer()
 	})
-	l.repeat(stop, 0, l.timeOwnProcess)
 	if l.followers {
 		l.startFollowers(stop)
 	}
@@ -134,6 +133,7 @@ func (l *load) run(stop <-chan struct{}) {
 			l.pending.Wait()
 			return
 		case <-rush:
+			l.pending.Go(l.timeEmptyCall)
 			for range l.rush.Load() / 100 {
 				l.pending.Go(l.rushOnce)
 			}
@@ -147,13 +147,17 @@ func (l *load) run(stop <-chan struct{}) {
 	}
 }
 
-// timeOwnProcess notes when a plain timer of this process is late. That excuses no late call, but shows whether the client or the machine is to blame.
-func (l *load) timeOwnProcess() {
-	const pause = 20 * time.Millisecond
+// timeEmptyCall notes how late a call is that only waits for its deadline, and then for a timer, as a client's does that gets no answer. That
+// excuses no late call, but shows whether the client or the machine is to blame.
+func (l *load) timeEmptyCall() {
+	const limit, patience = time.Second, 500 * time.Millisecond
 	began := time.Now()
-	time.Sleep(pause)
-	if late := time.Since(began) - pause; late > 10*pause {
-		l.rec.check(callsEndInTime, true, late, "a plain timer beside the clients was %.1f s late, at %.1f s", late.Seconds(), l.rec.Now().Seconds())
+	ctx, cancel := context.WithTimeout(l.ctx, limit)
+	defer cancel()
+	<-ctx.Done()
+	time.Sleep(patience)
+	if late := time.Since(began) - limit; late > 2*patience {
+		l.rec.check(callsEndInTime, true, late, "an empty call beside the clients' ended %.1f s late, at %.1f s", late.Seconds(), l.rec.Now().Seconds())
 	}
 }
 
