@@ -59,6 +59,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [lives](lives.md) | a rejoin that ends one seat's life, and stops nobody else |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
+| [one-follower](one-follower.md) | who asks for the changes of roster, and how far back |
 | [upgrades](upgrades.md) | testing an upgrade on the files that older releases really left |
 | [images-of-the-tree](images-of-the-tree.md) | the tree of names on disk, and why it is never believed |
 | [segments](segments.md) | a ledger of any length, and a start that does not grow with it |
