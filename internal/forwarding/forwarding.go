@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -19,8 +20,8 @@ var Through func(client any) Forwarder
 type Forwarder interface {
 	// Forward hands one seat a claim that somebody else has sealed, and returns that seat's reply. A seat may lie, and a gateway cannot
 	// read the claim to tell, so it is for the claimant to turn to other seats. An error is a *client.UnknownError, or a
-	// *client.RefusedError with the seat's own word.
-	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (Reply, error)
+	// *client.RefusedError with the seat's own word. The holders are the seats that the claimant has asked before.
+	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (Reply, error)
 	// Checkpoint returns a shard's checkpoint from a fresh answer of the last few seconds. The shard must exist.
 	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
 	// Horizon looks up a shard's crowd.Horizon, with a nonce that somebody else drew.

@@ -12,11 +12,12 @@ import (
 	"github.com/ark-registry/ark/client/internal/limits"
 	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
 // Forward gives each envelope a connection of its own, as a one-shot claim has, since an outcome names a slot and not an envelope.
-func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (forwarding.Reply, error) {
+func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (forwarding.Reply, error) {
 	if uint(shard) >= uint(len(sn.Shards)) || uint(seat) >= uint(sn.Verifier.Size()) {
 		return forwarding.Reply{}, &fault.RefusedError{Reason: fmt.Errorf("there is no seat %d in shard %d", seat, shard)}
 	}
@@ -30,7 +31,7 @@ func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.En
 		return forwarding.Reply{}, fault.Unavailable(err)
 	}
 	context.AfterFunc(ctx, func() { link.Close() })
-	link.Send(&wire.Submit{Envelopes: [][]byte{envelope}})
+	link.Send(&wire.Submit{Envelopes: [][]byte{envelope}, Holders: holders})
 	for {
 		m, err := link.Recv()
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/core/early"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -14,6 +15,7 @@ import (
 // A liar is the claimant's first seat, and passes the envelope to a mob, which hands it to this seat before the claimant does.
 func TestAClaimIsNotPushedOutForTheGreedOfASourceThatCopiedIt(t *testing.T) {
 	r, mob, owner := newRig(t), new(client), new(client)
+	r.Backlog = r.Room / 4
 	junk, e := r.Claim("junk"), r.sealer.Seal(r.Claim("example"))
 	for range 100 {
 		r.submit(mob, r.sealer.Seal(junk))
@@ -113,16 +115,42 @@ func TestNoPeersWriteIsBundledAgainWhileTheSeatsOwnBundlesAreLate(t *testing.T) 
 
 func TestALightSourceTakesTheRoomOfAHeavyOne(t *testing.T) {
 	r, heavy := newRig(t), new(client)
+	r.Backlog = r.Room / 4
 	claim := r.Claim("example")
 	for len(heavy.refusals) == 0 {
-		r.submit(heavy, r.sealer.Seal(claim))
+		r.submit(patient(heavy), r.sealer.Seal(claim))
 	}
-	queue := &r.desk.queues[lanes.Claims]
-	light, queued := new(client), len(queue.items)
+	length := func() int { return r.desk.queues[lanes.Claims].cost / seal.SignatureCost }
+	light, queued := new(client), length()
 	for len(light.refusals) == 0 {
-		r.submit(light, r.sealer.Seal(claim))
+		r.submit(patient(light), r.sealer.Seal(claim))
 	}
-	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || len(queue.items) != queued {
-		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, len(queue.items))
+	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || length() != queued {
+		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, length())
+	}
+}
+
+// A liar has shown its client's update to a few seats, which owe it a repair. The client's next seat bundles it for all.
+func TestARepairIsLeftToALaterBundleOnlyIfThatCameInTime(t *testing.T) {
+	r := newRig(t)
+	updates := []*record.Record{r.Update(r.Claim("example"), "a")}
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: updates})
+	lure := r.lanes.Arrived[0]
+	r.bundled()
+	r.desk.Repair(early.Repair{Record: updates[0], Item: lanes.Item{Bundle: lure}})
+	failBeside := func(next int) (bundled uint64) {
+		var report wire.Report
+		r.lanes.Complete(&report)
+		r.lanes.Decide(&wire.Block{Height: uint64(next - 5), Reports: []*wire.Report{r.Report(0, report)}}, 0)
+		r.lanes.Receive(next, &wire.Bundle{Seat: next, Updates: updates})
+		r.bundled()
+		r.Pass(r.BackupAfter)
+		return r.bundled()
+	}
+	if failBeside(6) != 0 {
+		t.Fatal("the seat has repaired an update that another is carrying")
+	}
+	if failBeside(7) != 1 {
+		t.Error("a bundle that came after the first had failed has put the repair off")
 	}
 }

@@ -51,6 +51,8 @@ func (r *rig) begin() {
 
 func (r *rig) submit(c Client, e seal.Envelope) { r.desk.Submit(c, seal.Hash(e), nil, true) }
 
+func patient(c Client) Client { return Waiter{c, Manner{Patient: true}} }
+
 // bundled gives the desk a turn, and returns how many items this seat has bundled in all.
 func (r *rig) bundled() uint64 {
 	r.Pass(4 * r.BundleEvery)
@@ -191,8 +193,9 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 	e := r.sealer.Seal(r.Claim("example"))
 	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}})
 	r.bundled()
+	r.Backlog = r.Patience
 	for filler := r.Claim("filler"); len(greedy.refusals) == 0; {
-		r.submit(greedy, r.sealer.Seal(filler))
+		r.submit(patient(greedy), r.sealer.Seal(filler))
 	}
 	r.submit(greedy, e)
 	r.submit(owner, e)

@@ -49,7 +49,7 @@ func TestASponsorIsNotRefusedForAMobOfNewcomers(t *testing.T) {
 	for ; len(last.refusals) == 0; r.submit(last, r.sealer.Seal(claim)) {
 		last = new(client)
 	}
-	for range r.desk.roomFor(lanes.Claims) / 2 / seal.SignatureCost {
+	for range r.desk.roomFor(lanes.Claims, false) / 2 / seal.SignatureCost {
 		r.submit(sponsor, r.sealer.Seal(claim))
 	}
 	if len(sponsor.refusals) > 0 {

@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An envelope holds its price of one account from when it is queued. The account is charged when the log charges the
+// An envelope holds its price of one account from when it is bundled. The account is charged when the log charges the
 // seat, and at no other time, so a hedge that a peer has bundled is free. A crash forgets the holds, and no bill
 // rests on them: the fold counts those, by the tags that the seat puts on its envelopes.
 
@@ -29,20 +29,12 @@ func (b unpaidBundle) hold(sign int) {
 
 func (d *Desk) rationed() bool { return d.parts != nil && d.parts.Term.Roster.Rules.Rationed() }
 
-// hold sets the price of an item aside as it joins the queue, at the cost of its first ticket.
-func (d *Desk) hold(it *item) {
+// hold sets the price of an item aside as it leaves the queue for a bundle, at the cost of the source whose turn it has had.
+func (d *Desk) hold(it *item, source Source) {
 	if it.update == nil && d.rationed() {
-		it.payer = d.quotas.of(it.tickets[0].client.Source())
+		it.payer = d.quotas.of(source)
 		it.payer.Held += it.price()
-		d.queuedPrice += it.price()
-	}
-}
-
-// unhold undoes hold, as the item leaves the queue.
-func (d *Desk) unhold(it *item) {
-	if it.payer != nil {
-		it.payer.Held -= it.price()
-		d.queuedPrice -= it.price()
+		d.packedPrice += it.price()
 	}
 }
 
@@ -56,7 +48,7 @@ func (d *Desk) dispatch(p *packing) *lanes.Bundle {
 		payers[i], tags[i] = it.payer, bills.TagOf(d.world.Self, record.PublicKey(it.payer.Sponsor))
 	}
 	b := d.parts.Lanes.Send(p.envelopes, nil, tags)
-	d.awaitPayment(unpaidBundle{b, payers})
+	d.packedPrice, d.unpaidBundles = 0, append(d.unpaidBundles, unpaidBundle{b, payers})
 	return b
 }
 

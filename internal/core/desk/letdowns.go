@@ -22,6 +22,16 @@ type letdowns struct {
 	wasted int
 }
 
+// owing returns the seats whose lanes have yet to make amends.
+func (l *letdowns) owing() (seats roster.Set) {
+	for seat, owed := range l.owed {
+		if owed > 0 && l.wasted <= 0 {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
 const (
 	// amends is how many writes a lane must get through for each that it has not.
 	amends = 10

@@ -9,7 +9,7 @@ import (
 )
 
 // barred returns why the rules of an opening keep this seat from bundling a source's envelope, if they do. A bundle that the lane could not pay for
-// would never be due, so the desk counts what it has queued or sent as spent already.
+// would never be due, so the desk counts what it has packed or sent as spent already.
 func (d *Desk) barred(source Source, e *seal.Hashed) (_ wire.Reason, barred bool) {
 	switch p := d.parts; {
 	case p == nil || e == nil || !p.Term.Roster.Rules.Rationed():
@@ -26,7 +26,7 @@ func (d *Desk) Allowance() int {
 	if d.parts == nil {
 		return 0
 	}
-	return max(d.parts.Fold.Allowance(d.world.Self)-d.parts.Lanes.Unpaid()-d.queuedPrice, 0)
+	return max(d.parts.Fold.Allowance(d.world.Self)-d.parts.Lanes.Unpaid()-d.packedPrice, 0)
 }
 
 // Entered notes that the due envelopes of a bundle wait for the end of a window. They need no more looking after.
@@ -48,7 +48,7 @@ func (d *Desk) Entered(b *lanes.Bundle) {
 
 // park keeps a ticket alive while its envelope waits for a draw, and moves it out of the places, which would otherwise limit the length of a window.
 func (d *Desk) park(t *ticket) {
-	if t.expires = d.world.Now + d.world.RequestLife; t.place.pool == &d.parked {
+	if t.expires = d.world.Now + d.world.RequestLife; t.place.pool == &d.parked || t.line != nil {
 		return
 	}
 	if place := d.parked.take(t.client.Source(), 1, fold.MostWaiting); place != nil {

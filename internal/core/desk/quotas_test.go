@@ -34,13 +34,16 @@ func newRationedRig(t *testing.T, allowance int, list ...Quota) *rig {
 
 func (r *rig) envelope() seal.Envelope { return r.sealer.Seal(r.Claim("example")) }
 
-// takes returns how many claims the desk takes from a client before it refuses one, and why it does.
+// takes returns how many claims the desk bundles for a client before it refuses one, and why it does.
 func (r *rig) takes(c Client, refusals *[]wire.Reason) (taken int, why wire.Reason) {
-	for *refusals = nil; ; taken++ {
-		if r.submit(c, r.envelope()); len(*refusals) > 0 {
-			return taken, (*refusals)[0]
+	const atOnce = 128 // more than any allowance here, so that the desk must stop within a bundle
+	for *refusals = nil; len(*refusals) == 0; r.bundled() {
+		for range atOnce {
+			r.submit(c, r.envelope())
 		}
+		taken += atOnce
 	}
+	return taken - len(*refusals), (*refusals)[0]
 }
 
 // decide has the log take nine receipts for a bundle.
@@ -112,10 +115,10 @@ func TestSpoiltEnvelopesHoldOnlyTheirOwnQuotaAndAreNeverCharged(t *testing.T) {
 
 func TestAMobThatFillsTheDeskLeavesASponsorItsRoomAndPlaces(t *testing.T) {
 	r := newRationedRig(t, 1_000_000, Quota{acme, 20})
-	r.Room, r.Places = r.BundleEvery, r.BundleEvery
+	r.Backlog, r.Places = 10*r.BundleEvery, r.BundleEvery
 	for refused := false; !refused; {
 		member := new(client)
-		r.submit(member, r.envelope())
+		r.submit(patient(member), r.envelope())
 		refused = slices.Contains(member.refusals, wire.Overloaded)
 	}
 	c := &sponsorClient{key: acme}

@@ -54,7 +54,7 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 			r, c := newRig(t), new(client)
 			r.Room /= 9
 			r.LaneQueue = r.Room / 2
-			updates := make([]*record.Record, 2*r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+			updates := make([]*record.Record, 2*r.desk.roomFor(lanes.Updates, false)/seal.SignatureCost)
 			for i := range updates {
 				updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
 			}

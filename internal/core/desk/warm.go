@@ -55,7 +55,7 @@ func warmTickets(tickets []*ticket) {
 	}
 	for _, t := range tickets {
 		if t.item != nil && t.place != nil {
-			touched += t.item.bundles + len(t.item.tickets) + int(t.item.turn) + t.place.amount
+			touched += t.item.bundles + len(t.item.tickets) + int(t.item.asked) + t.place.amount
 		}
 	}
 	runtime.KeepAlive(touched)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/forwarding"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -51,7 +52,8 @@ func (l *line) slowTo(stated time.Duration) {
 // each caller to its own budget. It fines nobody for a refusal, which is the word of one seat that may be lying.
 //
 // A claim waits for the seat's budget before it takes one of the places that all seats share, or a slow seat's claims would hold them all.
-func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelope) (forwarding.Reply, error) {
+// For the same reason it is never sent as patient.
+func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (forwarding.Reply, error) {
 	const handshake = time.Second / forwardsPerSecond
 	source, l := sourceOf(ctx), &a.lines[seat]
 	paid := source.Claims.Take(1)
@@ -64,7 +66,7 @@ func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelo
 		if err := l.handshakes.Pass(brief, source, handshake, maxForwards); err != nil {
 			return forwarding.Reply{}, errBusy
 		}
-		return forwarding.Through(a.client).Forward(ctx, shard, seat, envelope)
+		return forwarding.Through(a.client).Forward(ctx, shard, seat, envelope, holders)
 	}
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -239,7 +239,7 @@ paths:
 
         Nor can the mirror tell whether the seat's reply answers your claim. Verify `certified`, and check that it is of your
         name, at your claim's version or a later one. If it is not, or the seat refuses or is slow, post the same envelope
-        for another `seat`: a second after 100 ms, and three more from 800 ms on, 100 ms apart, before you pause and go on.
+        for another `seat`: five in all, 120 ms apart, before you pause and go on.
         A refusal is one seat's word, and any seat that has had the envelope can still have it certified.
 
         During draws, reach five seats at pauses of 250 ms, and allow 1.5 s more for each of the rules' `draw_checkpoints`.
@@ -262,6 +262,8 @@ paths:
                 envelope: { type: string, format: byte, description: The sealed claim. }
                 shard: { type: integer, minimum: 0, default: 0, description: That of the name. }
                 seat: { type: integer, minimum: 0, description: "By default the mirror's own if it is certified, and otherwise its nearest." }
+                holders: { $ref: "#/components/schemas/Holders" }
+                patient: { $ref: "#/components/schemas/Patient" }
       responses:
         "200":
           description: The seat's outcome. The record may be yours, a rival's, or a later version of the name.
@@ -292,6 +294,8 @@ paths:
                   description: |
                     The seat that has certified this mirror. The record then goes to that seat alone, and a refusal is only
                     its word. This is for a caller that turns to other seats' mirrors itself.
+                holders: { $ref: "#/components/schemas/Holders" }
+                patient: { $ref: "#/components/schemas/Patient" }
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         "409": { $ref: "#/components/responses/Lost" }
@@ -499,6 +503,14 @@ components:
               detail: { type: string }
               roster_changes: { $ref: "#/components/schemas/RosterChanges" }
   schemas:
+    Holders:
+      type: array
+      items: { type: integer, minimum: 0 }
+      description: The other seats that have this write and have not replied. A seat leaves it to those for a moment, so that it is carried only once.
+    Patient:
+      type: boolean
+      default: false
+      description: The write may wait for up to 10 s at a busy seat, in place of being refused at once. Only the mirror's own seat is told.
     Nonce: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
     Hex32: { type: string, pattern: "^[0-9a-f]{64}$", description: "A digest, or an operator's key as the genesis file has it." }
     Key: { type: string, pattern: "^ark1[a-z2-7]{64}$", description: "An owner's key, with its checksum. docs/protocol.md says how to check that." }

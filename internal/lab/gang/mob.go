@@ -87,7 +87,7 @@ func land(p *player) {
 	perSecond := min(1.1*float64(p.roster().Rules.ClaimBytes)/seal.SignatureCost, 0.95*admit.Default().Claims*float64(len(p.strangers())*p.cfg.Members))
 	count := min(p.perTick(perSecond, p.strangers()), wire.MaxSubmit)
 	p.swarm(p.strangers(), p.Honest(), p.volleys(func() wire.Message {
-		m := new(wire.Submit)
+		m := &wire.Submit{Patient: true}
 		for range count {
 			name, _ := p.newName()
 			m.Envelopes = append(m.Envelopes, p.sealer().Seal(p.Rival(name, 1, record.Digest{})))

@@ -224,6 +224,7 @@ func (l *Liar) censor(m *wire.Submit) *wire.Submit {
 		return m
 	}
 	rest := &wire.Submit{
+		Holders: m.Holders, Patient: m.Patient,
 		Envelopes: without(m.Envelopes, func(e []byte) bool { return censored(record.NameHash(seal.Envelope(e).Digest())) }),
 		Updates: without(m.Updates, func(raw []byte) bool {
 			r, err := record.Parse(raw)

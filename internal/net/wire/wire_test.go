@@ -126,7 +126,7 @@ func TestEveryFieldTravels(t *testing.T) {
 			raw = encode(&older)
 		case *Refusal:
 			older := *m
-			older.IntervalUS = 0
+			older.IntervalUS, older.BarMS = 0, 0
 			raw = encode(&older)
 		}
 		for n := range raw {

@@ -26,6 +26,11 @@ type Submit struct {
 	// Hedge says that another seat was sent these writes first. Unless this seat bundles one itself, it answers with a
 	// Refusal for the reason Elsewhere, which is a fiftieth of the size of an Outcome.
 	Hedge bool
+	// Holders are the other seats that have these writes. A seat leaves a write to those for a moment, and in a backlog it begins
+	// with the writes that have fewest, so that seats do not all bundle the same.
+	Holders roster.Set
+	// Patient says that the writes are to wait in the seat's queue for some seconds, if need be. Otherwise a busy seat refuses them at once.
+	Patient bool
 }
 
 func (m *Submit) Code(c *codec.Codec) {
@@ -33,6 +38,8 @@ func (m *Submit) Code(c *codec.Codec) {
 	codec.List(c, &m.Envelopes, MaxSubmit, write)
 	codec.List(c, &m.Updates, MaxSubmit, write)
 	c.Bool(&m.Hedge)
+	codec.Uint(c, &m.Holders, ^roster.Set(0))
+	c.Bool(&m.Patient)
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
@@ -167,6 +174,9 @@ func ReasonFor(err error) Reason {
 	return Malformed
 }
 
+// LongestBar bounds Refusal.BarMS.
+const LongestBar = time.Second
+
 // A Refusal is one server's word, unsigned, that it did nothing with a request.
 type Refusal struct {
 	ID      uint64        // of the request, if it had one
@@ -176,6 +186,9 @@ type Refusal struct {
 	// IntervalUS is set if a claim is over its source's own budget, to the microseconds in which that earns one claim. A gateway, which is
 	// one source for many callers, learns from it how much it has to share out.
 	IntervalUS uint64
+	// BarMS is set if the claim's source has more than its share of the seat's queue. Whatever holds that source's connections refuses
+	// its claims for so long, so that the seat need not.
+	BarMS int
 }
 
 func (m *Refusal) Code(c *codec.Codec) {
@@ -183,7 +196,8 @@ func (m *Refusal) Code(c *codec.Codec) {
 	m.Record.Code(c)
 	codec.Uint(c, &m.Reason, math.MaxUint8)
 	codec.Uint(c, &m.RetryMS, 60_000)
-	if c.Reading() && c.More() || m.IntervalUS != 0 { // In a Relay too, nothing follows.
+	if c.Reading() && c.More() || m.IntervalUS != 0 || m.BarMS != 0 { // In a Relay too, nothing follows.
 		c.Uint64(&m.IntervalUS)
+		codec.Uint(c, &m.BarMS, int(LongestBar.Milliseconds()))
 	}
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -37,6 +38,9 @@ func (b *Bill) Add(m *wire.Submit) {
 func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 	switch m := reply.(type) {
 	case *wire.Refusal:
+		if m.BarMS > 0 {
+			source.Claims.Suspend(time.Duration(m.BarMS) * time.Millisecond)
+		}
 		loneClaim := !b.NoHandshake && b.envelopes.Load() == 1 && b.updates.Load() == 0
 		if !m.Reason.Temporary() && !loneClaim {
 			source.Forged()

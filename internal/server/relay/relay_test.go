@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -186,4 +187,32 @@ func TestWhoIsFinedForARefusalThatComesAfterHangingUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASourceThatTheDeskHasBarredIsRefusedHereForThatLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, operator := connected(t)
+		mob, other := &end{}, &end{}
+		caller, waiting := r.Join(mob, admit.NewSource(admit.Default())), claims(3)
+		waiting.Holders, waiting.Patient = 0b101, true
+		caller.Handle(waiting)
+		sent := operator.take()[0].(*wire.Relay)
+		if !reflect.DeepEqual(sent.Message, waiting) {
+			t.Errorf("the operator got %v", sent.Message)
+		}
+		for range 3 {
+			operator.says <- &wire.Relay{Client: sent.Client, Message: &wire.Refusal{BarMS: 500}}
+		}
+		mob.take()
+		time.Sleep(490 * time.Millisecond)
+		caller.Handle(claims(1))
+		r.Join(other, admit.NewSource(admit.Default())).Handle(claims(1))
+		if passed, refused := len(operator.take()), len(mob.take()); passed != 1 || refused != 1 {
+			t.Errorf("%d claims were passed on, and %d of the mob's refused", passed, refused)
+		}
+		time.Sleep(20 * time.Millisecond)
+		if caller.Handle(claims(1)); len(operator.take()) != 1 {
+			t.Error("the bars have added up")
+		}
+	})
 }

@@ -1,0 +1,236 @@
+package desk
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A backlog waits at the desk, and is not refused. A refusal costs the loop as much as a place in the queue does, and brings the same
+// write back, so a desk that refused a backlog would have most to do just when it should be draining it. See journal/a-backlog-waits.md.
+
+var roomShortage = [lanes.Classes]world.Shortage{world.ClaimRoom, world.UpdateRoom}
+
+// A Waiter is a Client that has said how its writes are to wait. Any other counts as one with the zero Manner.
+type Waiter struct {
+	Client
+	Manner
+}
+
+// A Manner is how a client wants a write to wait. It bears only on that client's own writes, so it needs no proof.
+type Manner struct {
+	Holders roster.Set // the other seats that were handed the write first
+	Patient bool       // it would rather wait for Backlog than be refused
+}
+
+func mannerOf(c Client) (Client, Manner) {
+	if w, is := c.(Waiter); is {
+		return w.Client, w.Manner
+	}
+	return c, Manner{}
+}
+
+// queueOf returns where a source's writes wait. Sponsors' claims have a queue of their own, since a mob with enough addresses
+// would outweigh any share.
+func (d *Desk) queueOf(source Source, class lanes.Class) *fairQueue {
+	if sponsored(source, class) {
+		return &d.sponsorsQueue
+	}
+	return &d.queues[class]
+}
+
+// hasRoom reports whether a write would stay in the queue.
+func (d *Desk) hasRoom(source Source, class lanes.Class, cost int, patient bool) bool {
+	if !patient && class == lanes.Claims && d.parts.Lanes.Swamped() {
+		return false
+	}
+	q := d.queueOf(source, class)
+	return q.isEmpty() || q.cost+cost <= d.roomFor(class, patient) || q.endOf(source)+int64(cost) < q.longest[0].end()
+}
+
+// refuseRoom refuses a write for which the queue has no room. If its source has a long line of claims, that source is barred for half as
+// long as its next has waited. So it loses none of its turns, and a mob's surplus is refused before it reaches the operator.
+func (d *Desk) refuseRoom(c Client, digest record.Digest, class lanes.Class) {
+	m := d.refusal(c, digest, d.overload(roomShortage[class], 1))
+	if l := d.queueOf(c.Source(), class).lines[c.Source()]; class == lanes.Claims && l.isLong() && len(l.tickets) > 1 {
+		m.BarMS = int(min((d.world.Now-l.tickets[0].began)/2, wire.LongestBar).Milliseconds())
+	}
+	c.Send(m)
+}
+
+func (d *Desk) pushOut(t *ticket) {
+	d.refuseRoom(t.client, t.digest, t.class)
+	d.close(t)
+}
+
+// enqueue has an item wait for this seat's lane, with each of its tickets in the line of its own source. If all waited in the line
+// of the first, a source with a long line could hold up any write that it has seen.
+func (d *Desk) enqueue(it *item) {
+	if it.queued = true; len(it.tickets) == 1 {
+		d.join(it.tickets[0])
+		return
+	}
+	for _, t := range slices.Clone(it.tickets) {
+		d.join(t)
+	}
+}
+
+// leeway is the least that a ticket is held for each seat before this one. It covers that seat's wait for its next bundle.
+const leeway = 30 * time.Millisecond
+
+// join has a ticket of a queued item wait, first for the seats that have its write already, and then for its turn.
+//
+// A client's pause between two seats lets the first one's bundle reach the second, but only while nothing is queued on the way.
+// Otherwise both would bundle the write, and lengthen the queue. So the seat adds the queue that it measures to each of those pauses.
+func (d *Desk) join(t *ticket) {
+	t.rank = min((t.Holders &^ d.letdowns[t.class].owing()).Without(d.world.Self).Len(), mostRank)
+	if t.order = t.began + time.Duration(t.rank)*(leeway+min(d.parts.Lanes.Queue(), d.world.BackupAfter)); t.order <= d.world.Now || t.item.promised {
+		d.lineUp(t)
+		return
+	}
+	t.held, t.order = true, t.order.Round(d.world.BundleEvery/2) // Each hold would otherwise wake the node.
+	heap.Push(&d.held, t)
+	d.world.Reached(t.order)
+}
+
+// ripen ends the holds that are over. By then most of those writes have come in a peer's bundle.
+func (d *Desk) ripen() {
+	for len(d.held) > 0 && d.world.Reached(d.held[0].order) {
+		if t, it := d.held[0], d.held[0].item; d.needsNoBundle(it) {
+			d.withdraw(it)
+			d.pursue(it)
+		} else {
+			d.unqueue(t)
+			d.lineUp(t)
+		}
+	}
+}
+
+func (d *Desk) needsNoBundle(it *item) bool { return !it.wanted() || d.leansOnABundle(it) }
+
+// spread is how far a ticket is put back in its own line for each rank, and at random within its rank. Seats that took one source's
+// backlog in the same order would all be bundling the same writes.
+const spread = 2 * time.Second
+
+// lineUp puts a ticket of a queued item into its source's line, or refuses it. It pushes out those that no longer fit.
+func (d *Desk) lineUp(t *ticket) {
+	w, source := d.world, t.client.Source()
+	if reason, barred := d.barred(source, t.item.envelope); barred {
+		d.turnAway(t, reason)
+		return
+	}
+	if !d.hasRoom(source, t.class, t.cost, t.waits()) {
+		d.pushOut(t)
+		return
+	}
+	if t.order = t.began; t.rank > 0 {
+		t.order += time.Duration(t.rank)*spread + time.Duration(w.Dice.Int64N(int64(spread)))
+	}
+	q := d.queueOf(source, t.class)
+	if t.place.release(); !t.waits() {
+		q.hurried = append(q.hurried, t)
+	}
+	q.push(t)
+	for owed := t.cost; owed > 0 && q.cost > t.cost; {
+		last := q.last()
+		if q.cost <= d.roomFor(t.class, last.waits()) {
+			return
+		}
+		owed -= last.cost
+		d.pushOut(last)
+	}
+}
+
+// waits reports whether a ticket counts as patient. When a peer's bundle has failed or an epoch has ended, a refusal would come late, and
+// from every seat at once.
+func (t *ticket) waits() bool { return t.Patient || t.item.promised }
+
+// shed refuses the tickets that have waited for too long behind a backlog, of clients who are not patient.
+func (d *Desk) shed(q *fairQueue) {
+	for len(q.hurried) > 0 {
+		if t := q.hurried[0]; t.line != nil {
+			if q.cost <= d.roomFor(t.class, false) || !d.world.Reached(t.began+d.world.Room/2) {
+				return
+			}
+			d.pushOut(t)
+		}
+		q.hurried[0], q.hurried = nil, q.hurried[1:]
+	}
+}
+
+// withdraw takes an item out of the queue. Its tickets have their places again.
+func (d *Desk) withdraw(it *item) {
+	it.queued = false
+	for _, t := range it.tickets {
+		if t.line != nil {
+			t.place.renew(t.cost)
+		}
+		d.unqueue(t)
+	}
+}
+
+func (d *Desk) unqueue(t *ticket) {
+	switch {
+	case t.line != nil:
+		t.line.remove(t)
+	case t.held:
+		t.held = false
+		heap.Remove(&d.held, t.inLine)
+	}
+}
+
+// leaveQueue takes a ticket that has just left its item out of its line, and the item too if that was its last.
+func (d *Desk) leaveQueue(t *ticket) {
+	d.unqueue(t)
+	if it := t.item; it.queued && len(it.tickets) == 0 {
+		if it.queued, it.listed = false, it.repair; it.listed {
+			d.watched = append(d.watched, it)
+		}
+	}
+}
+
+// passedAtOnce is how many tickets a turn may find no longer worth bundling. A whole backlog can be so.
+const passedAtOnce = 2048
+
+// popper returns a function that takes the next item to be bundled out of a queue, or returns nil.
+func (d *Desk) popper(q *fairQueue) func() *item {
+	passes := d.world.Stint(passedAtOnce)
+	return func() *item {
+		for ; !q.isEmpty() && passes > 0; passes-- {
+			if it := d.callUp(q.first()); it != nil {
+				return it
+			}
+		}
+		if passes == 0 {
+			d.world.Reached(d.world.Now + 1)
+		}
+		return nil
+	}
+}
+
+// callUp takes the ticket whose turn has come out of the queue, and returns its item if that is to be bundled. This is the one place
+// where a source pays for the lane.
+func (d *Desk) callUp(t *ticket) *item {
+	it, source := t.item, t.client.Source()
+	switch reason, barred := d.barred(source, it.envelope); {
+	case d.needsNoBundle(it):
+		d.withdraw(it)
+		d.pursue(it)
+	case barred:
+		d.turnAway(t, reason)
+	case d.world.Now > t.began+d.world.Backlog && !it.promised: // Its ticket would expire before it had an outcome.
+		d.pushOut(t)
+	default:
+		t.line.charge(t)
+		d.withdraw(it)
+		d.hold(it, source)
+		return it
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+# A backlog waits
+
+## The problem
+
+[At the full size](where-the-time-goes.md), the fall of four leaders left 80,000 claims, and a desk had room for 2,250. It refused the rest, at 8,000 a second in each operator's loop, and clients asked 17 times for each claim.
+A client that had been refused held its claims back, for up to 25 s. So the registry had most to do just when it should have been draining, and it did not recover.
+
+A crude patch let the desks hold 8 s and ignored the windows. Every claim then had an outcome, but the p99 was 6.3 s. The trace showed why: **honest seats bundled each claim 1.46 times, and each update 2.4 times.**
+Half of the claims' duplicates were hedges that were bundled before the first seat's bundle had come. The other half were backups of honest bundles whose receipts were merely late. Both grow with the queue that they feed.
+
+## The design
+
+| Question | Weighed | Chosen |
+|---|---|---|
+| Where does a backlog wait? | At the relays, with the desk pulling by credit. That needs a protocol, a second fair queue, and a way to tell relays which hedges peers have bundled | At the desk. A place there costs two heap operations |
+| What waits? | Writes, as before. A mob that had seen a write could then put it into its own long line, so a write had to be passed from source to source | Tickets. A write goes when any of its tickets comes up |
+| When does a source pay? | On arrival, as before. An honest client then pays at five seats for what one bundles, and a mob only at one | When this seat bundles the write |
+| In what order, within a source? | Newest first once a line is late. The registry would look well at once after an overload, and a bulk job's oldest writes would starve | Oldest first |
+| What of a caller who will not wait? | One rule for all. `Submit` would then take 10 s to report an overload | The client says whether it is patient |
+| When is allowance set aside? | On arrival, as before. With a long queue, whoever sends fastest would hold it all | When the write is bundled, so the fair queue divides it |
+| Who refuses a mob? | The desk, for each claim | The desk bars the source for up to a second, and its relay or porter refuses it meanwhile |
+
+## Five seats and one bundle
+
+Three things keep seats that hold the same claim from all bundling it.
+
+1. **A hedge names the seats that came before.** It is held for the measured queue once for each, unless that seat is known to lure. A count would have cost a newcomer behind four known liars four holds.
+2. **In a backlog a seat begins with what it was handed first**, and takes its hedges in a random order. Two seats that take one line in the same order catch up with each other, since each skips what the other has done, and from then on bundle the same claims.
+3. **A peer's bundle is waited for as long as lanes usually need.** A seat used to go by its own bundles alone. On a full road an idle lane is quicker than a busy one, so it took honest peers for liars, and then shunned them for seconds.
+
+`TestRushDrainsAfterAStall` holds back all bundles for 4 s at 20,000 claims a second, beside four silent liars. With the first two, a claim was bundled 1.20 times, and with all three 1.16 times. Nothing was refused, and the p99 was 5.0 s.
+About 0.06 of that is sent in the first second of the stall, when no seat can see another's bundles.
