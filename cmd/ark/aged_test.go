@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -159,6 +160,7 @@ func (s *agedSeat) metric(name string) float64 {
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body)
+	text = []byte(strings.NewReplacer(`{shard="0"}`, "", `shard="0",`, "").Replace(string(text)))
 	found := regexp.MustCompile(`(?m)^ark_operator_` + regexp.QuoteMeta(name) + ` (.*)$`).FindSubmatch(text)
 	if found == nil {
 		return -1

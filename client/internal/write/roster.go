@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -69,12 +70,28 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, waived wai
 	if err := wr.Follower.Take(&wire.Rosters{Changes: []*cert.Certified{shown}}); err != nil {
 		return nil, &fault.UnknownError{Reasons: []error{err}}
 	}
-	for _, sh := range wr.Shards {
+	err = wr.inEveryShard(func(sh *conn.Shard) error {
 		if err := announce(ctx, sh, r.Version); err != nil {
-			return nil, &fault.UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.Number, err)}}
+			return &fault.UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.Number, err)}}
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return wr.judge(ctx, r, shown, nil)
+}
+
+// inEveryShard asks all shards at once, and returns the error of the first that has one. In turn, a distant client's round trips would
+// add up to more than its patience, and one slow shard would be blamed on those after it.
+func (wr *Writer) inEveryShard(ask func(*conn.Shard) error) error {
+	errs := make([]error, len(wr.Shards))
+	var asking sync.WaitGroup
+	for i, sh := range wr.Shards {
+		asking.Go(func() { errs[i] = ask(sh) })
+	}
+	asking.Wait()
+	return cmp.Or(errs...)
 }
 
 // canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
@@ -118,7 +135,7 @@ func (wr *Writer) awaitShards(ctx context.Context, change *record.Record) error 
 	const patience = 6 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, sh := range wr.Shards {
+	return wr.inEveryShard(func(sh *conn.Shard) error {
 		for !hasTakenUpRoster(ctx, sh) && change.Version == wr.Verifier.Roster().Version()+1 {
 			if sh.Sleep(ctx, limits.RetrySoon) != nil {
 				return &fault.RefusedError{
@@ -127,8 +144,8 @@ func (wr *Writer) awaitShards(ctx context.Context, change *record.Record) error 
 				}
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func hasTakenUpRoster(ctx context.Context, sh *conn.Shard) bool {

@@ -122,11 +122,12 @@ func (p *problems) resolve(setting, written string) string {
 		path = "${HOME}" + path[1:]
 	}
 	path = os.Expand(path, func(name string) string {
-		value, hint := os.Getenv(name), "set it, or write the path out"
-		if name == "CREDENTIALS_DIRECTORY" {
-			hint = "systemd sets it for the service; elsewhere, set it to the directory of the file, such as /etc/ark"
+		value := os.Getenv(name)
+		if value == "" && setting == "key" && name == "CREDENTIALS_DIRECTORY" {
+			// Only a service has that directory. The key that systemd copies to it lies beside the configuration.
+			value, _ = filepath.Abs(filepath.Dir(p.path))
 		}
-		p.require(value != "", "%s is %q, but $%s is not set, or is empty: %s", setting, written, name, hint)
+		p.require(value != "", "%s is %q, but $%s is not set, or is empty: set it, or write the path out", setting, written, name)
 		return cmp.Or(value, "$"+name)
 	})
 	p.require(!strings.HasPrefix(path, "~") || strings.HasPrefix(written, "~"), "%s is %q, which comes to %s: give the variable a whole path", setting, written, path)

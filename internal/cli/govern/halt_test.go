@@ -79,7 +79,7 @@ func TestOnlyTheDataDirectoryItselfIsMadePrivate(t *testing.T) {
 	ordinary, parent := filepath.Join(t.TempDir(), "ordinary"), filepath.Join(t.TempDir(), "ark")
 	clitest.Must(0, os.Mkdir(ordinary, 0o755))
 	s.Data = filepath.Join(parent, "0")
-	clitest.Must(0, New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).halt(t.Context(), s, filepath.Join(t.TempDir(), "survey"), 0))
+	clitest.Must(0, New(&home.Home{Shell: &shell.Shell{Stdout: io.Discard, Stderr: io.Discard}}).halt(t.Context(), serve.Setups{s}, filepath.Join(t.TempDir(), "survey"), 0))
 	mode := func(path string) os.FileMode { return clitest.Must(os.Stat(path)).Mode().Perm() }
 	if mode(parent) != mode(ordinary) || mode(s.Data) != 0o700 {
 		t.Errorf("its mode is %v, and its parent's %v", mode(s.Data), mode(parent))

@@ -151,14 +151,15 @@ func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
 		return exit.Errorf(exit.Refused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
 			shell.OneLine(p.before.Operators[seat].Name))
 	}
+	jointly := p.shardsOfJointCodes(seat, codes)
 	for shard, account := range p.Accounts {
 		isOwn := func(code string) bool {
 			giver, known := account.Halts[strings.ToLower(code)]
 			return known && giver == seat
 		}
-		if !slices.ContainsFunc(codes, isOwn) {
+		if !slices.ContainsFunc(codes, isOwn) && !slices.Contains(jointly, shard) {
 			return exit.Errorf(exit.Refused, "no --halt-code is that of the survey which the plan has from %s for shard %d. The plan may be from an earlier halt, "+
-				"and give up all writes since.\nGive the code that \"ark rescue halt\" has just shown, for each shard. If you have, make the plan again from the new surveys.",
+				"and give up all writes since.\nGive the code that \"ark rescue halt\" has just shown on each machine. If you have, make the plan again from the new surveys.",
 				shell.OneLine(p.before.Operators[seat].Name), shard)
 		}
 	}

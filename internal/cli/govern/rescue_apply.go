@@ -31,13 +31,13 @@ func (a *App) rescueApplyCommand() *cobra.Command {
 
 Like "ark operator init", it declares that this key has signed nothing since. After losing another disk,
 do not halt and apply again: just use "ark operator run". To an operator that has run, it only adds --ledger.`,
-		Example: "  ark rescue apply signed/*.json --config 0.toml --ledger from-kenya",
+		Example: "  ark rescue apply signed/*.json --config /etc/ark --ledger from-kenya",
 	}
-	serve.Configured(cmd, func(_ context.Context, s *serve.OperatorSetup) error {
-		return a.applyPlan(s, cmd.Flags().Args(), flags)
+	serve.Configured(cmd, func(_ context.Context, all serve.Setups) error {
+		return a.applyPlan(all, cmd.Flags().Args(), flags)
 	})
 	cmd.Args = cobra.MinimumNArgs(1)
-	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name more if it is damaged")
+	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name one for each such shard, and more if it is damaged")
 	// --despite-unsurveyed lets a party that halted after the plan was made be one of those that restart. It is off because the plan of a rescue
 	// that was called off looks just the same. Give it once the signers have confirmed the plan. No gain was measured; see
 	// journal/bugs/plan-of-an-earlier-halt.md.
@@ -45,7 +45,12 @@ do not halt and apply again: just use "ark operator run". To an operator that ha
 	return cmd
 }
 
-func (a *App) applyPlan(s *serve.OperatorSetup, paths []string, flags applyFlags) error {
+func (a *App) applyPlan(all serve.Setups, paths []string, flags applyFlags) error {
+	return a.serve.Each(all, func(s *serve.OperatorSetup) error { return a.applyToShard(s, paths, flags) })
+}
+
+// applyToShard reads the plan for itself, since its verifier goes on to follow whatever changes of roster the shard's directory has.
+func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFlags) error {
 	v := cert.NewOperatorVerifier(s.Registry)
 	p, err := readPlans(v, paths...)
 	if err != nil {
@@ -86,7 +91,9 @@ func (a *App) applyPlan(s *serve.OperatorSetup, paths []string, flags applyFlags
 			return err
 		}
 		defer dir.Close()
-		sources = append(sources, dir)
+		if k, _ := ledger.Stored(dir, v); k == nil || k.Shard == s.Shard {
+			sources = append(sources, dir)
+		}
 	}
 	archive, closeArchive, err := s.OpenArchive()
 	if err != nil {

@@ -25,7 +25,7 @@ Sign only a plan that you made yourself, and only once all have the same fingerp
 cannot be taken back, and two rescues would split the registry, so a key signs only one.
 
 The plan of a rescue that was called off would give up all writes since. So give the code that
-"ark rescue halt" has shown this time, for each shard.
+"ark rescue halt" has shown this time, on each of your machines.
 
 A key that has signed a change of roster which the plan lacks signs only if --instead-of names it.`,
 		Example: "  ark rescue sign plan.json --review --key offline.key\n  ark rescue sign plan.json --key offline.key --halt-code 5d1c09e7a3b8f264",
@@ -35,7 +35,7 @@ A key that has signed a change of roster which the plan lacks signs only if --in
 		},
 	}
 	home.RegisterKeys(cmd, &keyFiles)
-	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each shard")
+	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each machine")
 	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
 	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, check the drafts that --key has signed, and sign nothing")

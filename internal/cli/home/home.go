@@ -3,7 +3,7 @@
 //
 // The home directory holds:
 //
-//	genesis.json          the registry to use; without it, the one in dev/
+//	genesis.json          the registry to use; without it, the one in dev/, or else the one in SystemDir
 //	genesis.rosters       changes of roster that were handed out beside it, if any
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
@@ -69,6 +69,9 @@ type Home struct {
 func (h *Home) NotingTo(notes io.Writer) *Home {
 	return &Home{Shell: &shell.Shell{Stderr: notes}, Dir: h.Dir, GenesisPath: h.GenesisPath, Mirrors: h.Mirrors, Timeout: h.Timeout, whole: h}
 }
+
+// SystemDir is where a server's genesis file, keys and configuration are installed.
+const SystemDir = "/etc/ark"
 
 // DefaultDir returns the directory to use without --home.
 func DefaultDir() string { return cmp.Or(heard.DefaultRoot(), ".ark") }

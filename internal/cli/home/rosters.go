@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 
@@ -27,6 +28,10 @@ func (h *Home) genesisFile() (string, error) {
 		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 			return path, nil
 		}
+	}
+	installed := filepath.Join(SystemDir, "genesis.json")
+	if _, err := os.Stat(installed); err == nil && runtime.GOOS != "windows" { // There, any user could have made that directory.
+		return installed, nil
 	}
 	return "", exit.Errorf(exit.Usage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", h.Dir)
 }

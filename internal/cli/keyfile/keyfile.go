@@ -50,7 +50,7 @@ func PublicPath(path string) string { return strings.TrimSuffix(path, ".key") + 
 
 // Generate writes a new key that only its owner can read, and the public half beside it. It overwrites nothing.
 func Generate(path string) (record.PrivateKey, error) {
-	return GenerateEncrypted(path, func(string) (string, error) { return "", nil })
+	return GenerateEncrypted(path, noPassphrase)
 }
 
 // GenerateEncrypted is Generate with a passphrase, unless the one chosen is empty.
@@ -70,6 +70,15 @@ func GenerateEncrypted(path string, choose Prompt) (record.PrivateKey, error) {
 	}
 	return key, files.Create(PublicPath(path), fmt.Appendln(nil, publicPrefix+key.Public().Checksummed()), 0o644)
 }
+
+// New returns a new key and the text of its file, with no passphrase, for a caller that stores it elsewhere.
+func New() (record.PrivateKey, []byte, error) {
+	key := record.GenerateKey()
+	text, err := encode("", key, noPassphrase)
+	return key, text, err
+}
+
+func noPassphrase(string) (string, error) { return "", nil }
 
 func encode(path string, key record.PrivateKey, choose Prompt) ([]byte, error) {
 	seed := key.Seed()

@@ -44,7 +44,7 @@ func TestStatusShowsAnOutgoingOperatorThatAwaitsAVouch(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), statusWait)
 			defer cancel()
 			var shown strings.Builder
-			_ = New(&home.Home{Shell: &shell.Shell{Stdout: &shown}}).status(ctx, cluster.Client(), false, false) // It fails while too few are live.
+			_ = New(&home.Home{Shell: &shell.Shell{Stdout: &shown}}).status(ctx, cluster.Client(), statusFlags{}) // It fails while too few are live.
 			return shown.String()
 		}
 		c := cluster.Client()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -150,14 +151,21 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 	return view
 }
 
+type statusFlags struct {
+	links, lanes bool
+	shards       []int
+}
+
 func (a *App) StatusCommand() *cobra.Command {
-	var links, lanes bool
+	var f statusFlags
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each operator's state and checkpoint, and who leads",
 		Long: `Show each operator's state, its version, its checkpoint, how far it has caught up, and the peers that
 it cannot reach. WAITING counts the writes that it has taken from clients and not answered.
 An operator that is "cut off" runs, but hears from too few of the others, and does not count as live.
+
+With several shards it gives each one line, and then names the operators that are in trouble.
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
 whenever the roster changes. An operator asks to rejoin after its machine has booted. Until
@@ -172,23 +180,30 @@ checkpoints conflict, which takes more than 4 liars.`,
 			if !cmd.Flags().Changed("timeout") {
 				a.Timeout = statusWait
 			}
-			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links, lanes) })
+			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, f) })
 		},
 	}
 	// --links and --lanes only add tables to the output. They are off because those are long; give them to find a slow link or a seat that
 	// floods.
-	cmd.Flags().BoolVar(&links, "links", false, "also show the round trip from each operator to each other")
-	cmd.Flags().BoolVar(&lanes, "lanes", false, "also show how much of each seat's lane waits at each operator")
+	cmd.Flags().BoolVar(&f.links, "links", false, "also show the round trip from each operator to each other")
+	cmd.Flags().IntSliceVar(&f.shards, "shard", nil, "show only these `shards`, and each of their operators")
+	cmd.Flags().BoolVar(&f.lanes, "lanes", false, "also show how much of each seat's lane waits at each operator")
 	return cmd
 }
 
-func (a *App) status(ctx context.Context, c *client.Client, links, lanes bool) error {
-	all := c.Status(ctx)
+func (a *App) status(ctx context.Context, c *client.Client, f statusFlags) error {
 	v := c.Verifier()
+	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
+		return exit.Errorf(exit.Usage, "--shard: the registry's shards are 0 to %d", v.Shards()-1)
+	}
+	all := c.Status(ctx)
 	var shards []shardView
 	for shard := range v.Shards() {
-		shards = append(shards, viewShard(v.Roster(), shard, all))
+		if len(f.shards) == 0 || slices.Contains(f.shards, shard) {
+			shards = append(shards, viewShard(v.Roster(), shard, all))
+		}
 	}
+	inDetail := f.links || f.lanes || len(f.shards) > 0
 	a.Report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "rescues": shell.ViewRescues(v), "shards": shards}, func() {
 		a.Printf("Registry %.16s (%s), roster %d", v.ID(), shell.OneLine(v.Roster().Label), v.Roster().Version())
 		a.Field("rules", shell.DescribeRules(v.Roster().Rules))
@@ -198,13 +213,17 @@ func (a *App) status(ctx context.Context, c *client.Client, links, lanes bool) e
 		if upgrade := describeUpgrade(v.Roster(), all); upgrade != "" {
 			a.Field("upgrade", upgrade)
 		}
+		if len(shards) > 1 && !inDetail {
+			a.printShards(shards)
+			return
+		}
 		for _, shard := range shards {
 			a.printShard(shard)
 			a.printAwaited(shard)
-			if links {
+			if f.links {
 				a.printGrid(shard, "MS TO", "from", operatorView.link)
 			}
-			if lanes {
+			if f.lanes {
 				a.printGrid(shard, "KB WAITING OF", "at", operatorView.lane)
 			}
 		}
@@ -238,18 +257,9 @@ func (a *App) printShard(s shardView) {
 			a.Printf("Seat %d is changing hands, and its outgoing operator %s is %s.", o.Seat, shell.OneLine(o.Outgoing.Name), o.Outgoing.State)
 		}
 	}
-	verdict := "roots agree"
-	if !s.RootsAgree {
-		verdict = "ROOTS CONFLICT"
-	}
-	switch {
-	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
-		a.Printf("Shard %d: no operator shows a checkpoint.", s.Shard)
-	case s.Live == 0:
-		a.Printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
+	a.Printf("%s", s.standing())
+	if s.Live == 0 {
 		return
-	default:
-		a.Printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	}
 	if s.Unproven > 0 {
 		a.Printf("%d of the live have yet to be granted, and still count as faults. Restart no other operator until then.", s.Unproven)
@@ -261,8 +271,23 @@ func (a *App) printShard(s shardView) {
 	}
 }
 
+// standing says in one sentence how a shard is doing.
+func (s shardView) standing() string {
+	verdict := "roots agree"
+	if !s.RootsAgree {
+		verdict = "ROOTS CONFLICT"
+	}
+	switch {
+	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
+		return fmt.Sprintf("Shard %d: no operator shows a checkpoint.", s.Shard)
+	case s.Live == 0:
+		return fmt.Sprintf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
+	}
+	return fmt.Sprintf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
+}
+
 // printAwaited says which operators need a person, and what that person has to do.
-func (a *App) printAwaited(s shardView) {
+func (a *App) printAwaited(shards ...shardView) {
 	for _, need := range []struct {
 		awaited wire.Awaited
 		advice  string
@@ -273,19 +298,33 @@ func (a *App) printAwaited(s shardView) {
 			"  ark operator run --config FILE --true-end DIGEST"},
 		{wire.AnUpgrade, "Each administrator installs a release that can run the roster's revision of the rules, and restarts the operator."},
 	} {
-		var names []string
-		for _, o := range s.Operators {
-			if o.Awaits == need.awaited.String() {
-				names = append(names, shell.OneLine(o.Name))
-			}
-			if o.Outgoing != nil && o.Outgoing.Awaits == need.awaited.String() {
-				names = append(names, shell.OneLine(o.Outgoing.Name)+" (outgoing)")
+		where := map[string][]int{} // the shards, by who awaits it there
+		for _, s := range shards {
+			if who := s.awaiting(need.awaited); who != "" {
+				where[who] = append(where[who], s.Shard)
 			}
 		}
-		if len(names) > 0 {
-			a.Printf("A PERSON IS NEEDED for shard %d at %s.\n%s", s.Shard, strings.Join(names, ", "), need.advice)
+		for _, who := range slices.Sorted(maps.Keys(where)) {
+			a.Printf("A PERSON IS NEEDED for %s at %s.", describeShards(where[who]), who)
+		}
+		if len(where) > 0 {
+			a.Printf("%s", need.advice)
 		}
 	}
+}
+
+// awaiting lists the operators of a shard that await something.
+func (s shardView) awaiting(awaited wire.Awaited) string {
+	var names []string
+	for _, o := range s.Operators {
+		if o.Awaits == awaited.String() {
+			names = append(names, shell.OneLine(o.Name))
+		}
+		if o.Outgoing != nil && o.Outgoing.Awaits == awaited.String() {
+			names = append(names, shell.OneLine(o.Outgoing.Name)+" (outgoing)")
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // printGrid prints a row for each operator, and in it a cell for each seat.

@@ -5,28 +5,47 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/net/warrant"
-	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
 )
 
 // A warrantFile is what "ark operator certify" writes, and "ark mirror" reads.
 type warrantFile struct {
 	Format  string           `json:"format"`
 	Warrant *warrant.Warrant `json:"warrant"`
+	Days    int              `json:"days,omitempty"` // for which it was made, and so for which it is renewed
 }
 
-const warrantFormat = "ark/warrant/1"
+func (f warrantFile) text() []byte {
+	text, _ := json.MarshalIndent(f, "", "  ") // certifyFlags.check has seen that the warrant can be encoded.
+	return append(text, '\n')
+}
+
+// readWarrantFile reads a warrant of a registry, which may have expired.
+func readWarrantFile(path string, registry record.Digest) (file warrantFile, _ error) {
+	if err := files.ReadJSON(path, &file); err != nil {
+		return file, err
+	}
+	if file.Format != warrantFormat || file.Warrant == nil {
+		return file, fmt.Errorf("%s is not a warrant in the format %s", path, warrantFormat)
+	}
+	if err := file.Warrant.Verify(registry, time.Time{}); err != nil {
+		return file, fmt.Errorf("%s: %w. Make a new one with \"ark operator certify\"", path, err)
+	}
+	return file, nil
+}
+
+const warrantFormat, defaultWarrantDays = "ark/warrant/1", 90
 
 func isWarrant(text []byte) bool {
 	var file warrantFile
@@ -48,18 +67,19 @@ to limit them, so certify only machines that you run, near your operator. It get
 Clients look for such mirrors at your seat's relay addresses in the roster: see "ark operator seat".
 Browsers use the URL only if its host is one that the roster gives for your seat, or a name under one.
 
-A warrant ends when it expires, or when your seat's key is replaced. To end it sooner, list the mirror's key under
-revoked_relays in each shard's configuration, and restart your operator.`,
-		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
-    --addr m1.example.no:7300 --url https://m1.relays.example.no --out m1.warrant`,
-	}, func(_ context.Context, s *OperatorSetup) error { return a.certify(s, f) })
+A warrant ends when it expires, or when your seat's key is replaced. But your operator renews each file *.warrant
+in the directory "relays" beside its configuration, whenever that mirror asks. To end a warrant sooner, list
+the mirror's key under revoked_relays in each shard's configuration, and restart your operator.`,
+		Example: `  ark operator certify --config /etc/ark --mirror-key mirror.pub \
+    --addr m1.example.no:7300 --url https://m1.relays.example.no --out /etc/ark/relays/m1.warrant`,
+	}, func(_ context.Context, all Setups) error { return a.certify(all[0], f) })
 	flags := cmd.Flags()
 	flags.StringVar(&f.mirrorKey, "mirror-key", "", "the mirror's public `key`, or its .pub file")
 	flags.StringVar(&f.addr, "addr", "", "its public `host:port`, for native clients")
 	// --url lets browsers find the mirror and write through it. It is off because only the operator knows whether the mirror has a public
 	// HTTP API, and where. Give it for one that has. journal/bugs/warrant-url.md says which addresses browsers accept.
 	flags.StringVar(&f.url, "url", "", "the public `address` of its HTTP API, for browsers")
-	flags.IntVar(&f.days, "days", 90, "for how many days the warrant holds")
+	flags.IntVar(&f.days, "days", defaultWarrantDays, "for how many days the warrant holds")
 	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write; an earlier warrant there is replaced")
 	return shell.Required(cmd, "mirror-key", "out")
 }
@@ -78,6 +98,12 @@ func (f certifyFlags) check() error {
 	return nil
 }
 
+// sign makes a warrant that begins now.
+func (f certifyFlags) sign(registry record.Digest, operator record.PrivateKey, mirror record.PublicKey) warrantFile {
+	w := warrant.Warrant{Mirror: mirror, Expires: uint64(time.Now().AddDate(0, 0, f.days).Unix()), Addr: f.addr, URL: f.url}
+	return warrantFile{warrantFormat, w.Sign(registry, operator), f.days}
+}
+
 func (a *App) certify(s *OperatorSetup, f certifyFlags) error {
 	if err := f.check(); err != nil {
 		return err
@@ -92,38 +118,22 @@ func (a *App) certify(s *OperatorSetup, f certifyFlags) error {
 	if slices.Contains(s.revoked, key) {
 		return exit.Errorf(exit.Usage, "that key is listed under revoked_relays. Make the mirror a new one, with \"ark keygen\".")
 	}
-	expiry := time.Now().AddDate(0, 0, f.days)
-	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.Registry.ID(), s.PrivateKey)
-	renew := func(path string, data []byte, perm os.FileMode) error {
-		return files.Update(path, data, perm, isWarrant)
+	file := f.sign(s.Registry.ID(), s.PrivateKey, key)
+	expiry := file.Warrant.Expiry()
+	path, _ := filepath.Abs(f.out)
+	isRenewed := filepath.Dir(path) == s.renewedDir() && filepath.Ext(path) == warrantSuffix
+	if isRenewed {
+		if err := makeReadableDir(s.renewedDir()); err != nil {
+			return err
+		}
+	} else {
+		a.Notef("to have your operator renew this warrant, put a copy in %s, with a name that ends in %s", s.renewedDir(), warrantSuffix)
 	}
-	if err := files.WriteJSON(renew, f.out, warrantFile{warrantFormat, w}); err != nil {
+	if err := files.Update(f.out, file.text(), 0o644, isWarrant); err != nil {
 		return shell.ExplainExists(err)
 	}
-	a.Report(map[string]any{"file": f.out, "mirror": key, "expires": w.Expiry()}, func() {
+	a.Report(map[string]any{"file": f.out, "mirror": key, "expires": expiry}, func() {
 		a.Printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)
 	})
 	return nil
-}
-
-// readWarrant reads a certified mirror's key and warrant.
-func readWarrant(v *cert.Verifier, keyPath, warrantPath string) (*relay.Seat, error) {
-	key, err := keyfile.Read(keyPath)
-	if err != nil {
-		return nil, err
-	}
-	var file warrantFile
-	if err := files.ReadJSON(warrantPath, &file); err != nil {
-		return nil, err
-	}
-	switch w := file.Warrant; {
-	case file.Format != warrantFormat || w == nil:
-		return nil, fmt.Errorf("%s is not a warrant in the format %s", warrantPath, warrantFormat)
-	case w.Mirror != key.Public():
-		return nil, fmt.Errorf("%s certifies another key than the one in %s", warrantPath, keyPath)
-	}
-	if err := file.Warrant.Verify(v.ID(), time.Now()); err != nil {
-		return nil, fmt.Errorf("%s: %w. Make a new one with \"ark operator certify\"", warrantPath, err)
-	}
-	return relay.NewSeat(key, file.Warrant, v.Shards(), v.Size()), nil
 }

@@ -22,7 +22,7 @@ import (
 )
 
 func (a *App) operatorCheckCommand() *cobra.Command {
-	var paths []string
+	var values *[]string
 	var quick bool
 	cmd := &cobra.Command{
 		Use:   "check",
@@ -36,9 +36,13 @@ of the rates in the roster's rules. Name every shard that this machine runs, sin
 
 It changes nothing, and the operator may be running. But it fills the processor for a second, and the link as a
 rush would, so choose a quiet time. Peers refuse or break off the test of a link while the registry is busy.`,
-		Example: "  ark operator check --config 0.toml --config 1.toml",
+		Example: "  ark operator check --config /etc/ark",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			paths, err := configFiles(*values)
+			if err != nil {
+				return exit.Errorf(exit.Usage, "%w", err)
+			}
 			setups, err := a.checkSetups(paths)
 			if err != nil || quick {
 				return err
@@ -47,12 +51,12 @@ rush would, so choose a quiet time. Peers refuse or break off the test of a link
 			return a.checkFitness(cmd.Context(), setups)
 		},
 	}
-	cmd.Flags().StringArrayVarP(&paths, "config", "c", nil, "the configuration `file`; repeat for each shard")
+	values = registerConfigs(cmd)
 	// --quick saves the time and the load of the measurements: a whole check took 14 to 18 s, and 81 s on a narrow link
 	// (journal/operator-check.md). It is off because a machine that is too slow looks well until the first rush. Give it after editing the
 	// files of a machine that has been measured.
 	cmd.Flags().BoolVar(&quick, "quick", false, "check the files only, and measure nothing")
-	return shell.Required(cmd, "config")
+	return cmd
 }
 
 // checkSetups reports on every shard that is in order, and returns all that is wrong with the others.
@@ -66,7 +70,7 @@ func (a *App) checkSetups(paths []string) (setups []*OperatorSetup, _ error) {
 			problems = append(problems, err)
 			continue
 		}
-		dir, _ := filepath.Abs(s.Data)
+		dir := s.dataDir()
 		if other, taken := namedBy[dir]; taken {
 			problems = append(problems, fmt.Errorf("%s and %s name the same data directory. Give each shard its own", other, path))
 			continue
@@ -87,6 +91,9 @@ func (a *App) checkSetups(paths []string) (setups []*OperatorSetup, _ error) {
 		if err != nil {
 			problems = append(problems, err)
 			continue
+		}
+		if _, err := s.readRenewed(); err != nil {
+			warnings = append(warnings, fmt.Sprint("some relays' warrants will not be renewed: ", err))
 		}
 		a.reportSetup(s, state, quotas)
 		a.Warn(warnings)

@@ -26,7 +26,7 @@ import (
 // Paths says where the operator keeps its data, and what outlives that.
 func (s *OperatorSetup) Paths() custody.Paths {
 	paths := custody.Locate(s.Data, s.Keep, s.Registry.ID(), s.Shard).For(s.PrivateKey)
-	paths.Notice = s.notice
+	paths.Notice = s.path + ".halted"
 	return paths
 }
 
@@ -103,7 +103,7 @@ func (s *OperatorSetup) ExplainCustody(err error) error {
 
 func (a *App) moveCommand() *cobra.Command {
 	step := func(use, short string, do func(*custody.Dir) error, next string) *cobra.Command {
-		return Configured(&cobra.Command{Use: use, Short: short}, func(_ context.Context, s *OperatorSetup) error {
+		return a.forEachShard(&cobra.Command{Use: use, Short: short}, func(_ context.Context, s *OperatorSetup) error {
 			data, err := a.OpenData(s)
 			if err != nil {
 				return err

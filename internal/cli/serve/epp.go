@@ -173,7 +173,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 				return explain(err)
 			}
 			defer server.Close()
-			if err := s.serveAdmin(f.admin, func() error { return server.Check(s.ctx) }); err != nil {
+			if err := s.serveAdmin(f.admin, func() error { return dns.Probe(s.ctx, c, c.Verifier().Shards(), dns.DefaultTimeout) }); err != nil {
 				return err
 			}
 			listener, err := net.Listen("tcp", f.listen)

@@ -114,5 +114,6 @@ func (a *App) mirror(ctx context.Context, f mirrorFlags) error {
 		return exit.Errorf(exit.Usage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
 	}
 	settings.KeepChanges = a.KeepChanges
+	keepWarrants(&settings, a.RegistryPath(v, "renewed"+warrantSuffix))
 	return a.runMirror(ctx, v, &mirrorServer{Config: settings, data: f.data, listen: f.listen, http: f.http, admin: f.admin, https: https, witnesses: f.witnesses})
 }

@@ -11,7 +11,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
@@ -37,7 +39,7 @@ import (
 
 func (a *App) OperatorCommand() *cobra.Command {
 	var imported string
-	initialise := Configured(&cobra.Command{
+	initialise := a.forEachShard(&cobra.Command{
 		Use:   "init",
 		Short: "Prepare the data directory, once, before a key's first start",
 		Long: `Prepare the data directory, and so declare that this key has never signed anything. It is for
@@ -46,22 +48,37 @@ the founders of a registry, and for a new key that is about to be given a seat.
 After losing a disk, just use "run", which finds the directory empty and recovers from the other
 operators. This command refuses a key that the machine shows to have run, and its declaration
 lapses as soon as the operator sees that its peers have begun without it.`,
-	}, func(_ context.Context, s *OperatorSetup) error { return a.initOperator(s, imported) })
+	}, func(_ context.Context, s *OperatorSetup) error {
+		if err := a.initOperator(s, imported); err != nil {
+			return err
+		}
+		known := s.rosters.Roster().Version()
+		a.Report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
+			a.Printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
+		})
+		return nil
+	})
 	initialise.Flags().StringVar(&imported, "import", "", "the --ledger `directory` of \"ark genesis import\"")
 
 	var trueEnd string
-	run := Configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, func(ctx context.Context, s *OperatorSetup) error {
+	run := Configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, func(ctx context.Context, all Setups) error {
+		if len(all) > 1 {
+			return exit.Errorf(exit.Usage, "each shard runs in a process of its own, so name one file, such as %s", all[0].path)
+		}
+		s := all[0]
 		if trueEnd != "" && s.trueEnd.UnmarshalText([]byte(trueEnd)) != nil {
 			return exit.Errorf(exit.Usage, "--true-end takes the 64 hexadecimal digits that the outgoing operator has logged as its end")
 		}
 		return a.runOperator(ctx, s)
 	})
+	run.Flag("config").Usage = "the shard's configuration `file`"
 	// --true-end lets a newcomer join when too few of the staying seats can show it where the old roster ended. It is off because a false
 	// digest makes the newcomer a fifth faulty key. Give it when "ark status" asks for it. See journal/bugs/two-ends.md.
 	run.Flags().StringVar(&trueEnd, "true-end", "", "for a newcomer that awaits it: the `digest` that the outgoing operator has logged as its end, from that party itself")
 
-	return shell.Group("operator", "Run one of the operators", "Run one shard of one operator. deploy/operator.toml explains the configuration file, and\ndocs/operating.md everything else.",
+	return shell.Group("operator", "Run one of the operators", "Install and run an operator, which has a process for each shard. deploy/operator.toml explains\nthe configuration files, and docs/operating.md everything else.",
 		a.operatorSeatCommand(),
+		a.installCommand(),
 		a.operatorCheckCommand(),
 		initialise,
 		a.moveCommand(),
@@ -83,29 +100,11 @@ type OperatorSetup struct {
 	config.Operator
 	Registry   *roster.Genesis   // what the file Genesis holds
 	PrivateKey record.PrivateKey // what the file Key holds
+	path       string            // of the configuration file
 	sponsors   config.SponsorsFile
-	notice     string // the path of a halt's, beside the configuration
 	trueEnd    record.Digest
 	revoked    []record.PublicKey
 	rosters    *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
-}
-
-// Configured gives cmd the flag --config, and has it call run with the setup that this names.
-func Configured(cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
-	return configuredBy(ReadOperatorSetup, cmd, run)
-}
-
-func configuredBy(read func(path string) (*OperatorSetup, error), cmd *cobra.Command, run func(context.Context, *OperatorSetup) error) *cobra.Command {
-	path := cmd.Flags().StringP("config", "c", "", "the configuration `file`")
-	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		setup, err := read(*path)
-		if err != nil {
-			return exit.Errorf(exit.Usage, "%w", err)
-		}
-		return run(cmd.Context(), setup)
-	}
-	return shell.Required(cmd, "config")
 }
 
 // ReadOperatorSetup reads a configuration file, and the files that it names.
@@ -132,7 +131,7 @@ func readSetup(path string, read func(string) (config.Operator, error)) (s *Oper
 	if err != nil {
 		return nil, err
 	}
-	s.notice = path + ".halted"
+	s.path = path
 	s.sponsors.Path = cmp.Or(s.Sponsors, filepath.Join(filepath.Dir(path), config.DefaultSponsors))
 	s.rosters, err = home.ReadRegistry(s.Genesis)
 	if err != nil {
@@ -189,14 +188,7 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 	if err := operator.Init(data); err != nil && !errors.Is(err, signer.ErrUsed) {
 		return err
 	}
-	if err := data.Declare(); err != nil {
-		return err
-	}
-	known := s.rosters.Roster().Version()
-	a.Report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
-		a.Printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
-	})
-	return nil
+	return data.Declare()
 }
 
 // checkUnused fails if the data directory holds anything but what an interrupted "init" has left.
@@ -291,7 +283,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 	defer listener.Close()
 	headroom.Tune()
 	operator.PutVotesFirst()
-	return a.serve(ctx, setup.Log, func(s *service) error {
+	return a.serveLabelled(ctx, setup.Log, prometheus.Labels{"shard": strconv.Itoa(setup.Shard)}, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.Registry.ID(), "key", setup.PrivateKey.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
 		if data.Verdict() != custody.Current {
@@ -314,6 +306,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		o, err = operator.New(operator.Config{
 			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Archive: archive, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors, Curves: curves,
+			Renew:  (&renewer{setup: setup, log: s.log}).renew,
 			Porter: func() *exec.Cmd { return child.Self("operator", "porter") },
 			Intact: func() bool {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())

@@ -24,16 +24,23 @@ import (
 
 // A service is what the long-running commands share: a log, metrics, and tasks that end together.
 type service struct {
-	ctx     context.Context
-	log     *slog.Logger
-	metrics *prometheus.Registry
-	tasks   *errgroup.Group
+	ctx      context.Context
+	log      *slog.Logger
+	metrics  prometheus.Registerer
+	gathered prometheus.Gatherer // all that metrics has been given
+	tasks    *errgroup.Group
 }
 
 // serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
 func (a *App) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+	return a.serveLabelled(ctx, settings, nil, start)
+}
+
+// serveLabelled gives the labels to every metric, the process's own too, so that an alert can match any two of them.
+func (a *App) serveLabelled(ctx context.Context, settings config.Log, labels prometheus.Labels, start func(*service) error) error {
+	registry := prometheus.NewRegistry()
 	options := &slog.HandlerOptions{Level: settings.Level}
-	s := &service{log: slog.New(slog.NewTextHandler(a.Stderr, options)), metrics: prometheus.NewRegistry()}
+	s := &service{log: slog.New(slog.NewTextHandler(a.Stderr, options)), metrics: prometheus.WrapRegistererWith(labels, registry), gathered: registry}
 	if a.JSON || settings.Format == "json" {
 		s.log = slog.New(slog.NewJSONHandler(a.Stderr, options))
 	}
@@ -69,7 +76,7 @@ func (s *service) serveAdmin(addr string, ready func() error) error {
 // serveProbes is serveAdmin for a service that can be ready in several senses, each with a path of its own.
 func (s *service) serveProbes(addr string, probes map[string]func() error) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.gathered, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	for path, ready := range probes {
 		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) {

@@ -61,15 +61,16 @@ func (a *App) statementCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "statement",
 		Short: "Show what each sponsor has won and entered through the seat, to bill by",
-		Long: `Show how many claims have won their names through this seat in one shard, for each sponsor and
-for the public, and the units of the allowance that all their envelopes cost, won or lost.
+		Long: `Show how many claims have won their names through this seat, for each sponsor and for the public,
+and the units of the allowance that all their envelopes cost, won or lost. It adds up the shards
+that --config names, and --csv has a row for each of them.
 All operators count these together, so any of them can show the statement of any seat.
 
 The period is the present month unless another is given. A date means its first moment in UTC,
 and a time must be a whole hour of UTC. The operator may be running or stopped, but a period
 that is over is shown only if the operator has seen it end.`,
-		Example: `  ark operator statement -c /etc/ark/0.toml --month 2030-01 --csv
-  ark operator statement -c /etc/ark/0.toml --from 2030-01-15 --to "2030-02-15 00:00 Europe/Zurich"`,
+		Example: `  ark operator statement -c /etc/ark --month 2030-01 --csv
+  ark operator statement -c /etc/ark --from 2030-01-15 --to "2030-02-15 00:00 Europe/Zurich"`,
 	}
 	cmd.Flags().StringVar(&month, "month", "", "a `month` of UTC, such as 2030-01")
 	cmd.Flags().StringVar(&from, "from", "", "the `date` or time at which the period begins")
@@ -77,7 +78,7 @@ that is over is shown only if the operator has seen it end.`,
 	cmd.Flags().IntVar(&seat, "seat", 0, "the `number` of the seat to show (default: this operator's)")
 	// --csv only changes the form of the output. Give it for a spreadsheet.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "write the statement as CSV")
-	return configuredBy(readPublicSetup, cmd, func(_ context.Context, s *OperatorSetup) error {
+	return configuredBy(readPublicSetup, cmd, func(_ context.Context, all Setups) error {
 		if asCSV && a.JSON {
 			return exit.Errorf(exit.Usage, "give either --csv or --json")
 		}
@@ -88,14 +89,10 @@ that is over is shown only if the operator has seen it end.`,
 		q := sponsors.Query{From: p.from, To: p.to, Seat: seat}
 		if !cmd.Flags().Changed("seat") {
 			q.Seat = sponsors.OwnSeat
-		} else if size := int(s.rosters.Size()); seat < 0 || seat >= size {
+		} else if size := int(all[0].rosters.Size()); seat < 0 || seat >= size {
 			return exit.Errorf(exit.Usage, "--seat is %d, and the seats are 0 to %d", seat, size-1)
 		}
-		// The list only adds names, so a mistake in it keeps no bill back. But a key that is mistyped reads as the public's.
-		if list, err := s.readSponsors(); err == nil {
-			q.Listed = list
-		}
-		return a.showStatement(s, q, asCSV)
+		return a.showStatement(all, q, asCSV)
 	})
 }
 
@@ -149,62 +146,134 @@ type statementLine struct {
 	Units   uint64 `json:"units"`
 }
 
-func (a *App) showStatement(s *OperatorSetup, q sponsors.Query, asCSV bool) error {
-	keep, p := s.Paths().Keep, period{q.From, q.To}
+// A statementView is the statement of one shard, or the sum of several.
+type statementView struct {
+	Shard    *int            `json:"shard,omitempty"`  // nil in a sum
+	Shards   []statementView `json:"shards,omitempty"` // the parts of a sum
+	From     time.Time       `json:"from"`
+	To       time.Time       `json:"to"`
+	AsOf     time.Time       `json:"as_of,omitzero"` // if the period is not over
+	Sponsors []statementLine `json:"sponsors"`
+	Damaged  []string        `json:"damaged"`
+
+	hasEarlier bool // an earlier release has counted some of the claims
+}
+
+func (a *App) readStatement(s *OperatorSetup, q sponsors.Query) (view statementView, _ error) {
+	// The list only adds names, so a mistake in it keeps no bill back. But a key that is mistyped reads as the public's.
+	if list, err := s.readSponsors(); err == nil {
+		q.Listed = list
+	}
+	keep := s.Paths().Keep
 	statement, err := sponsors.ReadStatement(disk.ReadOnly(keep), q)
 	if errors.Is(err, fs.ErrNotExist) {
-		return exit.Errorf(exit.Usage, "there is no %s, so this shard has not run with this keep", keep)
+		return view, exit.Errorf(exit.Usage, "there is no %s, so this shard has not run with this keep", keep)
 	} else if err != nil {
-		return err
+		return view, err
 	}
 	now := time.Now()
-	statement.Behind = statement.Behind && p.from.Before(now) // Nothing can be missing of a period that has yet to begin.
-	if isOver := !p.to.After(now); statement.Behind && (isOver || statement.Until.IsZero()) {
-		return exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
+	statement.Behind = statement.Behind && q.From.Before(now) // Nothing can be missing of a period that has yet to begin.
+	if isOver := !q.To.After(now); statement.Behind && (isOver || statement.Until.IsZero()) {
+		return view, exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
 			"or have another operator give the statement with --seat")
 	}
 	for _, name := range statement.Damaged {
 		a.Warn([]string{filepath.Join(keep, name) + " is damaged, so the use that it held is left out"})
 	}
-	lines := []statementLine{}
+	view = statementView{Shard: &s.Shard, From: q.From, To: q.To, Sponsors: []statementLine{}, Damaged: append([]string{}, statement.Damaged...)}
+	if statement.Behind {
+		view.AsOf = statement.Until
+	}
 	for _, l := range statement.Lines {
 		line := statementLine{Sponsor: l.Name, Claims: l.Claims(), Won: l.Won, Units: l.Units}
 		if l.Key != (record.PublicKey{}) {
 			line.Key = l.Key.Checksummed()
 		}
-		lines = append(lines, line)
+		view.Sponsors, view.hasEarlier = append(view.Sponsors, line), view.hasEarlier || l.Earlier > 0
 	}
-	report := map[string]any{"shard": s.Shard, "from": p.from, "to": p.to, "sponsors": lines, "damaged": append([]string{}, statement.Damaged...)}
-	if statement.Behind {
-		report["as_of"] = statement.Until
+	return view, nil
+}
+
+// sumStatements adds up each key's lines. The sum is as of the shard that is furthest behind.
+func sumStatements(shards []statementView) statementView {
+	if len(shards) == 1 {
+		return shards[0]
 	}
-	a.Report(report, func() {
-		if asCSV {
-			rows := [][]string{{"from", "to", "shard", "sponsor", "key", "claims", "units"}}
-			for _, l := range lines {
-				rows = append(rows, []string{p.from.Format(time.RFC3339), p.to.Format(time.RFC3339), strconv.Itoa(s.Shard), l.Sponsor, l.Key, fmt.Sprint(l.Claims), fmt.Sprint(l.Units)})
+	sum := statementView{Shards: shards, From: shards[0].From, To: shards[0].To, Sponsors: []statementLine{}, Damaged: []string{}}
+	for _, shard := range shards {
+		for _, line := range shard.Sponsors {
+			i := slices.IndexFunc(sum.Sponsors, func(l statementLine) bool { return l.Key == line.Key && (l.Key != "" || l.Sponsor == line.Sponsor) })
+			if i < 0 {
+				sum.Sponsors = append(sum.Sponsors, line)
+				continue
 			}
-			csv.NewWriter(a.Stdout).WriteAll(rows)
-			return
+			l := &sum.Sponsors[i]
+			l.Claims, l.Won, l.Units = l.Claims+line.Claims, l.Won+line.Won, l.Units+line.Units
 		}
-		a.Printf("Shard %d, from %s until %s", s.Shard, shell.DescribeMoment(p.from), shell.DescribeMoment(p.to))
-		if statement.Behind {
-			a.Printf("That period is not over. These are the counts as of %s.", shell.DescribeMoment(statement.Until))
+		if !shard.AsOf.IsZero() && (sum.AsOf.IsZero() || shard.AsOf.Before(sum.AsOf)) {
+			sum.AsOf = shard.AsOf
 		}
-		if len(lines) == 0 {
-			a.Printf("The seat has paid for no claims.")
-			return
-		}
-		table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SPONSOR\tCLAIMS\tUNITS\tKEY")
-		for _, l := range lines {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", l.Sponsor, l.Claims, l.Units, cmp.Or(l.Key, "-"))
-		}
-		table.Flush()
-		a.Printf("CLAIMS are those that won their names. UNITS are what all envelopes cost, won or lost.")
-		if slices.ContainsFunc(statement.Lines, func(l sponsors.Line) bool { return l.Earlier > 0 }) {
-			a.Printf("An earlier release has counted a part of this period, and its CLAIMS include those that lost.")
+		sum.Damaged, sum.hasEarlier = append(sum.Damaged, shard.Damaged...), sum.hasEarlier || shard.hasEarlier
+	}
+	return sum
+}
+
+// showStatement shows nothing unless every shard's can be read, since a sum that lacked one would pass for the whole bill.
+func (a *App) showStatement(all Setups, q sponsors.Query, asCSV bool) error {
+	var shards []statementView
+	err := a.Each(all, func(s *OperatorSetup) error {
+		view, err := a.readStatement(s, q)
+		shards = append(shards, view)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if total := all[0].rosters.Shards(); len(all) < total {
+		a.Notef("this covers %d of the registry's %d shards", len(all), total)
+	}
+	sum := sumStatements(shards)
+	a.Report(sum, func() {
+		if asCSV {
+			a.printStatementRows(shards)
+		} else {
+			a.printStatement(all, sum)
 		}
 	})
 	return nil
+}
+
+func (a *App) printStatementRows(shards []statementView) {
+	rows := [][]string{{"from", "to", "shard", "sponsor", "key", "claims", "units"}}
+	for _, s := range shards {
+		for _, l := range s.Sponsors {
+			rows = append(rows, []string{s.From.Format(time.RFC3339), s.To.Format(time.RFC3339), strconv.Itoa(*s.Shard), l.Sponsor, l.Key, fmt.Sprint(l.Claims), fmt.Sprint(l.Units)})
+		}
+	}
+	csv.NewWriter(a.Stdout).WriteAll(rows)
+}
+
+func (a *App) printStatement(all Setups, s statementView) {
+	heading := fmt.Sprint("Shard ", all[0].Shard)
+	if len(all) > 1 {
+		heading = "Shards " + shell.Ranges(all.Shards()) + " together"
+	}
+	a.Printf("%s, from %s until %s", heading, shell.DescribeMoment(s.From), shell.DescribeMoment(s.To))
+	if !s.AsOf.IsZero() {
+		a.Printf("That period is not over. These are the counts as of %s.", shell.DescribeMoment(s.AsOf))
+	}
+	if len(s.Sponsors) == 0 {
+		a.Printf("The seat has paid for no claims.")
+		return
+	}
+	table := tabwriter.NewWriter(a.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SPONSOR\tCLAIMS\tUNITS\tKEY")
+	for _, l := range s.Sponsors {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", l.Sponsor, l.Claims, l.Units, cmp.Or(l.Key, "-"))
+	}
+	table.Flush()
+	a.Printf("CLAIMS are those that won their names. UNITS are what all envelopes cost, won or lost.")
+	if s.hasEarlier {
+		a.Printf("An earlier release has counted a part of this period, and its CLAIMS include those that lost.")
+	}
 }

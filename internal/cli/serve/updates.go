@@ -136,7 +136,7 @@ func (a *App) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error
 		if !listening.Load() {
 			return errors.New("starting")
 		}
-		return server.Check(s.ctx)
+		return server.Ready(s.ctx)
 	})
 }
 

@@ -23,7 +23,7 @@ import (
 const vouchWait = 10 * time.Second
 
 func (a *App) vouchCommand() *cobra.Command {
-	return Configured(&cobra.Command{
+	return a.forEachShard(&cobra.Command{
 		Use:   "vouch",
 		Short: "Tell a running operator that its machine has not been restored",
 		Long: `After its machine has booted, an operator cannot tell a power cut from a snapshot that has been put back. So
@@ -31,9 +31,9 @@ it waits until nine others have let it in. When five or more are in that state o
 in, and "ark status" shows who awaits a vouch.
 
 If you know that nothing on this machine has been restored, copied or lost since the operator last ran, say
-so with this, for each shard. It then votes from its disk. If that is untrue, the operator counts among the
+so with this. It then votes from its disk. If that is untrue, the operator counts among the
 four that may lie, so never run this from a script that starts the machine.`,
-		Example: "  ark operator vouch --config /etc/ark/0.toml",
+		Example: "  ark operator vouch --config /etc/ark",
 	}, a.vouch)
 }
 

@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -66,7 +67,8 @@ func (m *metrics) counterOf(q *query) prometheus.Counter {
 	return m.queries.WithLabelValues(string(q.from.transport), outcome)
 }
 
-// Probe returns nil if a lookup in each of the registry's shards is proven fresh within timeout, which takes a quorum.
+// Probe returns nil as soon as a lookup in any of the registry's shards is proven fresh, which takes a quorum. A shard that is down is so
+// for every gateway, and a load balancer that withdrew them all for it would cut off the names of the other shards too.
 func Probe(ctx context.Context, registry Registry, shards int, timeout time.Duration) error {
 	outcomes := make(chan error, shards)
 	for shard := range shards {
@@ -78,17 +80,19 @@ func Probe(ctx context.Context, registry Registry, shards int, timeout time.Dura
 			outcomes <- err
 		})
 	}
+	var first error
 	for range shards {
 		select {
 		case err := <-outcomes:
-			if err != nil {
-				return err
+			if err == nil {
+				return nil
 			}
+			first = cmp.Or(first, err)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
+	return first
 }
 
 func nameIn(shard, shards int) string {

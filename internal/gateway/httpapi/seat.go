@@ -24,7 +24,7 @@ func (a *api) ownSeat() (seat int, certified bool) {
 	if a.seat == nil {
 		return 0, false
 	}
-	return a.client.Verifier().Roster().Seat(a.seat.Warrant.Operator)
+	return a.client.Verifier().Roster().Seat(a.seat.Warrant().Operator)
 }
 
 // An exchange is one write's line to the operator of a certified mirror.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -124,15 +125,28 @@ func New(cfg Config) (*Server, error) {
 }
 
 // Check returns nil if each name can be read now, and the server's keys can sign for it or for the name that it includes.
-func (s *Server) Check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.cfg.Timeout)
-	defer cancel()
-	var problems []error
-	for _, name := range s.cfg.Names {
-		_, err := s.find(ctx, name)
-		problems = append(problems, err)
+func (s *Server) Check(ctx context.Context) error { return errors.Join(s.problems(ctx)...) }
+
+// Ready is Check, but excuses the names whose shards are down, as long as some other name can be updated.
+func (s *Server) Ready(ctx context.Context) error {
+	problems := s.problems(ctx)
+	if slices.Contains(problems, nil) {
+		problems = slices.DeleteFunc(problems, func(err error) bool { return errors.Is(err, client.ErrUnavailable) })
 	}
 	return errors.Join(problems...)
+}
+
+// problems returns what is wrong with each name, or nil. It looks at all at once, so that one which cannot be read leaves the others time.
+func (s *Server) problems(ctx context.Context) []error {
+	ctx, cancel := context.WithTimeout(ctx, s.cfg.Timeout)
+	defer cancel()
+	problems := make([]error, len(s.cfg.Names))
+	var finding sync.WaitGroup
+	for i, name := range s.cfg.Names {
+		finding.Go(func() { _, problems[i] = s.find(ctx, name) })
+	}
+	finding.Wait()
+	return problems
 }
 
 // Serve answers over UDP and TCP until ctx ends. It calls listening with the address, once both are open.

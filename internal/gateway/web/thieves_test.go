@@ -64,7 +64,7 @@ func openDen(t *testing.T) *den {
 	seat.Config.Handler = http.HandlerFunc(d.serveHonestly)
 	seat.StartTLS()
 	t.Cleanup(seat.Close)
-	d.honest = listing(d.Seats[0].Warrant)
+	d.honest = listing(d.Seats[0].Warrant())
 
 	gateway := httptest.NewServer(http.HandlerFunc(d.serveGateway))
 	t.Cleanup(gateway.Close)

@@ -45,7 +45,7 @@ func TestEachMirrorIsARelayOfItsCityOnlyIfTheRosterSaysSo(t *testing.T) {
 	}
 	for i, addr := range mirrors {
 		o, seat := genesis.Roster.Operators[i/2], (&Server{Workload: w, Genesis: genesis, Mirror: i, Key: w.OperatorKey(i / 2)}).relaySeat()
-		if !slices.Contains(o.Relays, addr) || seat == nil || seat.Warrant.Operator != o.Key || seat.Warrant.Verify(genesis.ID(), time.Now()) != nil {
+		if !slices.Contains(o.Relays, addr) || seat == nil || seat.Warrant().Operator != o.Key || seat.Warrant().Verify(genesis.ID(), time.Now()) != nil {
 			t.Errorf("mirror %d is no relay of %s", i, o.Name)
 		}
 	}

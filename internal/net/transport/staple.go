@@ -21,11 +21,11 @@ func (a *Acceptor) Staple(newest func(shard int) *cert.CertifiedCheckpoint) { a.
 
 // configure makes a TLS configuration the Acceptor's, with its certificate chosen for each client.
 func (a *Acceptor) configure(cfg *tls.Config) {
-	bare := cfg.Certificates[0]
+	a.shown.Store(&cfg.Certificates[0])
 	cfg.Certificates, a.config = nil, cfg
 	cfg.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		offered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
-		shown := bare
+		shown := *a.shown.Load()
 		if at := slices.IndexFunc(cfg.NextProtos, offered); at >= 0 && a.newest != nil && offered(wantsCheckpoint) {
 			_, shard := parseProtocol(cfg.NextProtos[at])
 			if k := a.newest(shard); k != nil {

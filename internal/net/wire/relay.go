@@ -78,9 +78,13 @@ func (m *Taken) Code(c *codec.Codec) { c.Uint64(&m.Number) }
 const MaxWarrants = 256
 
 // GetWarrants asks an operator which certified mirrors are connected to it.
-type GetWarrants struct{ ID uint64 }
+type GetWarrants struct {
+	ID uint64
+	// Renew asks instead for a new warrant for the caller's own key. The reply has that alone, or none.
+	Renew bool
+}
 
-func (m *GetWarrants) Code(c *codec.Codec) { c.Uint64(&m.ID) }
+func (m *GetWarrants) Code(c *codec.Codec) { c.Uint64(&m.ID); c.Bool(&m.Renew) }
 
 // Warrants replies to GetWarrants.
 type Warrants struct {

@@ -118,6 +118,13 @@ func (o *lookout) view() (newest *cert.CertifiedCheckpoint, operators int) {
 	return newest, len(seats)
 }
 
+// seesOutage reports whether fewer than a quorum can be reached, although they have had time to answer.
+func (o *lookout) seesOutage() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.began.IsZero() && time.Since(o.began) >= askFor && len(o.reachable()) < o.verifier.Size().Quorum()
+}
+
 // fallback returns an earlier checkpoint to fetch before goal, or nil. Operators serve no page of a checkpoint that they have not reached,
 // so liars alone may hold the pages of the newest. An honest operator has the fifth newest.
 func (o *lookout) fallback(goal *cert.CertifiedCheckpoint, stalled bool) *cert.CertifiedCheckpoint {

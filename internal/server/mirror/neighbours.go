@@ -67,7 +67,7 @@ func (m *standalone) chooseNeighbours(ctx context.Context, f *follower) {
 		case <-time.After(gap/2 + rand.N(gap)): // Two that chose at the same moment could choose each other.
 		}
 		current := f.neighbour.Load()
-		found, listed := m.survey(ctx, f.Shard)
+		found, listed := m.recentSurvey(ctx, gap/2)
 		found = slices.DeleteFunc(found, func(n *neighbour) bool {
 			// A mirror that others can find keeps its place unless they would prefer the other too. A busy link makes an upstream seem far.
 			return listed && compareKeys(n.key, m.key) > 0 || time.Now().Before(shunned[n.addr].until) || !n.near && !n.is(current)
@@ -92,11 +92,12 @@ func (m *standalone) ownOperator(shard int) *neighbour {
 		return nil
 	}
 	current := m.verifier.Roster()
-	seat, seated := current.Seat(m.Seat.Warrant.Operator)
+	key := m.Seat.Warrant().Operator
+	seat, seated := current.Seat(key)
 	if !seated {
 		return nil
 	}
-	return &neighbour{addr: current.Operators[seat].Addrs[shard], key: m.Seat.Warrant.Operator, seated: true}
+	return &neighbour{addr: current.Operators[seat].Addrs[shard], key: key, seated: true}
 }
 
 // fetcherFromNeighbour shows the relay's warrant to its operator, which gives strangers too little of the ledger for a rush.
@@ -121,6 +122,28 @@ func (n *neighbour) is(other *neighbour) bool {
 }
 
 func compareKeys(a, b record.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+
+// A census is the last survey. Each shard chooses its own neighbour, but all choose from one survey, since it dials every listed mirror.
+type census struct {
+	turn   chan struct{} // holds a token while the rest is in use, which can be for as long as a survey takes
+	ended  time.Time
+	found  []*neighbour
+	listed bool
+}
+
+// recentSurvey returns the last survey, or a new one if that is too old. A new one is made in a shard that this mirror can follow, since
+// in one that is down every neighbour would seem useless. A neighbour that lacks some other shard is found out there, like any that fails.
+func (m *standalone) recentSurvey(ctx context.Context, oldest time.Duration) (found []*neighbour, listed bool) {
+	c := &m.census
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	if time.Since(c.ended) >= oldest {
+		live := slices.IndexFunc(m.Shards, func(shard int) bool { return m.followers[shard].state() == wire.Live })
+		c.found, c.listed = m.survey(ctx, m.Shards[max(live, 0)])
+		c.ended = time.Now()
+	}
+	return slices.Clone(c.found), c.listed
+}
 
 // survey returns the other mirrors that are live and fetch from the operators, and whether this one is among those that are listed.
 func (m *standalone) survey(ctx context.Context, shard int) (found []*neighbour, listed bool) {

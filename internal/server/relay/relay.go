@@ -19,7 +19,6 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -31,23 +30,6 @@ const (
 
 // Uplink holds the limits of the connection to the operator, which counts as dead after twenty pings with no reply.
 var Uplink = transport.Limits{Message: wire.MaxMessage, Queue: 64 << 20, Idle: 20 * pingEvery}
-
-// A Seat is a mirror's standing as one seat: its key, its warrant, and a Relay for each shard.
-type Seat struct {
-	Key     record.PrivateKey
-	Warrant *warrant.Warrant
-	Shards  []*Relay
-}
-
-// NewSeat returns a Seat whose relays refuse everything until they are given a connection.
-func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int, seats roster.Size) *Seat {
-	s := &Seat{Key: key, Warrant: w}
-	for number := range shards {
-		r := New(front.Shard{Number: number, Of: shards, Seats: seats})
-		r.key, s.Shards = new(key.Public()), append(s.Shards, r)
-	}
-	return s
-}
 
 // New returns a Relay for an operator's own porter, which needs no warrant.
 func New(shard front.Shard) *Relay {
