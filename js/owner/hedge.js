@@ -20,7 +20,8 @@ export class NoResult extends Error {
 }
 
 /**
- * Returns the first result of the async function ask(route, signal), or throws a NoResult. A try asks up to `width` routes, one after another, and the
+ * Returns the first result of the async function ask(route, signal, others), where the others are the routes that have yet to reply, or throws a NoResult.
+ * A try asks up to `width` routes, one after another, and the
  * next try starts at the route after the last one asked. A request stays open when its try ends, or two quick liars could keep the
  * honest from ever being heard.
  *
@@ -32,6 +33,7 @@ export class NoResult extends Error {
  */
 export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, schedule, hopeless = () => false, limitMS = LIMIT_MS, passesOn = () => false, wide = false, signal }, ask) {
   const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
+  const unanswered = new Set(); // those routes
   const failures = [];
   const stop = new AbortController();
   const limit = setTimeout(() => stop.abort(), limitMS);
@@ -51,14 +53,17 @@ export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_M
   /** Returns whether the request has failed in a way that counts for nothing. */
   async function request(route) {
     let passed = false;
+    const others = [...unanswered];
+    unanswered.add(route);
     try {
-      const result = await ask(route, stop.signal);
+      const result = await ask(route, stop.signal, others);
       outcome ??= { result };
     } catch (error) {
       if (!stop.signal.aborted) failures.push({ route, error });
       passed = passesOn(error);
     }
     open.delete(route.id);
+    unanswered.delete(route);
     if (outcome || hopeless(failures)) stop.abort();
     return passed;
   }

@@ -99,7 +99,7 @@ test('one gateway is enough for a claim, which it cannot read', async (t) => {
   const { claim, calls } = simulate(t, () => proof(mine));
   assert.equal((await claim()).record.digest, mine.digest);
   assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names']);
-  assert.deepEqual(Object.keys(calls[0].body), ['envelope', 'shard']);
+  assert.deepEqual(Object.keys(calls[0].body), ['envelope', 'shard', 'holders', 'patient']);
   assert.ok(!Buffer.from(calls[0].body.envelope, 'base64').includes('coveted'));
 });
 
@@ -110,6 +110,16 @@ test('a late claim goes to a second seat after 120 ms, to five at most in one tr
   assert.ok(calls[5].at - calls[0].at > 8000);
   assert.equal(to('claims', calls).length, calls.length);
   assert.equal(new Set(calls.map(({ body }) => body.envelope)).size, 1);
+});
+
+test('each seat is told that the claim may wait, and which others have it and have not refused it', async (t) => {
+  let asked = 0;
+  const { claim, calls } = simulate(t, () => (++asked === 3 ? refusal(503) : silence()));
+  await claim();
+  const bodies = calls.slice(0, 5).map(({ body }) => body);
+  const [, second, , fourth] = bodies.map(({ seat }) => seat); // The gateway chooses the first.
+  assert.deepEqual(bodies.map(({ holders }) => holders), [[], [], [second], [second], [second, fourth]]);
+  assert.ok(bodies.every(({ patient }) => patient));
 });
 
 test('one refusal brings in the next seat at once, the fifth ends the first try, and the next try goes on from there', async (t) => {
