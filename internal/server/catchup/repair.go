@@ -33,7 +33,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	for patience := borrowPatience; ctx.Err() == nil; {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time
-		for _, gap := range gaps {
+		for _, gap := range slices.Concat(runsOf(gaps), gaps) { // One by one comes what a page that nobody has would hold up.
 			switch err := f.fill(ctx, gap); {
 			case ctx.Err() != nil:
 				return nil
@@ -65,6 +65,20 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	return nil
 }
 
+// runsOf returns one gap for each run of two or more, which then takes a few round trips and not one for each page.
+func runsOf(gaps []ledger.Gap) (runs []ledger.Gap) {
+	for first, i := 0, 1; i <= len(gaps); i++ {
+		if i < len(gaps) && gaps[i].First == gaps[i-1].First+1 {
+			continue
+		}
+		if i-first > 1 {
+			runs = append(runs, ledger.Gap{First: gaps[first].First, Proof: gaps[i-1].Proof})
+		}
+		first = i
+	}
+	return runs
+}
+
 // FillGaps is one turn of Repair, for a caller that meets its peers only now and then. If none of them serves a page in time, the error
 // is context.DeadlineExceeded.
 func (f *Fetcher) FillGaps(ctx context.Context) error {
@@ -82,6 +96,9 @@ func (f *Fetcher) FillGaps(ctx context.Context) error {
 }
 
 func (f *Fetcher) fill(ctx context.Context, gap ledger.Gap) error {
+	if f.ledger.Lacks(gap.First) >= gap.Proof.Pages { // It has been filled with its run.
+		return nil
+	}
 	return f.inTurn(ctx, func() error {
 		// While this waited for its turn, a Reach may have filled the gap, or given up the checkpoint that it was in.
 		if gaps, _ := f.ledger.Gaps(); !slices.ContainsFunc(gaps, func(g ledger.Gap) bool { return g.Proof == gap.Proof }) {

@@ -116,6 +116,23 @@ func TestALedgerThatHasLostAFileOfItsArchiveOffersNoBase(t *testing.T) {
 	}
 }
 
+func TestALostFileOfTheArchiveIsFoundWithOneReadOfEachFileBeforeIt(t *testing.T) {
+	a := newAged(t, 14, 100)
+	fs := a.withArchive()
+	files := filesOf(fs, farFiles)
+	lost := files[len(files)-1]
+	size := int64(len(fs.Contents()[lost]))
+	a.Must(fs.Remove(lost))
+	l := a.open(archived(fs))
+	_, lacking := l.Size()
+	for lacking == 0 && l.CheckPages() {
+		_, lacking = l.Size()
+	}
+	if lacking < size*9/10 || lacking > size || l.PagesChecked() > 0 {
+		t.Errorf("it lacks %d bytes of a file of %d, after checking %d pages", lacking, size, l.PagesChecked())
+	}
+}
+
 func TestALedgerIsNotServedOrAuditedWithoutItsArchive(t *testing.T) {
 	a := newAged(t, 14, 100)
 	near := half{a.withArchive(), ""}

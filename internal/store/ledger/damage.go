@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sort"
 
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -116,13 +117,41 @@ func (g *log) fits(i uint64, p page) bool {
 	return length == len(p.rows) && hash == p.hash
 }
 
-// mend puts a page that fits in place of the damaged page i.
-func (g *log) mend(i uint64, p page) error {
-	if err := g.file.mend(encode(i, p), g.fileSize(i)); err != nil {
+// mend puts the first of some pages, which fits, in place of the damaged page i. The rest go in with it for as long as they are
+// damaged too and fit, since every write is synced while the ledger's checkpoints wait.
+func (g *log) mend(i uint64, pages ...page) error {
+	end := i + 1
+	for end < i+uint64(len(pages)) && g.lacks(end) == end && g.fits(end, pages[end-i]) {
+		end++
+	}
+	if err := g.file.mend(encode(i, pages[:end-i]...), g.fileSize(i)); err != nil {
 		return err
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.setDamaged(slices.DeleteFunc(g.damaged, func(page uint64) bool { return page == i }))
+	g.setDamaged(slices.DeleteFunc(g.damaged, func(page uint64) bool { return i <= page && page < end }))
 	return nil
+}
+
+// damagedBytes returns the size of the pages that are known to be damaged.
+func (g *log) damagedBytes() (bytes int64) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for rest := g.damaged; len(rest) > 0; {
+		run := sort.Search(len(rest), func(i int) bool { return rest[i] > rest[0]+uint64(i) })
+		bytes, rest = bytes+g.startOf(rest[run-1]+1)-g.startOf(rest[0]), rest[run:]
+	}
+	return bytes
+}
+
+// checkEnd checks the last header of a segment, and if that is bad then all its others. So one read finds a file that is lost or short.
+func (g *log) checkEnd(segment uint64) {
+	first, end := max(segment<<segmentBits, g.floor.Load()), (segment+1)<<segmentBits
+	if first >= end {
+		return
+	}
+	g.checkHeader(end - 1)
+	for i := first; i < end-1 && g.lacks(end-1) == end-1; i++ {
+		g.checkHeader(i)
+	}
 }

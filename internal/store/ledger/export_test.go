@@ -74,3 +74,6 @@ func (m *BaseMaker) MakeWithout(name record.NameHash) error {
 	b, err := m.write()
 	return cmp.Or(err, m.l.installBase(b, m.from))
 }
+
+// PagesChecked returns how far CheckPages has come in reading whole pages.
+func (l *Ledger) PagesChecked() uint64 { return l.checked }

@@ -22,11 +22,11 @@ var errHistoryNotReady = fmt.Errorf("%w: %w", ErrNotReady, ErrNoHistory)
 // historyFile is a segment that counts for nothing until it is renamed. It lies in the archive, if there is one.
 const historyFile = "ledger-history"
 
-// Size returns how many bytes the log's pages have, and how many of those the ledger has yet to copy.
+// Size returns how many bytes the log's pages have, and how many of those the ledger has yet to copy or to mend.
 func (l *Ledger) Size() (bytes, lacking int64) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
-	return l.log.start(l.log.len()), l.log.start(l.log.floor.Load())
+	return l.log.start(l.log.len()), l.log.start(l.log.floor.Load()) + l.log.damagedBytes()
 }
 
 // Floor returns how many of the log's first pages the ledger has yet to copy.

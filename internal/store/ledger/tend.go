@@ -162,6 +162,11 @@ func (l *Ledger) CheckPages() bool {
 	if l.checkBase() { // It comes first, since votes may need it, and a long history takes weeks.
 		return true
 	}
+	if l.endsChecked < min(l.unchecked, l.log.len())>>segmentBits { // A lost file must not go unseen for those weeks either.
+		l.log.checkEnd(l.endsChecked)
+		l.endsChecked++
+		return true
+	}
 	l.checked = max(l.checked, l.log.floor.Load())
 	first, end := l.checked, min(l.unchecked, l.log.len())
 	if first >= end {
@@ -191,4 +196,6 @@ func (l *Ledger) checkBase() bool {
 }
 
 // Recheck has CheckPages go through all the pages once more. It is for the goroutine that calls CheckPages.
-func (l *Ledger) Recheck() { l.checked, l.baseChecked, l.unchecked = 0, 0, l.log.len() }
+func (l *Ledger) Recheck() {
+	l.checked, l.baseChecked, l.endsChecked, l.unchecked = 0, 0, 0, l.log.len()
+}

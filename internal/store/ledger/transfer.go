@@ -138,7 +138,7 @@ func (l *Ledger) fillLog(g *log, known, first uint64, pages []page) (err error) 
 	for i := g.lacks(first); i < end && err == nil; i = g.lacks(i + 1) {
 		switch p := pages[i-first]; {
 		case g.fits(i, p):
-			err = g.mend(i, p)
+			err = g.mend(i, pages[i-first:]...)
 		case i == g.len() && g.beyond() == 0:
 			return g.append(pages[i-first:])
 		case i >= known: // The damage has reached the header, so whatever was read of the later ones may be nonsense too.
