@@ -23,6 +23,7 @@ var lives = []mutation{
 	{"draining for its endorsements alone", earlyGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"if !ms.names.Settled(ms.unsettled[0]", "if ms.unsettled[0].Early && !ms.names.Settled(ms.unsettled[0]"}},
 	{"forgetting in a restart what it must drain", earlyGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"if m.First {\n\t\t\tms.queueFirst(m)", "if false {\n\t\t\tms.queueFirst(m)"}},
 	{"granting a life on eight drains", livesGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
+	{"granting a silent spare too soon", livesGo, theAttack("ByGettingASilentSpareGrantedPastAnEarlyEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
 	{"granting a life that has not begun", livesGo, theAttack("ByCompletingATallyWithAReceiptOfAnOldLife"), []string{"hasBegun && ", "(true || hasBegun) && "}},
 	{"counting the receipts of an old life", stateGo, theAttack("ByCompletingATallyWithAReceiptOfAnOldLife"), []string{"s.withdrawAll(r.Seat())", ""}},
 	{"taking an earlier grant for this one", livesGo, theSeeds, []string{" && e.Rejoins[seat].Nonce == nonce", ""}},
@@ -113,15 +114,7 @@ func (w *world) echoVotes() {
 // who know nothing. The referee demands that the operator's statements show whatever it has endorsed and the ledger lacks.
 func TestAttackByRejoiningPastAnEarlyEndorsement(t *testing.T) {
 	attack(t, followers, func(w *world) {
-		claim, victim, five := w.claimed("a.ark"), w.at(1), setOf(1, 2, 4, 5, 7)
-		w.echoVotes()
-		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
-		b := w.bundle(five, 3, w.sign(claim.Name, claim))
-		w.liarsReport(w.honest(victim.seat), wire.Report{})
-		w.liarsReport(setOf(victim.seat), vouch(0, b))
-		w.until(func() bool {
-			return slices.ContainsFunc(victim.endorsements, func(e endorsement) bool { return e.Version == 2 })
-		})
+		victim, mend := w.haveOneEndorse()
 		w.at(2).kill(0)
 		victim.replaceDisk(faultfs.NewMemory())
 		w.until(func() bool { return w.at(0).standing().Rejoining.Has(victim.seat) })
@@ -132,6 +125,34 @@ func TestAttackByRejoiningPastAnEarlyEndorsement(t *testing.T) {
 		mend() // The update needs the liars' good bits now, and so does the return.
 		w.vouchForAll(2)
 		w.until(victim.answers)
+	})
+}
+
+// haveOneEndorse has five operators mark an update first, and only the one in seat 1 endorse it. No other gets the update until mend is called.
+func (w *world) haveOneEndorse() (endorser *machine, mend func()) {
+	claim, endorser, five := w.claimed("a.ark"), w.at(1), setOf(1, 2, 4, 5, 7)
+	w.echoVotes()
+	mend = w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
+	b := w.bundle(five, 3, w.sign(claim.Name, claim))
+	w.liarsReport(w.honest(endorser.seat), wire.Report{})
+	w.liarsReport(setOf(endorser.seat), vouch(0, b))
+	w.until(func() bool {
+		return slices.ContainsFunc(endorser.endorsements, func(e endorsement) bool { return e.Version == 2 })
+	})
+	return endorser, mend
+}
+
+// The same, but the new life is a spare's that never says a word. So only the checkpoint that grants it can show that this came too soon.
+func TestAttackByGettingASilentSpareGrantedPastAnEarlyEndorsement(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		old, _ := w.haveOneEndorse()
+		old.switchOff()
+		w.askElsewhere(old)
+		w.at(0).turn(0, func() { w.at(0).receive(old.seat, w.birth(old.key, w.seatIn(old.seat), 1), true) })
+		w.liarsReport(w.honest(), wire.Report{Number: 1, Lives: wire.Lives{1: 1}, Drained: setOf(old.seat)})
+		w.pass(3 * time.Second)
+		rejoin := w.at(0).standing().Rejoins[old.seat]
+		w.assume(rejoin.Drained.Len() == 8 || rejoin.GrantedLife == 1)
 	})
 }
 
