@@ -46,6 +46,8 @@ const (
 	// gatherShare is the part of an answer's time for which asks are gathered, however few they are. A question costs every operator
 	// several packets, so otherwise a mirror with few readers would cost them ten times as much as a busy one.
 	gatherShare = 8
+	// longestGather bounds that. It is reached only when statements are slow, which is when operators have least time for questions.
+	longestGather = 40 * time.Millisecond
 	// shedRetryMS is short, or the queue would run dry while every reader stays away.
 	shedRetryMS = 50
 )
@@ -164,7 +166,10 @@ func (s *Service) Run(ctx context.Context) {
 			sent += countNames(asks)
 			running.Go(func() { s.serve(ctx, asks) })
 		}
-		return pace.After(sent, time.Duration(s.lastWait.Load())/gatherShare), false
+		if sent == 0 {
+			return 0, false
+		}
+		return max(pace.After(sent, 0), min(time.Duration(s.lastWait.Load())/gatherShare, longestGather)), false
 	})
 }
 

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"time"
 
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -45,14 +46,24 @@ func (b *outbox) flush(ctx context.Context) {
 	b.gathered = nil
 }
 
-// deliver sends until ctx ends. No Send waits for the network, so a client that does not read holds up nobody else.
-func (b *outbox) deliver(ctx context.Context) {
+// clientsGather is how long replies to clients wait for each other in a rush. Most go to a few relays, which then get one write for many.
+const clientsGather = 4 * time.Millisecond
+
+// deliver sends until ctx ends, and rests for so long after it has sent. No Send waits for the network, so a client that does not read
+// holds up nobody else.
+func (b *outbox) deliver(ctx context.Context, rest time.Duration) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case batch := <-b.batches:
 			sendAll(batch)
+		}
+		for range len(b.batches) {
+			sendAll(<-b.batches)
+		}
+		if len(b.batches) == 0 {
+			time.Sleep(rest)
 		}
 	}
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // Uplink holds the limits of the connection to the operator, which counts as dead after twenty pings with no reply.
-var Uplink = transport.Limits{Message: wire.MaxMessage, Queue: 64 << 20, Idle: 20 * pingEvery}
+var Uplink = transport.Limits{Message: wire.MaxMessage, Queue: 64 << 20, Idle: 20 * pingEvery, Gather: 4 * time.Millisecond}
 
 // New returns a Relay for an operator's own porter, which needs no warrant.
 func New(shard front.Shard) *Relay {
