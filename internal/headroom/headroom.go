@@ -23,7 +23,7 @@ const (
 	perTraced = 2
 	// perTracedInARush takes its place as far as AllowForRushes allows. That is at most mostForARush, and at most one
 	// memoryShare of the machine, since other shards may be in the same rush.
-	perTracedInARush, mostForARush, memoryShare = 3, 2 << 30, 8
+	perTracedInARush, mostForARush, memoryShare = 6, 2 << 30, 8
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
 )
