@@ -6,6 +6,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/teller"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A write's item and tickets have left the processor's cache by the time that its next news comes, and each leads to the next. So a turn
@@ -20,10 +21,11 @@ func (d *Desk) warm(digests []record.Digest) {
 	d.items.Warm(len(digests), func(i int) record.Digest { return digests[i] })
 }
 
-func (d *Desk) warmEach(n int, digest func(i int) record.Digest) {
-	digests := make([]record.Digest, n)
-	for i := range digests {
-		digests[i] = digest(i)
+// Expect makes Submit quicker, for a moment, for some envelopes.
+func (d *Desk) Expect(envelopes []*seal.Hashed) {
+	digests := make([]record.Digest, len(envelopes))
+	for i, e := range envelopes {
+		digests[i] = e.Identity()
 	}
 	d.warm(digests)
 }

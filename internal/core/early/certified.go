@@ -38,7 +38,8 @@ type Certified struct {
 	updates []*record.Record
 	items   wire.Selection // of those
 	proofs  proofs
-	adopted *cert.Quorum // in place of those, for the one update whose certificate a peer has shown
+	// made has the certificates that have been put together, by index, or the one that a peer has shown. Every mirror asks for the same few.
+	made map[int]*cert.Certified
 }
 
 // Slots returns those of the updates, and the indexes that the other methods take.
@@ -58,9 +59,11 @@ func (c *Certified) IsCertified() bool { return true }
 
 // Certificate puts one together.
 func (c *Certified) Certificate(index int) *cert.Certified {
-	q := c.adopted
-	if q == nil {
-		q = c.proofs.quorumOf(index)
+	if c.made == nil {
+		c.made = map[int]*cert.Certified{}
 	}
-	return &cert.Certified{Record: c.updates[index], Certificate: q}
+	if c.made[index] == nil {
+		c.made[index] = &cert.Certified{Record: c.updates[index], Certificate: c.proofs.quorumOf(index)}
+	}
+	return c.made[index]
 }

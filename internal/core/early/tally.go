@@ -116,7 +116,8 @@ func (ms *Marks) Adopt(c *cert.Certified) {
 		ms.store(m)
 	}
 	if !m.isCertified() {
-		m.quorum, ms.Certified = q, append(ms.Certified, &Certified{updates: []*record.Record{m.Record}, items: wire.All(1), adopted: q})
+		m.quorum = q
+		ms.Certified = append(ms.Certified, &Certified{updates: []*record.Record{m.Record}, items: wire.All(1), made: map[int]*cert.Certified{0: m.certificate()}})
 		ms.noteCertified(m)
 	}
 }

@@ -78,7 +78,7 @@ func BenchmarkRefusals(b *testing.B) {
 		client.count = 0
 		c.measure(count, func() {
 			for one := range slices.Chunk(hashed[filling:], 1) {
-				c.aside(func() { one = seal.Hash(one[0].Envelope); c.node.IsSpoilt(one[0]) })
+				c.aside(func() { one = seal.Hash(one[0].Envelope); c.node.Spoilt(one) })
 				c.turn(func() { c.node.SubmitHashed(client, one, nil) })
 			}
 		})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
@@ -21,13 +22,22 @@ func (n *Node) openerFor(current *roster.Roster) *seal.Opener {
 	return n.opener.Load().Opener
 }
 
-// IsSpoilt reports whether the operator knows its own share of an envelope to be bad. Such an envelope costs its sender nothing, and a bundle
+// Spoilt reports of each envelope whether the operator knows its own share to be bad. Such an envelope costs its sender nothing, and a bundle
 // would have every operator make a key exchange for it. The exchange for a good one is remembered for its receipt. It is safe for concurrent use.
-func (n *Node) IsSpoilt(e *seal.Hashed) bool {
-	o := n.opener.Load()
-	if o == nil || e.Roster() != o.roster.Version() || o.roster.Version() != n.world.Verifier.Roster().Version() {
-		return false // The desk has a better answer.
+func (n *Node) Spoilt(all []*seal.Hashed) []bool {
+	o, spoilt := n.opener.Load(), make([]bool, len(all))
+	if o == nil || o.roster.Version() != n.world.Verifier.Roster().Version() {
+		return spoilt // The desk has a better answer, as it has for an envelope of another roster.
 	}
-	_, good := o.ShareByIdentity(e.Envelope, e.Identity())
-	return !good
+	envelopes, identities := make([]seal.Envelope, len(all)), make([]record.Digest, len(all))
+	for i, e := range all {
+		envelopes[i], identities[i] = e.Envelope, e.Identity()
+	}
+	for i, share := range o.Shares(envelopes, identities) {
+		spoilt[i] = share == seal.Share{} && all[i].Roster() == o.roster.Version()
+	}
+	return spoilt
 }
+
+// Expect makes SubmitHashed quicker, for a moment, for some envelopes.
+func (n *Node) Expect(envelopes []*seal.Hashed) { n.desk.Expect(envelopes) }

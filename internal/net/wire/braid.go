@@ -45,7 +45,7 @@ type Spare struct{ Message []byte }
 
 func (m *Spare) Code(c *codec.Codec) { c.Bytes(&m.Message, MaxBrief) }
 
-// A Brief is a Batch, Reports or Proposal that is encoded with the memo of its connection.
+// A Brief is a Batch, Reports or Proposal that is encoded with the memo of its connection. So is a Relay with an Outcome.
 type Brief struct {
 	Type   uint8
 	Fields []byte
@@ -66,13 +66,16 @@ func FitsABrief(m Message) bool {
 		return (&Block{Reports: m.Reports}).Size() <= MaxBrief/2
 	case *Proposal:
 		return len(m.Opening) == 0 && m.Block.Size() <= MaxBrief/2
+	case *Relay:
+		outcome, _ := m.Message.(*Outcome)
+		return outcome != nil && outcome.Certified.Rescue == nil && len(outcome.Certified.Later) == 0
 	}
 	return false
 }
 
 // NewBrief takes a message that FitsABrief. After an error, the memo is of no more use.
 func NewBrief(m Message, memo *codec.Memo) (*Brief, error) {
-	fields, err := codec.AppendChecked(make([]byte, 0, 512), memo.Of(m))
+	fields, err := codec.AppendChecked(make([]byte, 0, 1024), memo.Of(m))
 	return &Brief{typeOf(m), fields}, err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/server/front"
 )
 
@@ -62,8 +63,8 @@ func (b *outbox) deliver(ctx context.Context, rest time.Duration) {
 		for range len(b.batches) {
 			sendAll(<-b.batches)
 		}
-		if len(b.batches) == 0 {
-			time.Sleep(rest)
+		if rest > 0 && len(b.batches) == 0 {
+			pace.Sleep(ctx, rest)
 		}
 	}
 }

@@ -1,0 +1,65 @@
+package operator
+
+import (
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A submission is one message of a client's writes, on its way to the desk.
+type submission struct {
+	*wire.Submit
+	from desk.Client
+
+	// These are set by submit.
+	screened int // how many of its envelopes have passed at a glance
+	client   desk.Client
+	hashed   []*seal.Hashed
+	updates  []*record.Record
+}
+
+// submit refuses what can be refused at a glance, and returns the event that gives the rest to the desk, if there is any.
+func (o *Operator) submit(source *admit.Source, all ...submission) (event func()) {
+	var envelopes []seal.Envelope
+	shard, writes := o.shard(), 0
+	for i := range all {
+		s := &all[i]
+		own, updates := shard.Screen(s.from, source, s.Submit)
+		envelopes, s.screened, s.updates = append(envelopes, own...), len(own), updates
+	}
+	hashed := seal.Hash(envelopes...)
+	spoilt, good := o.node.Spoilt(hashed), make([]*seal.Hashed, 0, len(hashed))
+	for i := range all {
+		s, first := &all[i], len(good)
+		for at, e := range hashed[:s.screened] {
+			if spoilt[at] {
+				s.from.Send(&wire.Refusal{Record: e.Digest(), Reason: wire.Spoilt})
+			} else {
+				good = append(good, e)
+			}
+		}
+		hashed, spoilt = hashed[s.screened:], spoilt[s.screened:]
+		s.client, s.hashed, s.Submit = o.clientOf(s), good[first:], nil
+		writes += len(s.hashed) + len(s.updates)
+	}
+	if writes == 0 {
+		return nil
+	}
+	return func() {
+		o.node.Expect(good)
+		for i := range all {
+			o.node.SubmitHashed(all[i].client, all[i].hashed, all[i].updates)
+		}
+	}
+}
+
+// clientOf returns a submission's client as the desk is to see it.
+func (o *Operator) clientOf(s *submission) desk.Client {
+	client := desk.Client(viaOutbox{s.from, o})
+	if s.Hedge {
+		client = desk.Hedging{Client: client}
+	}
+	return desk.Waiter{Client: client, Manner: desk.Manner{Holders: s.Holders, Patient: s.Patient}}
+}
