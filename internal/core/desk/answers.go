@@ -15,15 +15,15 @@ func (d *Desk) Watch(c Client, slot record.Slot) {
 	if slot.Version == 0 {
 		return
 	}
-	if place := d.watches.take(c.Source(), 1, d.world.Watches); place != nil {
+	if place, taken := d.watches.take(c.Source(), 1, d.world.Watches); taken {
 		d.ask(d.open(&ticket{client: c, place: place}), teller.Request{Slot: slot})
 	}
 }
 
 // Peek sends a client the newest certified record of a name that this operator has, with no proof that it is fresh.
 func (d *Desk) Peek(c Client, m *wire.Peek) {
-	place := d.watches.take(c.Source(), 1, d.world.Watches)
-	if place == nil {
+	place, taken := d.watches.take(c.Source(), 1, d.world.Watches)
+	if !taken {
 		c.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: int(d.world.Room.Milliseconds())})
 		return
 	}

@@ -51,8 +51,8 @@ func (d *Desk) park(t *ticket) {
 	if t.expires = d.world.Now + d.world.RequestLife; t.place.pool == &d.parked || t.line != nil {
 		return
 	}
-	if place := d.parked.take(t.client.Source(), 1, fold.MostWaiting); place != nil {
-		t.place.release()
+	if place, taken := d.parked.take(t.client.Source(), 1, fold.MostWaiting); taken {
+		t.place.end()
 		t.place = place
 	}
 }

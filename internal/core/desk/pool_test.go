@@ -7,16 +7,16 @@ func TestGreedySourcesLeaveRoomForAModestOne(t *testing.T) {
 	var p pool
 	var holdings []*holding
 	for greedy := range 9 {
-		for h := p.take(greedy, 100, size); h != nil; h = p.take(greedy, 100, size) {
-			holdings = append(holdings, h)
+		for h, taken := p.take(greedy, 100, size); taken; h, taken = p.take(greedy, 100, size) {
+			holdings = append(holdings, &h)
 		}
 	}
-	modest := p.take("owner", 100, size)
-	if modest == nil || p.used > size {
+	modest, taken := p.take("owner", 100, size)
+	if !taken || p.used > size {
 		t.Errorf("nine sources hold %d of %d, and leave none", p.used, size)
 	}
-	for _, h := range append(holdings, modest, modest) {
-		h.release()
+	for _, h := range append(holdings, &modest, &modest) {
+		h.end()
 	}
 	if p.used != 0 || len(p.held) != 0 {
 		t.Errorf("%d is still held, by %d sources", p.used, len(p.held))

@@ -56,7 +56,7 @@ func warmTickets(tickets []*ticket) {
 		touched += int(t.began) + t.inItem
 	}
 	for _, t := range tickets {
-		if t.item != nil && t.place != nil {
+		if t.item != nil && t.place.share != nil {
 			touched += t.item.bundles + len(t.item.tickets) + int(t.item.asked) + t.place.amount
 		}
 	}

@@ -44,7 +44,7 @@ func (b *outbox) flush(ctx context.Context) {
 	case b.batches <- b.gathered:
 	case <-ctx.Done():
 	}
-	b.gathered = nil
+	b.gathered = make([]letter, 0, min(2*len(b.gathered), batchLetters))
 }
 
 // clientsGather is how long replies to clients wait for each other in a rush. Most go to a few relays, which then get one write for many.
