@@ -17,6 +17,8 @@ These were asked before the series that followed it.
 
 5. **Does the collapse end if desks refuse nothing, or if windows never narrow?** Each is tried as a crude patch, before anybody builds it well.
 6. **What does each redesign of the desk, the lanes, the loop and the leader gain at full size?**
+7. **Does the rate grow with the machines, and does latency stay flat, for 1, 4, 16 and 32 shards?** One machine cannot run 416 operators. Each gets 2 cores, and one cluster grows from size to size.
+8. **Do four shards hold 100,000 claims and a million lookups a second beside four liars, through a wipe and a new key?**
 
 ## The setting
 

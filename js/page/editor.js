@@ -3,7 +3,8 @@
 import { showUnserved } from './advice.js';
 import { $, button, h } from './dom.js';
 import { rowProblem } from './fields.js';
-import { visible } from './text.js';
+import { withSetup } from './setup.js';
+import { sentence, visible } from './text.js';
 import { EXAMPLES, toRows, toText } from './zone.js';
 
 let domain;
@@ -15,6 +16,7 @@ const items = new WeakMap(); // the element of each record's row
 export const editedText = () => (rows ? toText(rows, domain) : $('data').value);
 
 export function startEditing(name, text) {
+  if (name !== domain) for (const field of $('setup').querySelectorAll('input')) field.value = '';
   [domain, advised] = [name, null];
   show(text);
 }
@@ -102,6 +104,26 @@ $('add-row').onclick = () => {
   rows.push(blankRow());
   $('rows').append(showRow(rows.at(-1)));
   $('rows').lastChild.firstChild.focus();
+};
+
+function setUp() {
+  $('setup-problem').textContent = '';
+  try {
+    show(withSetup(domain, editedText(), { site: $('setup-site').value, mail: $('setup-mail').value, sender: $('setup-sender').value }));
+    $('setup').open = false;
+    $('review-edit').focus();
+  } catch (error) {
+    $('setup-problem').textContent = sentence(error.message);
+  }
+}
+
+$('set-up').onclick = setUp;
+
+// Enter would otherwise review the records without what has just been typed.
+$('setup').onkeydown = (event) => {
+  if (event.key !== 'Enter' || !event.target.matches('input')) return;
+  event.preventDefault();
+  setUp();
 };
 
 $('edit-form').oninput = () => $('unserved').replaceChildren();

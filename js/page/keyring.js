@@ -4,11 +4,16 @@
 import { checksummed, isEncrypted, newKeyFile, readKeyFile } from '../owner/index.js';
 import { ask } from './dialog.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
+import { visible } from './text.js';
 
 export const keys = [];
 
 /** Sends the event `change` when a key has been opened. */
 export const keyring = new EventTarget();
+
+let chosen = null; // the key that the owner has chosen for new names
+
+export const keyForClaims = () => chosen ?? keys[0];
 
 let made = null; // {publicKey, notice} for a key that has been made, and that has not been opened yet
 
@@ -61,7 +66,7 @@ $('open-key').onchange = async ({ target }) => {
     if (isEncrypted(text)) await announceWait();
     const key = await readKeyFile(text, passphrase);
     checkFileName(target.files[0].name, key);
-    if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push(key);
+    if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push({ ...key, label: visible(target.files[0].name) });
     $('passphrase').value = '';
     if (made?.publicKey === key.publicKey) forgetMade();
     show();
@@ -77,15 +82,25 @@ function checkFileName(name, { publicKey }) {
   throw new Error('it is named after another key than it holds, so it is probably damaged. If only its name is wrong, rename it');
 }
 
+function askForAnother() {
+  $('key-help').hidden = false;
+  $('key-status').replaceChildren(made?.notice ?? '');
+  $('open-key').focus();
+}
+
+$('add-spare').onclick = askForAnother;
+
+function showKey(key) {
+  if (keys.length === 1) return h('li.good', mark('good'), h('code', checksummed(key.publicKey)));
+  const choice = Object.assign(h('input'), { type: 'radio', name: 'claimant', checked: key === keyForClaims(), onchange: () => (chosen = key) });
+  return h('li', h('label.choice', choice, h('span', h('b', key.label), ' ', h('code', checksummed(key.publicKey)))));
+}
+
 function show() {
-  const another = button('button', 'Use another key too', () => {
-    $('key-help').hidden = false;
-    $('key-status').replaceChildren(made?.notice ?? '');
-    $('open-key').focus();
-  });
-  $('keys').replaceChildren(...keys.map(({ publicKey }) => h('li.good', mark('good'), h('code', checksummed(publicKey)))));
+  const another = button('button', 'Use another key too', askForAnother);
+  $('keys').replaceChildren(...keys.map(showKey));
   $('key-help').hidden = !made;
-  const about = keys.length > 1 ? 'These can sign together. New names go to the first.' : 'That is your public key, which you can give to anyone.';
+  const about = keys.length > 1 ? 'These can sign together. New names go to the one that you choose.' : 'That is your public key, which you can give to anyone.';
   $('key-status').replaceChildren(h('p', about), made?.notice ?? h('p.actions', another));
   keyring.dispatchEvent(new Event('change'));
 }

@@ -3,7 +3,7 @@
 
 import { requestID } from '../owner/sign.js';
 import { hex } from '../src/codec.js';
-import { h, verdict } from './dom.js';
+import { button, h, verdict } from './dom.js';
 import { versionsBefore } from './history.js';
 import { showChanges, showOwner } from './record.js';
 import { keysHeld } from './standing.js';
@@ -82,12 +82,15 @@ export async function outcomeOf(registry, newest, changes) {
 }
 
 /**
- * Shows the changes that may yet follow a record.
- * @type {(record: Version, changes: Sent[]) => HTMLElement}
+ * Shows the changes that may yet follow a record, each with a button that calls sendAgain.
+ * @type {(record: Version, changes: Sent[], sendAgain: (sent: Sent) => void) => HTMLElement}
  */
-export function showUndecided(record, changes) {
+export function showUndecided(record, changes, sendAgain) {
   const distinct = new Map(changes.map((sent) => [JSON.stringify([sent.owner, sent.text]), sent]));
-  const details = [...distinct.values()].flatMap((sent) => (kindOf(sent) === 'transfer' ? [h('p', 'A transfer to:'), showOwner(sent)] : [showChanges(textOf(record), sent.text)]));
+  const details = [...distinct.values()].flatMap((sent) => [
+    ...(kindOf(sent) === 'transfer' ? [h('p', 'A transfer to:'), showOwner(sent)] : [showChanges(textOf(record), sent.text)]),
+    h('p.actions', button('button.resend', 'Send it again', () => sendAgain(sent))),
+  ]);
   const words = `The name is still at version ${record.version}, but this was sent from here and may yet be saved. To take it back, save the records as they are.`;
   return h('div', verdict('warn', 'A change is not confirmed', words), h('div.details', details));
 }

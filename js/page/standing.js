@@ -27,7 +27,7 @@ export function standing(record, keys) {
   if (held === 0) return { title: 'Taken', tone: 'info', words: keys.length > 0 ? 'is held by another key.' : 'has an owner.' };
   if (held < threshold) {
     const others = othersSuffice ? ' The others can change it without you.' : '';
-    return { title: 'Shared', tone: 'info', words: `needs ${threshold} of its ${length} keys for a change, and you have opened ${held}. Open ${count(threshold - held, 'more key')}, or sign a draft with the ark command.${others}` };
+    return { title: 'Shared', tone: 'info', words: `needs ${threshold} of its ${length} keys for a change, and you have opened ${held}. Open ${count(threshold - held, 'more key')}, or open a draft that another signer has sent you.${others}` };
   }
   if (othersSuffice) return { title: 'Not yours alone', tone: 'warn', words: 'can be changed with your key, but also with keys that are not open here, and they can take it without you.' };
   return { title: 'Yours', tone: 'good', words: `is held by your ${threshold > 1 ? 'keys' : 'key'}.` };

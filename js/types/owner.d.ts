@@ -74,6 +74,8 @@ export class Client {
   reclaim(name: string, released: number, owner: Owner, data: Uint8Array, keys: Key[], options?: ClaimOptions & LookupOptions): Promise<Claimed>;
   set(from: NameRecord, data: Uint8Array, keys: Key[], options?: WriteOptions): Promise<Saved>;
   transfer(from: NameRecord, owner: Owner, keys: Key[], options?: WriteOptions): Promise<Saved>;
+  /** Sends an edit, a transfer or a release that has been signed elsewhere. `bytes` is its encoding. */
+  submit(signed: NameRecord & { bytes: Uint8Array }, options?: Omit<WriteOptions, 'request'>): Promise<Saved>;
   follow(changes?: string[]): void;
   learnMirrors(listed: unknown): { warrant: string }[];
   read<T>(path: string, accept: (reply: unknown, url: string, get: (path: string) => Promise<unknown>) => T, options: { body?: object; limitMS: number }): Promise<Awaited<T>>;

@@ -1,0 +1,37 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+
+import { withSetup } from '../page/setup.js';
+
+const setUp = (text, answers) => withSetup('shop.ark', text, { site: '', mail: '', sender: '', ...answers });
+
+test('a site is set up from addresses or from a server’s name, however they are typed', () => {
+  assert.equal(setUp('', { site: ' 192.0.2.1, 2001:db8::1' }), '@ A 192.0.2.1\n@ AAAA 2001:db8::1\nwww CNAME @\n');
+  assert.equal(setUp('', { site: 'http://192.0.2.1/' }), '@ A 192.0.2.1\nwww CNAME @\n');
+  assert.equal(setUp('', { site: 'https://pages.example.net/' }), 'www CNAME pages.example.net.\n');
+});
+
+test('only the records that did the same job are replaced', () => {
+  const before = '; mine\nshop.ark. AAAA 2001:db8::9\nwww.shop.ark. A 192.0.2.9\nblog A 192.0.2.7\n@ TXT "proof=1"\n@ TXT "v=spf1 a -all"\n@ MX 5 old.example.net.\n';
+  const kept = '; mine\nblog A 192.0.2.7\n@ TXT "proof=1"\n';
+  const added = '@ A 192.0.2.1\nwww CNAME @\n@ MX 10 a.example.net.\n@ MX 20 b.example.net.\n';
+  const answers = { site: '192.0.2.1', mail: 'a.example.net b.example.net.' };
+  assert.equal(setUp(before, answers), `${kept}@ TXT "v=spf1 a -all"\n${added}`);
+  assert.equal(setUp(before, { ...answers, sender: 'include:_spf.example.net' }), `${kept}${added}@ TXT "v=spf1 mx include:_spf.example.net ~all"\n`);
+});
+
+test('mail gets an SPF record if the name has none', () => {
+  assert.equal(setUp('', { mail: 'mx.example.net' }), '@ MX 10 mx.example.net.\n@ TXT "v=spf1 mx ~all"\n');
+});
+
+test('an answer that cannot be used is named', () => {
+  for (const [answers, complaint] of [
+    [{}, /at least one/],
+    [{ site: '192.0.2.300' }, /192.0.2.300/],
+    [{ site: 'https://example.net/alice' }, /not a server’s name/],
+    [{ site: '192.0.2.1 example.net' }, /or else/],
+    [{ mail: 'alice@example.net' }, /not a server’s name/],
+    [{ mail: '192.0.2.25' }, /not a server’s name/],
+  ]) assert.throws(() => setUp('', answers), complaint);
+  assert.throws(() => setUp('$ORIGIN x\n', { site: '192.0.2.1' }), /zone text/);
+});
