@@ -21,6 +21,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
+| [the-leaders-own-part](the-leaders-own-part.md) | timing a leader by receipts and not by votes, and passing over idle successors |
 | [signed-blocks](signed-blocks.md) | preparing only what the leader has signed, and blaming it only where a successor would do better |
 | [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue at the desk |
 | [five-at-once](five-at-once.md) | no timers on liars: five seats in turn, lanes that are not waited for, and losers without a lookup |

@@ -45,7 +45,7 @@ What it signs on a forged chain does not verify on the true one, since each sign
 
 ## A long patience
 
-**If a spell of trouble ends just as liars come to lead, they have a long patience too**, and four in a row have then stopped claims for up to 27 s in the simulator, or 50 s beside an honest operator that is a second away. No rule avoids that. Until a leader has decided something in good time, a network that is still slow, with liars who
+**If a spell of trouble ends just as liars come to lead, they have a long patience too**, and four in a row have then stopped claims for up to 11 s in the simulator. That was 27 s [while slow votes counted against a leader](the-leaders-own-part.md). No rule avoids that. Until a leader has decided something in good time, a network that is still slow, with liars who
 answer quickly and do not vote, looks just like a quick one whose leader lies. So either some views have a long patience, which a liar may come to lead, or such a network never decides anything.
 
 The doubling has a price on an honest network too. In the simulator, with four liars silent and the others deaf for 2 s in turn, the first claim took 10 to 13 s in 20 seeds. A convicted liar gets the doubled patience like any other leader, and liars who end an epoch can take a needed doubling away.

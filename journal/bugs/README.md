@@ -637,6 +637,7 @@ Most of these came of [attacks on the fixes](../attacks-on-the-fixes.md), and so
 | [framed-laggards](framed-laggards.md) | One retired key could get operators convicted that had only been cut off |
 | [misled-laggards](misled-laggards.md) | Four operators that one retired key had misled did not return |
 | [dropped-replacement](dropped-replacement.md) | Operators that had certified a replacement which was signed and dropped stayed out. What is left takes five faulty keys |
+| [leader-with-one-darling](leader-with-one-darling.md) | A leader that served only one honest operator stayed, and delayed claims by more than 250 ms |
 | [leaving-a-rival](leaving-a-rival.md) | An operator that gave up a rival roster could lose its memory, or stay out. What is left takes five faulty keys |
 | [trimmed-between-leaps](trimmed-between-leaps.md) | A log that lost its end after two leaps passed for a whole memory |
 | [statement-hid-new-fields](statement-hid-new-fields.md) | An optional field in a statement broke the rehearsal of a rolling upgrade |

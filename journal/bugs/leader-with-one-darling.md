@@ -1,6 +1,6 @@
 # A leader that serves only one honest operator stays, and delays claims by more than 250 ms
 
-**It is open.** It costs only time.
+**It is fixed**, for one darling or two: an operator joins seven complaints, and one that gets its blocks from a peer complains. See [the leader's own part](../the-leaders-own-part.md). With [three](leader-with-three-darlings.md) it is open.
 
 **Found by** a model that read the documents. On separate machines such a leader took 0.95 s to decide a block.
 
@@ -10,6 +10,4 @@
 
 [Asking for the detour as soon as the leader is late at all](../../experiments/progress/leader-with-one-darling.patch) changed 1.23 s to 1.22.
 
-**What to try next.** The first late block costs its claims the slack and a round trip, however soon it is noticed. So each operator would need a standing detour, which costs links, and bears on [unrationed-liars](unrationed-liars.md).
-
-**The test.** `TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced` in the simulator is expected to fail.
+**The test** is `TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced`, in the simulator.

@@ -3,7 +3,7 @@
 // There are three honest operators and a liar, so three stand for the protocol's nine. The liar has signed everything, and there is
 // no network: a quorum exists as soon as two honest operators have voted, and anyone may see it at any later time, or never.
 // The liar leads every view, unless the world gives the last to an honest operator. Any operator may move to a later view at any
-// time, which covers every pattern of complaints. A block needs its leader's prepare, which is no limit on a liar who has
+// time, which covers every pattern of complaints, and the passing over of views. A block needs its leader's prepare, which is no limit on a liar who has
 // signed everything, and an honest leader prepares before it sends. Package size can make that five honest operators and two liars.
 package order
 

@@ -9,35 +9,45 @@ import (
 // blame holds what keeps an operator from blaming a leader for slowness that its successor would share. A needless
 // change of view adds to the backlog, and brings the lead nearer to the liars.
 type blame struct {
-	// lag is how long this operator's last prepare or leave took to be stored. Had it led, its block would have
-	// waited as long.
-	lag time.Duration
-	// unheardAt is when a report last waited while fewer than nine operators were heard from. No leader can decide
-	// anything then, so its time for the report begins again afterwards.
-	unheardAt time.Duration
-	// deafAt is the same for fewer than five peers. The fault may then be this operator's own, so not even the
-	// leader's silence counts.
+	// longestLag and laggedAt are the length and the end of the delay that sets the operator's lag.
+	longestLag, laggedAt time.Duration
+	// excusedAt is when a report last waited while fewer than nine operators were heard from, or while the votes were
+	// overdue. No leader can get anything decided then, and an honest one runs out of room for blocks. So its time for
+	// the report begins again afterwards.
+	excusedAt time.Duration
+	// deafAt is when fewer than five peers were last heard from. The fault may then be this operator's own, so not even
+	// the leader's silence counts.
 	deafAt time.Duration
 }
 
-// lagsToShow and lagsToDecide are how many lags a leader is allowed at least, to show a report and to have it decided.
-// A report is stored once on its way into a block, and three times on its way to a decision. The rest is margin.
-const lagsToShow, lagsToDecide = 2, 6
+// lagsToShow is how many lags a leader is allowed at least to show a report: one to store its block, and one to spare.
+const lagsToShow = 2
 
-// noteLag takes when the operator said something that has just become durable. The bound keeps one stall of the disk
-// from giving a lying leader many seconds.
-func (l *Log) noteLag(said time.Duration) { l.lag = min(l.term.Now-said, l.term.Patience/2) }
+// noteLag takes a delay that any leader's blocks would have met too. The bound keeps one stall from giving a lying
+// leader many seconds.
+func (l *Log) noteLag(took time.Duration) {
+	if took = min(took, l.term.Patience/2); took > l.lag() {
+		l.longestLag, l.laggedAt = took, l.term.Now
+	}
+}
 
-// noteWhoIsHeard is called while a report waits. It counts the operators that have spoken within half of the patience.
-func (l *Log) noteWhoIsHeard() {
+// lag returns the longest of late that this operator's votes have taken to be stored, or that its bundles have been
+// queued. A busy shard is slow by fits, so the last reading alone would say little.
+func (l *Log) lag() time.Duration { return max(l.longestLag-(l.term.Now-l.laggedAt)/lagFades, 0) }
+
+// lagFades is the ratio of the time that passes to what the lag loses.
+const lagFades = 8
+
+// noteExcuses is called while a report waits. It counts the operators that have spoken within half of the patience.
+func (l *Log) noteExcuses() {
 	t, since, heard := l.term, l.term.Now-l.Patience()/2, 1
 	for seat := range t.Size.All().Without(t.Self).Seats() {
 		if l.heardFrom[seat] > since {
 			heard++
 		}
 	}
-	if heard < t.Size.Quorum() {
-		l.unheardAt = t.Now
+	if heard < t.Size.Quorum() || l.Awaited() > t.Patience {
+		l.excusedAt = t.Now
 	}
 	if heard <= t.Size.OneHonest() {
 		l.deafAt = t.Now
@@ -50,35 +60,31 @@ func (l *Log) HeldUp() bool {
 	return oldest != world.Never && l.term.Reached(oldest+l.term.Patience/4)
 }
 
-// leaderHeard returns when the leader last spoke. One that has hung up can say no more, so its silence need not be waited out.
-func (l *Log) leaderHeard() time.Duration {
-	heard := l.heardFrom[l.Leader()]
-	if l.term.Gone.Has(l.Leader()) {
-		return min(heard, l.term.Now-l.Patience())
+// silenceDue returns when a seat will have been silent for too long to lead, or world.Never.
+func (l *Log) silenceDue(seat int) time.Duration {
+	t, heard, patience := l.term, l.heardFrom[seat], l.Patience()
+	if t.Gone.Has(seat) { // It has hung up and can say no more, so its silence need not be waited out.
+		heard = min(heard, t.Now-patience)
 	}
-	return heard
-}
-
-// complaintDue returns when the operator is to complain, unless the leader loses the race sooner, or world.Never.
-func (l *Log) complaintDue() time.Duration {
-	t, patience, waiting := l.term, l.Patience(), l.oldestOwed()
-	heard := l.leaderHeard()
-	switch {
+	switch waiting := l.OldestHeard(); {
 	case heard == longAgo:
 		return longAgo
-	case t.Self == l.Leader() && waiting == world.Never:
+	case seat == t.Self:
 		return world.Never
 	case waiting == world.Never:
 		return heard + patience
+	default:
+		// While reports wait, every operator pulses several times in half of the patience.
+		return min(max(heard, waiting, l.deafAt)+patience/2, max(heard, l.deafAt)+patience)
 	}
-	l.noteWhoIsHeard()
-	waiting = max(waiting, l.entered+t.Settle)
-	due := max(waiting, l.unheardAt) + max(patience, lagsToDecide*l.lag)
-	if t.Self != l.Leader() {
-		// While reports wait, every operator pulses several times in this time. A successor that has been silent
-		// all along is passed over at once.
-		due = min(due, max(heard, l.OldestHeard(), l.deafAt)+patience/2, max(heard, l.deafAt)+patience)
+}
+
+// lastResort returns when the operator complains whatever the excuses, or world.Never. No leader is known to be able to
+// hold up a block that it has shown. But messages may come in bursts for ever, and a bad leader must still be replaced.
+func (l *Log) lastResort() time.Duration {
+	waiting := l.oldestOwed()
+	if waiting == world.Never {
+		return world.Never
 	}
-	// Messages may come in bursts for ever, and a bad leader must still be replaced.
-	return min(due, waiting+t.Patience<<mostDoublings)
+	return waiting + l.term.Patience<<mostDoublings
 }

@@ -20,7 +20,7 @@ func (l *Log) Lead() {
 	switch {
 	case l.tip != nil:
 		parent, known = l.position(l.tip.digest)
-		known = known && !l.held && parent.Height < l.decided.Height+uint64(t.InFlight) && l.hasReportsAfter(parent)
+		known = known && !l.held && parent.Height < l.base()+uint64(t.InFlight) && l.hasReportsAfter(parent)
 	case len(l.leaves) >= t.Size.Quorum():
 		p.Opening = slices.Clone(l.leaves)
 		parent, known = l.position(highestLock(l.leaves).Digest)

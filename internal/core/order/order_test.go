@@ -116,6 +116,17 @@ func TestNineCommitsDecideABlockAndThoseBeforeIt(t *testing.T) {
 	}
 }
 
+func TestCommitsThatComeAfterTheirViewHasEndedStillDecide(t *testing.T) {
+	r := newRig(t)
+	b := r.block(0, nil, 1)
+	r.prepares(b, true)
+	r.votes(8, entry(cert.KindCommit, b))
+	r.votes(9, cert.Entry{Kind: cert.KindComplaint})
+	if r.log.Vote(r.Vote(8, entry(cert.KindCommit, b))); r.log.View() != 1 || r.log.Height() != 1 {
+		t.Fatalf("the log is at height %d in view %d", r.log.Height(), r.log.View())
+	}
+}
+
 func TestTheLockIsGivenToTheNextLeaderAfterARestart(t *testing.T) {
 	r := newRig(t)
 	b := r.block(0, nil, 1)
@@ -178,23 +189,6 @@ func TestComplaintsOfDifferentErasDoNotAddUp(t *testing.T) {
 	}
 }
 
-func TestOnlyAReportThatCouldHaveBeenDecidedDrawsAComplaint(t *testing.T) {
-	r := newRig(t)
-	complains := func() bool {
-		r.log.Tick(0)
-		r.Pass(r.Patience)
-		r.hear(r.Size.All())
-		r.log.Tick(0)
-		return r.said(cert.Entry{Kind: cert.KindComplaint})
-	}
-	if r.log.Report(3, r.Report(3, wire.Report{Number: 1})); complains() {
-		t.Fatal("the leader was blamed for a gap in a liar's reports")
-	}
-	if r.log.Report(3, r.Report(3, wire.Report{Number: 0})); !complains() {
-		t.Fatal("the leader kept a report waiting, and was not blamed")
-	}
-}
-
 // Every report that is heard is relayed, proposed and folded, so a liar's must cost no more than its rate.
 func TestASeatsReportsAreHeardOnlyAtItsRate(t *testing.T) {
 	r := newRig(t)
@@ -226,37 +220,6 @@ func TestEmptyReportsAreHeardAtMostTwiceAsOftenAsAnHonestSeatSendsThem(t *testin
 	}
 }
 
-func TestPatienceDoublesFromTheFifthLeaderAndIsForgiven(t *testing.T) {
-	r := newRig(t)
-	for view, times := range []int{1, 1, 1, 1, 2, 4} {
-		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint, Round: uint64(view)}))
-		if got := int(r.log.Patience() / r.Patience); got != times {
-			t.Fatalf("after %d changes of view the patience is %d times the usual", view+1, got)
-		}
-	}
-	if r.Pass(2 * r.ForgiveAfter); r.log.Patience() != r.Patience {
-		t.Fatalf("the patience is still %v", r.log.Patience())
-	}
-}
-
-func TestALateLeaveDoublesThePatienceOnlyInAViewThatWasSeenToBegin(t *testing.T) {
-	r := newRig(t)
-	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
-	r.frames = append(r.frames, r.Flush())
-	lateLeave := func() time.Duration {
-		r.Pass(2 * r.Patience)
-		r.log.Vote(r.Vote(0, (&wire.Leave{View: 1}).Entry()))
-		return r.log.Patience() / r.Patience
-	}
-	if got := lateLeave(); got != 2 {
-		t.Errorf("the patience is %d times the usual, after a view that was slow to begin", got)
-	}
-	r.restart()
-	if got := lateLeave(); r.log.number != 1 || got != 1 {
-		t.Errorf("the patience is %d times the usual, after a restart into view %d", got, r.log.number)
-	}
-}
-
 func TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn(t *testing.T) {
 	r := newRig(t)
 	first := r.block(0, nil, 1)
@@ -269,40 +232,6 @@ func TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn(t *testing.T) {
 	want := &wire.WantBlocks{Above: 1, Tip: second.Digest()}
 	if last := r.Sent[len(r.Sent)-1]; !last.To.Has(5) || *last.Message.(*wire.WantBlocks) != *want {
 		t.Fatalf("the operator did not go on to ask for the next block: %+v", last)
-	}
-}
-
-func TestPatienceDoublesAtOnceIfNineAreSlowToEnterAView(t *testing.T) {
-	for late, times := range map[int]time.Duration{8: 2, 9: 1} {
-		r := newRig(t)
-		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
-		leave := (&wire.Leave{View: 1}).Entry()
-		r.votes(late, leave)
-		r.Pass(r.Patience + 1)
-		if r.log.Vote(r.Vote(late, leave)); r.log.Patience() != times*r.Patience {
-			t.Errorf("after %d had entered in time the patience is %v", late, r.log.Patience())
-		}
-	}
-}
-
-func TestANewLeaderIsGivenTimeToSettleUnlessItIsSilent(t *testing.T) {
-	for _, silent := range []bool{false, true} {
-		r := newRig(t)
-		r.log.Report(3, r.Report(3, wire.Report{}))
-		r.log.Tick(0)
-		r.Pass(r.Patience / 2)
-		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
-		complains := func(after time.Duration) bool {
-			r.Pass(after)
-			if r.hear(r.Size.All().Without(1)); !silent {
-				r.hear(world.One(1))
-			}
-			r.log.Tick(0)
-			return r.said(cert.Entry{Kind: cert.KindComplaint, Round: 1})
-		}
-		if complains(r.Patience) != silent || !silent && !complains(r.Settle) {
-			t.Errorf("the complaint came at the wrong time, with silent %v", silent)
-		}
 	}
 }
 

@@ -4,18 +4,20 @@ package world
 type Ground int
 
 const (
-	// Unseen is the ground of a view that nine others have ended, although this operator had no complaint.
+	// Unseen is the ground when others have complained, and this operator has seen nothing wrong itself.
 	Unseen    Ground = iota
 	Leaving          // The leader has said that it is about to be stopped.
 	Silent           // Nothing has been heard from it.
 	Deceitful        // It has signed two blocks at one height.
+	Idle             // It has yet to open its view, and this operator's bundles have lately done without its receipts.
 	Late             // It has not proposed in time what nine operators have heard.
+	Tardy            // It has often been slow to propose the receipts for this operator's bundles.
 	Undecided        // It has proposed in time, but the votes have not come. The fault may be the network's.
 	Grounds          // how many there are
 )
 
 func (g Ground) String() string {
-	return [Grounds]string{"unseen", "leaving", "silent", "deceitful", "late", "undecided"}[g]
+	return [Grounds]string{"unseen", "leaving", "silent", "deceitful", "idle", "late", "tardy", "undecided"}[g]
 }
 
 // A Shortage is why a seat refuses a write as overloaded.

@@ -6,6 +6,7 @@
 //	silence.go  helping with nothing but the gang's own bundles
 //	lanes.go    what the gang bundles, and who gets it
 //	log.go      leading badly, and burdening the log
+//	dally.go    leading as slowly as the rules allow
 //	steal.go    reading claims before their time, and entering races
 //	draws.go    keeping honest claims out of a draw, and running up sponsors' bills
 //	path.go     the network between a client and the honest

@@ -35,21 +35,38 @@ func (r *rush) mustAnswer(span, limit time.Duration) {
 	}
 }
 
-// The four seats nearest to the leader are silent, and it holds each block back for nearly as long as it may.
-func TestRushBesideALeaderThatDallies(t *testing.T) {
+// dally has the leader of the first view hold each block back, while the four seats nearest to it are silent.
+func dally(t *testing.T, late time.Duration, script func(r *rush)) {
 	playRush(t, setOf(1, 2, 3, 4), func(r *rush) {
-		r.hinder(200*ms, func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
+		r.hinder(late, func(from, _ *machine, m wire.Message) bool { return from.seat == 0 && is[*wire.Proposal](m) })
 		r.pass(2 * time.Second)
-		r.mustAnswer(6*time.Second, 1450*ms)
+		script(r)
 	})
 }
 
-// The leader keeps one operator content, and the others get its blocks from that one. A liar poses as an operator with a long queue, and
+// The leader is nearly as late as it may be.
+func TestRushBesideALeaderThatDallies(t *testing.T) {
+	dally(t, 90*ms, func(r *rush) {
+		r.mustAnswer(6*time.Second, 1200*ms)
+		r.mustStayInView(0)
+	})
+}
+
+// The claims that meet the change of view wait a round trip longer.
+func TestRushBesideALeaderThatDalliesUntilItFalls(t *testing.T) {
+	dally(t, 200*ms, func(r *rush) {
+		r.mustAnswer(3*time.Second, 1450*ms+r.limits.FetchAfter)
+		r.mustStayInView(5)
+		r.mustAnswer(2*time.Second, 1200*ms)
+	})
+}
+
+// The leader keeps three operators content, and the others get its blocks from those. A liar poses as an operator with a long queue, and
 // another has every block wait for a round of proofs. So claims are as late as liars can make them, and still nothing is queued.
-func TestRushBesideALeaderWithOneDarling(t *testing.T) {
+func TestRushBesideALeaderWithThreeDarlings(t *testing.T) {
 	race(t, setOf(0, 1, 2, 3), func(_ *rush, from, to *machine, m wire.Message) time.Duration {
 		switch {
-		case is[*wire.Proposal](m) && to.seat == 9:
+		case is[*wire.Proposal](m) && setOf(9, 10, 11).Has(to.seat):
 			return 60 * ms
 		case is[*wire.Reports](m) && from.seat == 3:
 			return time.Second

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // These scenarios are about when a leader falls: soon if another would do better, and otherwise not at all.
@@ -28,6 +30,59 @@ func TestNoLeaderIsBlamedForANinthOperatorThatStutters(t *testing.T) {
 		r.mustAnswer(2*time.Second, 2*time.Second)
 		r.mustStayInView(0)
 	})
+}
+
+// Every quorum needs one operator, which is slow in one of several ways. The liars vote for nothing, but look well,
+// claim to have heard everything and complain of every leader. No successor would decide anything sooner.
+func TestNoLeaderIsBlamedForANinthOperatorThatIsSlow(t *testing.T) {
+	t.Parallel()
+	const slow = 11
+	for name, harm := range map[string]func(r *rush){
+		"its votes are late": func(r *rush) {
+			r.hinder(1500*ms, func(from, _ *machine, m wire.Message) bool { return from.seat == slow && is[*wire.Batch](m) })
+		},
+		"it stutters": func(r *rush) {
+			for i := range 4 {
+				r.after(time.Duration(3*i)*time.Second, func() { r.at(slow).pausedUntil = r.now + 2500*ms })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			race(t, followers, func(_ *rush, _, _ *machine, m wire.Message) time.Duration {
+				if is[*wire.Batch](m) || is[*wire.Reports](m) {
+					return never
+				}
+				return 0
+			}, func(r *rush) {
+				r.rate = landrush / 25
+				harm(r)
+				r.liarsSay(r.honest(), cert.Entry{Kind: cert.KindComplaint})
+				r.mustAnswer(4*time.Second, 8*time.Second)
+				r.mustStayInView(0)
+			})
+		})
+	}
+}
+
+// The leader proposes nothing, and from the same moment no liar helps. They all look well, and would stall in their turn.
+func TestARunOfIdleSuccessorsCostsOneChangeOfView(t *testing.T) {
+	t.Parallel()
+	for _, liars := range []roster.Set{setOf(0, 1, 2, 3), setOf(0, 1, 2, 12), setOf(0, 1, 6, 9)} {
+		t.Run(fmt.Sprintf("%013b", liars), func(t *testing.T) {
+			race(t, liars, func(_ *rush, _, _ *machine, m wire.Message) time.Duration {
+				if is[*wire.Pulse](m) || is[*wire.Progress](m) {
+					return 0
+				}
+				return never
+			}, func(r *rush) {
+				r.rate = landrush
+				r.mustAnswer(2*time.Second, 2*time.Second)
+				if changes := r.at(11).node.Stats().Views; changes != 1 {
+					r.violate("the view has changed %d times", changes)
+				}
+			})
+		})
+	}
 }
 
 func TestADeadLeaderAndItsDeadSuccessorCostOneWait(t *testing.T) {

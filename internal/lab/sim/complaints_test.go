@@ -5,16 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
 // muteBriefly takes down the connections on which some operators speak to the rest. They come back once those operators have
-// complained that their reports are not decided, and the registry has made another checkpoint. That is about three seconds.
+// complained of a leader whose pulses they have missed, and the registry has made another checkpoint. That is about three seconds.
 func muteBriefly(w *world, some roster.Set) {
 	w.network.split(some, true)
+	mend := w.drop(func(from, to *machine, m wire.Message) bool {
+		return from.seat == 0 && some.Has(to.seat) && (is[*wire.Pulse](m) || is[*wire.Progress](m))
+	})
 	w.until(func() bool {
 		return !slices.ContainsFunc(w.serving(), func(m *machine) bool { return some.Has(m.seat) && m.node.Stats().Complaints == 0 })
 	})
+	mend()
 	checkpoint := w.at(0).checkpoint
 	w.until(func() bool { return w.at(0).checkpoint > checkpoint })
 	w.pass(300 * ms)

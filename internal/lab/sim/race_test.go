@@ -92,9 +92,19 @@ func TestAttackByDallyingWithinPatience(t *testing.T) {
 	})
 }
 
-// It takes nine complaints to end a view, so the leader keeps one honest operator content.
-func TestAttackByDallyingToAllButOne(t *testing.T) {
-	race(t, leaders, blocksTo(roster.Size(13).All().Without(1), 700*ms), func(r *rush) {
+// Each block is shown within the race's slack, so only the probes can tell.
+func TestAttackByDallyingWithinTheRace(t *testing.T) {
+	race(t, leaders, blocksTo(roster.Size(13).All(), 170*ms), func(r *rush) {
+		r.rate = landrush
+		if r.pass(5 * time.Second); r.serving()[0].status().View != 1 {
+			r.violate("the view is %d", r.serving()[0].status().View)
+		}
+	})
+}
+
+// It takes a majority of complaints to end a view, so the leader keeps three honest operators content.
+func TestAttackByDallyingToAllButThree(t *testing.T) {
+	race(t, leaders, blocksTo(roster.Size(13).All()&^setOf(1, 2, 4), 700*ms), func(r *rush) {
 		r.pass(4 * time.Second)
 		r.mustTake(900 * ms)
 		r.assume(r.serving()[0].status().View == 0)

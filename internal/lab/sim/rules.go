@@ -101,6 +101,9 @@ func (r *referee) judgePrepare(m *machine, said *word, b *wire.Block) {
 
 // judgeLeave demands that an operator tells the next leader of all that it has voted to commit.
 func (r *referee) judgeLeave(m *machine, leave *wire.Leave) {
+	if leave.Member.Header.Seat != m.seat { // It passes on a peer's, which is judged as that peer sends it.
+		return
+	}
 	if committed := m.wordIn(leave.Member.Header.Epoch).committed; committed.Round < leave.View && outranks(committed, leave.Locked()) {
 		r.violate("%v leaves for view %d without its lock", m, leave.View)
 	}

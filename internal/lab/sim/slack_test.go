@@ -6,14 +6,13 @@ import (
 
 	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // These scenarios are about what liars can get from the detours that a view's blocks may take.
 
-// The leader keeps one operator content, so only eight complain, and those get its blocks from that one.
-func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
-	knownbug.Parallel(t)
-	knownbug.Expect(t, "leader-with-one-darling", "the leader stays")
+// The leader is only so late that some operators stay content, and the rest get its blocks from those.
+func dallyWithDarlings(t *testing.T, darlings roster.Set, late time.Duration) {
 	var since time.Duration
 	race(t, setOf(0, 1, 2, 3), func(r *rush, from, to *machine, m wire.Message) time.Duration {
 		switch {
@@ -21,8 +20,8 @@ func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
 			return never
 		case !is[*wire.Proposal](m) || since == 0:
 			return 0
-		case to.seat == 12:
-			return 80 * ms
+		case darlings.Has(to.seat):
+			return late
 		}
 		return 550 * ms
 	}, func(r *rush) {
@@ -32,10 +31,21 @@ func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
 		r.pass(6 * time.Second)
 		before, _ := r.outcome(since-3*time.Second, since-time.Second)
 		after, _ := r.outcome(since, since+4*time.Second)
+		t.Logf("claims took %v, and then %v; the view is %d", before, after, r.at(4).status().View)
 		if r.at(4).status().View == 0 && after > before+r.limits.Slack {
 			r.violate("the leader stays, though claims take %v where they took %v", after, before)
 		}
 	})
+}
+
+func TestALeaderWithOneDarlingAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
+	dallyWithDarlings(t, setOf(12), 80*ms)
+}
+
+func TestALeaderWithThreeDarlingsAddsOnlyItsSlackOrIsReplaced(t *testing.T) {
+	knownbug.Parallel(t)
+	knownbug.Expect(t, "leader-with-three-darlings", "the leader stays")
+	dallyWithDarlings(t, setOf(4, 5, 6), 115*ms)
 }
 
 func TestALiarCannotHaveEveryOperatorSendItEveryBlock(t *testing.T) {
