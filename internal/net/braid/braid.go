@@ -8,7 +8,7 @@
 //   - pieces.go cuts a bundle of claims into parts, adds their XOR, and sends each on another connection.
 //   - spares.go sends votes and blocks a second time, in the packets of bundles and shares.
 //
-// turnout.go says when each is worth its bytes, and briefs.go shortens votes and blocks at all times.
+// turnout.go says when each is worth its bytes, and briefs.go shortens votes and blocks at all times. outcomes.go does that for mirrors.
 // Those who use the connections send and receive only whole messages. journal/lost-packets.md has the measurements.
 package braid
 
@@ -161,7 +161,7 @@ func (c *incoming) Recv() (wire.Message, error) {
 	case *wire.Spare:
 		m, err = c.braid.spares.open(sent)
 	case *wire.Brief:
-		m, err = sent.Expand(c.memo.get())
+		m, err = sent.Expand(c.memo.get(), wire.FitsABrief)
 		c.braid.spares.hear(m)
 		if batch, ok := m.(*wire.Batch); ok {
 			c.braid.turnout.hear(c.braid.seat, batch)

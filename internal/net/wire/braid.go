@@ -45,7 +45,7 @@ type Spare struct{ Message []byte }
 
 func (m *Spare) Code(c *codec.Codec) { c.Bytes(&m.Message, MaxBrief) }
 
-// A Brief is a Batch, Reports or Proposal that is encoded with the memo of its connection. So is a Relay with an Outcome.
+// A Brief is a Batch, Reports or Proposal that is encoded with the memo of its connection. To a certified mirror it is an Outcome instead.
 type Brief struct {
 	Type   uint8
 	Fields []byte
@@ -66,21 +66,27 @@ func FitsABrief(m Message) bool {
 		return (&Block{Reports: m.Reports}).Size() <= MaxBrief/2
 	case *Proposal:
 		return len(m.Opening) == 0 && m.Block.Size() <= MaxBrief/2
-	case *Relay:
-		outcome, _ := m.Message.(*Outcome)
-		return outcome != nil && outcome.Certified.Rescue == nil && len(outcome.Certified.Later) == 0
 	}
 	return false
 }
 
-// NewBrief takes a message that FitsABrief. After an error, the memo is of no more use.
+// IsShortOutcome is FitsABrief for the way to a mirror. It is true of an Outcome, bare or in a Relay, that has one record and no rescue.
+func IsShortOutcome(m Message) bool {
+	if relay, is := m.(*Relay); is {
+		m = relay.Message
+	}
+	outcome, _ := m.(*Outcome)
+	return outcome != nil && outcome.Certified.Rescue == nil && len(outcome.Certified.Later) == 0
+}
+
+// NewBrief takes a message that FitsABrief or IsShortOutcome. After an error, the memo is of no more use.
 func NewBrief(m Message, memo *codec.Memo) (*Brief, error) {
 	fields, err := codec.AppendChecked(make([]byte, 0, 1024), memo.Of(m))
 	return &Brief{typeOf(m), fields}, err
 }
 
-// Expand returns the message that the brief stands for. After an error, the memo is of no more use.
-func (m *Brief) Expand(memo *codec.Memo) (Message, error) {
+// Expand returns the message that the brief stands for, which must be one that fits. After an error, the memo is of no more use.
+func (m *Brief) Expand(memo *codec.Memo, fits func(Message) bool) (Message, error) {
 	whole := blank(m.Type)
 	if whole == nil {
 		return nil, errNoType
@@ -88,7 +94,7 @@ func (m *Brief) Expand(memo *codec.Memo) (Message, error) {
 	if err := codec.Decode(m.Fields, memo.Of(whole)); err != nil {
 		return nil, err
 	}
-	if !FitsABrief(whole) {
+	if !fits(whole) {
 		return nil, fmt.Errorf("%w: such a %T is never sent as a brief", codec.ErrMalformed, whole)
 	}
 	return whole, nil

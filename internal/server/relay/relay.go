@@ -198,8 +198,8 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) (disowned bool
 		uplink.Send(&wire.GetWarrants{})
 	}
 	go ping(ctx, uplink)
-	for recv := expanding(uplink); ; {
-		m, err := recv()
+	for {
+		m, err := uplink.Recv()
 		if err != nil {
 			return false
 		}

@@ -1,4 +1,4 @@
-package relay
+package braid
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ type loopback struct {
 func (l *loopback) Send(m wire.Message)         { l.encoded, _ = wire.Append(nil, m) }
 func (l *loopback) Recv() (wire.Message, error) { return wire.Decode(l.encoded) }
 
-func TestOutcomesThatShareTheirSignersCrossTheUplinkShortAndComeBackWhole(t *testing.T) {
+func TestOutcomesThatShareTheirSignersTravelShortAndComeBackWhole(t *testing.T) {
 	winner, _ := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(record.GenerateKey().Public())}.With(nil)
 	signers := &cert.Quorum{Entry: cert.EarlyEntry(winner)}
 	for seat := range 9 {
@@ -32,12 +32,15 @@ func TestOutcomesThatShareTheirSignersCrossTheUplinkShortAndComeBackWhole(t *tes
 		signers.Members = append(signers.Members, member)
 	}
 	link := new(loopback)
-	operator, recv := Briefly(link), expanding(link)
+	operator, mirror := ToMirror(link), FromOperator(link)
 	for client := range uint64(3) {
 		for _, reply := range []wire.Message{&wire.Refusal{}, &wire.Outcome{Slot: winner.Slot(), Certified: &cert.Certified{Record: winner, Certificate: signers}}} {
-			sent := &wire.Relay{Client: client, Message: reply}
+			sent := reply
+			if client != 1 { // That one is the mirror itself.
+				sent = &wire.Relay{Client: client, Message: reply}
+			}
 			operator.Send(sent)
-			got, err := recv()
+			got, err := mirror.Recv()
 			if err != nil {
 				t.Fatal(err)
 			}
