@@ -37,6 +37,7 @@ type agenda struct {
 type agendaLine struct {
 	events  fair[any, func()]
 	used    time.Duration // but for when it had nothing waiting
+	owed    time.Duration // of long events, which is taken out of its idle time instead
 	since   time.Duration // when it last had nothing waiting, roughly
 	drained bool          // since the loop last asked
 }
@@ -47,6 +48,11 @@ const writersWeight = 4
 // votesHeadStart is how much of the loop's time a seat's votes may take ahead of all other parties. Without it, each vote in a
 // queue would wait for a long event of every other party. A liar who sends votes without end gains this once.
 const votesHeadStart = 2 * time.Millisecond
+
+// An event is timed by the clock, so one during which the host or the kernel takes the loop's core away seems to take tens of milliseconds.
+// If that were charged at once, the party would wait until every other had had as much: a seat's votes, for 150 ms. So an event is charged
+// longEvent at most, and a party may owe the rest up to mostOwed, which is all that a liar gains.
+const longEvent, mostOwed = time.Millisecond, 100 * time.Millisecond
 
 // itemCost gives a sender some thirty writes or watches in each of its turns.
 const itemCost = 16
@@ -62,6 +68,7 @@ func (a *agenda) add(p party, sender any, items int, event func()) {
 		if p.isVotes() {
 			least -= votesHeadStart
 		}
+		line.owed = max(line.owed-max(least-line.used, 0), 0)
 		line.used, line.drained = max(line.used, least), true
 	}
 	line.events.Push(sender, event, itemCost*items)
@@ -122,7 +129,9 @@ func (a *agenda) charge(p party, took time.Duration) {
 	if p == writers || p == sponsored || p == ownMirrors {
 		took /= writersWeight
 	}
-	a.lines[p].used += took
+	line := &a.lines[p]
+	deferred := min(max(took-longEvent, 0), mostOwed-line.owed)
+	line.used, line.owed = line.used+took-deferred, line.owed+deferred
 }
 
 // waiting returns how many seats have had events waiting for a while, and whether anyone has any. Only the loop calls it.

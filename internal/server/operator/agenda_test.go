@@ -110,3 +110,31 @@ func TestOnlySeatsWhoseEventsNeverRunOutCountAsWaiting(t *testing.T) {
 		t.Errorf("%d seats count as waiting", seats)
 	}
 }
+
+func TestVotesDoNotWaitForATimeInWhichTheLoopHadNoCore(t *testing.T) {
+	const seat = 1
+	took := map[party]time.Duration{writers: 4 * time.Millisecond, askers: time.Millisecond, votesOf(seat): 40 * time.Millisecond}
+	a, done := newAgenda(), false
+	for range 1000 {
+		a.add(writers, nil, 1, func() {})
+		a.add(askers, nil, 1, func() {})
+	}
+	vote := func() (others int) {
+		done = false
+		a.add(votesOf(seat), nil, 1, func() { done = true })
+		return ranBefore(a, took, &done)
+	}
+	for range 5 {
+		if others := vote() + vote(); others > 0 {
+			t.Fatalf("%d events went before a seat's votes", others)
+		}
+		for range 200 { // The others go on, and the seat is idle.
+			p, _ := a.next()
+			a.charge(p, took[p])
+			a.add(p, nil, 1, func() {})
+		}
+	}
+	if others := vote() + vote() + vote() + vote() + vote(); others < 100 {
+		t.Errorf("a seat whose events are always long let only %d others pass", others)
+	}
+}
