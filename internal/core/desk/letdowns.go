@@ -71,12 +71,16 @@ func (d *Desk) expect(at lanes.Item) {
 // brought first, since a liar could copy any number of those.
 func (d *Desk) judgeLanes() {
 	d.onTrial = slices.DeleteFunc(d.onTrial, func(c *cargo) bool {
-		class, grace, through := c.Class(), benefitOfDoubt, c.Assured.With(c.Due)
+		class, grace := c.Class(), benefitOfDoubt
 		if class == lanes.Updates { // Those need one more message, which liars can keep back although they give receipts.
-			grace, through = grace+d.world.FetchAfter/2, d.parts.Marks.CertifiedIn(c.Bundle)
+			grace += d.world.FetchAfter / 2
 		}
 		if d.mayBeQueued(c.Bundle) || d.awaitsReceiptsFor(c.Bundle, grace) {
 			return false
+		}
+		through := c.Assured.With(c.Due)
+		if class == lanes.Updates {
+			through = d.parts.Marks.CertifiedIn(c.Bundle)
 		}
 		late := c.expected.Without(through)
 		failed := late.Len()
