@@ -20,28 +20,52 @@ func (e env) Now() time.Duration { return e.clock() }
 
 func (e env) Send(to roster.Set, m wire.Message) {
 	channel := wire.ChannelOf(m)
-	conns := make([]transport.Conn, 0, roster.MaxSeats)
-	for seat := range to.Seats() {
-		conns = e.links[seat][channel].choose(conns)
-	}
-	box, all := e.toPeers, broadcast{conns: conns}
 	if isVoting(channel) {
-		box, all.watch, all.since = e.toVoters, &e.stopwatch, time.Now()
+		voters := &voters{watch: &e.stopwatch, since: time.Now()}
+		for seat := range to.Seats() {
+			voters.conns[seat] = e.links[seat][channel].choose()
+		}
+		e.toVoters.add(e.ctx, voters, m)
+		e.toVoters.flush(e.ctx)
+		return
 	}
-	box.add(e.ctx, all, m)
-	box.flush(e.ctx)
+	all := make(broadcast, 0, roster.MaxSeats)
+	for seat := range to.Seats() {
+		if conn := e.links[seat][channel].choose(); conn != nil {
+			all = append(all, conn)
+		}
+	}
+	e.toPeers.add(e.ctx, all, m)
+	e.toPeers.flush(e.ctx)
 }
 
-// A broadcast is some peers' connections. A vote or a block is encoded anew for each, which would take a twelfth of a leader's loop.
-type broadcast struct {
-	conns []transport.Conn
-	watch *stopwatch // nil unless it is for those
+// A broadcast is some peers' connections.
+type broadcast []transport.Conn
+
+func (b broadcast) Send(m wire.Message) { transport.Broadcast(b, m) }
+
+// voters are some peers' connections for a vote or a block. That is encoded anew for each, which would take a twelfth of a leader's loop.
+type voters struct {
+	conns [roster.MaxSeats]transport.Conn // by seat
+	watch *stopwatch
 	since time.Time
 }
 
-func (b broadcast) Send(m wire.Message) {
-	if transport.Broadcast(b.conns, m); b.watch != nil {
-		b.watch.add(world.Outbox, time.Since(b.since))
+func (v *voters) Send(m wire.Message) { sendVotes([]letter{{v, m}}) }
+
+// sendVotes gives one peer all of its letters, and then the next. A batch, its report and the progress that follows then leave in one
+// packet. If each went to every peer before the next, the connections would have begun to write meanwhile.
+func sendVotes(letters []letter) {
+	for seat := range roster.MaxSeats {
+		for _, l := range letters {
+			if conn := l.to.(*voters).conns[seat]; conn != nil {
+				conn.Send(l.message)
+			}
+		}
+	}
+	for _, l := range letters {
+		v := l.to.(*voters)
+		v.watch.add(world.Outbox, time.Since(v.since))
 	}
 }
 
@@ -51,7 +75,7 @@ func isVoting(channel wire.Channel) bool { return channel == wire.Votes || chann
 // SendDealt implements world.Dealer.
 func (e env) SendDealt(to roster.Set, m *wire.Bundle) {
 	for seat := range to.Seats() {
-		for _, conn := range e.links[seat][wire.Claims].choose(nil) {
+		if conn := e.links[seat][wire.Claims].choose(); conn != nil {
 			e.toPeers.add(e.ctx, dealtTo{conn, seat}, m)
 		}
 	}

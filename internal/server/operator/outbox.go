@@ -44,26 +44,26 @@ func (b *outbox) flush(ctx context.Context) {
 	case b.batches <- b.gathered:
 	case <-ctx.Done():
 	}
-	b.gathered = make([]letter, 0, min(2*len(b.gathered), batchLetters))
+	b.gathered = make([]letter, 0, len(b.gathered))
 }
 
 // clientsGather is how long replies to clients wait for each other in a rush. Most go to a few relays, which then get one write for many.
 const clientsGather = 4 * time.Millisecond
 
-// deliver sends until ctx ends, and rests for so long after it has sent. No Send waits for the network, so a client that does not read
-// holds up nobody else.
-func (b *outbox) deliver(ctx context.Context, rest time.Duration) {
+// deliver gives send all the letters that are waiting, and then rests for so long, until ctx ends. No Send waits for the network, so a
+// client that does not read holds up nobody else.
+func (b *outbox) deliver(ctx context.Context, send func([]letter), rest time.Duration) {
 	for {
+		var letters []letter
 		select {
 		case <-ctx.Done():
 			return
-		case batch := <-b.batches:
-			sendAll(batch)
+		case letters = <-b.batches:
 		}
-		for range len(b.batches) {
-			sendAll(<-b.batches)
+		for len(b.batches) > 0 && len(letters) < batchLetters {
+			letters = append(letters, <-b.batches...)
 		}
-		if rest > 0 && len(b.batches) == 0 {
+		if send(letters); rest > 0 && len(letters) < batchLetters {
 			pace.Sleep(ctx, rest)
 		}
 	}

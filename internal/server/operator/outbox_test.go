@@ -19,7 +19,7 @@ func TestAFullOutboxHoldsUpTheLoopAndKeepsItsOrder(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		b, to, added := newOutbox(), make(recipient), make(chan bool, 1)
-		go b.deliver(ctx, clientsGather)
+		go b.deliver(ctx, sendAll, clientsGather)
 		go func() {
 			for number := range uint64(letters) {
 				b.add(ctx, to, &wire.Taken{Number: number})
