@@ -40,7 +40,7 @@ The lab's liars had not been at their worst. They voted for their own leader, wh
 - **A receipt within `Slack` of the ninth as the sign of help.** A liar would send its own just after the ninth, which costs it nothing. So help means being among the first nine, with a good bit for a claim that the liar cannot know.
 - **A third of the slack for a leader that is an idler.** It worked, but a lying leader only has to give receipts, and the lab's already did.
 - **The first build, on separate machines.** The lying leaders fell together, within 0.05 to 0.15 s of the first. But honest ones then fell every 6 to 30 s, beside a starved operator and receipts that were up to 3 s late. The logs showed three causes. A lost race stood until the credit was back, so five operators' hiccups added up over 20 s. Complaints of a successor for being idle counted with later ones, so two real complaints ended one view. And the queues on the links were not allowed for. Now a lost race stands for 1.2 s, doubts count apart, and late receipts add to the lag.
-- **Joining at once after a pause.** An operator that woke read seven old complaints, and ended the view while five links were still full. It now waits until the leader has had no excuse for 1.2 s.
+- **Joining at once after a pause.** An operator that woke read seven old complaints, and ended the view while five links were still full. It now waits until it has heard its peers for 1.2 s.
 - **Probes alone against one darling.** The detour came so soon that the other eight were content too. So a block that a peer supplies counts as tardy.
 - **Choosing a leader by its place.** Beside silent liars every quorum needs the farthest operator. The best seat then decides only 70 ms sooner than the worst, and 10 ms sooner than the next in line.
 - **Shorter timers** were not tried. Reports, blocks and batches wait about 30 ms in all, and the loop that would send more of them is full.

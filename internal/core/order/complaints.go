@@ -167,7 +167,7 @@ func (l *Log) passesOver(view uint64) bool {
 // Five must not be idlers, so that liars who hold the shard up gain no say by this.
 func (l *Log) mostAreUnhappy() bool {
 	size := l.term.Size
-	if l.term.Now < l.excusedAt+l.term.Patience { // The complaints may be of a stall that is over, and that the leader shared.
+	if l.term.Now < l.deafAt+l.term.Patience { // It may be reading old complaints, of a stall that is over.
 		return false
 	}
 	return l.unhappy.Len() > int(size)/2 && (l.unhappy&^l.idlers()).Len() >= size.OneHonest()
