@@ -110,6 +110,7 @@ func parseGenesis(text []byte) (*Genesis, error) {
 		return nil, err
 	}
 	draft := Roster{Label: file.Label, Rules: file.Rules.meant(), Operators: file.Operators, Extensions: file.Extensions}
+	draft.Rules.DailyMB = dailyIn(file.Extensions)
 	first, err := draft.first()
 	if err != nil {
 		return nil, err

@@ -55,7 +55,7 @@ type Roster struct {
 	Label     string // tells registries with the same operators apart
 	Rules     Rules
 	Operators []Operator // by seat
-	// Extensions has no tag with a meaning yet. A change of roster keeps those that it finds.
+	// Extensions hold Rules.DailyMB. A change of roster keeps any other that it finds.
 	Extensions record.Extensions
 	Record     *record.Record
 	// Terms is the digest of the record's content and the number of its signatures. So it is the same whichever offline keys have
@@ -91,6 +91,7 @@ func (r *Roster) layout(c *codec.Codec) {
 	}
 	if c.Reading() {
 		r.Rules = rules.meant()
+		r.Rules.DailyMB = dailyIn(r.Extensions)
 	}
 }
 
@@ -110,6 +111,7 @@ func (r *Roster) Seat(key record.PublicKey) (seat int, ok bool) {
 }
 
 func (r *Roster) content() record.Content {
+	r.Extensions = withDaily(r.Extensions, r.Rules.DailyMB)
 	owner := record.Owner{Threshold: r.Size().Quorum()}
 	for _, o := range r.Operators {
 		owner.Keys = append(owner.Keys, o.OfflineKey)

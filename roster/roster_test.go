@@ -80,7 +80,7 @@ func TestRulesAreAmendedWithinTheirBounds(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if _, err := g.Roster.Amend(Rules{leastBytes, leastBytes, 1, "16.0.0", NewestRevision, Opening{}}); err != nil {
+	if _, err := g.Roster.Amend(Rules{leastBytes, leastBytes, 1, "16.0.0", NewestRevision, Opening{}, 0}); err != nil {
 		t.Error(err)
 	}
 }

@@ -56,6 +56,8 @@ func (r Rules) checkAfter(before Rules) error {
 		return fmt.Errorf("%w: rejoin_checkpoints may not be raised above %d", ErrBadRoster, mostRejoinCheckpoints)
 	case r.Unicode != before.Unicode && !unicodeVersion.MatchString(r.Unicode):
 		return fmt.Errorf("%w: %q is not a version of Unicode, such as %s", ErrBadRoster, r.Unicode, record.UnicodeVersion)
+	case r.DailyMB != before.DailyMB && r.DailyMB != 0 && r.DailyMB < LeastDailyMB:
+		return fmt.Errorf("%w: a seat's daily budget must be at least %d MB", ErrBadRoster, LeastDailyMB)
 	case r.Revision < before.Revision:
 		return fmt.Errorf("%w: revision %d of the rules cannot be undone", ErrBadRoster, before.Revision)
 	}

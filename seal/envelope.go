@@ -61,6 +61,9 @@ func (e Envelope) wrapped(seat int, size roster.Size) *Share {
 
 func (e Envelope) body(size roster.Size) []byte { return e[e.bodyAt(size):] }
 
+// BodyLength returns that of the record in e, with its padding.
+func (e Envelope) BodyLength(size roster.Size) int { return len(e.body(size)) }
+
 // Check reports whether e is an envelope that a claimant may hand to a registry of so many seats.
 func (e Envelope) Check(size roster.Size) error {
 	if !e.hasCommitments() {

@@ -37,7 +37,7 @@ func (a *App) genesisCreateCommand() *cobra.Command {
 		Use:     "create SEAT-FILE...",
 		Short:   "Make the genesis file from the operators' public files",
 		Long:    "Make the genesis file. The same files, in any order, with the same flags give the same registry.\nSeats lead the log in their order, which is by name, except that those given with --leaders come first.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.\nThe rules can be: see \"ark roster amend\".",
-		Example: "  ark genesis create seats/*.json --label ark-2027 --claim-bytes 5000000 --update-bytes 1500000 --out genesis.json",
+		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			rules, err := flags.apply(roster.DefaultRules(), time.Time{})
@@ -47,9 +47,6 @@ func (a *App) genesisCreateCommand() *cobra.Command {
 			a.Warn(shell.OpeningWarnings(roster.Opening{}, rules.Opening, time.Now()))
 			first, err := firstRoster(label, rules, leaders, args)
 			if err != nil {
-				return err
-			}
-			if err := flags.demandRates(first); err != nil {
 				return err
 			}
 			return a.writeGenesis(out, &roster.Genesis{Roster: first, Mirrors: a.Mirrors})

@@ -2,6 +2,7 @@ package govern
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,7 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.opening.Register(f.flags)
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
+	f.flags.IntVar(&f.given.DailyMB, "daily-mb", int(defaults.DailyBytes()/1e6), "the `megabytes` that each seat may add to a shard's ledger in a day")
 	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints for which an idle shard keeps its full pace after a request to rejoin or a change of roster")
 	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
 	f.flags.IntVar(&f.given.Revision, "revision", defaults.Revision, "the `number` of the rules by which operators judge writes; upgrade every operator first, since it cannot be undone")
@@ -50,7 +52,25 @@ func (f *ruleFlags) apply(rules roster.Rules, now time.Time) (roster.Rules, erro
 	if f.flags.Changed("unicode") {
 		changed.Unicode = f.given.Unicode
 	}
+	if f.flags.Changed("daily-mb") {
+		if changed, err = withDaily(changed, f.given.DailyMB); err != nil {
+			return rules, err
+		}
+	}
 	return changed, shell.CheckKnown(rules, changed)
+}
+
+func withDaily(rules roster.Rules, megabytes int) (roster.Rules, error) {
+	switch {
+	case rules.Revision < roster.Revision3:
+		return rules, exit.Errorf(exit.Usage, "--daily-mb needs revision %d of the rules. Add --revision %[1]d.", roster.Revision3)
+	case megabytes < roster.LeastDailyMB || megabytes > math.MaxInt32:
+		return rules, exit.Errorf(exit.Usage, "--daily-mb must be from %d to %d.", roster.LeastDailyMB, math.MaxInt32)
+	case megabytes == roster.DefaultDailyMB:
+		megabytes = 0
+	}
+	rules.DailyMB = megabytes
+	return rules, nil
 }
 
 func (a *App) rosterAmendCommand() *cobra.Command {
@@ -63,7 +83,7 @@ func (a *App) rosterAmendCommand() *cobra.Command {
 it is: see "ark roster show". The draft is signed and submitted as one from "propose" is.
 
 The value none removes a rule of the opening. A burst of a day's claims follows --claims-per-day.`,
-		Example: "  ark roster amend --revision 3 --out change.json\n  ark roster amend --claim-bytes 100000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
+		Example: "  ark roster amend --revision 3 --out change.json\n  ark roster amend --daily-mb 2000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })

@@ -100,5 +100,12 @@ func CheckKnown(before, after roster.Rules) error {
 // DescribeRules puts a roster's rules into words.
 func DescribeRules(r roster.Rules) string {
 	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nafter a rejoin an idle shard keeps its pace for %s; names are judged by Unicode %s, and writes by revision %d",
-		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode), r.Revision) + describeOpening(r.Opening)
+		r.ClaimBytes, r.UpdateBytes, Counted(r.RejoinCheckpoints, "checkpoint"), OneLine(r.Unicode), r.Revision) + describeDaily(r) + describeOpening(r.Opening)
+}
+
+func describeDaily(r roster.Rules) string {
+	if r.DailyBytes() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\neach seat may add %d MB to a shard's ledger in a day", r.DailyBytes()/1e6)
 }

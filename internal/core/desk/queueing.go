@@ -226,6 +226,8 @@ func (d *Desk) callUp(t *ticket) *item {
 		d.turnAway(t, reason)
 	case d.world.Now > t.began+d.world.Backlog && !it.promised: // Its ticket would expire before it had an outcome.
 		d.pushOut(t)
+	case !d.takeRation(it, source):
+		d.turnAway(t, d.overload(world.Ration, 1))
 	default:
 		t.line.charge(t)
 		d.withdraw(it)

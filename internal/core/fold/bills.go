@@ -17,15 +17,14 @@ func (s *State) takeBills() (open bills.Sheet) {
 	return open
 }
 
-// withBills completes the state at a checkpoint. That was encoded when its last block was decided, before any winner
-// was known.
-func withBills(encoded []byte, open bills.Sheet) []byte {
-	if open.IsEmpty() {
-		return encoded
+// completedState returns the state at a checkpoint. That was encoded when its last block was decided, before any winner was known.
+func (k *filing) completedState() []byte {
+	if k.bills.IsEmpty() && k.debts.IsZero() {
+		return k.state
 	}
-	s := peek(encoded)
-	s.Bills = open
-	return codec.Append(nil, s)
+	s := peek(k.state)
+	s.Bills, s.Debts = k.bills, k.debts
+	return codec.Append(make([]byte, 0, len(k.state)+len(k.state)/4), s)
 }
 
 func (f *Fold) hourOf(agreedMS uint64) uint64 {

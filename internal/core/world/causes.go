@@ -29,9 +29,10 @@ const (
 	Place                      // Too many writes await their outcomes at the seat.
 	Lapsed                     // The seat bundled the write, and the log never had nine receipts for it.
 	Expired                    // The write has waited for all of RequestLife.
+	Ration                     // The seat's daily budget is scarce, and the write's name or source has had its part.
 	Shortages                  // how many there are
 )
 
 func (s Shortage) String() string {
-	return [Shortages]string{"claim-room", "update-room", "place", "lapsed", "expired"}[s]
+	return [Shortages]string{"claim-room", "update-room", "place", "lapsed", "expired", "ration"}[s]
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/budget"
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -269,6 +270,8 @@ type Term struct {
 	// Live holds the peers that have said that they take part in the same epoch. No others are sent anything about it.
 	Live roster.Set
 	Over bool
+	// Budget is as of the last block that has been drawn. The fold keeps it, and the desk and the lanes go by it.
+	Budget budget.Budget
 }
 
 // Background is World.Background for work whose result is of no use once the term is over.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ark-registry/ark/internal/core/budget"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/node"
@@ -26,6 +27,7 @@ func (c claimsCollector) Collect(out chan<- prometheus.Metric) {
 	for seat, cost := range stats.LaneBytes[:c.o.verifier.Size()] {
 		sink(out).counter("lane_bytes_total", "The cost of a seat's bundles that this operator has given receipts for.", cost, prometheus.Labels{"seat": strconv.Itoa(seat)})
 	}
+	c.budgets(out, &stats)
 	c.opening(out, &stats)
 	c.sponsors(out, &stats)
 }
@@ -89,6 +91,15 @@ func (out sink) clocks(clocks fold.Clocks, own int64) {
 		if clock != 0 {
 			out.gauge("clock_offset_seconds", "How far the clock in a seat's newest report is ahead of the agreed time.",
 				float64(int64(clock)-int64(clocks.Time))/1000, prometheus.Labels{"seat": strconv.Itoa(seat)})
+		}
+	}
+}
+
+func (c claimsCollector) budgets(out sink, stats *node.Stats) {
+	for kind := range budget.Kinds {
+		for seat := 0; seat < int(c.o.verifier.Size()) && stats.MostBudget[kind] > 0; seat++ {
+			out.gauge("budget_left_ratio", "What a seat's lane may add to the ledger now, as a part of what it can save up.",
+				float64(stats.Budgets[seat][kind])/float64(stats.MostBudget[kind]), prometheus.Labels{"seat": strconv.Itoa(seat), "kind": kind.String()})
 		}
 	}
 }

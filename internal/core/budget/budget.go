@@ -1,0 +1,184 @@
+// Package budget bounds how fast the ledger grows, which is for ever, although nobody can tell junk from a real write.
+//
+// Each seat may add so many bytes a day, and its lanes can save some of that up for a rush. The fold charges each winner to the lane
+// that brought it, and operators take nothing from a lane that is overdrawn. That bounds liars.
+//
+// An honest seat must not let a mob spend its day, so it rations the second half of what a lane has saved, by one rule:
+//
+//	After a write, its name and its source rest until the ledger has grown by k times its size.
+//
+// So none of them gets more than a k-th of the growth. The scarcity k rises steeply as the budget runs out, and settles where all that
+// a mob may add is what the seat earns. Nothing that a mob does can take away a name's rest, and k settles no higher than the
+// number of the mob's names, or of its addresses.
+//
+// All of it serves progress and disk space only. See journal/junk.md.
+package budget
+
+import (
+	"math"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Kind is one of a seat's two lanes.
+type Kind int
+
+const (
+	Claims Kind = iota
+	Updates
+	Kinds // how many there are
+)
+
+func (k Kind) String() string { return [Kinds]string{"claim", "update"}[k] }
+
+func kindOf(b *wire.Bundle) Kind {
+	if len(b.Updates) > 0 {
+		return Updates
+	}
+	return Claims
+}
+
+const (
+	secondsInADay = 86_400
+	// rowBytes is the most that a page takes for a record, besides the record itself.
+	rowBytes = 13
+	// mostForSources bounds the k by which a source rests, so that a moment of great scarcity shuts no address out for months. A mob
+	// with too many addresses for that is held by its names, or by HoldsClaims.
+	mostForSources = 1 << 20
+	// longRest is how many times as long a name must have rested to be updated by a source that is resting. Owners may share their
+	// address with a mob.
+	longRest = 1 << 12
+)
+
+// savedPart is the part of a day's bytes that a lane can save up: for claims, enough for nine seats to take 40 million at once.
+var savedPart = [Kinds]uint64{Claims: 4, Updates: 40}
+
+// A Budget is one operator's view of all lanes' budgets during a term, and the rations of its own. The zero Budget bounds nothing.
+type Budget struct {
+	debts Debts
+	daily uint64
+	self  int
+
+	// sent is what this seat has bundled since the last checkpoint, and in the time before that. The fold may not have charged it yet,
+	// and a seat that left it out would overdraw its lane.
+	sent [2][Kinds]uint64
+
+	// sources are apart for each lane, or a claimant in a landrush would spend its own chance to update.
+	sources [Kinds]rests
+}
+
+// New returns the Budget of an operator in some seat, as of a checkpoint.
+func New(rules roster.Rules, self int, debts Debts) Budget {
+	return Budget{debts: debts, daily: rules.DailyBytes(), self: self}
+}
+
+// Debts returns what the fold's state must hold.
+func (b *Budget) Debts() Debts { return b.debts }
+
+// Charge takes a winner, and the bundle that has brought it. Losers and copies add nothing to the ledger, and so are free.
+func (b *Budget) Charge(via *wire.Bundle, winner *record.Record) {
+	if b.daily > 0 {
+		b.debts.owed[via.Seat][kindOf(via)] += uint64(len(winner.Bytes()) + rowBytes)
+	}
+}
+
+// Checkpoint takes the time of the next checkpoint, in seconds, after all its winners.
+func (b *Budget) Checkpoint(now uint64) {
+	if b.daily > 0 {
+		b.debts.repay(now, b.daily)
+		b.sent = [2][Kinds]uint64{1: b.sent[0]}
+	}
+}
+
+// Most returns what a lane can save up, or 0 if nothing is bounded.
+func (b *Budget) Most(kind Kind) int64 { return int64(b.daily / savedPart[kind]) }
+
+// Left returns what a lane may add now. It is below 0 if the lane is overdrawn.
+func (b *Budget) Left(seat int, kind Kind) int64 { return b.Most(kind) - int64(b.debts.owed[seat][kind]) }
+
+// Overdrawn reports whether a bundle's lane has added more than its budget.
+func (b *Budget) Overdrawn(m *wire.Bundle) bool { return b.Left(m.Seat, kindOf(m)) < 0 }
+
+// scarcity returns the rule's k for one of this seat's lanes. That is 0 while half is left, and infinite when nothing is. A little is
+// kept back for repairs, which cannot be refused.
+func (b *Budget) scarcity(kind Kind) float64 {
+	most := float64(b.Most(kind))
+	left := float64(b.Left(b.self, kind)) - float64(b.sent[0][kind]+b.sent[1][kind]) - float64(b.daily/512)
+	switch {
+	case b.daily == 0 || left >= most/2:
+		return 0
+	case left <= 0:
+		return math.Inf(1)
+	}
+	return math.Pow(most/2/left, 6)
+}
+
+// IsScarce reports whether one of this seat's lanes is being rationed.
+func (b *Budget) IsScarce(kind Kind) bool { return b.scarcity(kind) > 0 }
+
+// HoldsClaims reports whether the public's claims must wait for the seat to earn more. A claim's name is sealed and new, so a mob with
+// enough addresses passes the rule. The desk's fair queue then shares out what is earned, and sponsors have what is left.
+func (b *Budget) HoldsClaims() bool { return b.scarcity(Claims) > mostForSources }
+
+// grace is how much of a rest is let off. The ledger grows in steps, and a busy source could otherwise write only once in each.
+func (b *Budget) grace() float64 { return float64(b.daily / 400) }
+
+// sourcesClock adds what the seat has earned to the ledger's length. A source that is the only writer would otherwise wait for growth
+// that only it could make, and get nothing until the budget was no longer scarce.
+func (b *Budget) sourcesClock(ledger int64) float64 {
+	return float64(ledger) + float64(b.debts.repaidAt)*float64(b.daily/secondsInADay)
+}
+
+// A Write is one that this seat is about to bundle.
+type Write struct {
+	Kind   Kind
+	Size   int // of its record, as far as the seat can tell
+	Source any // whom it counts against, or nil for a sponsor, whom the seat knows and can drop
+
+	// These two are needed only while the lane IsScarce.
+	Ledger int64 // its length
+	Rested int64 // how much of that has come since the version that an update follows
+}
+
+// Admits reports whether the rule lets this seat bundle a write.
+func (b *Budget) Admits(w Write) bool {
+	k := b.scarcity(w.Kind)
+	if k == 0 || math.IsInf(k, 1) {
+		return k == 0
+	}
+	resting := b.sources[w.Kind].holds(w.Source, b.sourcesClock(w.Ledger))
+	if w.Kind == Claims {
+		return !resting
+	}
+	if resting {
+		return float64(w.Rested) >= longRest*k*float64(w.Size)
+	}
+	return float64(w.Rested) >= k*float64(w.Size)-b.grace()
+}
+
+// Spend takes a write that this seat has bundled.
+func (b *Budget) Spend(w Write) {
+	if k := min(b.scarcity(w.Kind), mostForSources); k > 0 && w.Source != nil {
+		b.sources[w.Kind].prolong(w.Source, b.sourcesClock(w.Ledger)-b.grace(), k*float64(w.Size))
+	}
+	b.sent[0][w.Kind] += uint64(w.Size + rowBytes)
+}
+
+// A Lane is the source of the updates that this seat repairs because that seat's lane has shown them to it.
+type Lane int
+
+// RoomForFirsts returns how much of the usual room a lane has for updates that this operator marks first, and so may have to repair.
+//
+// A liar can show its updates to so few that none ever counts against its own lane, and have honest seats carry them as repairs. So it
+// gets no room while it rests as their source, and too little for one burst to use up what is kept for repairs.
+func (b *Budget) RoomForFirsts(lane Lane, usual int, ledger interface{ Length() int64 }) int {
+	switch {
+	case !b.IsScarce(Updates):
+		return usual
+	case b.sources[Updates].holds(lane, b.sourcesClock(ledger.Length())):
+		return 0
+	}
+	return usual / 8
+}
