@@ -21,11 +21,14 @@ tests:
     input_series:
       - {series: 'ark_operator_lane_bytes_total{instance="any", seat="3"}', values: 0+60000000x10}
       - {series: 'ark_operator_lane_bytes_total{instance="any", seat="4"}', values: 0+600000x10}
+      - {series: 'ark_operator_budget_left_ratio{instance="any", seat="5", kind="update"}', values: 0.4x10}
+      - {series: 'ark_operator_budget_left_ratio{instance="any", seat="6", kind="claim"}', values: 0.9x10}
     promql_expr_test:
       - expr: count by (alertname, seat) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="ArkSeatFillingLedger", seat="3"}', value: 1}
+          - {labels: '{alertname="ArkBudgetScarce", seat="5"}', value: 1}
 
   - interval: 1m
     input_series:

@@ -153,6 +153,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes since 691265f4, timed in turn with that release |
 | [revisions](revisions.md) | how a change of the fold begins for all operators at once |
+| [junk](junk.md) | how the ledger's growth is bounded, without letting a mob lock owners out |
 | [waiting-for-room](waiting-for-room.md) | why the claims of clients that stay starved beside full seats, and the line in which they wait |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
 | [overload-and-the-road](overload-and-the-road.md) | why the third core collapsed under overload, a dead leader and the crowd, what cured most of that, and what is still wrong |

@@ -32,9 +32,15 @@ These first versions failed, on paper or in the package's model of nine desks:
 
 ## Measured
 
-Four operators ran on four cores of an AMD EPYC, over loopback, under the default rules. One address offered 1,300 updates a second of 4,096 bytes, to 800 names. Another made 2 claims and 5 small updates a second.
+Four operators ran on six cores of an AMD EPYC, over loopback, under the default rules. One address offered 1,300 updates a second of 4,096 bytes, to 800 names. Another made 2 claims and 5 small updates a second.
 
-MEASURED
+| Seconds | 0 to 60 | 60 to 90 | 90 to 120 | 150 to 180 | 210 to 240 |
+|---|--:|--:|--:|--:|--:|
+| The ledger's growth, MB/s | 4.9 | 3.2 | 0.12 | 0.21 | 0.28 |
+| Left of the savings for updates | 57% | 44% | 45% | 46% | 46% |
+| The second address's p99 for updates, ms | 184 and 237 | 121 | 49 | 87 | 128 |
+
+Four seats earn 0.296 MB/s. All 1,679 of the second address's writes were saved. That is one run, on a machine that was busy with other work. The landrush of 40 million claims, and the mobs of many addresses, have run only in the model, where the landrush leaves a third of the savings.
 
 ## What is left
 
