@@ -96,7 +96,9 @@ func (b *Budget) Checkpoint(now uint64) {
 func (b *Budget) Most(kind Kind) int64 { return int64(b.daily / savedPart[kind]) }
 
 // Left returns what a lane may add now. It is below 0 if the lane is overdrawn.
-func (b *Budget) Left(seat int, kind Kind) int64 { return b.Most(kind) - int64(b.debts.owed[seat][kind]) }
+func (b *Budget) Left(seat int, kind Kind) int64 {
+	return b.Most(kind) - int64(b.debts.owed[seat][kind])
+}
 
 // Overdrawn reports whether a bundle's lane has added more than its budget.
 func (b *Budget) Overdrawn(m *wire.Bundle) bool { return b.Left(m.Seat, kindOf(m)) < 0 }
