@@ -47,6 +47,7 @@ The lab's liars had not been at their worst. They voted for their own leader, wh
 
 ## What is left
 
+- **Honest leaders still fall on full links.** With the three cures, two fell 11 s apart in one run of `bad-leader` on separate machines, whose links carried 55 to 69 MB/s. Both were in the Americas, and five operators in Asia, Africa and Australia found them tardy, so the probes allow too little for queues. In a siege in which blocks took 1 to 4 s, no view ended.
 - **Liars that help until their turn comes** are not passed over. Each then has `Settle` and a change of view. Only a secret order of leaders would stop that, and it needs a threshold coin. Any public order has a worst set of seats.
 - **A liar can be as slow as an honest leader may be**: 125 ms late, and 250 ms for an eighth of the time. So the probes gain more at the median than at the p99.
 - **[Three darlings](bugs/leader-with-three-darlings.md)** keep a leader in office.

@@ -45,6 +45,8 @@ func TestNoLeaderIsBlamedForANinthOperatorThatIsSlow(t *testing.T) {
 			for i := range 4 {
 				r.after(time.Duration(3*i)*time.Second, func() { r.at(slow).pausedUntil = r.now + 2500*ms })
 			}
+			r.after(0, func() { r.liarsSay(r.honest(), cert.Entry{Kind: cert.KindComplaint}) })
+			r.pass(12 * time.Second) // Some claims are refused meanwhile, whoever leads.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
