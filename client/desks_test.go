@@ -33,6 +33,7 @@ type desks struct {
 	announced    uint64                    // the version of the roster that seats name in their statements
 	latency      time.Duration             // from a bundle to its certificate
 	proofTakes   time.Duration             // how long a seat takes to prove the roster
+	ponging      roster.Set                // the seats that answer pings
 	proofsShed   time.Time                 // until when the seats are too busy for that
 	reading      bool                      // the seats answer other lookups too, at once
 	proofs       [13]int                   // that each seat has been asked for
@@ -172,6 +173,9 @@ func (d *desks) serve(seat int, raw net.Conn) {
 				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, digest: record.Sum(raw), record: must(record.Parse(raw))})
 			}
 		case *wire.GetStatus:
+			if m.Ping && d.ponging.Has(seat) {
+				conn.Send(&wire.Status{ID: m.ID})
+			}
 		default:
 			d.mu.Lock()
 			d.others = append(d.others, m)

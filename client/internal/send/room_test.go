@@ -20,7 +20,7 @@ func resting(count int, now time.Time) *seats {
 func TestARestingSeatIsSentAWriteForOneThatItAnswers(t *testing.T) {
 	now := time.Now()
 	ss := resting(1, now)
-	before, _ := ss.choose(0, false, now)
+	before, _ := ss.choose(0, 0, false, now)
 	ss.answered(roster.Set(0).With(0))
 	if ss.full(now) != 0 || before != 1 {
 		t.Fatalf("seat %d was chosen while seat 0 rested, and seats %b are full after its answer", before, ss.full(now))
