@@ -30,3 +30,18 @@ Three things keep seats that hold the same claim from all bundling it.
 
 `TestRushDrainsAfterAStall` holds back all bundles for 4 s at 20,000 claims a second, beside four silent liars. With the first two, a claim was bundled 1.20 times, and with all three 1.16 times. Nothing was refused, and the p99 was 5.0 s.
 About 0.06 of that is sent in the first second of the stall, when no seat can see another's bundles.
+
+## A busy client
+
+With the backlog waiting, the slowest 1% at the full size were the claims of each city's busiest client, whose third seat was asked 3 s late. A client with many writes under way stretched its pauses, in case its own link was what delayed them. A backlog in the registry looks the same.
+
+A ping behind the writes tells the two apart. But two liars who keep their replies back look just like a full link, so up to four late seats are set aside, and the link counts as full only if a fifth is late too.
+
+| | Before | Counting the writes that no ping has covered | And pausing for as long as a late ping takes |
+|---|--:|--:|--:|
+| The slowest write of 500 a second, behind four silent seats, if the registry takes 3 s | 8.4 s | under 3.6 s | under 3.6 s |
+| Copies of each claim, for 1,000 at a time on an uplink of 300 kB/s | 3.7 | 4.2 | 2.3 |
+
+These are `client/uplink_test.go`, with two or three runs each. The old rule had never been measured on a narrow link, and did little there.
+
+**Not done: fewer copies for a client that stays.** Under attack every claim takes a second, so every client is wary and sends five. To stay with two seats for longer, a client would need to know that those are carrying its claims. Only time shows that, and liars could then add whatever it allows.
