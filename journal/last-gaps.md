@@ -25,3 +25,8 @@ Two of the four liars are silent and copy its envelopes. All processes are kille
 | `backups` | 8831 | Passed |
 | `bills` | 6301 | Passed. The bills and the ledger both had 1,694 claims, and 1,142 of the sponsor's |
 | `rescues` | 8831 | **P38** in both runs before the fix: 2 and 11 of some 13,000 calls |
+| `rescues` | 8831 | **P38** after it too, by 82 of 17,221 calls, on busier cores |
+| `rosters` | 8831 | **P38** alone, by 78 of 38,544 calls. Empty calls were as late. Its earlier run had only been cut off by a time limit |
+| `upgrade`, from 95d457b7 | 561196 | Passed, through the amendment too |
+| `liars` | 195256 | **P44** alone: after `chaos`, six operators took over 60 s to return. Starved honest leaders were deposed every 5 to 8 s, and 95 s had nine checkpoints |
+| `liars` | 195256 | Passed at 4415d87b, where slow votes no longer depose a leader. The slowest return still took 51 of the 60 s. The load differed too, so the cause of that breach is not proven |

@@ -20,8 +20,13 @@ The calls with a callback, such as `LookupAsync`, are still ended under the lock
 
 ## It came back for claims
 
-The plans `liars` and `rescues` broke P38 again on crowded cores, as a backlog drained. The check now times a plain timer beside its clients. That was at most 0.8 s late while claims were up to 4.9 s late, so the machine was not the whole cause.
+The plans `liars` and `rescues` broke P38 again on crowded cores, as a backlog drained. There were two causes.
 
-A claim now watches for the proof of its loss. It began and ended that watch on the caller's goroutine, under the shard's lock, and the old test's claim was of a kind that has none. The watches have a lock of their own now. `TestEveryWriteEndsThoughTheClientsLocksAreHeld` fails without it.
+**A lock.** A claim watches for the proof of its loss. It began and ended that watch on the caller's goroutine, under the shard's lock, and the old test's claim was of a kind that has no watch. The watches have a lock of their own now. `TestEveryWriteEndsThoughTheClientsLocksAreHeld` fails without it.
 
-That does not explain the late lookups and updates. The one overdue call whose stack was caught inside the client was ready to run, behind 624 other goroutines. In the worst ten seconds of another run, the process had 0.4 of a core.
+**The machine.** `rescues` still broke P38 after that fix, so the runs do not show what it gains. The check now makes empty calls beside its clients, which only wait for a deadline and then for half a second.
+In a run of `rosters`, 78 calls were over 3 s late, by up to 10.1 s. Empty calls were up to 9.1 s late, and at least 2.9 s within seconds of each of the 78. In the worst ten seconds of another run, the check's process had 0.4 of a core.
+
+A plain timer was a poor witness. It was at most 1.4 s late beside calls that were 7 s late, probably since Go runs a goroutine that a lone timer wakes ahead of those that are queued.
+
+**What is not shown.** None of these plans has been run on idle cores since. Two claims that were reading a history were about twice as late as the empty calls beside them.
