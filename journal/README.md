@@ -149,6 +149,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [at-the-full-rate](at-the-full-rate.md) | every workload on separate machines: readers who were blamed for the ledger's feed, what one shard carries, and what four bad leaders still do |
 | [beside-determined-liars](beside-determined-liars.md) | why four bad leaders had a landrush refused on idle processors, the eleven causes, and the siege that remains |
 | [the-whole-target](the-whole-target.md) | 40 million names, the landrush, liars and a wiped operator in one run; claims against shards, and lookups against mirrors |
+| [many-shards](many-shards.md) | one command for all of a machine's shards, warrants that renew themselves, and lookups that were refused for lack of cores |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size: each phase of a claim beside its limit, and what the machines did meanwhile |
 | [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes since 691265f4, timed in turn with that release |
