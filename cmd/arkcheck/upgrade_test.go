@@ -59,7 +59,8 @@ func TestARollingUpgradeUnderLoad(t *testing.T) {
 	o := options{seed: 1, rate: 40, out: t.Output(), arklab: buildArklab(t), record: filepath.Join(t.TempDir(), "record.jsonl")}
 	o.upgradeTo = buildNextRelease(t)
 	if err := o.run(t.Context(), nil); err != nil {
-		t.Fatal(err)
+		kept, _ := os.MkdirTemp("", "arkcheck-")
+		t.Fatal(err, "\nThe recording is kept in", kept, os.Rename(o.record, filepath.Join(kept, "record.jsonl")))
 	}
 	h, err := history.Read(o.record)
 	if err != nil {
