@@ -26,6 +26,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue at the desk |
 | [five-at-once](five-at-once.md) | no timers on liars: five seats in turn, lanes that are not waited for, and losers without a lookup |
 | [a-backlog-waits](a-backlog-waits.md) | why a desk keeps ten seconds of claims, and how five seats avoid bundling the same one |
+| [feeds](feeds.md) | pacing bundles for each peer, and a brake that liars cannot apply, in place of windows |
 | [flights](flights.md) | keeping a seat's own link from filling, which is not kept |
 | [whole-envelopes](whole-envelopes.md) | keeping a misdealt envelope from delaying every other claim |
 | [own-share](own-share.md) | Each seat gets only its own share of an envelope |

@@ -1,5 +1,7 @@
 # Admission: a queue is not lateness
 
+**The windows described here have given way to [feeds and a brake](feeds.md).**
+
 ## The problem
 
 A seat's window narrowed whenever its claims took over 1.2 s. Distance, a slow leader and a change of leader all do that with nothing queued anywhere, so the windows answered each by refusing a landrush: 45% of it while four leaders fell,

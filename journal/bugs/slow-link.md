@@ -6,7 +6,7 @@
 
 **The cause.** Seats took in claims by what nine operators had received. Liars can give receipts, so nothing held the load to what the ninth operator that really votes could carry, and its votes waited behind the bundles.
 
-**The fix.** Each seat has a [window](../../internal/core/lanes/window.go) of claims that are not yet certified. It narrows when they take longer than `Patience`, and the seat refuses at once what does not fit. That replaces the rule of stopping behind a late bundle, and a first cure that went by receipts.
+**The fix.** Each seat has a [window](../admission.md) of claims that are not yet certified. It narrows when they take longer than `Patience`, and the seat refuses at once what does not fit. That replaces the rule of stopping behind a late bundle, and a first cure that went by receipts.
 Liars keep to no window, so each operator holds its own receipts to a second one. `Behind` stays as a bound on memory.
 
 | In the simulator | Changes of view | Afterwards: 99th percentile, and claims with no answer |

@@ -141,7 +141,7 @@ func TestARepairIsLeftToALaterBundleOnlyIfThatCameInTime(t *testing.T) {
 	failBeside := func(next int) (bundled uint64) {
 		var report wire.Report
 		r.lanes.Complete(&report)
-		r.lanes.Decide(&wire.Block{Height: uint64(next - 5), Reports: []*wire.Report{r.Report(0, report)}}, 0)
+		r.lanes.Decide(&wire.Block{Height: uint64(next - 5), Reports: []*wire.Report{r.Report(0, report)}})
 		r.lanes.Receive(next, &wire.Bundle{Seat: next, Updates: updates})
 		r.bundled()
 		r.Pass(r.BackupAfter)

@@ -201,7 +201,7 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 	r.submit(owner, e)
 	var report wire.Report
 	r.lanes.Complete(&report)
-	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}}, 0)
+	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
 	r.Pass(r.BackupAfter)
 	if r.bundled(); len(owner.refusals) > 0 || len(greedy.refusals) != 3 { // Its last filler has made room.
 		t.Fatalf("the owner was refused for %v, and the greedy source for %v", owner.refusals, greedy.refusals)
@@ -230,7 +230,7 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
 		r.lanes.Hear(block.Reports[seat])
 	}
-	r.lanes.Decide(block, 0)
+	r.lanes.Decide(block)
 	r.lanes.Finished(0)
 	r.bundled()
 	if r.submit(c, e); r.bundled() != many {
@@ -253,7 +253,7 @@ func TestARepairWaitsForTheLogAndNotForTheClock(t *testing.T) {
 	}
 	var report wire.Report
 	r.lanes.Complete(&report)
-	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}}, 0)
+	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
 	if r.bundled() != 0 {
 		t.Fatal("the seat did not wait for the other receipts")
 	}

@@ -174,7 +174,6 @@ func TestAWideLaneCarriesItsRateInFullBundlesOnly(t *testing.T) {
 		r.Roster.Rules.ClaimBytes = c.rate
 		full := &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, c.items)}
 		r.Receive(1, full)
-		r.Window.easy = true
 		takes, _ := r.fare(r.bundles[full.Key()])
 		if served := int(time.Second / takes); served != c.perSecond {
 			t.Errorf("a lane of %d bytes a second carries %d bundles of %d, and not %d", c.rate, served, c.items, c.perSecond)

@@ -25,21 +25,23 @@ func (f *flow) add(now time.Duration, cost int) {
 
 // share returns the rate at which this operator serves a lane of claims.
 //
-// Liars keep to no window, and their bundles need only the five quickest honest operators. So they would take all that honest seats gave up
-// for a slow operator. While this seat holds back, no lane therefore gets more than the fifth busiest, for one of those five is honest. It
-// gets half of its rate all the same, or a few busy seats could hold each other down.
+// Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once the road is
+// three quarters full, or claims are late, no lane gets much more than the fifth busiest, for one of those five is honest. It gets half
+// of what the brake allows all the same, or a few busy seats could hold each other down.
 func (l *Lanes) share() int {
 	t := l.term
-	rate := Claims.Rate(t.Roster.Rules)
-	if l.Window.easy {
-		return rate
-	}
 	var flows [roster.MaxSeats]int
+	total := 0
 	for seat := range flows {
 		f := &l.roads[Claims].lanes[seat].flow
 		f.add(t.Now, 0)
-		flows[seat] = f.before
+		flows[seat] = max(f.before, f.cost)
+		total += flows[seat]
+	}
+	rate := Claims.Rate(t.Roster.Rules)
+	if total < Claims.Total(t.Roster)*3/4 && t.Now >= l.brake.lateUntil && l.brake.allowed > 0 {
+		return rate
 	}
 	slices.Sort(flows[:])
-	return min(max(flows[len(flows)-t.Size.OneHonest()], rate/2), rate)
+	return min(max(flows[len(flows)-t.Size.OneHonest()]*5/4, l.slowedRate()/2, 1), rate)
 }

@@ -11,19 +11,24 @@ import (
 )
 
 // Four liars keep their lanes full.
-func TestWhileASeatHoldsBackNoLaneGetsMoreThanTheFifthBusiest(t *testing.T) {
+func TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest(t *testing.T) {
 	const perTurn = 8
 	for name, c := range map[string]struct {
-		easy        bool
+		late        bool
 		fifth, want int // in a turn
-	}{"all is well": {true, 5, perTurn}, "it holds back": {false, 5, 5}, "nobody else sends": {false, 0, perTurn / 2}} {
+	}{
+		"nobody else sends": {false, 0, perTurn}, "a rush": {false, 4, 5},
+		"claims are late": {true, 4, 5}, "claims are late, and nobody else sends": {true, 0, perTurn / 2},
+	} {
 		r := newRig(t)
 		r.Roster.Rules.ClaimBytes = perTurn * r.envelope.Cost() * int(time.Second/r.BundleEvery)
-		r.Window.easy = c.easy
+		if c.late {
+			r.brake.lateUntil = world.Never
+		}
 		const warmUp, turns = 300, 100
 		served := 0
 		for turn := range warmUp + turns {
-			for seat, count := range []int{0, perTurn, perTurn, perTurn, perTurn, c.fifth} {
+			for seat, count := range append([]int{0, perTurn, perTurn, perTurn, perTurn}, slices.Repeat([]int{c.fifth}, 8)...) {
 				if count > 0 {
 					r.Receive(seat, &wire.Bundle{Seat: seat, Number: uint64(turn), Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, count)})
 				}

@@ -3,7 +3,6 @@ package lanes
 import (
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -27,7 +26,7 @@ type demands struct {
 func (l *Lanes) demandWhole(seat int) {
 	t := l.term
 	if t.Now >= l.demands.until[seat] {
-		l.demands.from[seat] = t.Now + t.Patience
+		l.demands.from[seat] = t.Now + t.Patience/2
 	}
 	l.demands.until[seat] = t.Now + wholeFor
 }
@@ -40,19 +39,6 @@ func (l *Lanes) Whole() (seats roster.Set) {
 		}
 	}
 	return seats
-}
-
-// Pulse takes a peer's word on the lanes from which it wants whole envelopes.
-func (l *Lanes) Pulse(peer int, p *wire.Pulse) { l.demands.ofPeers[peer] = p.Whole }
-
-// wantingWhole returns the peers that are owed whole envelopes from a seat's lane.
-func (l *Lanes) wantingWhole(seat int) (peers roster.Set) {
-	for peer := range int(l.term.Size) {
-		if l.owesWhole(peer, seat) {
-			peers |= world.One(peer)
-		}
-	}
-	return peers
 }
 
 // demanding counts the seats that want whole envelopes from a lane, this one included.
@@ -84,8 +70,23 @@ func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
 
 // spurns reports whether a bundle has been cut, although its lane must bring whole envelopes. Nine must have asked for
 // those, so that an honest sender has heard five.
-func (l *Lanes) spurns(m *wire.Bundle) bool {
+func (l *Lanes) spurns(m *wire.Bundle) bool { return l.spurnsAfter(m, 0) }
+
+func (l *Lanes) spurnsAfter(m *wire.Bundle, grace time.Duration) bool {
 	now := l.term.Now
-	inForce := now >= l.demands.from[m.Seat] && now < l.demands.until[m.Seat]
+	inForce := now >= l.demands.from[m.Seat]+grace && now < l.demands.until[m.Seat]
 	return inForce && l.demanding(m.Seat) >= l.term.Size.Quorum() && !l.isWhole(m)
+}
+
+// spurnsCopy is spurns for a copy. The holders have nothing better of a bundle that they took before their own demands began.
+func (l *Lanes) spurnsCopy(m *wire.Bundle) bool { return l.spurnsAfter(m, l.term.Patience/2) }
+
+// sheds reports whether a bundle that waits for its receipt must be dropped, since it would be spurned if it came now. A liar
+// could otherwise keep a queue of misdealt slips, which would hold up every block for seconds more.
+func (l *Lanes) sheds(b *Bundle) bool {
+	if b.Seat == l.term.Self || !l.spurns(b.Hand.Bundle) {
+		return false
+	}
+	l.term.Missed, b.Hand.dealt = l.term.Missed.With(b.Seat), false
+	return true
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // CameAt tells the node when the votes or the block that it is about to Receive were read from their socket. The votes which they
@@ -13,6 +14,13 @@ func (n *Node) CameAt(at time.Duration) {
 		w.Time(world.Inbox, at)
 		w.Cause = at
 	}
+}
+
+// ReceiveRead is Receive for a message that was read from its socket at some time.
+func (n *Node) ReceiveRead(at time.Duration, from int, m wire.Message) {
+	n.world.Read = at
+	n.Receive(from, m)
+	n.world.Read = 0
 }
 
 // A decision is a block whose winners have yet to be certified.

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -55,6 +56,8 @@ type World struct {
 	// Cause is when the votes or the block that the log was last given were read from their socket, or 0 if it has had a
 	// turn since. The log casts a vote as it takes the message that calls for one.
 	Cause time.Duration
+	// Read is when the message that is being received was read from its socket, or 0 if the Env has not said.
+	Read time.Duration
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
 	// Gone holds the peers that have closed every connection to this operator, as a process does that is killed.
@@ -124,6 +127,12 @@ func (w *World) Begin() bool {
 	return w.err == nil
 }
 
+// Clock returns the time, which late in a long turn is well after Now.
+func (w *World) Clock() time.Duration { return w.env.Now() }
+
+// Came returns when the message of the present turn was read from its socket.
+func (w *World) Came() time.Duration { return cmp.Or(w.Read, w.Now) }
+
 // Fail stops the core for good, unless err is nil.
 func (w *World) Fail(err error) {
 	if w.err == nil {
@@ -190,9 +199,12 @@ func (w *World) MayRecap(seat int) bool { return w.Reached(w.help[seat].Next(0))
 
 // Help sends a peer something that it has missed, of about so many bytes.
 func (w *World) Help(seat int, m wire.Message, bytes int) {
-	w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
+	w.Charge(seat, bytes)
 	w.Send(One(seat), m)
 }
+
+// Charge counts help that leaves by another way.
+func (w *World) Charge(seat, bytes int) { w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes)) }
 
 // Draw picks so many peers out of a set, at random. If they took turns, liars could see to it that whoever needs help
 // always asks one of them.

@@ -105,7 +105,7 @@ func TestRushBesideADistantOperator(t *testing.T) {
 	})
 }
 
-// The same with 400 ms, at which a landrush needs more than the windows' first size, and claims take longer than Leeway allows for.
+// The same with 400 ms, at which claims take longer than FinishWithin allows for.
 func TestRushBesideAMoreDistantOperator(t *testing.T) {
 	rushBesideAMoreDistantOperator(t, usual(13, followers))
 }

@@ -16,8 +16,8 @@ var dealing = []mutation{
 	{"believing a peer that has sent a false share", "fold/open.go", theAttack("WithFalseSharesCostsOneRoundOfProofs"), []string{"f.caught|found.liars", "f.caught"}},
 	{"asking for paths only once", "fold/doubts.go", theAttack("WithAMisdealtEnvelopeWhilePathsAreLost"), []string{"t.Now >= j.askAgain", "j.asked == nil"}},
 	{"taking a spoilt envelope for the true one", "desk/items.go", theAttack("ByRushingASpoiltCopyToEverySeat"), []string{"first.envelope.Digest() != e.Digest()", "false"}},
-	{"taking slips from a lane that misdeals", lanesGo, theAttack("ByMisdealingInALiarsLane"), []string{"if l.spurns(m) {", "if false {"}},
-	{"sending slips to peers that want whole envelopes", lanesGo, theAttack("ByMisdealingAtAnHonestSeat"), []string{"t.Live & l.wantingWhole(t.Self)", "roster.Set(0)", "l.copyFor(peer, b)", "b.Hand.CopyFor(peer)"}},
+	{"taking slips from a lane that misdeals", "lanes/whole.go", theAttack("ByMisdealingInALiarsLane"), []string{"return l.spurnsAfter(m, 0)", "return false"}},
+	{"sending slips to peers that want whole envelopes", "lanes/whole.go", theAttack("ByMisdealingAtAnHonestSeat"), []string{"return l.demands.ofPeers[peer].Has(seat) &&", "return false &&"}},
 	{"no fine for a misdealt envelope", "node/term.go", theAttack("ByFillingALaneWithMisdealtEnvelopes"), []string{"t.lanes.Fine(it)", "_ = it"}},
 }
 

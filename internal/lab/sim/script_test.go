@@ -35,12 +35,14 @@ func play(t *testing.T, s setting, script func(w *world)) {
 	perform(t, s, script)
 }
 
+var scripted = flag.Uint64("world", 1, "the seed of the world in which scripts are played")
+
 func perform(t *testing.T, s setting, script func(w *world)) {
 	var trace io.Writer
 	if *traced {
 		trace = os.Stdout
 	}
-	w, finished := newWorld(1, trace), false
+	w, finished := newWorld(*scripted, trace), false
 	result := w.run(func() {
 		w.found(s)
 		w.network.latency = 20 * ms

@@ -1,0 +1,141 @@
+package lanes
+
+import (
+	"math"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A brake holds this seat's lane to what the registry finishes, while an operator that it needs is overloaded.
+//
+// Every operator opens every claim, and beside four liars each certificate needs the slowest honest one. Claims that came faster
+// than it can open them would wait for longer and longer. That shows as claims that are late to be finished once they are due.
+//
+// Liars can make them late too, by keeping bundles back and by misdealing, and fewer honest claims would then help nobody. But an honest
+// operator knows when it has been held up so, and says that it is hindered. While anybody says so, claims may take hinderedFactor times as
+// long. So liars can release the brake, which matters only beside a fifth fault, and cannot apply it. See journal/feeds.md.
+type brake struct {
+	backlog []due // oldest first
+	cost    int   // of the backlog
+	// lately is the cost that has been finished, fading over the time that a claim may take from its lane to its certificate.
+	lately  float64
+	fadedAt time.Duration
+	// trusted is how much may be under way while nothing is late. It grows by what is finished in time, and shrinks for what is not.
+	trusted int
+	// allowed is the part of its rate that a lane may have.
+	allowed float64
+	pace    world.Pace // of this seat's lane, at that rate
+
+	doubts        uint64 // as last counted
+	hinderedUntil time.Duration
+	hindered      roster.Set // the peers that say so
+	// lateUntil is how long it is remembered that claims have been late, for whatever cause.
+	lateUntil                   time.Duration
+	strainedUntil, swampedUntil time.Duration
+}
+
+// A due is some claims of a bundle that the log has made due, and that the registry has yet to finish.
+type due struct {
+	cost   int
+	height uint64
+	at     time.Duration
+}
+
+const (
+	hinderedFactor = 4
+	// A lane keeps this part of its rate between two bundles, or one of them would keep it shut for long after the backlog had gone.
+	leastAllowed = 1.0 / 16
+)
+
+// noteDue takes some items of a bundle that the last block has made due.
+func (l *Lanes) noteDue(b *Bundle, count int) {
+	cost := count * seal.SignatureCost
+	if b.Bundle != nil {
+		if cost = b.Cost() * count / b.Len(); b.Class() == Updates {
+			return
+		}
+	}
+	l.brake.backlog, l.brake.cost = append(l.brake.backlog, due{cost, l.height, l.term.Now}), l.brake.cost+cost
+}
+
+// Hindered reports whether this operator's fold has lately waited for proofs, or for a bundle although its link had room.
+func (l *Lanes) Hindered() bool { return l.term.Now < l.brake.hinderedUntil && !l.isJammed() }
+
+func (l *Lanes) noteHindrance() {
+	t, k := l.term, &l.brake
+	waits := t.Counters.Doubts != k.doubts
+	for _, b := range l.missing {
+		waits = waits || b.search != nil && b.dueAt != 0 && t.Now > b.dueAt+t.QueueAim
+	}
+	if k.doubts = t.Counters.Doubts; waits {
+		k.hinderedUntil = t.Now + t.ResumeAfter
+	}
+}
+
+// Finished takes the height up to which the registry has finished the log, and sets the brake.
+func (l *Lanes) Finished(height uint64) {
+	t, k := l.term, &l.brake
+	within, toBeDue := t.FinishWithin+l.beyondEarth(), 2*t.FetchAfter
+	if len(k.backlog) > 0 && t.Now > k.backlog[0].at+within {
+		k.lateUntil = t.Now + t.ResumeAfter
+	}
+	if l.noteHindrance(); l.Hindered() || k.hindered&t.Live != 0 {
+		within *= hinderedFactor
+	}
+	road := Claims.Total(t.Roster)
+	usual := world.AmountIn(within, road)
+	k.lately, k.fadedAt = k.lately*math.Exp(-float64(t.Now-k.fadedAt)/float64(toBeDue+within)), t.Now
+	for len(k.backlog) > 0 && k.backlog[0].height <= height {
+		d := k.backlog[0]
+		k.backlog, k.cost = k.backlog[1:], k.cost-d.cost
+		if took := t.Now - d.at; took > within {
+			counts := float64(d.cost) * float64(toBeDue+within) / float64(toBeDue+took)
+			k.lately, k.trusted = k.lately+counts, max(min(k.trusted, usual)-d.cost+int(counts), 0)
+		} else {
+			k.lately, k.trusted = k.lately+float64(d.cost), k.trusted+d.cost
+		}
+	}
+
+	// The registry may have under way what it finishes in the time that a claim may take, and a little more with which to grow.
+	room := int(k.lately) + road/6
+	late := len(k.backlog) > 0 && t.Reached(k.backlog[0].at+within)
+	if !late {
+		room = max(room, min(k.trusted, usual))
+	}
+	// While all is well, what is not yet due counts as if the log took its usual time. So the lanes flow on through a change of leader.
+	k.allowed = min(float64(max(room-k.cost, 0))/float64(world.AmountIn(toBeDue, road)+1), 1)
+	if wary := late || k.trusted < road; wary && k.cost+l.undecidedCost() >= room {
+		k.allowed = 0
+	}
+	if l.isJammed() || len(k.backlog) > 0 && t.Now > k.backlog[0].at+max(within, 2*t.FinishWithin) {
+		k.swampedUntil = t.Now + t.FetchAfter
+	}
+	if late || l.feedsAreBehind() {
+		k.strainedUntil = t.Now + t.FetchAfter
+	}
+}
+
+// slowedRate returns the rate that the brake leaves a lane of claims.
+func (l *Lanes) slowedRate() int {
+	return max(int(float64(Claims.Rate(l.term.Roster.Rules))*max(l.brake.allowed, leastAllowed)), 1)
+}
+
+// isBraked reports whether this seat's next bundle of claims must wait for the brake.
+func (l *Lanes) isBraked() bool {
+	k := &l.brake
+	return k.allowed == 0 || k.allowed < 1 && !l.term.Reached(k.pace.Next(0))
+}
+
+// Allowed returns the cost of claims that the brake lets this seat bundle in a second.
+func (l *Lanes) Allowed() int {
+	return int(float64(Claims.Rate(l.term.Roster.Rules)) * l.brake.allowed)
+}
+
+// Strained reports whether this seat's claims are being held back by more than its lane's rate.
+func (l *Lanes) Strained() bool { return l.term.Now < l.brake.strainedUntil }
+
+// Swamped reports whether this operator is so far behind that a claim would do better at another seat.
+func (l *Lanes) Swamped() bool { return l.term.Now < l.brake.swampedUntil }

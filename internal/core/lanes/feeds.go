@@ -1,0 +1,175 @@
+package lanes
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// A feed is this operator's flow of claims to one peer: its own bundles, and the copies that the peer has asked for.
+//
+// Votes share the links with bundles, and no router lets them pass. If bundles were sent as fast as they are made, a narrow
+// link would gather a queue, and its votes would be late enough to depose any leader. So the peer acknowledges what comes,
+// and only a window of it may be on the way. The window follows the round trip, as in FAST TCP (Wei, Jin, Low and Hegde,
+// 2006). A peer that acknowledges late or never slows nothing but its own feed. See journal/feeds.md.
+type feed struct {
+	waiting  []unsent // oldest first
+	flight   []unacknowledged
+	inFlight int // its cost
+	window   int // 0 stands for the widest
+	trips    gauge
+	queuedAt time.Duration // when those last showed more of a queue than is aimed at
+	settled  uint64        // the height of the peer's checkpoint
+	pace     world.Pace    // spreads a window over a round trip, or one that is smaller than a bundle would hold nothing back
+
+	// This is the other direction: the last bundle that has come from the peer, unless that has been acknowledged.
+	got            *wire.Got
+	gotAt, nextGot time.Duration
+}
+
+type unsent struct {
+	*Bundle
+	since time.Duration
+}
+
+type unacknowledged struct {
+	*Bundle
+	sent time.Duration
+}
+
+// widest returns the window with which a feed holds nothing back, even while the lane is full and copies flow beside it.
+func (l *Lanes) widest(f *feed) int {
+	t := l.term
+	return world.AmountIn(t.FetchAfter+cmp.Or(f.trips.distance, t.FetchAfter), Claims.Rate(t.Roster.Rules))
+}
+
+// narrowest returns the least window, by which any window also grows in a round.
+func (l *Lanes) narrowest() int {
+	return max(world.AmountIn(l.term.BundleEvery/2, Claims.Rate(l.term.Roster.Rules)), 1)
+}
+
+// mayFeed reports whether a peer's window has room. A bundle or its acknowledgement may have been lost, so none is awaited
+// for longer than LaneQueue. The peer may as well have paused, so the window then begins again from the least.
+func (l *Lanes) mayFeed(peer int) bool {
+	t, f := l.term, &l.feeds[peer]
+	for f.inFlight >= cmp.Or(f.window, l.widest(f)) {
+		if !t.Reached(f.flight[0].sent + t.LaneQueue) {
+			return false
+		}
+		f.land(1)
+		f.window = l.narrowest()
+	}
+	return t.Reached(f.pace.Next(t.BundleEvery))
+}
+
+// fed notes that a peer has been sent a bundle of claims, or a copy of one.
+func (l *Lanes) fed(peer int, b *Bundle) {
+	t, f := l.term, &l.feeds[peer]
+	for len(f.flight) > 0 && f.flight[0].sent+2*t.LaneQueue < t.Now {
+		f.land(1)
+	}
+	spread := (f.trips.distance + t.QueueAim/4) * time.Duration(b.Cost()) / time.Duration(cmp.Or(f.window, l.widest(f)))
+	f.pace.Spend(t.Now, min(spread, f.trips.distance+t.FetchAfter))
+	f.flight, f.inFlight = append(f.flight, unacknowledged{b, t.Clock()}), f.inFlight+b.Cost()
+}
+
+// land takes the oldest bundles out of the flight, and returns their cost.
+func (f *feed) land(count int) (cost int) {
+	for _, b := range f.flight[:count] {
+		cost += b.Cost()
+	}
+	f.flight, f.inFlight = f.flight[count:], f.inFlight-cost
+	return cost
+}
+
+// Got takes a peer's acknowledgement. It stands for all earlier bundles too, so one that waits for a lost packet holds up no others.
+//
+// The round trip is timed between the sockets. A busy loop at either end makes no vote late on the link, and must not narrow the window.
+func (l *Lanes) Got(peer int, m *wire.Got) {
+	t, f := l.term, &l.feeds[peer]
+	at := slices.IndexFunc(f.flight, func(b unacknowledged) bool { return b.key == m.Key })
+	if at < 0 {
+		return
+	}
+	f.trips.add(t.Now, max(t.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1))
+	window, queue, aim := cmp.Or(f.window, l.widest(f)), f.trips.queue(), t.QueueAim/2
+	if queue > aim {
+		f.queuedAt = t.Now
+	}
+	if queue > t.QueueAim { // Room that was never used would put the effect off for rounds.
+		window = min(window, f.inFlight)
+	}
+	// In one round the window moves to what would have left the queue at its aim, and grows by its least size besides. That
+	// evens out the feeds that share a link, and keeps this one flowing while the delay has some other cause.
+	least := l.narrowest()
+	haste := min(float64(f.trips.distance+aim)/float64(max(f.trips.distance+queue, 1)), 2)
+	// With next to no queue it doubles instead, so that a link which has mended is soon used again.
+	if landed := f.land(at + 1); queue < aim/3 && t.Now > f.queuedAt+f.trips.distance+t.QueueAim {
+		window, f.pace = window+landed, world.Pace{}
+	} else {
+		window += int(float64(min(landed, window)) * (haste - 1 + float64(least)/float64(window)))
+	}
+	f.window = min(max(window, least), l.widest(f))
+}
+
+// acknowledge notes that a bundle, or a copy, has come from a peer.
+func (l *Lanes) acknowledge(peer int, m *wire.Bundle) {
+	if classOf(m) == Claims {
+		f := &l.feeds[peer]
+		f.got, f.gotAt = &wire.Got{Key: m.Key()}, l.term.Came()
+	}
+}
+
+// serveFeeds acknowledges what has come, and sends each peer what its window has room for. Copies go first, since the peer's fold waits for those.
+//
+// A bundle that has long waited for receipts is passed over, or a peer that had fallen behind would get every bundle too late for its receipt
+// to count. So is one that the peer's checkpoint has left behind.
+func (l *Lanes) serveFeeds() {
+	t := l.term
+	for peer := range int(t.Size) {
+		f := &l.feeds[peer]
+		if f.got != nil && t.Reached(f.nextGot) {
+			f.got.Held = uint16(min((t.Clock() - f.gotAt).Milliseconds(), math.MaxUint16))
+			t.Send(world.One(peer), f.got)
+			f.got, f.nextGot = nil, t.Now+t.BundleEvery*3/2
+		}
+		f.waiting = slices.DeleteFunc(f.waiting, func(b unsent) bool {
+			stale := t.Now > b.since+2*t.LaneQueue && !b.allAssured()
+			needless := b.dropped || b.allDue() && b.until <= f.settled
+			return stale || needless || !t.Live.Has(peer)
+		})
+		for len(l.wanted[peer]) > 0 && l.mayFeed(peer) && t.MayHelp(peer) {
+			l.serveCopy(peer)
+		}
+		for len(f.waiting) > 0 && l.mayFeed(peer) {
+			b := f.waiting[0].Bundle
+			f.waiting[0], f.waiting = unsent{}, f.waiting[1:]
+			l.fed(peer, b)
+			l.deal(peer, b)
+		}
+	}
+}
+
+func (l *Lanes) deal(peer int, b *Bundle) {
+	if l.owesWhole(peer, b.Seat) {
+		l.term.Send(world.One(peer), b.Bundle)
+	} else {
+		l.term.Deal(world.One(peer), b.Bundle)
+	}
+}
+
+// isOnItsWay reports whether a peer that asks for a bundle is about to get it at first hand. If the bundle waits and needs no more receipts,
+// it is taken out of the feed instead, and a copy goes in its place.
+func (l *Lanes) isOnItsWay(peer int, b *Bundle) bool {
+	f := &l.feeds[peer]
+	at := slices.IndexFunc(f.waiting, func(u unsent) bool { return u.Bundle == b })
+	if at >= 0 && b.allAssured() {
+		f.waiting = slices.Delete(f.waiting, at, at+1)
+		return false
+	}
+	return at >= 0 || b.Seat == l.term.Self && slices.ContainsFunc(f.flight, func(u unacknowledged) bool { return u.Bundle == b })
+}

@@ -1,0 +1,91 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/roster"
+)
+
+// holdups is what an operator knows of the feeds that are behind: which of its own the desk must wait for, and whether those of its
+// peers are held up by its link. A liar can always let its own feed fall behind, so a feed counts only as far as a quorum needs it.
+type holdups struct {
+	// gauge times this seat's bundles until their ninth receipts. Liars can make that shorter, but no longer than some honest operator's.
+	gauge gauge
+	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine.
+	quickest roster.Set
+	// doubting is the time for which the desk has waited on account of doubts, of which it last did at doubtedAt.
+	doubting  world.Pace
+	doubtedAt time.Duration
+	// jammed holds the peers that say that their bundles are held up on the way here.
+	jammed roster.Set
+}
+
+// feedsAreBehind reports whether this seat's claims are waiting for a peer's link. More bundles would only wait behind them, whereas claims
+// that stay at the desk take their turns fairly.
+//
+// That is so if one of the quickest nine is behind, and receipts are late. A liar is among those only while it is quicker than some
+// honest operator. Liars can also give prompt receipts that mark nothing good, and so leave claims in doubt until a slow operator's come.
+func (l *Lanes) feedsAreBehind() bool {
+	t, inDoubt := l.term, false
+	for peer := range t.Live.Seats() {
+		f := &l.feeds[peer]
+		var overdue *Bundle
+		if len(f.flight) > 0 && t.Now > f.flight[0].sent+f.trips.distance+t.FetchAfter {
+			overdue = f.flight[0].Bundle
+		}
+		if l.quickest.Has(peer) && (len(f.waiting) > 0 && l.Queue() > t.QueueAim/2 || overdue != nil && !overdue.Carried(t.Size)) {
+			return true
+		}
+		for _, b := range f.waiting {
+			inDoubt = inDoubt || t.Now > b.since+t.QueueAim && b.Carried(t.Size) && b.isInDoubt(t.Size)
+		}
+	}
+	return inDoubt && l.mayAwaitDoubts()
+}
+
+// isInDoubt reports whether a bundle of this seat's has a claim that the receipts so far have neither made sure nor ruled out.
+func (b *Bundle) isInDoubt(size roster.Size) bool {
+	return !b.allAssured() && b.Assured.With(b.Due).With(b.ruledOut(size)).Len() < b.key.Count
+}
+
+// mayAwaitDoubts reports whether the seat may hold its claims back for longer on account of doubts, and charges it for the time since it last did.
+// A mob can spoil envelopes so that they need a liar's receipt, and the liar can pose as a slow link. So that may cost an eighth of the time at most.
+func (l *Lanes) mayAwaitDoubts() bool {
+	const oneIn, saved = 8, 5 * time.Second
+	t := l.term
+	if t.Now < l.doubting.Next(oneIn*saved) {
+		return false
+	}
+	l.doubting.Spend(t.Now, oneIn*min(t.Now-l.doubtedAt, t.QueueAim))
+	l.doubtedAt = t.Now
+	return true
+}
+
+// Jammed returns, for this operator's pulse, the peers on the way to which its bundles meet a longer queue than on the way to most.
+// A queue on its own link is not theirs.
+func (l *Lanes) Jammed() (peers roster.Set) {
+	t := l.term
+	var queues [roster.MaxSeats]time.Duration
+	for peer := range t.Live.Seats() {
+		if f := &l.feeds[peer]; len(f.waiting) > 0 {
+			queues[peer] = max(f.trips.queue(), t.Now-f.waiting[0].since)
+		} else if t.Now < f.trips.readAt+t.Patience {
+			queues[peer] = f.trips.queue()
+		}
+	}
+	sorted := queues
+	slices.Sort(sorted[:t.Size])
+	for peer := range t.Live.Seats() {
+		if queues[peer] > sorted[t.Size/2]+t.QueueAim/4 {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// isJammed reports whether so many peers find this operator's link full that several of them are honest.
+func (l *Lanes) isJammed() bool {
+	return l.jammed.Len() >= max(l.term.Size.Quorum()-2, l.term.Size.OneHonest())
+}

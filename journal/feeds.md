@@ -1,0 +1,47 @@
+# Feeds and a brake, in place of windows
+
+## The problem
+
+At full size a seat's window sawed between 100 and 5,000 claims while links and cores were idle, so a backlog never drained. Its gauge timed receipts, which wait for a busy loop, a disk and a lane as well as for a link. With the seat's window simply ignored, `bad-leader` went from a median of 3.9 s to 2.2, and every traced claim had an outcome. But fixed lanes collapse in the simulator once one needed operator has half a link.
+
+One controller had two jobs, and liars could move its signal for both. So it is now two.
+
+| Job | Rule | What liars can do with it |
+|---|---|---|
+| Keep votes prompt on a link | A *feed* for each peer, with a window that the peer acknowledges, timed between the sockets | Slow their own feeds |
+| Keep an overloaded operator's backlog short | A *brake* on the seat's own lane, while due claims are late and nobody has been held up by liars | Release it |
+| Keep liars from taking what is given up | In a rush no lane gets more than 5/4 of the fifth busiest | Have a quarter more than the busiest honest seat |
+
+A leader has no say in any of them, so lanes flow on through a change of view with no special rule.
+
+## What failed
+
+The figures are from the simulator's rushes, of one seed each, unless they say otherwise.
+
+| Design | Result |
+|---|---|
+| A rate for each peer, steered by how late its pulses came | The news took 0.9 s. The queue on a halved link swung up to 0.7 s, and leaders fell |
+| A road whose rate halves for each 0.7 s of lateness | 60,000 claims were due before it bit, and then it stayed shut for 12 s |
+| The brake on the whole road, at every receiver | **At full size it was worse than no control.** Doubts and withheld bundles made the fold late, so the road was shut every other second. Honest lanes, which need every honest receipt, then got 200 claims a second, and liars' 1,200 |
+| Dropping a bundle from a feed once nine had it | The laggard's requests waited for the same window, timed out, and fetched each bundle twice |
+| Waiting 4 s for a bundle that might be in a feed | Longer than `ResumeAfter`, so a laggard leapt for ever. Liars could trigger it too |
+| Sending first the bundles that are in doubt | The slow operator's fold starved, and it leapt again and again |
+| No expiry of the window when a peer is silent | Three windows piled up on a paused peer's link |
+| The cap on the busiest lanes at all times | After a pause, a seat that served three cities was held to 3,500 claims a second on a half empty road |
+| Cutting a lane whose bundles must be fetched | Not built. A holder cannot tell four shunned operators from four liars who frame an honest lane |
+| Sending nothing to a seat that gives no receipts | Not built. A liar would give receipts that mark nothing good. One that acknowledges nothing does get next to nothing |
+
+## What it gains
+
+- On a halved link the queue's median is 140 to 157 ms over three seeds, with 9,800 claims a second saved.
+- Whole envelopes go out only when five operators ask. Before, liars drew 3.6 MB/s of bundles each from an honest seat at full size, where an honest peer got 1.7.
+- A lane that misdeals loses its queued slips after 0.6 s. Before, they kept every block in doubt for as long as the queue lasted.
+
+## What it costs, and what is left
+
+- Each peer is sent up to 33 small messages a second more.
+- **An operator that is not needed is not waited for.** After five had paused, three stayed 1 to 4 s behind for 10 s or more, on links with a tenth to spare. They refuse clients who will not wait meanwhile.
+- **Beside an operator that is short of cores, the registry still collapses at full size.** In one run of a late draft, two honest hosts withheld 2.4 and 3.1 cores, and the fold was 8 s late. While liars hinder somebody, the brake lets 3.2 s of claims pile up before it acts, and it then stayed shut for 10 s.
+- A mob that spoils envelopes, with a liar who poses as a slow link, can stop a seat for 5 s, and then for an eighth of the time.
+- A route that grows 100 ms longer passes for a queue for 40 s.
+- A mob can still make every lane's envelopes whole, by misdealing once at each seat.
