@@ -229,13 +229,15 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 		prefixes = append(prefixes, ask.Names...)
 	}
 	w.endorsed.Warm(len(prefixes), func(i int) cert.Prefix { return prefixes[i] }) // In a rush each lookup would wait for memory.
+	found := make([]cert.Exception, 0, 256)                                        // likewise
 	for ask := range q.Asks {
 		for position, prefix := range q.Asks[ask].Names {
 			if version := w.beyond(s.Checkpoint, prefix); version > 0 {
-				s.Exceptions = append(s.Exceptions, cert.Exception{Ask: ask, Position: position, Version: version})
+				found = append(found, cert.Exception{Ask: ask, Position: position, Version: version})
 			}
 		}
 	}
+	s.Exceptions = append(s.Exceptions, found...)
 	return w.roster, w.roster != 0 && s.Roster >= w.handover
 }
 
@@ -271,9 +273,12 @@ func (w *Witness) horizonBeyond(checkpoint uint64) uint64 {
 
 // NamesBehind returns the endorsed names that have the prefix of one of a statement's exceptions, each once.
 func (w *Witness) NamesBehind(s *cert.Statement, q *cert.Question) (names []record.NameHash) {
+	if len(s.Exceptions) == 0 {
+		return nil
+	}
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	listed := map[cert.Prefix]bool{}
+	names, listed := make([]record.NameHash, 0, len(s.Exceptions)), make(map[cert.Prefix]bool, len(s.Exceptions))
 	for _, x := range s.Exceptions {
 		if prefix := q.Asks[x.Ask].Names[x.Position]; !listed[prefix] {
 			listed[prefix] = true
