@@ -36,10 +36,10 @@ type Work struct {
 }
 
 // The rest of an operator's work cannot be run apart from a registry. These are its times in profiles of real operators, as multiples of
-// the time of a signature by the library there, so that they follow the speed of the machine. See journal/operator-check.md and headroom.md.
+// the time of a signature by the library there, so that they follow the speed of the machine. See journal/operator-check.md, headroom.md and the-way-out.md.
 const (
 	restOfClaim, restOfUpdate, restOfRival = 1.5, 2.5, 3.4
-	loopOfClaim, loopOfRival               = 0.5, 0.7 // the part of that which the core's one goroutine does, when clients hedge
+	loopOfClaim, loopOfRival               = 0.4, 0.7 // the part of that which the core's one goroutine does, when clients hedge
 
 	// baseCores is for the votes and the kernel, which do not grow with the writes. At most a usableShare of the processor may be in use.
 	// A backlog drains only on the cores that are spare, so no more than an advisedShare should be.
