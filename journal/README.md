@@ -34,6 +34,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
 | [the-loop](the-loop.md) | what an operator's one loop spends on a write, the end of a window, and proposals by reference |
 | [off-the-loop](off-the-loop.md) | halving the loop's time for a claim, what each hostile write costs, and the default rates |
+| [the-way-out](the-way-out.md) | outcomes beside the loop, fewer bytes and packets to mirrors, and votes that waited for a time in which the loop had no core |
 | [headroom](headroom.md) | what a write costs an operator, what stops one shard, and why our own code for curves is a switch |
 | [bytes-by-message](bytes-by-message.md) | where the bytes between operators go at the full rates, and briefs in place of proposals by reference |
 | [lost-packets](lost-packets.md) | forward error correction between operators, for when a quorum has no voter to spare |
