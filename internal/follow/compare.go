@@ -94,7 +94,8 @@ func (s *Source) Ask() {
 	s.send(request)
 }
 
-// Take must be given each list that arrives. Its error is that of Follower.Take.
+// Take must be given each list that arrives. Its error is that of Follower.Take. An announced change of another branch means nothing
+// without those before it, so a list that is refused does not count as shown.
 func (s *Source) Take(m *wire.Rosters) error {
 	s.mu.Lock()
 	request := s.comparison.Again(m)
@@ -104,7 +105,7 @@ func (s *Source) Take(m *wire.Rosters) error {
 		return nil
 	}
 	err := s.follower.Take(m)
-	if v := s.follower.Verifier; len(m.Changes) > 0 {
+	if v := s.follower.Verifier; err == nil && len(m.Changes) > 0 {
 		last := m.Changes[len(m.Changes)-1].Record.Version
 		s.mu.Lock()
 		s.shown = v.RosterAt(min(last, v.Roster().Version()))

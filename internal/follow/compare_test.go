@@ -115,3 +115,22 @@ func TestASourceShowsUpAForgedBranchThatIsLongerThanTheTrueOne(t *testing.T) {
 		t.Errorf("the fork gives %v", err)
 	}
 }
+
+// An operator announces each change by itself, and one that follows another branch says nothing to a Verifier without the change before it.
+func TestASourceShowsUpAForgedBranchAfterALaggardHasAnnouncedTheTrueOne(t *testing.T) {
+	c := clitest.NewCeremony()
+	mirror, laggard := knowing(rival(c, 2)), knowing(c.V)
+	var request *wire.GetRosters
+	source := follow.Of(mirror).Source(func(m wire.Message) { request = m.(*wire.GetRosters) })
+	ask := func() {
+		clitest.Must(0, source.Exchange(func() (wire.Message, error) { return follow.Of(laggard).Reply(request), nil }))
+	}
+	ask()
+	for _, change := range amended(c, 2).Changes(1) {
+		clitest.Must(0, laggard.Follow(change))
+		_ = source.Take(&wire.Rosters{Changes: []*cert.Certified{change}})
+	}
+	if ask(); !errors.Is(mirror.Forked(), cert.ErrForked) {
+		t.Error("the mirror goes on with the forged branch")
+	}
+}
