@@ -50,6 +50,9 @@ const (
 	// longRest is how many times as long a name must have rested to be updated by a source that is resting. Owners may share their
 	// address with a mob.
 	longRest = 1 << 12
+	// partForFirsts lets four liars leave repairs for a quarter of what a seat has left. That is the share of its lane which repairs get, so
+	// those are bundled before a mob can have spent the rest.
+	partForFirsts = 16
 )
 
 // savedPart is the part of a day's bytes that a lane can save up: for claims, enough for nine seats to take 40 million at once.
@@ -103,11 +106,16 @@ func (b *Budget) Left(seat int, kind Kind) int64 {
 // Overdrawn reports whether a bundle's lane has added more than its budget.
 func (b *Budget) Overdrawn(m *wire.Bundle) bool { return b.Left(m.Seat, kindOf(m)) < 0 }
 
+// unspent returns what one of this seat's lanes will have left once the fold has charged what it has sent.
+func (b *Budget) unspent(kind Kind) int64 {
+	return b.Left(b.self, kind) - int64(b.sent[0][kind]+b.sent[1][kind])
+}
+
 // scarcity returns the rule's k for one of this seat's lanes. That is 0 while half is left, and infinite when nothing is. A little is
 // kept back for repairs, which cannot be refused.
 func (b *Budget) scarcity(kind Kind) float64 {
 	most := float64(b.Most(kind))
-	left := float64(b.Left(b.self, kind)) - float64(b.sent[0][kind]+b.sent[1][kind]) - float64(b.daily/512)
+	left := float64(b.unspent(kind)) - float64(b.daily/512)
 	switch {
 	case b.daily == 0 || left >= most/2:
 		return 0
@@ -174,13 +182,18 @@ type Lane int
 // RoomForFirsts returns how much of the usual room a lane has for updates that this operator marks first, and so may have to repair.
 //
 // A liar can show its updates to so few that none ever counts against its own lane, and have honest seats carry them as repairs. So it
-// gets no room while it rests as their source, and too little for one burst to use up what is kept for repairs.
+// gets no room while it rests as their source. A repair cannot be refused later, so no lane ever has room for more than a small part of
+// what this seat has left, however small the budget is beside the lanes' rate.
 func (b *Budget) RoomForFirsts(lane Lane, usual int, ledger interface{ Length() int64 }) int {
+	if b.daily == 0 {
+		return usual
+	}
+	affordable := int(max(b.unspent(Updates), 0) / partForFirsts)
 	switch {
 	case !b.IsScarce(Updates):
-		return usual
+		return min(usual, affordable)
 	case b.sources[Updates].holds(lane, b.sourcesClock(ledger.Length())):
 		return 0
 	}
-	return usual / 8
+	return min(usual/8, affordable)
 }

@@ -124,10 +124,33 @@ func TestAttackByLeavingJunkToRepairs(t *testing.T) {
 	onABudget(t, func(w *world) {
 		names, update := w.ownersNames(), w.junkUpdates(90)
 		honest := slices.Collect(w.honest().Seats())
-		w.repeat(30*time.Second, 50*ms, func() {
+		w.repeat(70*time.Second, 50*ms, func() {
 			w.bundle(setOf(oneOf(w, honest...)), 3, update())
 		})
 		w.ownerGoesOn(names)
+	})
+}
+
+// A liar leaves each honest operator as many updates to repair as it can at once, before any budget is scarce.
+func TestAttackByLeavingABurstToRepairs(t *testing.T) {
+	onABudget(t, func(w *world) {
+		const burst = 150
+		honest := slices.Collect(w.honest().Seats())
+		names, update := w.ownersNames(), w.junkUpdates(burst*len(honest))
+		for range burst / 5 {
+			for _, seat := range honest {
+				w.bundle(setOf(seat), 3, update(), update(), update(), update(), update())
+			}
+			w.pass(15 * ms)
+		}
+		w.pass(10 * time.Second)
+		for _, seat := range honest {
+			left, _ := w.budgetOf(seat, budget.Updates)
+			c := w.submit(w.sign(names[seat].Name, names[seat]), setOf(seat))
+			if w.pass(time.Second); c.outcome == nil {
+				w.violate("seat %d has not saved an owner's update, and has %d bytes left", seat, left)
+			}
+		}
 	})
 }
 
@@ -158,5 +181,6 @@ var budgets = []mutation{
 	{"taking bundles from a lane that is overdrawn", lanesGo, theAttack("ByFillingTheLedger"), []string{" && !t.Budget.Overdrawn(m)", ""}},
 	{"forgetting the debts in a restart", "fold/debts.go", theAttack("ByFillingTheLedger"), []string{"return f.term.Budget.Debts()", "return budget.Debts{}"}},
 	{"repairing all that a lane leaves", "budget/budget.go", theAttack("ByLeavingJunkToRepairs"), []string{"case !b.IsScarce(Updates):", "case true:"}},
+	{"owing more repairs than the budget has left", "budget/budget.go", theAttack("ByLeavingABurstToRepairs"), []string{"return min(usual, affordable)", "return usual"}},
 	{"rationing no name", "budget/budget.go", theAttack("BySpendingTheBudgetsOfHonestSeats"), []string{"float64(w.Rested) >= k*float64(w.Size)-b.grace()", "true"}},
 }
