@@ -23,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -56,7 +57,7 @@ With --init it also does what "ark operator init" does, which is right only befo
 Each --relay gets a kit: an archive to unpack on that machine, with a new key, its warrant and a unit. This
 operator renews the warrant for as long as a copy lies in /etc/ark/relays.
 
-It replaces no configuration, key or unit, so it can be run again, to add a shard or a relay.`,
+It replaces no configuration, key or unit, so it can be run again: after an interruption, or to add a shard or a relay.`,
 		Example: `  ark operator install --genesis genesis.json --key operator.key --init \
     --relay m1.example.no:7300 --relay m2.example.no:7300=https://m2.relays.example.no`,
 		Args: cobra.NoArgs,
@@ -325,9 +326,20 @@ func (a *App) prepareData(ctx context.Context, in *installation, all Setups) err
 		if err := makeReadableDir(filepath.Dir(s.Data)); err != nil {
 			return err
 		}
-		if err := a.initOperator(s, in.imported); err != nil || !in.isLive() {
-			return err
+		if !s.awaitsFirstStart() { // An installation that was interrupted may have prepared some shards.
+			if err := a.initOperator(s, in.imported); err != nil {
+				return err
+			}
+		}
+		if !in.isLive() {
+			return nil
 		}
 		return run("chown", "-R", operatorUser+":", s.Data, s.Keep)
 	})
+}
+
+// awaitsFirstStart reports whether the data directory has been prepared, and the key has never run with it.
+func (s *OperatorSetup) awaitsFirstStart() bool {
+	found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public())
+	return err == nil && found.Verdict() == custody.Current && found.RanUnder == 0 && !found.Left
 }
