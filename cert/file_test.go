@@ -2,6 +2,7 @@ package cert
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -20,7 +21,7 @@ func TestFilesOfAnEarlierOrLaterFormatAreUnsupported(t *testing.T) {
 	}
 	for _, read := range []func(version string) error{genesis, certificate} {
 		for _, version := range []string{"1", "11"} {
-			if err := read(version); !errors.Is(err, record.ErrUnsupported) {
+			if err := read(version); !errors.Is(err, record.ErrUnsupported) || !regexp.MustCompile(`[/V]`+version+`\b`).MatchString(err.Error()) {
 				t.Error(err)
 			}
 		}
