@@ -18,6 +18,7 @@ These are in the order of their names.
 | [absent-seat-bills-again](absent-seat-bills-again.md) | A seat that missed a claim's verdict could still bill a repeat |
 | [agent-key-twice-saved](agent-key-twice-saved.md) | With a key in an agent, two machines that raced with one change were both told "Saved" |
 | [alias-hides-a-ds-record](alias-hides-a-ds-record.md) | With `--upstream`, a DS query through an owner's alias denied a DS record that the ledger has |
+| [announced-one-at-a-time](announced-one-at-a-time.md) | A mirror stayed on a forged branch if its operators announced the true one a change at a time |
 | [anyone-takes-a-rescue-marker](anyone-takes-a-rescue-marker.md) | A stranger could take a rescue's marker, and have its records served |
 | [apply-trusts-a-restored-backup](apply-trusts-a-restored-backup.md) | `ark rescue apply` let a restored backup vote again |
 | [appoint-saved-exits-as-lost](appoint-saved-exits-as-lost.md) | A saved `ark appoint --from` exited with 3 when it was repeated after the manager had written |
@@ -28,6 +29,7 @@ These are in the order of their names.
 | [booted-operator-loses-the-draw](booted-operator-loses-the-draw.md) | Four liars won a draw's names if one honest machine booted in its window and got no vouch |
 | [bulk-drops-a-row-with-a-hash](bulk-drops-a-row-with-a-hash.md) | A bulk job left out, in silence, a row whose first cell began with "# " |
 | [bulk-overruns-the-agent](bulk-overruns-the-agent.md) | With a key in an SSH agent, a bulk job had most of its rows refused |
+| [burst-of-repairs](burst-of-repairs.md) | Under a small daily budget, liars could overdraw every honest seat's lane of updates |
 | [called-off-move-loses-the-log](called-off-move-loses-the-log.md) | Calling off a move within a machine cost the operator its log |
 | [catch-up-raises-the-epoch-alert](catch-up-raises-the-epoch-alert.md) | An operator that was catching up reported that the epoch could not end |
 | [censored-name-misses-the-panel](censored-name-misses-the-panel.md) | A lookup of a censored name was now and then refused, if the honest operators were slow to reach |
