@@ -349,3 +349,24 @@ func TestASecondOpeningIsShownToAllAndEndsTheView(t *testing.T) {
 		t.Error("the leader has opened its view twice with impunity")
 	}
 }
+
+// The operator's own link has failed just after a report came to be owed.
+func TestAnOperatorThatGoesDeafBlamesNoLeader(t *testing.T) {
+	r := settled(t)
+	for seat := range r.Size.All().Seats() {
+		r.log.Pulse(seat, &wire.Pulse{Heard: [roster.MaxSeats]uint64{3: 1}})
+	}
+	if got := r.timeToComplaint(0); got != 8*r.Patience {
+		t.Errorf("it complained after %v", got)
+	}
+}
+
+// The race would allow such a leader twice as long.
+func TestADeadLeaderIsNotAllowedTheLag(t *testing.T) {
+	r := settled(t)
+	r.stores(time.Minute)
+	r.hear(r.Size.All())
+	if got := r.timeToComplaint(nine << 1); got != r.Patience/2 {
+		t.Errorf("it complained after %v", got)
+	}
+}

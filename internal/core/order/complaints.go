@@ -72,7 +72,7 @@ func (l *Log) watchLeader(era uint64) {
 	if l.OldestHeard() != world.Never {
 		l.noteExcuses()
 	}
-	if l.dallies() {
+	if l.judgeSupply(); l.dallies() {
 		l.seekDetours()
 	}
 	ground, found := l.groundNow()

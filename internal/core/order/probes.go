@@ -28,6 +28,7 @@ type probe struct {
 	item         int
 	gap          time.Duration // since the probe before
 	sent         time.Duration
+	stored       roster.Set // who has given a receipt, whatever it says of the claim
 	heard, shown roster.Set
 	ninth        time.Duration // when that receipt was heard, or 0
 }
@@ -55,41 +56,53 @@ func (l *Log) Published(key wire.BundleKey) {
 	l.open, l.probedAt = append(l.open[max(len(l.open)+1-maxProbes, 0):], p), l.term.Now
 }
 
-// probesIn calls f with each open probe that a report finds good.
-func (l *Log) probesIn(r *wire.Report, f func(*probe)) {
+// probesIn calls f with each open probe for which a report has a receipt, and says whether that finds it good.
+func (l *Log) probesIn(r *wire.Report, f func(p *probe, good bool)) {
 	for i := range r.Receipts {
 		receipt := &r.Receipts[i]
 		if receipt.Bundle.Seat != l.term.Self {
 			continue
 		}
 		at := slices.IndexFunc(l.open, func(p probe) bool { return p.key == receipt.Bundle })
-		if at >= 0 && receipt.Good.Has(l.open[at].item) {
-			f(&l.open[at])
+		if at >= 0 {
+			f(&l.open[at], receipt.Good.Has(l.open[at].item))
 		}
 	}
 }
 
 // noteHeard takes a report that the operator has just heard.
 func (l *Log) noteHeard(r *wire.Report) {
-	l.probesIn(r, func(p *probe) {
+	l.probesIn(r, func(p *probe, good bool) {
+		if l.noteStored(p, r.Seat()); !good {
+			return
+		}
 		if p.heard = p.heard.With(r.Seat()); p.ninth != 0 || p.heard.Len() < l.term.Size.Quorum() {
 			return
 		}
 		p.ninth = l.term.Now
-		// Beyond the longest round trip the receipts have met queues, half of them each way, and so would anybody's blocks.
-		l.noteLag((p.ninth - p.sent - l.term.FetchAfter) / 2)
 		for seat := range l.missed {
 			blend(&l.missed[seat], p.gap, missedSpan, !p.heard.Has(seat))
 		}
 	})
 }
 
+// noteStored times the ninth receipt of any kind. Beyond the longest round trip that has met queues, half of them each way,
+// and so would anybody's blocks. The ninth good one would not do: for a claim that is spoilt, it comes when a liar likes.
+func (l *Log) noteStored(p *probe, seat int) {
+	t := l.term
+	if p.stored.Len() < t.Size.Quorum() {
+		if p.stored = p.stored.With(seat); p.stored.Len() == t.Size.Quorum() {
+			l.noteLag((t.Now - p.sent - t.FetchAfter) / 2)
+		}
+	}
+}
+
 // noteShown takes a block that the operator has just prepared, or seen decided.
 func (l *Log) noteShown(b *wire.Block) {
 	t := l.term
 	for _, r := range b.Reports {
-		l.probesIn(r, func(p *probe) {
-			if p.shown.Len() < t.Size.Quorum() {
+		l.probesIn(r, func(p *probe, good bool) {
+			if good && p.shown.Len() < t.Size.Quorum() {
 				if p.shown = p.shown.With(r.Seat()); p.shown.Len() == t.Size.Quorum() {
 					l.judgeProbe(p)
 				}
@@ -99,8 +112,8 @@ func (l *Log) noteShown(b *wire.Block) {
 	l.open = slices.DeleteFunc(l.open, func(p probe) bool { return p.ninth != 0 && p.shown.Len() == t.Size.Quorum() })
 }
 
-// judgeProbe is called once the leader has shown nine receipts. Half of the slack covers the way round by a leader that
-// is not badly placed. A new leader is not judged while it may be working off what its predecessor left.
+// judgeProbe is called once the leader has shown nine receipts. A new leader is not judged while it may be working off
+// what its predecessor left.
 func (l *Log) judgeProbe(p *probe) {
 	t := l.term
 	switch {
@@ -108,14 +121,49 @@ func (l *Log) judgeProbe(p *probe) {
 	case p.ninth == 0: // The block was the first to bring some of them.
 		blend(&l.tardy, p.gap, tardySpan, false)
 	case p.ninth > l.excusedAt && p.ninth-t.Patience > l.openable:
-		blend(&l.tardy, p.gap, tardySpan, t.Now > p.ninth+t.Slack<<l.doublings()/2+l.lag())
+		blend(&l.tardy, p.gap, tardySpan, t.Now > p.ninth+l.grace())
 	}
 }
 
-// noteSupplied is called when a peer is the first to bring a block. That counts as tardy, however soon it is.
-func (l *Log) noteSupplied() {
-	blend(&l.tardy, min(l.term.Now-l.suppliedAt, 2*probeEvery), tardySpan, true)
-	l.suppliedAt = l.term.Now
+// grace returns how long the leader may take before it is tardy. Half of the slack covers the way round by a leader that is
+// not badly placed.
+func (l *Log) grace() time.Duration { return l.term.Slack<<l.doublings()/2 + l.lag() }
+
+// A supply is a block that a peer was the first to bring. One is followed at a time.
+//
+// A leader that leaves an operator to its peers is tardy, however quick those are. But to be overtaken is not enough, or
+// a lost packet would count, and so would a liar with a good link who passes on an honest leader's blocks.
+type supply struct {
+	block    *wire.Block // or nil
+	came     time.Duration
+	proposed bool // The leader has sent it too.
+}
+
+// noteSupplied takes a block that has just been passed on, and that the operator lacked.
+func (l *Log) noteSupplied(b *wire.Block) {
+	if l.supplied.block == nil {
+		l.supplied = supply{b, l.term.Now, l.blocks[b.Digest()] != nil}
+	}
+}
+
+// noteProposed takes a block from the leader itself.
+func (l *Log) noteProposed(b *wire.Block) {
+	if s := &l.supplied; s.block != nil && s.block.Digest() == b.Digest() {
+		s.proposed = true
+	}
+}
+
+// judgeSupply finds the leader tardy unless it has sent that block and its prepare within the grace.
+func (l *Log) judgeSupply() {
+	s := l.supplied
+	if s.block == nil || !l.term.Reached(s.came+l.grace()) {
+		return
+	}
+	box := l.prepares[s.block.Height] // nil once the block is decided
+	if !s.proposed || box != nil && !box.Has(l.Leader()) {
+		blend(&l.tardy, l.grace(), tardySpan, true)
+	}
+	l.supplied = supply{}
 }
 
 // blend adds a yes or a no, which stands for some time, to a moving average over a span.

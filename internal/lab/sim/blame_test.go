@@ -46,7 +46,8 @@ func TestNoLeaderIsBlamedForANinthOperatorThatIsSlow(t *testing.T) {
 				r.after(time.Duration(3*i)*time.Second, func() { r.at(slow).pausedUntil = r.now + 2500*ms })
 			}
 			r.after(0, func() { r.liarsSay(r.honest(), cert.Entry{Kind: cert.KindComplaint}) })
-			r.pass(12 * time.Second) // Some claims are refused meanwhile, whoever leads.
+			r.patient = true // Claimants who will not wait are refused meanwhile, whoever leads.
+			r.mustAnswer(12*time.Second, 10*time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -147,7 +147,9 @@ func (r *referee) inspect(m *machine) {
 	switch s := m.node.Status(); {
 	case s.State != wire.Live:
 	case s.Epoch > m.last.Epoch || m.node.Stats().Life > m.last.Life() && !m.node.Stats().Helping:
-		m.onDisk = nil
+		if m.onDisk = nil; m.lost && s.Epoch == m.last.Epoch { // The new life may trim its disk before it has sent a batch.
+			delete(m.words, s.Epoch)
+		}
 	case m.reminded || m.onDisk.Number == 0 && len(m.backups) == 0:
 		r.violate("%v takes part again in a life in which it has forgotten what it said", m)
 	case !looksNew(m.onDisk, s) && m.node.Statement(new(cert.Question)) != nil:

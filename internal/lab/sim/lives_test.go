@@ -48,7 +48,7 @@ var lives = []mutation{
 	{"not sending a bundle to a seat's new life", "lanes/reports.go", "^TestABundleIsSentAgainToASeatThatHasRejoined$", []string{"l.forgetReceipts(r.Seat())", ""}},
 	{"hearing the birth of a life that the log has not accepted", orderLivesGo, theAttack("ByShowingTheLeaderOneBirthAfterAnother"), []string{
 		"return life+1 >= l.lives[seat] && life <= l.lives[seat]+1", "return true", "for life := l.lives[seat];", "for life := cert.LifeOf(in.end);"}},
-	{"bearing with a leader that signs two blocks in two lives", detoursGo, theAttack("ByFalseBlocksInTwoLives"), []string{"first.Header.Life() != prepare.Header.Life()", "false"}},
+	{"bearing with a leader that signs two blocks in two lives", rivalsGo, theAttack("ByFalseBlocksInTwoLives"), []string{"rival := l.rivalOf(m.Signed().Entry)\n", "var rival *wire.Passed\n"}},
 	{"repairing in any order while a rejoin waits", clerkGo, theAttack("ByCrowdingOutTheRepairsThatARejoinNeeds"), []string{"c.marks.AwaitFirsts(awaited)", ""}},
 	{"pacing recaps across terms", termGo, "^TestEpochsInQuickSuccessionWaitForNoRecap$", []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
 	{"going back to an earlier life", resumeGo + " " + memoryGo, "^TestLaggardsAreNotLedBackToAnEarlierLife$", []string{

@@ -102,6 +102,14 @@ func TestAttackByDallyingWithinTheRace(t *testing.T) {
 	})
 }
 
+// The leader may fall or stay, but the claims must not wait for it.
+func TestAttackByDallyingToAllButOne(t *testing.T) {
+	race(t, leaders, blocksTo(roster.Size(13).All().Without(1), 700*ms), func(r *rush) {
+		r.pass(4 * time.Second)
+		r.mustTake(900 * ms)
+	})
+}
+
 // It takes a majority of complaints to end a view, so the leader keeps three honest operators content.
 func TestAttackByDallyingToAllButThree(t *testing.T) {
 	race(t, leaders, blocksTo(roster.Size(13).All()&^setOf(1, 2, 4), 700*ms), func(r *rush) {
@@ -111,13 +119,14 @@ func TestAttackByDallyingToAllButThree(t *testing.T) {
 	})
 }
 
-// That one could pass on no block, if it lacked the leader's word for it.
-func TestAttackByKeepingTheLeadersPrepareFromTheOneWhoIsContent(t *testing.T) {
+// Those could pass on no block, if they lacked the leader's word for it.
+func TestAttackByKeepingTheLeadersPrepareFromThoseWhoAreContent(t *testing.T) {
+	darlings := setOf(1, 2, 4)
 	race(t, leaders, func(r *rush, from, to *machine, m wire.Message) time.Duration {
-		if from.seat == 0 && to.seat == 1 && says(m, cert.KindPrepare) {
+		if from.seat == 0 && darlings.Has(to.seat) && says(m, cert.KindPrepare) {
 			return never
 		}
-		return blocksTo(r.size.All().Without(1), 700*ms)(r, from, to, m)
+		return blocksTo(r.size.All()&^darlings, 700*ms)(r, from, to, m)
 	}, func(r *rush) {
 		r.pass(4 * time.Second)
 		r.mustTake(900 * ms)

@@ -16,11 +16,11 @@ func (r *rush) leadersPrepare(b *wire.Block) *wire.Batch {
 	return r.adversary.say(r.present(), 0, cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Digest: b.Digest()})
 }
 
-// The leader sends every block to seat 1 at once, and every other block to the rest. They cannot prepare those,
+// The leader sends every block to three seats at once, and every other block to the rest. They cannot prepare those,
 // but each is as high as any that a peer has.
 func TestAttackByDallyingWithEveryOtherBlock(t *testing.T) {
 	race(t, leaders, func(_ *rush, _, to *machine, m wire.Message) time.Duration {
-		if p, ok := m.(*wire.Proposal); ok && to.seat != 1 && p.Block.Height%2 == 0 {
+		if p, ok := m.(*wire.Proposal); ok && !setOf(1, 2, 4).Has(to.seat) && p.Block.Height%2 == 0 {
 			return 700 * ms
 		}
 		return 0

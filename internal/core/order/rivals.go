@@ -1,0 +1,108 @@
+package order
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// rivals holds what keeps the leader of a view from stranding a few operators with false blocks.
+//
+// A block counts only with the leader's signed prepare. Whatever an operator holds and has not prepared gives way to a
+// signed block that a peer passes on. Two signed blocks that cannot lie on one chain convict the leader, and whoever
+// finds them shows both to all. A conviction that only a few knew of would end no view.
+type rivals struct {
+	vouched map[uint64]cert.Signed // the leader's prepare at each height
+	opened  *wire.Passed           // the opening that the operator has prepared
+	// toldUntil says when each peer may again be shown one of those, for having prepared another block. A liar could
+	// otherwise have every block sent to it. Once would not do, since a peer ignores a height that is decided.
+	toldUntil [roster.MaxSeats]time.Duration
+	convicted bool
+}
+
+// isVouched reports whether the leader has signed a block of this view.
+func (l *Log) isVouched(b *wire.Block) bool {
+	return b != nil && l.vouched[b.Height].Digest == b.Digest()
+}
+
+// noteVouched takes a prepare of the leader's, for a height that is near.
+func (l *Log) noteVouched(prepare cert.Signed) {
+	if first, known := l.vouched[prepare.Number]; !known {
+		l.vouched[prepare.Number] = prepare
+	} else if first.Contradicts(prepare.Entry) {
+		l.term.Accuse(&cert.Evidence{A: first, B: prepare, Entries: true})
+	}
+}
+
+// showRival sends a peer a signed block that cannot lie on one chain with the one that it has prepared, if there is any.
+// An honest peer has the leader's signature on its own, and so will have two.
+func (l *Log) showRival(peer int, prepare cert.Entry) {
+	t := l.term
+	if t.Now < l.toldUntil[peer] || prepare.Number <= l.decided.Height {
+		return
+	}
+	rival := l.rivalOf(prepare)
+	if l.opened != nil && prepare.Number < l.opened.Block.Height {
+		rival = l.opened
+	}
+	if rival != nil {
+		l.toldUntil[peer] = t.Now + t.FetchAfter
+		t.Send(world.One(peer), rival)
+	}
+}
+
+// rivalOf returns another signed block at the height of a prepare, or nil.
+func (l *Log) rivalOf(prepare cert.Entry) *wire.Passed {
+	if own := l.blocks[l.vouched[prepare.Number].Digest]; l.isVouched(own) && own.Digest() != prepare.Digest {
+		return l.passed(own)
+	}
+	return nil
+}
+
+// expose convicts the leader if a signed block has a rival here, or is a second opening of the view. Prepares at two
+// heights or in two lives are no evidence in public, so every operator is shown both blocks. An honest leader signs
+// neither, since nobody rejoins in a view that it leads unless it remembers.
+func (l *Log) expose(m *wire.Passed) {
+	if l.convicted {
+		return
+	}
+	rival := l.rivalOf(m.Signed().Entry)
+	if l.opened != nil && l.opened.Block.Digest() != m.Block.Digest() && l.opens(&m.Proposal) {
+		rival = l.opened
+	}
+	if t := l.term; rival != nil {
+		l.convicted = true
+		t.Send(t.Live, m)
+		t.Send(t.Live, rival)
+	}
+}
+
+// makeWayFor drops what the leader may have put in the place of a signed block: a prepare with no block, an unsigned
+// block, or an opening that cannot be prepared.
+func (l *Log) makeWayFor(m *wire.Passed) {
+	height := m.Block.Height
+	if l.noteVouched(*m.Signed()); !l.isVouched(m.Block) && l.rivalOf(m.Signed().Entry) == nil {
+		l.vouched[height] = *m.Signed()
+	}
+	if !l.isVouched(l.offered[height]) {
+		delete(l.offered, height)
+	}
+	if l.tip == nil && l.isVouched(m.Block) && l.opens(&m.Proposal) {
+		l.opening = nil
+	}
+}
+
+// Accused takes verified evidence. If that shows the leader to have prepared two blocks at one height of its view,
+// every operator is told, and so all the honest complain.
+func (l *Log) Accused(e *cert.Evidence) {
+	t, a := l.term, e.A
+	ofThisView := e.Entries && a.Kind == cert.KindPrepare && a.Round == l.number
+	byLeader := a.Header.Seat == l.Leader() && t.Owns(a.Header)
+	if ofThisView && byLeader && !l.convicted {
+		l.convicted = true
+		t.Send(t.Live, &wire.Evidence{Cases: []*cert.Evidence{e}})
+	}
+}
