@@ -24,12 +24,17 @@ Half of the claims' duplicates were hedges that were bundled before the first se
 
 Three things keep seats that hold the same claim from all bundling it.
 
-1. **A hedge names the seats that came before.** It is held for the measured queue once for each, unless that seat is known to lure. A count would have cost a newcomer behind four known liars four holds.
+1. **A hedge names the seats that came before.** It is held for the measured queue, unless all of those are known to lure. While bundles are 100 to 400 ms late, that takes a claim from 1.91 bundles to 1.04, and the p99 from 1.6 s to 1.2.
+   Since [feeds](feeds.md) make claims wait at the first desk too, that became 1.23. Holding for half as long again gives 1.15. Leaving a claim that has waited to the later seats gave 1.17, and was not kept.
+   At first it was held once for each seat. At the full size, a newcomer behind four liars then waited at the desk for 0.4 s in one case of ten, since liars who drop claims in silence are never known.
 2. **In a backlog a seat begins with what it was handed first**, and takes its hedges in a random order. Two seats that take one line in the same order catch up with each other, since each skips what the other has done, and from then on bundle the same claims.
+   A hedge is put back by 2 s for each rank, and up to 2 s at random. In the rush below, 1 s gave 1.21 bundles for each claim and 0.4 s gave 1.28, against 1.14.
+   It also puts its whole line back, by 16 claims for each rank, which took 0.5 s off that rush's p99. At first that held for a newcomer too, whose fifth copy a mob of 1,000 addresses could then hold up for 13 s, by arithmetic.
 3. **A peer's bundle is waited for as long as lanes usually need.** A seat used to go by its own bundles alone. On a full road an idle lane is quicker than a busy one, so it took honest peers for liars, and then shunned them for seconds.
 
 `TestRushDrainsAfterAStall` holds back all bundles for 4 s at 20,000 claims a second, beside four silent liars. With the first two, a claim was bundled 1.20 times, and with all three 1.16 times. Nothing was refused, and the p99 was 5.0 s.
-About 0.06 of that is sent in the first second of the stall, when no seat can see another's bundles.
+About 0.06 of that was sent in the first second of the stall, when no seat can see another's bundles, and the figure moved between 1.13 and 1.24 with any small change.
+So a hold now also lasts for as long as the seat's own bundles are overdue. That gave 1.10, and a p99 of 4.8 s. All these figures are without the seats' windows.
 
 ## A busy client
 

@@ -34,7 +34,9 @@ type line struct {
 	cost    int
 	had     int64 // of the lane
 
-	// turn and order are those of its first ticket. They are copied, so that ranking the lines reads no ticket.
+	run int64 // the part of that since it was last empty
+
+	// turn and order are those of its first ticket. They are kept here, so that ranking the lines reads no ticket.
 	turn  int64
 	order time.Duration
 
@@ -45,18 +47,19 @@ type line struct {
 type spot struct {
 	line   *line         // nil unless it is in a queue
 	held   bool          // it is among the desk's held instead
-	order  time.Duration // the lowest goes first. A hold ends then
-	inLine int           // or among those that are held
-	rank   int           // how many seats are counted on to bundle its write before this one
+	order  time.Duration // the lowest in the line goes first
+	inLine int
+	rank   int // how many seats are counted on to bundle its write before this one
 }
 
 // savings is how far an idle source may fall behind the busy ones, and so the burst that it can send ahead of them.
 // Without it, each of a mob's many slow addresses would look like a newcomer, and tie with a real one.
 const savings = 128 * seal.SignatureCost
 
-// handicap puts a ticket back for each seat that was handed its write earlier. After a stall five seats hold the same writes, and each
-// should begin with those that it was handed first. All five handicaps are less than savings, so a newcomer still overtakes a mob.
-const handicap, mostRank = savings / 8, 5
+// handicap puts a line back for each seat that was handed its first write earlier. After a stall five seats hold the same writes, and each
+// should begin with those that it was handed first. It is never more than the line has had in its present run, or a mob of many
+// addresses could hold up a newcomer whose first seats lie.
+const handicap = savings / 8
 
 // mostSources bounds the memory of a queue. Beyond it every idle source is new again.
 const mostSources = 1 << 17
@@ -104,7 +107,7 @@ func (q *fairQueue) push(t *ticket) {
 		q.lines[source] = l
 	}
 	if l.cost == 0 {
-		l.had = max(l.had, q.floor)
+		l.had, l.run = max(l.had, q.floor), 0
 		heap.Push(&q.next, l)
 		heap.Push(&q.longest, l)
 	}
@@ -115,7 +118,7 @@ func (q *fairQueue) push(t *ticket) {
 
 // charge counts a ticket's write against its source, as it is bundled. The ticket must be removed next.
 func (l *line) charge(t *ticket) {
-	l.had += int64(t.cost)
+	l.had, l.run = l.had+int64(t.cost), l.run+int64(t.cost)
 	l.queue.floor = max(l.queue.floor, l.had-savings)
 }
 
@@ -133,7 +136,7 @@ func (l *line) remove(t *ticket) {
 
 func (l *line) rerank() {
 	first := l.tickets[0]
-	l.turn, l.order = l.had+int64(first.rank)*handicap, first.order
+	l.turn, l.order = l.had+int64(first.rank)*min(l.run, handicap), first.order
 	heap.Fix(&l.queue.next, l.inNext)
 	heap.Fix(&l.queue.longest, l.inLongest)
 }

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -81,32 +80,38 @@ func (d *Desk) enqueue(it *item) {
 	}
 }
 
-// leeway is the least that a ticket is held for each seat before this one. It covers that seat's wait for its next bundle.
+// leeway is the least that a hedge is held. It covers the first seat's wait for its next bundle.
 const leeway = 30 * time.Millisecond
 
 // join has a ticket of a queued item wait, first for the seats that have its write already, and then for its turn.
 //
 // A client's pause between two seats lets the first one's bundle reach the second, but only while nothing is queued on the way.
-// Otherwise both would bundle the write, and lengthen the queue. So the seat adds the queue that it measures to each of those pauses.
+// Otherwise both would bundle the write, and lengthen the queue. So the seat holds a hedge for the queue that its own bundles are
+// meeting, or for half as long again as the last ones met, since the write may have waited at the first desk too. It does so only once,
+// however many seats came before, or four silent liars would cost their clients four holds.
 func (d *Desk) join(t *ticket) {
-	t.rank = min((t.Holders &^ d.letdowns[t.class].owing()).Without(d.world.Self).Len(), mostRank)
-	if t.order = t.began + time.Duration(t.rank)*(leeway+min(d.parts.Lanes.Queue(), d.world.BackupAfter)); t.order <= d.world.Now || t.item.promised {
+	t.rank = min((t.Holders &^ d.letdowns[t.class].owing()).Without(d.world.Self).Len(), d.world.Size.Liars())
+	if t.rank == 0 || t.item.promised {
 		d.lineUp(t)
 		return
 	}
-	t.held, t.order = true, t.order.Round(d.world.BundleEvery/2) // Each hold would otherwise wake the node.
-	heap.Push(&d.held, t)
-	d.world.Reached(t.order)
+	t.held, d.held[t.class] = true, append(d.held[t.class], t)
 }
 
 // ripen ends the holds that are over. By then most of those writes have come in a peer's bundle.
-func (d *Desk) ripen() {
-	for len(d.held) > 0 && d.world.Reached(d.held[0].order) {
-		if t, it := d.held[0], d.held[0].item; d.needsNoBundle(it) {
-			d.withdraw(it)
-			d.pursue(it)
-		} else {
-			d.unqueue(t)
+func (d *Desk) ripen(class lanes.Class) {
+	w := d.world
+	hold := leeway + max(min(d.parts.Lanes.Queue()*3/2, w.BackupAfter), min(d.overdue[class], w.Backlog/2))
+	for held := &d.held[class]; len(*held) > 0; (*held)[0], *held = nil, (*held)[1:] {
+		switch t := (*held)[0]; {
+		case !t.held:
+		case !w.Reached((t.began + hold).Round(w.BundleEvery / 2)): // Without the rounding, each hold would wake the node.
+			return
+		case d.needsNoBundle(t.item):
+			d.withdraw(t.item)
+			d.pursue(t.item)
+		default:
+			t.held = false
 			d.lineUp(t)
 		}
 	}
@@ -176,12 +181,8 @@ func (d *Desk) withdraw(it *item) {
 }
 
 func (d *Desk) unqueue(t *ticket) {
-	switch {
-	case t.line != nil:
+	if t.held = false; t.line != nil {
 		t.line.remove(t)
-	case t.held:
-		t.held = false
-		heap.Remove(&d.held, t.inLine)
 	}
 }
 

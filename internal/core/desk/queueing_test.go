@@ -94,7 +94,7 @@ func TestAClaimDoesNotWaitInTheLineOfASourceThatCopiedIt(t *testing.T) {
 	}
 }
 
-func TestAHedgeIsLeftToEachSeatBeforeThisOneUnlessThatHasLetItDown(t *testing.T) {
+func TestAHedgeIsLeftToTheSeatsBeforeThisOneUnlessTheyHaveLetItDown(t *testing.T) {
 	waitFor := func(holders roster.Set, failed roster.Set) (waited time.Duration) {
 		r := newRig(t)
 		for seat := range failed.Seats() {
@@ -108,8 +108,22 @@ func TestAHedgeIsLeftToEachSeatBeforeThisOneUnlessThatHasLetItDown(t *testing.T)
 		return waited
 	}
 	const four = roster.Set(0b11110)
-	if first, fifth, shunning := waitFor(0, 0), waitFor(four, 0), waitFor(four, four); first > 0 || fifth < 3*leeway || fifth > 5*leeway || shunning > 0 {
+	if first, fifth, shunning := waitFor(0, 0), waitFor(four, 0), waitFor(four, four); first > 0 || fifth < leeway/2 || fifth > 3*leeway/2 || shunning > 0 {
 		t.Errorf("the first seat waited for %v, the fifth for %v, and one that knows the others for %v", first, fifth, shunning)
+	}
+}
+
+func TestAHedgeIsHeldWhileTheSeatsOwnBundleIsOverdue(t *testing.T) {
+	r := newRig(t)
+	r.hand(new(client))
+	r.bundled()
+	r.Pass(r.FetchAfter + r.QueueAim)
+	r.hand(new(client), 1)
+	if r.Pass(time.Second); r.bundled() != 1 {
+		t.Fatal("it was bundled although the first seat's bundle could not have come")
+	}
+	if r.carry() != 2 {
+		t.Error("it was still held once the seat had its receipts")
 	}
 }
 
@@ -118,13 +132,14 @@ func TestAfterAStallASeatBeginsWithWhatItWasHandedFirst(t *testing.T) {
 	unblock := r.block()
 	third, second := r.hand(new(client), 1, 2), r.hand(new(client), 1)
 	ownSecond := r.hand(busy, 1)
+	r.carry()
 	r.Pass(time.Second)
 	first, ownFirst := r.hand(new(client)), r.hand(busy)
 	unblock()
 	r.bundled()
 	r.bundled()
-	places := []int{r.placeOf(first), r.placeOf(ownFirst), r.placeOf(second), r.placeOf(ownSecond), r.placeOf(third)}
-	if slices.Min(places) < 0 || max(places[0], places[1]) > min(places[2], places[3]) || places[4] != slices.Max(places) {
+	places := []int{r.placeOf(first), r.placeOf(ownFirst), r.placeOf(second), r.placeOf(third), r.placeOf(ownSecond)}
+	if places[0] < 0 || !slices.IsSorted(places) {
 		t.Errorf("they went in the places %v", places)
 	}
 }
@@ -165,5 +180,22 @@ func TestOnlyASourceWithALongLineIsBarred(t *testing.T) {
 	}
 	if r.bundled(); mob.barMS != 500 || modest.barMS != 0 {
 		t.Errorf("the mob was barred for %d ms, and the other for %d", mob.barMS, modest.barMS)
+	}
+}
+
+// The newcomer's first four seats are silent. None of the mob's addresses has used up its savings.
+func TestANewcomersLastHedgeWaitsForOneRoundOfAMobAtMost(t *testing.T) {
+	r, mob := newNarrowRig(t), make([]client, 16)
+	for range 30 {
+		for i := range mob {
+			r.hand(&mob[i])
+		}
+	}
+	e := r.hand(new(client), 1, 2, 3, 4)
+	for range 5 {
+		r.bundled()
+	}
+	if place := r.placeOf(e); place < 0 || place > len(mob) {
+		t.Errorf("it went in place %d", place)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func playPatientRush(t *testing.T, liars roster.Set, script func(r *rush)) {
 func (r *rush) mustDrain(span, limit time.Duration) {
 	r.pass(span)
 	to := r.now
-	r.pass(2 * time.Second)
+	r.pass(3 * time.Second)
 	var bundled, refused uint64
 	for _, m := range r.serving() {
 		stats := m.node.Stats()
@@ -86,5 +87,34 @@ func TestRushDrainsAfterAStall(t *testing.T) {
 			return true
 		}
 		r.mustDrain(12*time.Second, 6*time.Second)
+	})
+}
+
+// Each seat's bundles wait for a time of their own at each peer's busy loop, which swings by more than a client's pause between two seats.
+func TestRushIsNotBundledTwiceWhileBundlesAreLate(t *testing.T) {
+	playPatientRush(t, setOf(1, 2, 3, 4), func(r *rush) {
+		type copyOf struct {
+			wire.BundleKey
+			peer int
+		}
+		carry, dice, waited := r.network.drops, rand.New(rand.NewPCG(1, 2)), map[copyOf]time.Duration{}
+		var late, leaves [roster.MaxSeats][roster.MaxSeats]time.Duration
+		r.network.drops = func(from, to *machine, message wire.Message) bool {
+			switch m := message.(type) {
+			case *wire.Got: // A peer says how long its loop has taken, so that the feed does not take it for a full link.
+				got := *m
+				got.Held += uint16(waited[copyOf{m.Key, from.seat}].Milliseconds())
+				return carry(from, to, &got)
+			case *wire.Bundle:
+				late, leaves := &late[from.seat][to.seat], &leaves[from.seat][to.seat]
+				*late = min(max(*late+time.Duration(dice.IntN(61)-30)*ms, 100*ms), 400*ms)
+				*leaves = max(*leaves, r.now+*late)
+				waited[copyOf{m.Key(), to.seat}] = *leaves - r.now
+				r.after(*leaves-r.now, func() { carry(from, to, m) })
+				return true
+			}
+			return carry(from, to, message)
+		}
+		r.mustDrain(6*time.Second, 3*time.Second)
 	})
 }
