@@ -267,6 +267,7 @@ These are in the order of their names.
 | [quota-raised-at-a-restart-takes-anothers](quota-raised-at-a-restart-takes-anothers.md) | A quota that was raised while the operator was stopped was filled from another sponsor's |
 | [race-tests-outlast-their-limit](race-tests-outlast-their-limit.md) | The client's tests under the race detector outlasted their limit on few cores |
 | [referee-misses-a-short-window](referee-misses-a-short-window.md) | The simulator's referee missed a window that was cut short after a change of roster |
+| [refusal-takes-no-new-field](refusal-takes-no-new-field.md) | In a rolling upgrade, clients hung up on every seat that refused them anything |
 | [rehearsal-hides-a-crash](rehearsal-hides-a-crash.md) | The rehearsal of an upgrade passed though the older program crashed once on the way back |
 | [rejoin-beside-liars-stops-the-draws](rejoin-beside-liars-stops-the-draws.md) | A rejoin beside four liars stopped the draws |
 | [rejoin-stalls-writes](rejoin-stalls-writes.md) | All writes paused for most of a second when a wiped operator returned |

@@ -8,6 +8,6 @@
 
 **The fix.** The list is always written, at the cost of one byte. A message that ends before it is still understood.
 
-**What is left.** `Ask` and `Answer` leave out their last fields when those are empty, as they do in 691265f4. A release that adds a field to either must write the ones before it.
+**What was left.** `Ask`, `Answer` and `Refusal` still left out their last fields when those were empty, [which caused another stall](refusal-takes-no-new-field.md).
 
-**The tests.** `TestANewFieldAfterAnEmptyListOfRevokedMirrorsIsSkipped`, in internal/net/wire, and the one above, in cmd/arkcheck.
+**The tests.** `TestANewFieldAfterEmptyOnesIsSkipped`, in internal/net/wire, and the one above, in cmd/arkcheck.

@@ -24,11 +24,29 @@ func TestNewFieldsAreSkippedAndNotKept(t *testing.T) {
 	}
 }
 
-// Every probe has an empty list. If that were left out, the next field would be read in its place.
-func TestANewFieldAfterAnEmptyListOfRevokedMirrorsIsSkipped(t *testing.T) {
-	probe := &GetStatus{ID: 1}
-	if got, err := Decode(append(encode(probe), "a new field"...)); err != nil || !reflect.DeepEqual(got, probe) {
-		t.Fatal(got, err)
+// If a field were left out when it is empty, a new one would be read in its place. So each message is tried with its last field empty, then
+// with its last two, and so on.
+func TestANewFieldAfterEmptyOnesIsSkipped(t *testing.T) {
+	for _, m := range samples() {
+		message := reflect.ValueOf(m).Elem()
+		for i := message.NumField() - 1; i >= 0; i-- {
+			field := message.Field(i)
+			if !field.CanSet() || field.Kind() == reflect.Pointer {
+				continue
+			}
+			was := reflect.ValueOf(field.Interface())
+			field.SetZero()
+			raw, err := Append(nil, m)
+			if err != nil { // It may not be empty.
+				field.Set(was)
+				continue
+			}
+			want, _ := Decode(raw)
+			if got, err := Decode(append(raw, "a new field"...)); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%T with no %s is changed by a new field: %v", m, message.Type().Field(i).Name, err)
+				break
+			}
+		}
 	}
 }
 

@@ -111,23 +111,11 @@ func TestEveryFieldTravels(t *testing.T) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
 		switch m := m.(type) { // The last field of these is one that older releases leave out.
-		case *Ask:
-			older := *m
-			older.Known = nil
-			raw = encode(&older)
 		case *GetStatus:
 			raw = encode(&GetStatus{ID: m.ID, Ping: m.Ping})
 			raw = raw[:len(raw)-1] // An older sender has not even an empty list.
 		case *Watch:
 			raw = raw[:len(raw)-1] // An older sender has no Hedge.
-		case *Answer:
-			older := *m
-			older.Age = 0
-			raw = encode(&older)
-		case *Refusal:
-			older := *m
-			older.IntervalUS, older.BarMS = 0, 0
-			raw = encode(&older)
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {

@@ -196,8 +196,6 @@ func (m *Refusal) Code(c *codec.Codec) {
 	m.Record.Code(c)
 	codec.Uint(c, &m.Reason, math.MaxUint8)
 	codec.Uint(c, &m.RetryMS, 60_000)
-	if c.Reading() && c.More() || m.IntervalUS != 0 || m.BarMS != 0 { // In a Relay too, nothing follows.
-		c.Uint64(&m.IntervalUS)
-		codec.Uint(c, &m.BarMS, int(LongestBar.Milliseconds()))
-	}
+	c.Uint64(&m.IntervalUS)
+	codec.Uint(c, &m.BarMS, int(LongestBar.Milliseconds()))
 }
