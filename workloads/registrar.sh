@@ -3,7 +3,7 @@
 #
 #     workloads/registrar.sh NAMES JOBS [flags of "arklab up"]
 #
-# JOBS is a pattern, such as 'writes|reads|manager|go|libraries|epp'. For world-wide delays, run it as root with --wan wan.json --network packets.
+# JOBS is a pattern, such as 'writes|reads|manager|go|libraries|epp|gateways'. For world-wide delays, run it as root with --wan wan.json --network packets.
 # It needs `make build`, and for the libraries `npm ci` in js.
 set -euo pipefail
 
@@ -38,4 +38,7 @@ cd "$root/internal/cli/bulk"
 "${inside[@]}" "$work/bulk.test" -test.run - -test.bench "Registrar/^($jobs)\$" -test.benchtime 1x -names "$names" | tr '\t' '\n'
 if [[ epp =~ $jobs ]]; then
 	"${inside[@]}" "$work/ark.test" -test.run - -test.bench EPP -test.benchtime 1x -epp-names "$names"
+fi
+if [[ gateways =~ $jobs ]]; then
+	"${inside[@]}" "$work/ark.test" -test.run - -test.bench 'Readers|Updates' -test.benchtime 1x -epp-names "$names"
 fi

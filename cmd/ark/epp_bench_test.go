@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
-	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 )
@@ -23,10 +21,7 @@ var eppNames = flag.Int("epp-names", 10_000, "how many names BenchmarkEPP gives 
 // BenchmarkEPP runs one gateway against the registry in $ARK_GENESIS, such as that of "arklab up", with all of its sessions busy.
 // Give it -benchtime 1x. docs/registrars.md has its results.
 func BenchmarkEPP(b *testing.B) {
-	if os.Getenv("ARK_GENESIS") == "" {
-		b.Skip("$ARK_GENESIS names no registry")
-	}
-	p := newParty(b, clitest.Must(home.ReadRegistry(os.Getenv("ARK_GENESIS"))).Genesis())
+	p := benchParty(b)
 	g := p.initGateway("acme")
 	g.Addr, _ = p.startGateway()
 	sessions := make([]epptest.Session, min(*eppNames, epp.DefaultSessions))
@@ -45,6 +40,22 @@ func BenchmarkEPP(b *testing.B) {
 			return err
 		})
 	}
+	for _, session := range sessions {
+		clitest.Must(session.Want(1500, epptest.Command("<logout/>")))
+	}
+
+	// Billing software's nightly sync takes one domain at a time, each in a session of its own.
+	timeCommands(b, "sync", 1, *eppNames, func(_, i int) error {
+		session, err := g.LogIn()
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		if _, err = session.Want(1000, epptest.Domain("info", fmt.Sprintf("%s-%d.ark", prefix, i), "")); err == nil {
+			_, err = session.Want(1500, epptest.Command("<logout/>"))
+		}
+		return err
+	})
 }
 
 func timeCommands(b *testing.B, name string, sessions, commands int, send func(session, i int) error) {
