@@ -82,15 +82,22 @@ func (q *queue) next() (jobs []*job) {
 	return jobs
 }
 
+// rejoin puts some jobs back at the head of the queue if others wait, and reports whether it has.
+func (q *queue) rejoin(jobs []*job) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.jobs) == 0 {
+		return false
+	}
+	q.jobs = append(jobs, q.jobs...)
+	return true
+}
+
 // save returns nil once an update is saved, or has been found to change nothing.
 func (s *Server) save(ctx context.Context, u *update) error {
 	j, q := &job{update: u, ctx: ctx, done: make(chan error, 1)}, s.queues[u.name]
 	if q.add(j) {
-		s.workers.Go(func() {
-			for jobs := q.next(); len(jobs) > 0; jobs = q.next() {
-				s.answer(u.name, jobs)
-			}
-		})
+		s.workers.Go(func() { s.work(u.name) })
 	}
 	select {
 	case err := <-j.done:
@@ -103,14 +110,33 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	}
 }
 
-func (s *Server) answer(name string, jobs []*job) {
-	ctx := jobs[len(jobs)-1].ctx // It has the longest to wait.
-	err := s.edit(ctx, name, func(t target, hs holders) []byte {
-		for _, j := range jobs {
-			t = s.judge(ctx, j, t, hs)
+var errBurst = errors.New("more updates have come")
+
+// work answers a name's jobs until none is left. The rest of a burst comes while the names are looked up for its first
+// update, and must not be judged by lookups that began before it. So the worker then begins again with them all, which
+// takes less time than a second version would. It does that only once, or a steady stream would never be answered.
+func (s *Server) work(name string) {
+	q, isFirstLook := s.queues[name], true
+	for jobs := q.next(); len(jobs) > 0; jobs = q.next() {
+		ctx := jobs[len(jobs)-1].ctx // It has the longest to wait.
+		err := s.edit(ctx, name, func(t target, hs holders) ([]byte, error) {
+			isBurst := isFirstLook && q.rejoin(jobs)
+			if isFirstLook = false; isBurst {
+				return nil, errBurst
+			}
+			for _, j := range jobs {
+				t = s.judge(ctx, j, t, hs)
+			}
+			return t.data, nil
+		})
+		if err != errBurst {
+			s.answer(name, jobs, err)
 		}
-		return t.data
-	})
+	}
+}
+
+// answer gives each job its verdict, unless their version has failed with err.
+func (s *Server) answer(name string, jobs []*job, err error) {
 	for _, j := range jobs {
 		if err != nil {
 			j.done <- err
@@ -170,7 +196,7 @@ func (s *Server) memoWith(r *record.Record, hs holders) ([]byte, error) {
 
 // edit saves the data that revise returns for the newest version of a name, and the holders as revise leaves them. If
 // another writer is first, prerequisites may have ceased to hold, so it begins again.
-func (s *Server) edit(ctx context.Context, name string, revise func(target, holders) []byte) error {
+func (s *Server) edit(ctx context.Context, name string, revise func(target, holders) ([]byte, error)) error {
 	fs := s.queues[name].floors
 	for range maxAttempts {
 		t, err := s.find(ctx, name)
@@ -182,7 +208,10 @@ func (s *Server) edit(ctx context.Context, name string, revise func(target, hold
 		}
 		from, hs := t.edited(), holdersIn(t.edited())
 		fs.look(hs, s.id, s.cfg.Secrets)
-		data := revise(t, hs)
+		data, err := revise(t, hs)
+		if err != nil {
+			return err
+		}
 		noted, err := s.memoWith(from, hs)
 		if err != nil || bytes.Equal(data, from.Data) && bytes.Equal(noted, from.Memo) {
 			return err // The lookup is fresh, so what changes nothing needs no other.
@@ -228,13 +257,13 @@ func (s *Server) takeOver(ctx context.Context) {
 	var names sync.WaitGroup
 	for name, q := range s.queues {
 		names.Go(func() {
-			s.edit(ctx, name, func(t target, hs holders) []byte { // Check tells of a name that cannot be read.
+			s.edit(ctx, name, func(t target, hs holders) ([]byte, error) { // Check tells of a name that cannot be read.
 				for tag, f := range q.floors {
 					if f.isOthers {
 						hs.give(tag, s.id)
 					}
 				}
-				return t.data
+				return t.data, nil
 			})
 		})
 	}
