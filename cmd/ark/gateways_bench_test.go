@@ -117,16 +117,18 @@ func BenchmarkReaders(b *testing.B) {
 	p.serveAt(mirrorAddr, "mirror", "--listen", "127.0.0.1:0", "--http", mirrorAddr)
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connections}}
 	ask := func(_, i int) error {
-		reply, err := web.Get("http://" + mirrorAddr + "/rdap/domain/" + names[i])
-		if err != nil {
-			return err
+		for ; ; time.Sleep(100 * time.Millisecond) {
+			reply, err := web.Get("http://" + mirrorAddr + "/rdap/domain/" + names[i])
+			if err != nil {
+				return err
+			}
+			body, err := io.ReadAll(reply.Body)
+			if reply.Body.Close(); reply.StatusCode == http.StatusOK {
+				return err
+			} else if reply.StatusCode != http.StatusTooManyRequests {
+				return fmt.Errorf("%s: %s", reply.Status, body)
+			}
 		}
-		defer reply.Body.Close()
-		body, err := io.ReadAll(reply.Body)
-		if reply.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s: %s", reply.Status, body)
-		}
-		return err
 	}
 	p.retry(func() error { return ask(0, 0) })
 	time.Sleep(3 * time.Second) // for the mirror's copy
