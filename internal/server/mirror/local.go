@@ -80,39 +80,57 @@ func NewLocal(cfg LocalConfig) *Local {
 	return l
 }
 
-// Run follows every shard until ctx ends. It returns an error if a ledger cannot be opened. If a disk fails after that, Run logs it, and
-// the lookups of that shard are refused from then on.
+// reopenAfter is how long a copy whose disk has failed stays out of use. Opening it again can read much of that disk.
+const reopenAfter = time.Minute
+
+const outOfUse = "the copy of the ledger is damaged, and is out of use until a restart"
+
+// Run follows every shard until ctx ends. It returns an error if a ledger cannot be opened at the start. If the disk
+// fails after that, as when it is full, Run refuses all lookups and opens the ledgers again until that succeeds.
 func (l *Local) Run(ctx context.Context) error {
-	return l.mirror.withLedgers(func(ledgers []*ledger.Ledger) error {
-		if err := ledger.Guard(ctx, l.followShards, ledgers...); err != nil {
-			l.mirror.Log.Error(outOfUse, "err", err)
-			<-ctx.Done() // Some lookups may still be reading, so the ledgers stay open.
+	use := func(ledgers []*ledger.Ledger) error { l.use(ctx, ledgers); return nil }
+	if err := l.mirror.withLedgers(use); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		if err := l.mirror.withLedgers(use); err != nil {
+			l.rest(ctx, err)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-const outOfUse = "the copy of the ledger has failed, and is out of use until a restart"
+// use returns when the ledgers may be closed.
+func (l *Local) use(ctx context.Context, ledgers []*ledger.Ledger) {
+	serve := func(ctx context.Context) error {
+		if err := l.followShards(ctx); err != nil && ctx.Err() == nil {
+			l.rest(ctx, err)
+		}
+		return nil
+	}
+	if err := ledger.Guard(ctx, serve, ledgers...); err != nil {
+		l.mirror.Log.Error(outOfUse, "err", err)
+		<-ctx.Done() // Some lookups may still be reading, so the ledgers stay open.
+	}
+}
+
+func (l *Local) rest(ctx context.Context, cause error) {
+	l.mirror.Log.Error("the copy of the ledger has failed, and is out of use until its disk works again", "err", cause)
+	pause(ctx, reopenAfter)
+}
 
 func (l *Local) followShards(ctx context.Context) error {
 	m := l.mirror
-	var running sync.WaitGroup
+	group, ctx := errgroup.WithContext(ctx)
 	for shard, f := range m.followers {
-		running.Go(func() {
-			group, following := errgroup.WithContext(ctx)
-			group.Go(func() error { f.Run(following); return nil })
-			group.Go(func() error { return f.follow(following) })
-			group.Go(func() error { return m.repair(following, f) })
-			group.Go(func() error { m.chooseNeighbours(following, f); return nil })
-			group.Go(func() error { l.shards[shard].run(following, f); return nil })
-			if err := group.Wait(); err != nil && ctx.Err() == nil {
-				f.Log.Error(outOfUse, "err", err)
-			}
-		})
+		group.Go(func() error { f.Run(ctx); return nil })
+		group.Go(func() error { return f.follow(ctx) })
+		group.Go(func() error { return m.repair(ctx, f) })
+		group.Go(func() error { m.chooseNeighbours(ctx, f); return nil })
+		group.Go(func() error { l.shards[shard].run(ctx, f); return nil })
 	}
-	running.Go(func() { m.seekOperators(ctx) })
-	running.Wait()
-	return nil
+	group.Go(func() error { m.seekOperators(ctx); return nil })
+	return group.Wait()
 }
 
 // Lookup calls done once, with a name's record, or with nil if the name has never been claimed. Unless there is an error, that is at

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -27,18 +29,24 @@ type localRig struct {
 	cluster *inproc.Cluster
 	key     record.PrivateKey
 	stop    func()
+	disk    *faultfs.Memory // of shard 0
 }
 
 // startLocal passes all that the Local sends through edit, unless that is nil.
 func startLocal(t *testing.T, options inproc.Options, edit func(wire.Message) wire.Message) *localRig {
 	cluster := inproc.StartSimulated(t, options)
-	cfg := mirror.LocalConfig{Verifier: cert.NewVerifier(cluster.Genesis), Dial: cluster.Dial, FS: func(int) disk.FS { return faultfs.NewMemory() }}
+	cfg := mirror.LocalConfig{Verifier: cert.NewVerifier(cluster.Genesis), Dial: cluster.Dial, Metrics: prometheus.NewRegistry()}
+	var disks []*faultfs.Memory
+	for range cfg.Verifier.Shards() {
+		disks = append(disks, faultfs.NewMemory())
+	}
+	cfg.FS = func(shard int) disk.FS { return disks[shard] }
 	if edit != nil {
 		cfg.Wrap = func(conn transport.Conn) transport.Conn { return &filter{conn, edit} }
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	r := &localRig{t, mirror.NewLocal(cfg), cluster, record.GenerateKey(), func() { cancel(); running.Wait() }}
+	r := &localRig{t, mirror.NewLocal(cfg), cluster, record.GenerateKey(), func() { cancel(); running.Wait() }, disks[0]}
 	running.Go(func() { must(0, r.Local.Run(ctx)) })
 	t.Cleanup(r.stop)
 	time.Sleep(2 * time.Second)
@@ -260,5 +268,24 @@ func TestALocalShowsNothingThatARescueHasGivenUp(t *testing.T) {
 		}
 		r.expect("a.ark", "kept")
 		r.expect("b.ark", "absent")
+	})
+}
+
+func TestALocalCopyComesBackOnceItsDiskHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startLocal(t, inproc.Options{}, nil)
+		r.write("a.ark", "before")
+		time.Sleep(2 * time.Second)
+		r.disk.SetCapacity(1)
+		r.write("a.ark", "while it is full")
+		time.Sleep(90 * time.Second) // It is opened again once in vain.
+		if data, err := r.begin("a.ark")(); err == nil {
+			t.Fatalf("a copy that can store nothing has answered %q", data)
+		}
+		r.disk.SetCapacity(1 << 40)
+		time.Sleep(time.Minute)
+		r.expect("a.ark", "while it is full")
+		r.write("a.ark", "after")
+		r.expect("a.ark", "after")
 	})
 }
