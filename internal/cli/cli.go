@@ -25,6 +25,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/read"
 	"github.com/ark-registry/ark/internal/cli/serve"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/record"
 )
 
 // Main runs the command, and returns its exit code.
@@ -48,6 +49,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.Version = buildinfo.Version()
+	h.DescribeKey = func(key record.PublicKey) string { return h.LabelsToShow().Describe(key) }
 	flags := root.PersistentFlags()
 	flags.StringVar(&h.Dir, "home", home.DefaultDir(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&h.GenesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")

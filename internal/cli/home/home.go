@@ -63,6 +63,7 @@ type Home struct {
 	defaultPublic atomic.Pointer[record.PublicKey] // of DefaultKey, once it has been read
 	recent        recentFiles                      // of certificates, for a rescue
 	unlisted      error                            // why MyNames has left names out
+	labelsWarning sync.Once
 }
 
 // NotingTo returns the home for one of a command's many names, whose notes and warnings are kept apart.

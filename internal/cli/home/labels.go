@@ -34,6 +34,15 @@ func (h *Home) Labels() (Labels, error) {
 	return labels, err
 }
 
+// LabelsToShow never fails, since the keys themselves are shown too.
+func (h *Home) LabelsToShow() Labels {
+	labels, err := h.Labels()
+	if err != nil {
+		h.labelsWarning.Do(func() { h.Notef("warning: keys are shown without their labels: %v", err) })
+	}
+	return labels
+}
+
 // WriteLabels replaces the home's labels.
 func (h *Home) WriteLabels(labels Labels) error {
 	if err := os.MkdirAll(h.Dir, 0o700); err != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/exit"
-	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/record"
@@ -20,8 +19,8 @@ const maxLabel = 100 // in bytes
 func (a *App) LabelCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "label [KEY LABEL]",
-		Short: "Give a key a name of your own, which drafts and transfers show",
-		Long: `Give a public key, or the key in a file, a name that is shown beside it in drafts and transfers.
+		Short: "Give a key a name of your own, which is shown beside it",
+		Long: `Give a public key, or the key in a file, a name that is shown beside it in lookups, watches and drafts.
 Labels stay in --home. An empty label removes the key's. With no arguments, this lists them.`,
 		Example: "  ark label office.pub office\n  ark label ark1... 'Bob, the buyer'",
 		Args:    cobra.MaximumNArgs(2),
@@ -73,18 +72,9 @@ func (a *App) label(key record.PublicKey, label string) error {
 	return a.WriteLabels(labels)
 }
 
-// labelsToShow never fails, since the keys themselves are shown too.
-func (a *App) labelsToShow() home.Labels {
-	labels, err := a.Labels()
-	if err != nil {
-		a.Notef("warning: keys are shown without their labels: %v", err)
-	}
-	return labels
-}
-
 // printOwners shows the owners before and after a handover. If either has several keys, it marks those that go and come.
 func (a *App) printOwners(out io.Writer, heading string, before, after *record.Owner) {
-	labels, hasSeveral := a.labelsToShow(), len(before.Keys) > 1 || len(after.Keys) > 1
+	labels, hasSeveral := a.LabelsToShow(), len(before.Keys) > 1 || len(after.Keys) > 1
 	describe := func(o, other *record.Owner, mark string) string {
 		return shell.DescribeOwnerBy(o, func(key record.PublicKey) string {
 			if hasSeveral && !slices.Contains(other.Keys, key) {

@@ -71,7 +71,7 @@ func (a *App) appoint(ctx context.Context, from *record.Record, other string) (d
 		if err := a.checkData(from.Name, from.Data, data); err != nil {
 			return err
 		}
-		shell.PrintField(a.Stderr, "manager", shell.DescribeOwner(&included.Owner))
+		shell.PrintField(a.Stderr, "manager", a.DescribeOwner(&included.Owner))
 		a.warnOfLeftOut(from.Name, nil, data, included.Data)
 		return nil
 	})

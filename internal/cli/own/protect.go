@@ -107,7 +107,7 @@ func (p *protection) plan(ctx context.Context, c *client.Client) error {
 		return exit.Errorf(exit.NoOwner, "%s has no owner. Claim it first.", p.name)
 	case !current.Owner.Equal(record.Sole(p.key.Public())):
 		return exit.Errorf(exit.Refused, "nothing was written, since %s is protected already, or is not yours alone. Its owner is %s\n"+
-			"To change those keys, use \"ark transfer\".", p.name, shell.DescribeOwnerBy(&current.Owner, p.labelsToShow().Describe))
+			"To change those keys, use \"ark transfer\".", p.name, p.DescribeOwner(&current.Owner))
 	}
 	p.planned = home.Sighting{Version: current.Version, Digest: current.Digest()}
 	include, hasManager := zone.IncludeOf(p.name, current.Data)
@@ -193,7 +193,7 @@ func (p *protection) openKeys() (record.Owner, error) {
 		}
 		owner.Keys = append(owner.Keys, spare[0].Public())
 	}
-	labels := p.labelsToShow()
+	labels := p.LabelsToShow()
 	for i, path := range append([]string{append(p.keyFiles, p.DefaultKey())[0]}, p.spares...) {
 		if labels[owner.Keys[i].Checksummed()] != "" {
 			continue
@@ -234,7 +234,7 @@ func (p *protection) report(owner *record.Owner) {
 	}
 	p.Report(result, func() {
 		p.Printf("%s now needs two of three keys.", p.name)
-		p.Field("owner", shell.DescribeOwnerBy(owner, p.labelsToShow().Describe))
+		p.Field("owner", p.DescribeOwner(owner))
 		if p.manager != "" {
 			p.Field("manager", p.manager+", whose records are served as its own. Make everyday edits there.")
 		}

@@ -29,7 +29,7 @@ func TestAProtectedNameOutlastsTheLossOrTheftOfItsEverydayKey(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	u.Want(exit.OK, protectShop(u)...)
 	u.Want(exit.OK, "add", "shop-records", "www", "A", "192.0.2.2")
-	wantSaid(t, u.Want(exit.OK, "lookup", "shop"), "@ A 192.0.2.1", "www.shop.ark. 300 A 192.0.2.2")
+	wantSaid(t, u.Want(exit.OK, "lookup", "shop"), "@ A 192.0.2.1", "www.shop.ark. 300 A 192.0.2.2", "(office)", "(safe)")
 	u.Want(exit.Refused, "release", "shop", "--yes")
 	u.Want(exit.Refused, "dismiss", "shop")
 	wantSaid(t, u.Want(exit.Refused, protectShop(u)...), "any 2 of these 3 keys", "(office)")

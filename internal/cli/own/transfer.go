@@ -229,7 +229,7 @@ func (a *App) writeRequest(path string, request *record.TransferRequest, keys []
 	have, need := len(request.Signatures), request.Owner.Threshold
 	a.Report(map[string]any{"file": path, "name": request.Name, "owner": file.Owner, "signatures": have, "needed": need}, func() {
 		a.Printf("Request for %s, in %s.", request.Name, path)
-		a.Field("new owner", shell.DescribeOwner(&request.Owner))
+		a.Field("new owner", a.DescribeOwner(&request.Owner))
 		a.Field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
 		a.Printf("Next, the name's owner runs: ark transfer %s --request %s", request.Name, path)
 	})

@@ -52,7 +52,7 @@ func (a *App) printServed(view *servedView) {
 	case view.Manager == nil:
 		a.Field("manager", view.Warning)
 	default:
-		a.Field("manager", fmt.Sprintf("%s\nwho owns %s, at version %d", shell.DescribeOwner(&view.Manager.Owner), view.Include.Name, view.Include.Version))
+		a.Field("manager", fmt.Sprintf("%s\nwho owns %s, at version %d", a.DescribeOwner(&view.Manager.Owner), view.Include.Name, view.Include.Version))
 		a.Field("served", strings.Join(view.Lines(), "\n"))
 		a.Field("not served", strings.Join(view.Include.LeftOut, "\n"))
 	}

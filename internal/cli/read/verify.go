@@ -206,7 +206,7 @@ func (s shownName) compare(v *cert.Verifier, newest *record.Record) (standingVie
 func (a *App) printStanding(s standingView) {
 	switch {
 	case !s.SameOwner:
-		a.Field("now", fmt.Sprintf("version %d, with ANOTHER OWNER:\n%s", s.Version, shell.DescribeOwner(&cmp.Or(s.Owner, new(shell.OwnerView)).Owner)))
+		a.Field("now", fmt.Sprintf("version %d, with ANOTHER OWNER:\n%s", s.Version, a.DescribeOwner(&cmp.Or(s.Owner, new(shell.OwnerView)).Owner)))
 	case s.Version > s.Shown:
 		a.Field("now", fmt.Sprintf("version %d, with the same owner; \"ark lookup\" shows its data", s.Version))
 	default:

@@ -61,7 +61,7 @@ func (s *scout) reportIfAlike(r *record.Record) {
 	s.Report(e, func() {
 		s.Printf("%s %s version %d: %s", e.Time.Format(time.DateTime), e.Name, r.Version, e.Event)
 		s.Field("because", lookalike.Unicode(r.Name)+" "+likeness)
-		s.Field("owner", shell.DescribeOwner(&r.Owner))
+		s.Field("owner", s.DescribeOwner(&r.Owner))
 		s.Field("data", string(r.Data))
 	})
 }

@@ -101,7 +101,7 @@ func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 	}
 	if !w.started {
 		w.origin = &reportedName{newest.Version, newest.Digest(), c.Verifier().LastRescue()}
-		a.Notef("no version of %s has been seen here, so only changes after version %d are reported. Its owner is %s", w.name, newest.Version, shell.DescribeOwner(&newest.Owner))
+		a.Notef("no version of %s has been seen here, so only changes after version %d are reported. Its owner is %s", w.name, newest.Version, a.DescribeOwner(&newest.Owner))
 	}
 	if !w.started || newest.Version <= w.version {
 		w.started, w.version, w.last = true, newest.Version, newest
@@ -173,7 +173,7 @@ func (a *App) reportVersion(w *watched, r *record.Record) {
 	a.Report(s, func() {
 		a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
 		if !r.Owner.Equal(before.Owner) {
-			a.Field("owner", shell.DescribeOwner(&r.Owner))
+			a.Field("owner", a.DescribeOwner(&r.Owner))
 		}
 		a.Field("data", s.Diff)
 		a.Field("serves", strings.Join(s.Serves, ", "))

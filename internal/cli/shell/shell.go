@@ -16,12 +16,16 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/spool"
+	"github.com/ark-registry/ark/record"
 )
 
 // A Shell is the input and output of one run of a command.
 type Shell struct {
 	Stdout, Stderr io.Writer
 	JSON           bool // the flag --json
+
+	// DescribeKey gives a key with the user's label for it. If it is nil, keys are shown bare.
+	DescribeKey func(record.PublicKey) string
 
 	Reported  bool  // the command has given its result, so an error is not reported in its place
 	Unprinted error // why a result could not be written

@@ -87,7 +87,7 @@ func ViewRecord(r *record.Record) *RecordView {
 // PrintRecord prints a record's owner and data, or the rules and seats of a roster.
 func (sh *Shell) PrintRecord(r *RecordView) {
 	if r.Operators == nil {
-		sh.Field("owner", DescribeOwner(&cmp.Or(r.Owner, new(OwnerView)).Owner))
+		sh.Field("owner", sh.DescribeOwner(&cmp.Or(r.Owner, new(OwnerView)).Owner))
 	}
 	sh.Field("data", r.Data)
 	if r.Binary != nil {
@@ -107,6 +107,14 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 
 // DescribeOwner lists an owner's keys, and says how many of them must sign.
 func DescribeOwner(o *record.Owner) string { return DescribeOwnerBy(o, record.PublicKey.Checksummed) }
+
+// DescribeOwner is the function of that name, with the user's labels.
+func (sh *Shell) DescribeOwner(o *record.Owner) string {
+	if sh.DescribeKey == nil {
+		return DescribeOwner(o)
+	}
+	return DescribeOwnerBy(o, sh.DescribeKey)
+}
 
 // DescribeOwnerBy is DescribeOwner for a caller that has more to say of each key.
 func DescribeOwnerBy(o *record.Owner, describe func(record.PublicKey) string) string {
