@@ -180,3 +180,6 @@ func (t *tx) leaveHosts(d *domain) {
 func without[T comparable](items, others []T) []T {
 	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return slices.Contains(others, item) })
 }
+
+// hasOwnDates reports whether the store has the date of the domain's last change, so that the ledger's is not needed.
+func (d *domain) hasOwnDates() bool { return d.Version <= 1 || d.IsDated }

@@ -109,7 +109,7 @@ func (c *command) showDomain() (*reply, error) {
 		}
 	}
 	certified := undated
-	if d := v.domain; d == nil || d.Created.IsZero() || d.Version > 1 && !d.IsDated {
+	if d := v.domain; d == nil || d.Created.IsZero() || !d.hasOwnDates() {
 		certified, _ = c.cfg.Client.Dates(c.ctx, v.record().Slot()) // The reply is of use without them.
 	}
 	if v.domain == nil {

@@ -3,6 +3,7 @@ package epp
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
@@ -47,4 +48,14 @@ func (s *Server) SetRoom(room int) {
 	s.backlog.mu.Lock()
 	defer s.backlog.mu.Unlock()
 	s.backlog.room = room
+}
+
+// Redate changes the date of a domain's last update. With asOlder it is stored as by 95d457b7, which had no IsDated.
+func (s *Server) Redate(name string, by time.Duration, asOlder bool) error {
+	return s.store.do(func(t *tx) error {
+		d := get[domain](t, domains.of(name))
+		d.Updated, d.IsDated = d.Updated.Add(by), d.IsDated && !asOlder
+		t.put(domains.of(name), d)
+		return nil
+	})
 }

@@ -96,6 +96,10 @@ func (s *Server) beginMending(ctx context.Context, name string) (*write, error) 
 		return nil, err
 	}
 	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
+	if !w.After.hasOwnDates() { // An older store does not say. After this write, the ledger will have only its date.
+		certified, _ := s.cfg.Client.Dates(ctx, v.record().Slot())
+		w.After.IsDated = !certified.Changed.IsZero() && !w.After.isOutdatedBy(certified)
+	}
 	last := v.target().Record
 	w.Change = changeAfter(v.target(), owner.Set, record.Owner{}, last.Data)
 	if err := s.addNote(w.Change, v.domain, w.After, last); err != nil || w.After.HasOldNote {

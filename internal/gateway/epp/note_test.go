@@ -2,12 +2,15 @@ package epp_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
@@ -93,6 +96,40 @@ func unamended(t *testing.T) *inproc.Cluster {
 	return inproc.Start(t, inproc.Options{Rules: &rules})
 }
 
+func (r *registrar) amend() {
+	first := r.cluster.Genesis.Roster
+	rules := first.Rules
+	rules.Revision = roster.Revision3
+	must(r.reader.Submit(r.Context(), must(must(first.Amend(rules)).Sign(r.cluster.Genesis.ID(), first.Record, r.cluster.OfflineKeys...))))
+}
+
+func TestMovingANoteIsNoUpdateOfItsDomain(t *testing.T) {
+	t.Parallel()
+	r := join(t, unamended(t), "acme")
+	awaitDate := func() {
+		dnstest.Eventually(t, "the ledger dates the newest version", func() bool {
+			dates, _ := r.reader.Dates(t.Context(), r.record("shop.ark").Slot())
+			return !dates.Changed.IsZero()
+		})
+	}
+	redate := func(by time.Duration, asOlder bool) {
+		server := must(epp.Open(r.cfg))
+		must(0, errors.Join(server.Redate("shop.ark", by, asOlder), server.Close()))
+	}
+	dnstest.Eventually(t, "the registry has a time", func() bool {
+		newest := r.reader.Status(t.Context())[0].Checkpoint
+		return newest != nil && newest.Time != 0
+	})
+	r.holdShop()
+	awaitDate()
+	r.restart(func() { redate(time.Hour, true) }) // A slow machine may have certified the command late.
+	r.amend()
+	r.awaitNote("shop.ark")
+	awaitDate()
+	r.restart(func() { redate(-2*time.Hour, false) }) // as if the note had moved an hour after the command
+	r.want(1000, domain("info", "shop.ark", ""), "upID=acme")
+}
+
 func TestNotesMoveFromCommentsToMemosWhenTheRegistryIsAmended(t *testing.T) {
 	t.Parallel()
 	r := join(t, unamended(t), "acme")
@@ -101,10 +138,7 @@ func TestNotesMoveFromCommentsToMemosWhenTheRegistryIsAmended(t *testing.T) {
 	if data := r.record("shop.ark").Data; !bytes.HasPrefix(data, []byte("; epp ")) {
 		t.Fatalf("the data is %q", data)
 	}
-	first := r.cluster.Genesis.Roster
-	rules := first.Rules
-	rules.Revision = roster.Revision3
-	must(r.reader.Submit(t.Context(), must(must(first.Amend(rules)).Sign(r.cluster.Genesis.ID(), first.Record, r.cluster.OfflineKeys...))))
+	r.amend()
 	r.awaitNote("shop.ark")
 	r.wantHeldShop("registrant=ada")
 	r.restart(r.loseDisk)

@@ -84,12 +84,17 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 	} else {
 		nodes = append(nodes, date("crDate", certified.Claimed))
 	}
-	if certified.Changed.After(o.Updated.Add(time.Minute)) { // A command is certified a little after its own date.
+	if o.isOutdatedBy(certified) {
 		nodes = append(nodes, date("upDate", certified.Changed))
 	} else if !o.Updated.IsZero() {
 		nodes = append(nodes, leaf("upID", registrar), date("upDate", o.Updated))
 	}
 	return nodes
+}
+
+// isOutdatedBy reports whether the ledger has a later change. A command is certified a little after its own date.
+func (o *object) isOutdatedBy(certified client.Dates) bool {
+	return certified.Changed.After(o.Updated.Add(time.Minute))
 }
 
 // roid returns the repository id of an object, given its table and name.

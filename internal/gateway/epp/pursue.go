@@ -176,8 +176,12 @@ func (s *Server) finish(w *write, saved *cert.Certified, r *reply) error {
 	switch {
 	case saved == nil || w.After == nil:
 	case saved.Record.Name == w.Name:
+		if w.Unasked { // The registrar has updated nothing, so the domain keeps its dates.
+			w.After.IsDated = w.After.hasOwnDates()
+		} else {
+			w.After.IsDated = w.Host == "" && w.Transfer == nil
+		}
 		w.After.Version, w.After.Digest = saved.Record.Version, saved.Record.Digest()
-		w.After.IsDated = w.Host == "" && w.Transfer == nil && !w.Unasked
 		if w.isClaim() {
 			w.After.ROID = claimsROID(w.Name, w.After.Version)
 		}
