@@ -3,12 +3,18 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -119,5 +125,111 @@ func TestOptionsHoldForTheirOwnCallsAlone(t *testing.T) {
 			t.Errorf("the repetitions end with %v and %v", byArgument, byContext)
 		}
 		must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+	})
+}
+
+func TestRestoreBringsBackWhatARescueHasLeftOut(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		kept := must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified
+		time.Sleep(3 * time.Second)
+		cluster.Stop(0)
+		second := must(c.Set(ctx, kept.Record, []byte("; second"), alice)).Certified
+		third := must(c.Transfer(ctx, second.Record, sole(bob), alice)).Certified
+		claimed := must(c.Claim(ctx, "b.ark", sole(alice), nil, alice)).Certified
+		overtaken := must(c.Claim(ctx, "c.ark", sole(alice), nil, alice)).Certified
+		for seat := 1; seat < 4; seat++ {
+			cluster.Wipe(seat)
+		}
+		cluster.Stop(3)
+		cluster.Rescue(0, 1, 2)
+		time.Sleep(5 * time.Second)
+		reader := cluster.Client()
+		if found := must(reader.Lookup(ctx, "a.ark")).Record; found.Version != 1 {
+			t.Fatalf("the rescue has kept version %d, so this test shows nothing", found.Version)
+		}
+		must(reader.Claim(ctx, "c.ark", sole(bob), nil, bob))
+
+		if _, err := c.Restore(ctx, third); err == nil {
+			t.Error("a version is restored before the one that it follows")
+		}
+		for _, old := range []*cert.Certified{kept, second, third, third, claimed} {
+			restored, err := c.Restore(ctx, old)
+			if err != nil {
+				t.Fatalf("version %d of %s: %v", old.Record.Version, old.Record.Name, err)
+			}
+			found := must(reader.Lookup(ctx, old.Record.Name)).Record
+			if found.Digest() != old.Record.Digest() || restored.Record.Digest() != old.Record.Digest() {
+				t.Errorf("version %d of %s is not back", old.Record.Version, old.Record.Name)
+			}
+			check(t, reader.Verifier().Certified(restored))
+		}
+		if _, err := c.Restore(ctx, overtaken); !errors.Is(err, client.ErrLost) {
+			t.Errorf("a claim that somebody else has overtaken gives %v", err)
+		}
+	})
+}
+
+// The calls begin at each moment of a change of key, in clients that have yet to hear of it. Two keys race for each name.
+func TestReclaimHasOneWinnerDuringAChangeOfRoster(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		var names []string
+		for i := range 12 {
+			names = append(names, fmt.Sprintf("n%d.ark", i))
+			must(c.Release(ctx, must(c.Claim(ctx, names[i], sole(alice), nil, alice)).Certified.Record, alice))
+		}
+		var calls sync.WaitGroup
+		for i, name := range names {
+			for _, key := range []record.PrivateKey{alice, bob} {
+				rival := cluster.Client()
+				calls.Go(func() {
+					time.Sleep(time.Millisecond << i)
+					_, err := rival.Reclaim(ctx, name, 2, sole(key), nil, key)
+					found := must(c.Lookup(ctx, name)).Record
+					hasWon := found.Owner.Equal(sole(key))
+					if found.Version != 3 || hasWon && err != nil || !hasWon && !errors.Is(err, client.ErrLost) {
+						t.Errorf("%s is at version %d, the caller has it: %t, and the call ends with %v", name, found.Version, hasWon, err)
+					}
+				})
+			}
+		}
+		cluster.Rekey(ctx, c, 1)
+		calls.Wait()
+	})
+}
+
+func TestReclaimTakesNoReleaseOnTheWordOfRetiredKeys(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		g := newGhosts(t)
+		honest := g.Client()
+		honest.Reach(g.ctx, 3)
+		first := must(honest.Claim(g.ctx, "b.ark", sole(alice), nil, alice)).Certified.Record
+		release := must(honest.Release(g.ctx, first, alice)).Certified.Record
+		must(honest.Transfer(g.ctx, must(honest.Reclaim(g.ctx, "b.ark", 2, sole(alice), nil, alice)).Certified.Record, sole(bob), alice))
+
+		var shown, silent atomic.Bool
+		c := g.victim(func(conn transport.Conn, m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Submit:
+				silent.Store(true)
+			case *wire.Ask:
+				if i := slices.Index(m.Ask.Names, record.HashName("b.ark")); i >= 0 && !silent.Load() {
+					reply := g.answer(m.ID, &m.Ask)
+					reply.Answer.Items[i].Record, reply.Answer.Items[i].Certificate = release, g.certify(release).Certificate
+					shown.Store(true)
+					conn.Send(reply)
+					return true
+				}
+			}
+			return silent.Load()
+		})
+		_, err := c.Reclaim(g.ctx, "b.ark", 2, sole(alice), nil, alice)
+		if !shown.Load() || !silent.Load() {
+			t.Fatal("the release was not believed, so this test shows nothing")
+		}
+		if lost, _ := errors.AsType[*client.LostError](err); lost == nil || !lost.Certified.Record.Owner.Equal(sole(bob)) {
+			t.Errorf("a claim of Bob's name ends with the error %v", err)
+		}
 	})
 }

@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,6 +53,46 @@ func TestCallsReachOperatorsThatAreBackFromAPowerCut(t *testing.T) {
 		boots.Add(1)
 		if _, err := c.LookupStale(ctx, "a.ark"); err != nil {
 			t.Errorf("every operator is live, but a stale lookup fails: %v", err)
+		}
+	})
+}
+
+func TestLookupsComeBackWithWritesAfterAPowerCutOfAll(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Operators: 13})
+		seats := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+		var load sync.WaitGroup
+		names := make([]string, 40)
+		for i := range names {
+			names[i] = fmt.Sprintf("n%d.ark", i)
+			load.Go(func() {
+				time.Sleep(time.Duration(i) * 7 * time.Millisecond)
+				if first, err := c.Claim(ctx, names[i], sole(alice), nil, alice); err == nil {
+					c.Set(ctx, first.Certified.Record, []byte("; second"), alice)
+				}
+			})
+		}
+		time.Sleep(200 * time.Millisecond)
+		cluster.Unplug(seats...)
+		time.Sleep(30 * time.Second)
+		cluster.Vouch(seats...)
+		cluster.Restart(seats...)
+		began := time.Now()
+		var wrote time.Duration
+		load.Go(func() { must(c.Claim(ctx, "new.ark", sole(alice), nil, alice)); wrote = time.Since(began) })
+		took := make([]time.Duration, len(names))
+		for i, name := range names {
+			load.Go(func() {
+				for _, err := c.Lookup(ctx, name); err != nil && ctx.Err() == nil; _, err = c.Lookup(ctx, name) {
+					time.Sleep(50 * time.Millisecond)
+				}
+				took[i] = time.Since(began)
+			})
+		}
+		load.Wait()
+		t.Log(wrote, took)
+		if read := slices.Max(took); read > wrote+2*time.Second {
+			t.Errorf("a claim is saved after %v, and the last lookup ends after %v", wrote, read)
 		}
 	})
 }
