@@ -2,6 +2,7 @@ package browse_test
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -110,6 +111,11 @@ func TestBrowsersOpenOnlyTheOwnersServer(t *testing.T) {
 		// That the impostor now succeeds shows both that the settings are gone, and that it was they which kept it out.
 		each(browsers[0].close, browsers[1].close)
 		w.ark("browse", "--uninstall")
+		for _, setting := range []string{"network.proxy.", "domainsuffixwhitelist"} {
+			if bytes.Contains(must(os.ReadFile(filepath.Join(w.firefoxProfile, "prefs.js"))), []byte(setting)) {
+				t.Errorf("Firefox still has the setting %s", setting)
+			}
+		}
 		for _, b := range w.openBrowsers("http://" + backendAddr + "/driver") {
 			b.expect(`visit("https://hijacked.ark/")`, fooled)
 			b.expect(`visit("https://stolen.ark/")`, failed)

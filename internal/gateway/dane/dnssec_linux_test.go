@@ -25,7 +25,8 @@ func fromKnot(host, name string, qtype uint16) *dns.Msg {
 
 // startKnot returns the DS records of some zones, each of which is given as its policy and its records.
 func startKnot(t *testing.T, host string, zones map[string][2]string) map[string]string {
-	recipe := "policy:\n  - id: nsec\n    algorithm: ed25519\n  - id: nsec3\n    nsec3: on\n    nsec3-iterations: 2\nzone:\n"
+	recipe := "policy:\n  - id: nsec\n    algorithm: ed25519\n  - id: nsec3\n    nsec3: on\n    nsec3-iterations: 2\n" +
+		"  - id: opt-out\n    nsec3: on\n    nsec3-opt-out: on\nzone:\n"
 	for name, z := range zones {
 		file := dnstest.File(t, "zone", "@ SOA ns hostmaster 1 1800 900 604800 86400\n@ NS ns\nns A "+host+"\n"+z[1])
 		recipe += fmt.Sprintf("  - domain: %s\n    file: %s\n    dnssec-signing: on\n    dnssec-policy: %s\n", name, file, z[0])
