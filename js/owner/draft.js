@@ -3,7 +3,7 @@
 import { base64 } from '@scure/base';
 
 import { concat, encodeInt, encodeList, hash, tagged, verifySignature } from '../src/codec.js';
-import { follows, parseRecord, ROSTER, signedContent, verifyRecord } from '../src/record.js';
+import { carriesOnTenure, follows, parseRecord, ROSTER, signedContent, verifyRecord } from '../src/record.js';
 
 const FORMAT = 'ark/draft/1';
 const ED25519 = encodeInt(1);
@@ -37,7 +37,8 @@ export class Draft {
     }
     // A claim must leave sealed, and a roster needs checks that only the command makes.
     if (!this.previous?.owner.keys.length || this.next.name === ROSTER) throw new Error('a draft of a claim, or of a change of operators, needs the ark command');
-    if (!follows(this.next, this.previous)) throw new Error('the draft does not follow the version that it shows as the present one');
+    // A record with no tenure is signed as a claim. It would be shown as an edit, and could take the name after a release.
+    if (!follows(this.next, this.previous) || !carriesOnTenure(this.next, this.previous)) throw new Error('the draft does not follow the version that it shows as the present one');
     this.#message = tagged('ark/record', registry, signedContent(this.next));
     for (const [key, signature] of this.#signatures) {
       const isGood = this.previous.owner.keys.includes(key) && signature.length === 64 && verifySignature(key, this.#message, signature);

@@ -62,10 +62,17 @@ export async function planProtection(record, keys, lookUp) {
   if (problem) throw new Error(`choose another name for everyday edits: ${problem}`);
   const manager = /** @type {string} */ (canonical(typed));
   const held = await lookUp(manager);
-  // Anybody can claim the usual name and give it to this key, with records of their choice. So one that has records is never taken.
-  const isUsable = !held || (manager !== record.name && sameOwner(held.owner, record.owner) && held.data.length === 0);
-  if (!isUsable) throw new Error(`the name ${unicode(manager)} has been claimed already. Choose another name for everyday edits`);
+  if (held) checkManager(held, record);
   return { ...plan, manager, held };
+}
+
+/**
+ * Anybody can claim the usual name and give it to this key, with records of their choice. So one that has records is never taken.
+ * @type {(held: NameRecord, record: NameRecord) => void}
+ */
+export function checkManager(held, record) {
+  const isUsable = held.name !== record.name && sameOwner(held.owner, record.owner) && held.data.length === 0;
+  if (!isUsable) throw new Error(`the name ${unicode(held.name)} has been claimed already. Choose another name for everyday edits`);
 }
 
 /** @type {(record: NameRecord, plan: Protection) => Promise<boolean>} */
@@ -83,9 +90,10 @@ export function askToProtect({ name }, { spares, manager, held }) {
   return ask(`Protect ${unicode(name)}?`, contents, 'Protect it', 'warn');
 }
 
-/** @type {(plan: Protection) => string} */
-export function nextSteps({ spares, manager }) {
-  const edits = manager ? `Make everyday edits in ${unicode(manager)}. ` : '';
+/** @type {(record: NameRecord, plan: Protection) => string} */
+export function nextSteps(record, { spares }) {
+  const manager = includeOf(record.name, exactText(record));
+  const edits = manager ? `Make everyday edits in ${unicode(manager.name)}. ` : '';
   const move = `Move the spare keys ${spares.map(({ label }) => label).join(' and ')} to two different places, away from this device. Until then, whoever has it has the name. `;
   return `It now needs two of three keys. ${edits}${move}`;
 }

@@ -14,7 +14,7 @@ const MOST_VERSIONS = 1000;
 
 /** @typedef {import('./history.js').Version} Version */
 /** @typedef {{threshold: number, keys: string[]}} Owner */
-/** @typedef {{name: string, version: number, prev: string, from: Owner, owner: Owner, text: string, request?: string}} Sent `from` is the owner that has signed it */
+/** @typedef {{name: string, version: number, prev: string, from: Owner, owner: Owner, text: string, request?: string, isDraft?: boolean}} Sent `from` is the owner that has signed it */
 
 /** @type {(record: {data: Uint8Array}) => string} */
 export const textOf = ({ data }) => new TextDecoder().decode(data);
@@ -31,6 +31,11 @@ const isChange = (sent, prev, owner, text) => sent.prev === prev && sameOwner(se
 /** @type {(sent: Sent, record: Version) => boolean} */
 const isSavedAs = (sent, record) =>
   sent.request ? requestID(sent.request) === record.request : isChange(sent, record.prev, record.owner, textOf(record));
+
+/** @type {(draft: import('../owner/draft.js').Draft) => Sent} */
+export function changeIn({ previous, next }) {
+  return { name: next.name, version: next.version, prev: previous.digest, from: previous.owner, owner: next.owner, text: textOf(next), isDraft: true };
+}
 
 export class SentChanges {
   #notes;
@@ -49,6 +54,13 @@ export class SentChanges {
     const request = hasID ? (earlier?.request ?? hex(crypto.getRandomValues(new Uint8Array(16)))) : undefined;
     // Each try has a note of its own, since the refusal of one says nothing of the others.
     const sent = { name: base.name, version: base.version + 1, prev: base.digest, from: base.owner, owner, text, request, at: Date.now() };
+    this.#notes.add(sent);
+    return sent;
+  }
+
+  /** @param {import('../owner/draft.js').Draft} draft that is about to be sent */
+  addDraft(draft) {
+    const sent = { ...changeIn(draft), at: Date.now() };
     this.#notes.add(sent);
     return sent;
   }
@@ -82,15 +94,23 @@ export async function outcomeOf(registry, newest, changes) {
 }
 
 /**
- * Shows the changes that may yet follow a record, each with a button that calls sendAgain.
- * @type {(record: Version, changes: Sent[], sendAgain: (sent: Sent) => void) => HTMLElement}
+ * Shows the changes that may yet follow a record. sendAgain is given if the keys that are open can change the name.
+ * @type {(record: Version, changes: Sent[], sendAgain?: (sent: Sent) => void) => HTMLElement}
  */
 export function showUndecided(record, changes, sendAgain) {
   const distinct = new Map(changes.map((sent) => [JSON.stringify([sent.owner, sent.text]), sent]));
-  const details = [...distinct.values()].flatMap((sent) => [
-    ...(kindOf(sent) === 'transfer' ? [h('p', 'A transfer to:'), showOwner(sent)] : [showChanges(textOf(record), sent.text)]),
-    h('p.actions', button('button.resend', 'Send it again', () => sendAgain(sent))),
-  ]);
+  /** @param {Sent} sent */
+  function showChange(sent) {
+    if (sent.owner.keys.length === 0) return [h('p', 'A release of the name.')];
+    return kindOf(sent) === 'transfer' ? [h('p', 'A transfer to:'), showOwner(sent)] : [showChanges(textOf(record), sent.text)];
+  }
+  /** @param {Sent} sent */
+  function showRetry(sent) {
+    if (sent.isDraft) return h('p', 'To send it again, choose its draft again.');
+    if (!sendAgain) return h('p', 'To send it again, open the keys that signed it.');
+    return h('p.actions', button('button.resend', 'Send it again', () => sendAgain(sent)));
+  }
+  const details = [...distinct.values()].flatMap((sent) => [...showChange(sent), showRetry(sent)]);
   const words = `The name is still at version ${record.version}, but this was sent from here and may yet be saved. To take it back, save the records as they are.`;
   return h('div', verdict('warn', 'A change is not confirmed', words), h('div.details', details));
 }

@@ -1,7 +1,7 @@
 // The records of a site and of mail, for an owner who knows only what their providers have told them.
 
 import { rowProblem } from './fields.js';
-import { toRows, toText } from './zone.js';
+import { asciiHost, toRows, toText } from './zone.js';
 
 /** @typedef {{name: string, type: string, value: string}} Row */
 /** @typedef {{site: string, mail: string, sender: string}} Answers each may be empty, and then changes nothing */
@@ -21,8 +21,8 @@ function wholeHost(typed) {
   return `${host}.`;
 }
 
-/** @type {(typed: string) => Row[]} */
-function siteRows(typed) {
+/** @type {(typed: string, domain: string) => Row[]} */
+function siteRows(typed, domain) {
   const given = listOf(typed.replace(/https?:\/\/\[?([\d.]+|[\da-f]*:[\da-f:]+)\]?\/?(?=$|[\s,;])/gi, '$1'));
   /** @param {string} value */
   const typeOf = (value) => (/^[\d.]+$/.test(value) ? 'A' : /^[\da-f]*:[\da-f:.]+$/i.test(value) ? 'AAAA' : 'CNAME');
@@ -30,11 +30,20 @@ function siteRows(typed) {
     return [...given.map((value) => ({ name: '@', type: typeOf(value), value })), { name: 'www', type: 'CNAME', value: '@' }];
   }
   if (given.length > 1) throw new Error('give the site’s addresses, or else the name of one server');
-  return [{ name: 'www', type: 'CNAME', value: wholeHost(given[0]) }]; // DNS lets no alias stand at the name itself.
+  const server = wholeHost(given[0]);
+  const isTheSite = asciiHost(server).toLowerCase().replace(/^www\./, '') === `${domain}.`;
+  if (isTheSite) throw new Error(`“${given[0]}” is the site that you are setting up. Give the address of its server, which your provider has told you`);
+  return [{ name: 'www', type: 'CNAME', value: server }]; // DNS lets no alias stand at the name itself.
 }
 
-/** @type {(servers: string) => Row[]} */
-const mailRows = (servers) => listOf(servers).map((host, i) => ({ name: '@', type: 'MX', value: `${10 * (i + 1)} ${wholeHost(host)}` }));
+/**
+ * Providers often print a priority before each server.
+ * @type {(servers: string) => Row[]}
+ */
+function mailRows(servers) {
+  const given = [...servers.matchAll(/(?:(\d+)[ \t]+)?([^\s,;]+)/g)];
+  return given.map(([, priority, host], i) => ({ name: '@', type: 'MX', value: `${priority ?? 10 * (i + 1)} ${wholeHost(host)}` }));
+}
 
 /**
  * The record ends in a soft failure, since a provider may send from servers that the owner has not heard of.
@@ -65,7 +74,7 @@ export function withSetup(domain, text, { site, mail, sender }) {
   if (!rows) throw new Error('these records use $ORIGIN or several lines, so they can be changed only as zone text');
   // An SPF record that the owner has may list senders which the answers leave out.
   const needsSPF = sender.trim() || (mail.trim() && !rows.some((old) => old.type && replaces(senderRow(''), old, domain)));
-  const added = [...(site.trim() ? siteRows(site) : []), ...mailRows(mail), ...(needsSPF ? [senderRow(sender)] : [])];
+  const added = [...(site.trim() ? siteRows(site, domain) : []), ...mailRows(mail), ...(needsSPF ? [senderRow(sender)] : [])];
   if (added.length === 0) throw new Error('fill in at least one of the fields');
   for (const row of added) {
     const problem = rowProblem(row);

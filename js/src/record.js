@@ -130,7 +130,11 @@ export function heldUnder(record) {
   return record.format === 1 ? FORMAT_1_TENURE : (record.tenure ?? tenureAfter(record, record.freed));
 }
 
-function carriesOnTenure(record, prev) {
+/**
+ * Reports whether a record is held under the tenure of the one before it.
+ * @type {(record: import('../types/index.d.ts').NameRecord, prev: import('../types/index.d.ts').NameRecord | null) => boolean}
+ */
+export function carriesOnTenure(record, prev) {
   if (record.format === 1) return prev?.format !== 2;
   const isReplayed = prev?.owner.keys.length === 0 && prev.releasedIn >= record.since;
   return record.tenure === heldUnder(prev) && record.freed === lastFreed(prev) && !isReplayed;

@@ -24,12 +24,18 @@ test('mail gets an SPF record if the name has none', () => {
   assert.equal(setUp('', { mail: 'mx.example.net' }), '@ MX 10 mx.example.net.\n@ TXT "v=spf1 mx ~all"\n');
 });
 
+test('mail servers keep the priorities that a provider prints', () => {
+  assert.match(setUp('', { mail: '20 b.example.net, 5 a.example.net' }), /^@ MX 20 b.example.net.\n@ MX 5 a.example.net.\n/);
+});
+
 test('an answer that cannot be used is named', () => {
   for (const [answers, complaint] of [
     [{}, /at least one/],
     [{ site: '192.0.2.300' }, /192.0.2.300/],
     [{ site: 'https://example.net/alice' }, /not a server’s name/],
     [{ site: '192.0.2.1 example.net' }, /or else/],
+    [{ site: 'https://www.Shop.ark/' }, /site that you are setting up/],
+    [{ site: 'shop.ark' }, /site that you are setting up/],
     [{ mail: 'alice@example.net' }, /not a server’s name/],
     [{ mail: '192.0.2.25' }, /not a server’s name/],
   ]) assert.throws(() => setUp('', answers), complaint);

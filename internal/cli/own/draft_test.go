@@ -1,14 +1,17 @@
 package own
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -108,4 +111,20 @@ func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T
 	}
 	u.Want(exit.OK, "submit", path)
 	u.Want(exit.OK, "lookup", "shop")
+}
+
+func TestAClaimThatPosesAsAnEditIsNotSigned(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	c := u.Cluster.Client()
+	held := clitest.Must(c.Lookup(u.Context(), "shop")).Record
+	next := clitest.Must(client.DraftSet(held, []byte("@ A 192.0.2.1\n")))
+	asClaim := next
+	asClaim.Tenure, asClaim.Since = record.Tenure{}, 1<<40
+	for code, content := range map[exit.Code]record.Content{exit.OK: next, exit.Invalid: asClaim} {
+		d := draft{Format: draftFormat, Registry: c.Verifier().ID(), Previous: held.Bytes(), Unsigned: clitest.Must(content.With(nil)).Bytes()}
+		path := u.File(fmt.Sprint(code, ".json"))
+		clitest.Must(0, files.WriteJSON(files.Create, path, d))
+		u.Want(code, "sign", path, "--yes")
+	}
 }
