@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
 	"github.com/ark-registry/ark/internal/gateway/rdap"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
@@ -108,4 +109,51 @@ func TestRDAPShowsLocksAndHolds(t *testing.T) {
 	want(`"client hold","client transfer prohibited","inactive"`)
 	must(r.reader.Set(t.Context(), r.record("shop.ark"), []byte("@ NS b.example.net.\n"), r.cfg.Key))
 	want(`"client transfer prohibited"`)
+}
+
+// bill sends a command as Namingo's module for WHMCS does: in a session of its own, with a schema's location, and
+// after a login that asks for an extension which the gateway lacks.
+func (r *registrar) bill(code int, frame string, values ...string) *epptest.Reply {
+	r.Helper()
+	const schema = `<epp xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="urn:ietf:params:xml:ns:epp-1.0 epp-1.0.xsd" `
+	login := epptest.Command("<login><clID>" + r.ID + "</clID><pw><![CDATA[" + r.Password + "]]></pw>" +
+		"<options><version>1.0</version><lang>en</lang></options><svcs>" +
+		epptest.Each("<objURI>urn:ietf:params:xml:ns:%s-1.0</objURI>", "domain", "contact", "host") + "<svcExtension>" +
+		epptest.Each("<extURI>urn:ietf:params:xml:ns:%s</extURI>", "secDNS-1.1", "rgp-1.0") + "</svcExtension></svcs></login>")
+	r.session = must(r.Dial())
+	defer r.session.Close()
+	r.want(1000, strings.Replace(login, "<epp ", schema, 1))
+	defer r.want(1500, epptest.Command("<logout/>"))
+	return r.want(code, strings.Replace(frame, "<epp ", schema, 1), values...)
+}
+
+func TestBillingSoftwareTakesADomainFromItsOrderToItsTransfer(t *testing.T) {
+	r := newRegistrar(t, func(r *registrar) { r.cfg.ShowCodes, r.cfg.RandomCodes = true, false })
+	const years, ownCode = `<period unit="y">1</period>`, "<authInfo><pw>aB3!dE6@gH9-jK2m</pw></authInfo>"
+	info := epptest.Object("info", "domain", `<name hosts="all">shop.ark</name>`)
+	r.bill(1000, domain("check", "shop.ark", ""), "name@avail=1")
+	r.bill(1000, epptest.NewContact("ada"))
+	r.bill(1000, host("check", "a.example.net", ""), "name@avail=1")
+	r.bill(1000, host("create", "a.example.net", ""))
+	contacts := "<registrant>ada</registrant>" + epptest.Each(`<contact type="%s">ada</contact>`, "admin", "tech", "billing")
+	r.bill(1000, domain("create", "shop.ark", years+hostObjects("a.example.net")+contacts+ownCode))
+	r.bill(1000, contact("update", "ada", chg(`<disclose flag="0"><name type="int"/><addr type="int"/><voice/><fax/><email/></disclose>`)))
+
+	synced, _, _ := strings.Cut(r.bill(1000, info, "hostObj=a.example.net", "status@s=ok").Get("exDate"), "T")
+	r.bill(1000, domain("renew", "shop.ark", "<curExpDate>"+synced+"</curExpDate>"+years))
+	renewed := must(time.Parse(time.DateOnly, synced)).AddDate(1, 0, 0).Format(time.DateOnly)
+	if got := r.bill(1000, info).Get("exDate"); !strings.HasPrefix(got, renewed) {
+		t.Errorf("after a renewal from %s the date is %s", synced, got)
+	}
+
+	r.bill(1000, domain("update", "shop.ark", add(status("clientTransferProhibited"))))
+	r.bill(1000, domain("update", "shop.ark", rem(status("clientTransferProhibited"))))
+	r.bill(2202, domain("update", "shop.ark", chg(ownCode))) // Its other way to get a code is too weak.
+	code := r.bill(1000, info).Get("pw")
+	winner := join(t, r.cluster, "zenith")
+	winner.bill(1000, domain(request, "shop.ark", years+"<authInfo><pw>"+code+"</pw></authInfo>"))
+	winner.bill(1000, domain(`transfer op="query"`, "shop.ark", ""), "trStatus=serverApproved")
+	if winner.bill(1000, info, "clID=zenith").Get("exDate") == "" {
+		t.Error("the gaining registrar's sync finds no date")
+	}
 }
