@@ -23,7 +23,7 @@ var eppNames = flag.Int("epp-names", 10_000, "how many names BenchmarkEPP gives 
 func BenchmarkEPP(b *testing.B) {
 	p := benchParty(b)
 	g := p.initGateway("acme")
-	g.Addr, _ = p.startGateway()
+	g.Addr, _ = p.startGateway("--copy", b.TempDir())
 	sessions := make([]epptest.Session, min(*eppNames, epp.DefaultSessions))
 	timeCommands(b, "login", len(sessions), len(sessions), func(_, i int) (err error) { sessions[i], err = g.LogIn(); return err })
 	clitest.Must(sessions[0].Want(1000, epptest.NewContact("ada")))
