@@ -23,6 +23,7 @@ The proxy sees plain text, but on the reader's own machine. It connects to the s
 - **DNSSEC rests on miekg/dns**, which the gateways use already, for signatures, digests and hashes. The chain and the denials are ours, in some 300 lines. libunbound needs cgo. goresolver says that it checks no denials. sdns is a whole server, whose newest release needs Go 1.27, and nsmithuk/resolver could not be fetched. Less is needed here than in a resolver: addresses need no proof, and no zone has to be proven unsigned.
 
 Ten of the validator's checks were removed in turn, and the tests noticed nine. The tenth keeps a signer under the delegation. Without it the test's forger still fails, since no DS record stands above.
+Denials are also held against Knot, for 100 hosts in zones with NSEC, NSEC3 and opt-out. Knot's own proof is accepted for each true denial without opt-out, and no three of a zone's links prove a false one. That found no fault.
 
 ## Speed
 

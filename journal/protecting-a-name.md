@@ -12,3 +12,17 @@
 | Where do labels live? | In the home. | In the draft: a thief would label their own key "office". |
 
 The cost of a manager is a second public name, and that a thief of the everyday key can add hosts until two keys dismiss it. `--no-manager` avoids both.
+
+## What a tester found
+
+A model that had not written the page tried its flows in Chromium and Firefox, with hostile drafts, a mirror that lies about writes, other writers and reloads. All of these are cured.
+
+| Fault | Cause |
+|---|---|
+| A stranger's records were appointed as the manager's, and the page said *Protected*. | The second name was checked before the review. A stranger who claimed it during the review, and gave it to the owner's key, made the claim lose to a record that the key could change. |
+| The page and `ark sign` showed a draft as an edit, and signed it as a claim, good after any release. | A record with no tenure is signed without its place. Both checked the hash link, and neither the tenure. |
+| After *Stop waiting*, a draft left no mark on its name. | Only edits and transfers were noted. |
+| The signers of a saved draft were told to ask for a new one. | It was compared with the newest version alone. |
+| `https://shop.ark/`, given as the site's address, made an alias to the name itself. `10 mx.example.net` was refused. | A newcomer types what they have been shown. |
+
+Of 16 variants of a draft's file, the page read 12 alike, and refused the four that were not JSON.
