@@ -113,11 +113,11 @@ func BenchmarkReaders(b *testing.B) {
 	})
 	timeCommands(b, "transfer", 1, 1, transferAll)
 
-	const mirrorAddr, connections = "127.0.0.1:18300", 256
+	const mirrorAddr, connections = "127.0.0.1:18300", 32
 	p.serveAt(mirrorAddr, "mirror", "--listen", "127.0.0.1:0", "--http", mirrorAddr)
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connections}}
 	ask := func(_, i int) error {
-		for ; ; time.Sleep(100 * time.Millisecond) {
+		for ; ; time.Sleep(time.Second) {
 			reply, err := web.Get("http://" + mirrorAddr + "/rdap/domain/" + names[i])
 			if err != nil {
 				return err
