@@ -10,7 +10,7 @@ import (
 // refuseSpoilt turns away those who have brought the envelopes of this seat's bundle that five operators have found bad. They are fined for that
 // refusal. Otherwise a mob could fill the lane, for free, with envelopes whose only good share is this seat's.
 func (d *Desk) refuseSpoilt(b *lanes.Bundle) {
-	for i := range b.Spoilt(d.world.Size).Indexes() {
+	for i := range b.Spoilt().Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}
 		if it := cmp.Or(d.twins[at], d.items.Get(at.Digest())); it != nil && it.via == at && it.wanted() {
 			d.turnAwayAll(it, wire.Spoilt)

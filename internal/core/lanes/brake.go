@@ -46,8 +46,8 @@ type due struct {
 
 const (
 	hinderedFactor = 4
-	// A lane keeps this part of its rate between two bundles, or one of them would keep it shut for long after the backlog had gone.
-	leastAllowed = 1.0 / 16
+	// Every lane keeps this part of its rate. Liars' lanes cannot be shut, so they would otherwise have all that is finished.
+	leastAllowed = 1.0 / 32
 )
 
 // noteDue takes some items of a bundle that the last block has made due.
@@ -118,21 +118,19 @@ func (l *Lanes) Finished(height uint64) {
 	}
 }
 
-// slowedRate returns the rate that the brake leaves a lane of claims.
-func (l *Lanes) slowedRate() int {
-	return max(int(float64(Claims.Rate(l.term.Roster.Rules))*max(l.brake.allowed, leastAllowed)), 1)
+// slowedRate returns the rate that the brake leaves a lane of claims, which gets some part of what is allowed.
+func (l *Lanes) slowedRate(part float64) int {
+	return max(int(float64(Claims.Rate(l.term.Roster.Rules))*max(part*l.brake.allowed, leastAllowed)), 1)
 }
 
 // isBraked reports whether this seat's next bundle of claims must wait for the brake.
 func (l *Lanes) isBraked() bool {
 	k := &l.brake
-	return k.allowed == 0 || k.allowed < 1 && !l.term.Reached(k.pace.Next(0))
+	return k.allowed < 1 && !l.term.Reached(k.pace.Next(0))
 }
 
 // Allowed returns the cost of claims that the brake lets this seat bundle in a second.
-func (l *Lanes) Allowed() int {
-	return int(float64(Claims.Rate(l.term.Roster.Rules)) * l.brake.allowed)
-}
+func (l *Lanes) Allowed() int { return l.slowedRate(1) }
 
 // Strained reports whether this seat's claims are being held back by more than its lane's rate.
 func (l *Lanes) Strained() bool { return l.term.Now < l.brake.strainedUntil }

@@ -39,15 +39,15 @@ func (l *Lanes) feedsAreBehind() bool {
 			return true
 		}
 		for _, b := range f.waiting {
-			inDoubt = inDoubt || t.Now > b.since+t.QueueAim && b.Carried(t.Size) && b.isInDoubt(t.Size)
+			inDoubt = inDoubt || t.Now > b.since+t.QueueAim && b.Carried(t.Size) && b.isInDoubt()
 		}
 	}
 	return inDoubt && l.mayAwaitDoubts()
 }
 
 // isInDoubt reports whether a bundle of this seat's has a claim that the receipts so far have neither made sure nor ruled out.
-func (b *Bundle) isInDoubt(size roster.Size) bool {
-	return !b.allAssured() && b.Assured.With(b.Due).With(b.ruledOut(size)).Len() < b.key.Count
+func (b *Bundle) isInDoubt() bool {
+	return b.Assured.With(b.Due).With(b.void).Len() < b.key.Count
 }
 
 // mayAwaitDoubts reports whether the seat may hold its claims back for longer on account of doubts, and charges it for the time since it last did.

@@ -43,5 +43,5 @@ func (l *Lanes) share() int {
 		return rate
 	}
 	slices.Sort(flows[:])
-	return min(max(flows[len(flows)-t.Size.OneHonest()]*5/4, l.slowedRate()/2, 1), rate)
+	return min(max(flows[len(flows)-t.Size.OneHonest()]*5/4, l.slowedRate(0.5)), rate)
 }
