@@ -47,7 +47,7 @@ type due struct {
 const (
 	hinderedFactor = 4
 	// Every lane keeps this part of its rate. Liars' lanes cannot be shut, so they would otherwise have all that is finished.
-	leastAllowed = 1.0 / 32
+	leastAllowed = 1.0 / 128
 )
 
 // noteDue takes some items of a bundle that the last block has made due.

@@ -84,7 +84,7 @@ func (l *Lanes) spurnsCopy(m *wire.Bundle) bool { return l.spurnsAfter(m, l.term
 // sheds reports whether a bundle that waits for its receipt must be dropped, since it would be spurned if it came now. A liar
 // could otherwise keep a queue of misdealt slips, which would hold up every block for seconds more.
 func (l *Lanes) sheds(b *Bundle) bool {
-	if b.Seat == l.term.Self || !l.spurns(b.Hand.Bundle) {
+	if !b.cut || b.Seat == l.term.Self || !l.spurns(b.Hand.Bundle) {
 		return false
 	}
 	l.term.Missed, b.Hand.dealt = l.term.Missed.With(b.Seat), false

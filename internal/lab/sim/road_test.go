@@ -23,21 +23,24 @@ func TestAttackByLeavingForTheFirstView(t *testing.T) {
 	})
 }
 
-// The liars fill their lanes with false updates at five operators for some seconds, and keep back their own receipts. When those
+// The liars fill their lanes with one large update at five operators for some seconds, and keep back their own receipts. When those
 // come, the other four fetch it all. If they gave no receipts until their road had paid for that, no update would have nine.
 func TestAttackByChargingCopiesToTheRoad(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		a, five := w.claimed("a.ark"), setOf(0, 1, 2, 4, 5)
-		padding := w.referee.meet(must(record.Content{Name: record.RosterName, Version: 9, Owner: a.Owner, Data: make([]byte, 50_000)}.With(nil)), false)
-		var saved wire.Report
+		owned := w.claimed("padding.ark")
+		content := w.content(owned.Name, owned)
+		content.Data = make([]byte, 4000)
+		padding := w.referee.meet(must(content.Sign(w.cast.id, owned, w.cast.owners...)), true)
+		var saved []*wire.Bundle
 		for range 25 {
 			for liar := range followers.Seats() {
-				saved.Receipts = append(saved.Receipts, wire.Receipt{Bundle: w.bundle(five, liar, slices.Repeat([]*record.Record{padding}, 2)...).Key()})
+				saved = append(saved, w.bundle(five, liar, slices.Repeat([]*record.Record{padding}, 25)...))
 			}
 			w.pass(100 * ms)
 		}
 		w.pass(time.Second)
-		w.liarsReport(w.honest(), saved)
+		w.liarsReport(w.honest(), vouch(0, saved...))
 		w.pass(500 * ms)
 		w.assume(w.at(7).node.Stats().Fetches > 50)
 		w.inTime(500*ms, "an update", func() { w.mustWin(w.insistAt(w.sign(a.Name, a), w.honest())) })

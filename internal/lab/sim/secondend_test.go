@@ -93,11 +93,12 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 	t.Parallel()
-	forge := func(claims int) *world {
+	forge := func(claims int, pause time.Duration) *world {
 		return side(t, informed, func(w *world) {
 			for range claims {
 				w.claimed(w.coin(0))
 			}
+			w.pass(pause)
 			w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
 			w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
 			w.pass(time.Second)
@@ -111,10 +112,10 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 		w.await(w.absent)
 		trueEnd := w.at(0).status().Epoch
 		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
-		forged := forge(claims)
+		forged := forge(claims, 0)
 		for tries := 0; cmp.Compare(forged.at(7).status().Epoch, trueEnd) != order; tries++ { // Each claim takes about one checkpoint.
-			w.assume(tries < 12)
-			forged = forge(tries)
+			w.assume(tries < 24)
+			forged = forge(tries/2, time.Duration(tries%2)*w.limits.TickAfter)
 		}
 
 		for seat := range followers.With(outgoing).Seats() {
