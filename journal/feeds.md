@@ -43,5 +43,7 @@ The figures are from the simulator's rushes, of one seed each, unless they say o
 - **An operator that is not needed is not waited for.** After five had paused, three stayed 1 to 4 s behind for 10 s or more, on links with a tenth to spare. They refuse clients who will not wait meanwhile.
 - **Beside an operator that is short of cores, the registry still collapses at full size.** In one run of a late draft, two honest hosts withheld 2.4 and 3.1 cores, and the fold was 8 s late. While liars hinder somebody, the brake lets 3.2 s of claims pile up before it acts, and it then stayed shut for 10 s.
 - A mob that spoils envelopes, with a liar who poses as a slow link, can stop a seat for 5 s, and then for an eighth of the time.
+- Delay that swings for some other cause passes for a queue. With 100 to 400 ms on idle links, the simulator's feeds carried 6,700 claims a second.
+- `TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes` fails with `-world 2`. A simulated operator's work there is by the block, so even a trickle keeps it busy.
 - A route that grows 100 ms longer passes for a queue for 40 s.
 - A mob can still make every lane's envelopes whole, by misdealing once at each seat.

@@ -209,31 +209,28 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 }
 
 func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
-	const many = 200 // more than the narrowest window holds
+	const many = 200
 	r, c := newRig(t), new(client)
-	for junk := range many {
-		r.submit(new(client), r.sealer.Seal(r.Claim(fmt.Sprint("junk", junk))))
-	}
-	r.bundled()
-	r.Pass(r.Patience + r.BundleEvery)
-	r.lanes.Finished(0)
-	e := r.sealer.Seal(r.Claim("example"))
-	r.submit(c, e)
-	for range r.lanes.Full(lanes.Claims) / 2 / seal.SignatureCost {
-		r.submit(c, r.sealer.Seal(r.Claim("more")))
-	}
-	if r.bundled() != many || !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
-		t.Fatalf("the seat should have sent nothing, and kept half a bundle waiting; it refused for %v", c.refusals)
-	}
-	block, receipt := &wire.Block{Height: 1}, wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
-	for seat := range r.Size.Quorum() {
-		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
-		r.lanes.Hear(block.Reports[seat])
-	}
+	block := &wire.Block{Height: 1}
 	r.lanes.Decide(block)
+	for id := range byte(50) { // Nine have stored these, and the log has taken them.
+		r.lanes.Need(wire.BundleKey{Seat: 1, Count: many, ID: record.Digest{id}}, wire.All(many), 0)
+	}
+	for peer := range r.Size.All().Seats() { // So it is not liars who hold them up.
+		r.lanes.Pulse(peer, &wire.Pulse{Jammed: r.Size.All()})
+	}
+	r.Pass(r.FinishWithin)
 	r.lanes.Finished(0)
+	for junk := range many {
+		r.submit(patient(new(client)), r.sealer.Seal(r.Claim(fmt.Sprint("junk", junk))))
+	}
 	r.bundled()
-	if r.submit(c, e); r.bundled() != many {
+	r.Pass(r.Patience)
+	r.lanes.Finished(0)
+	if r.submit(c, r.sealer.Seal(r.Claim("hasty"))); !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
+		t.Fatalf("a client who will not wait was refused for %v", c.refusals)
+	}
+	if r.submit(patient(c), r.sealer.Seal(r.Claim("example"))); r.bundled() != many {
 		t.Fatal("it went on for receipts, which liars can give")
 	}
 	if r.lanes.Finished(block.Height); r.bundled() == many {

@@ -171,5 +171,8 @@ func (l *Lanes) isOnItsWay(peer int, b *Bundle) bool {
 		f.waiting = slices.Delete(f.waiting, at, at+1)
 		return false
 	}
-	return at >= 0 || b.Seat == l.term.Self && slices.ContainsFunc(f.flight, func(u unacknowledged) bool { return u.Bundle == b })
+	justSent := func(u unacknowledged) bool {
+		return u.Bundle == b && l.term.Now < u.sent+f.trips.distance+l.term.FetchAfter
+	}
+	return at >= 0 || b.Seat == l.term.Self && slices.ContainsFunc(f.flight, justSent)
 }

@@ -96,12 +96,12 @@ func TestALongerRouteComesToCountAsDistance(t *testing.T) {
 func TestALostPacketIsNoQueueAndAnOldQueueIsForgotten(t *testing.T) {
 	r := newRig(t)
 	for _, took := range []time.Duration{100 * ms, 100 * ms, 500 * ms} {
-		r.gauge.add(r.Now, took)
+		r.ninth.add(r.Now, took)
 	}
 	if r.Queue() != 0 {
 		t.Errorf("one late bundle shows a queue of %v", r.Queue())
 	}
-	if r.gauge.add(r.Now, 500*ms); r.Queue() != 400*ms {
+	if r.ninth.add(r.Now, 500*ms); r.Queue() != 400*ms {
 		t.Errorf("two late bundles show a queue of %v", r.Queue())
 	}
 	if r.Pass(r.Patience + ms); r.Queue() != 0 {

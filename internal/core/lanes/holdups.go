@@ -11,8 +11,10 @@ import (
 // holdups is what an operator knows of the feeds that are behind: which of its own the desk must wait for, and whether those of its
 // peers are held up by its link. A liar can always let its own feed fall behind, so a feed counts only as far as a quorum needs it.
 type holdups struct {
-	// gauge times this seat's bundles until their ninth receipts. Liars can make that shorter, but no longer than some honest operator's.
-	gauge gauge
+	// gauges time each peer's receipts for this seat's bundles, and ninth the ninth of each bundle. Liars can make that sooner, but no later
+	// than some honest operator's. Its distance is that of the farthest of the nine, or it would show a queue once near liars fell silent.
+	gauges [roster.MaxSeats]gauge
+	ninth  gauge
 	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine.
 	quickest roster.Set
 	// doubting is the time for which the desk has waited on account of doubts, of which it last did at doubtedAt.
