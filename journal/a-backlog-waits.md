@@ -50,3 +50,25 @@ A ping behind the writes tells the two apart. But two liars who keep their repli
 These are `client/uplink_test.go`, with two or three runs each. The old rule had never been measured on a narrow link, and did little there.
 
 **Not done: fewer copies for a client that stays.** Under attack every claim takes a second, so every client is wary and sends five. To stay with two seats for longer, a client would need to know that those are carrying its claims. Only time shows that, and liars could then add whatever it allows.
+
+## At the full size
+
+Each row is one run on [separate machines](where-the-time-goes.md), of a shortened workload, from 22 s on. The builds differ in their lanes and loops too, and the hosts withheld cores in all of them.
+
+| Run | Bundles for each claim | For each update | Asks for a typical claim | Its refusals |
+|---|--:|--:|--:|--:|
+| `bad-leader`, with the crude patch | 1.46 | 2.39 | 5.1 | 0.1 |
+| `bad-leader`, with the holds and the longer waits | 1.13 | 1.32 | 5.1 | 0.1 |
+| `bad-leader`, later, with no brake | 1.12 | 1.37 | 5.0 | 0.0 |
+| `siege`, later | 1.24 | 1.23 | 5.3 | 0.1 |
+
+Many of the updates' duplicates were repairs. Five seats owed one for each update that a liar had lured, and none of them looked at the honest bundle that was already carrying it.
+
+On the simulated clock, at 0.02 of the rate, five operators paused for 15 s. The backlog then drained at the road's whole rate, in about 16 s, and 5 of the 6,000 claims of the pause had no outcome within 30 s.
+
+## What stands in the way
+
+- **A mob gets all that the honest leave, so a siege runs at the registry's limit.** In the last row a typical honest claim took 1.9 s, of which 0.15 were at the desk and 0.51 in its receipts. The p99 was 3.2 s.
+  A seat could serve the sources that overflow their lines only while it sees no queue. We did not build that. A mob need only keep its lines just short of full, and honest clients would be throttled after a long stall, as the windows did.
+- **The siege misses 1.2 bundles for each claim.** Our reading is that a busy client's claims wait at its first seat for about as long as its hedges are held, so that both bundle them.
+- **A hedge behind liars who drop claims in silence waits for its hold**, which is 0.3 s while the queue is 0.2 s. A seat learns only of liars who lure.

@@ -18,9 +18,12 @@ Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-
 | A lane gets no more than a seat's own window | [It kept the windows narrow for good](../admission.md) |
 | No lane gets much more than the fifth busiest | Kept |
 | A lane pays for what its writes really cost: forgeries, new points and copies | Not tried. It would let the road be wider |
-| A client gives the room that a seat frees to its oldest write, and rests less | Kept, as [credit](../one-schedule.md) |
+| A client gives the room that a seat frees to its oldest write, and rests less | Kept, as [credit](../one-schedule.md). It now applies only beyond a backlog of ten seconds |
 
-**The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob of half the landrush, 53% of the honest claims have no answer.
+**[A backlog now waits at the desks](../a-backlog-waits.md)**, so that cause is gone. Where an honest operator lacks cores, the registry carries less than the landrush, and the backlog grows until it is refused.
+
+**The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob as large as the landrush, 57% of the honest claims have no answer.
+No queue can pass it. Its 13 honest clients each ask for nearly four times what one of the mob's 64 addresses does, and the simulator has no front to fine the mob for its forgeries.
 
 **[A fine for each claim that opens to a forgery](../../experiments/progress/determined-liars.patch)** made that 65%. Honest seats bundle the mob's forgeries too, and cannot tell them from true claims.
 

@@ -45,3 +45,9 @@ against up to twice that a quick one widens it. With that, 27% of the honest cla
 **[The weight of eight](../../experiments/progress/favoured-mob.patch)** has since been run. In that test 2% of the honest claims had no answer, where 32% had none, and the rest took 2.2 s. That still fails, and allows the cheaper attack.
 
 **What to try next.** For updates, [a bundle that eight have stored takes no time of the road](updates-refused-in-a-stall.md#the-fix). That is untried for claims, and by reading would not help here, since the link is what is full. The slow operator could ask its peers to send first the bundles that are in doubt without it.
+
+## With feeds in place of windows
+
+The test still fails: 34% of the honest claims had no answer, and the rest took 9 s. The slow operator's link no longer has a long queue. But it never catches up: 20 s after its link had mended, the operators still fetched 200 copies a second.
+By reading, it fetches from third parties the bundles that the mob's claims have made due, those copies go first in every [feed](../feeds.md), and the bundles that need its receipt wait behind them. That is not proven.
+The desk cannot help, since the mob's addresses each ask for no more than an honest city's client does.
