@@ -116,6 +116,19 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	f.window = min(max(window, least), l.widest(f))
 }
 
+// giveUp takes a peer's request for a bundle. If that should long have come, it is lost, and must not keep its own copy out of the window.
+func (l *Lanes) giveUp(peer int, key wire.BundleKey) {
+	f := &l.feeds[peer]
+	if at := slices.IndexFunc(f.flight, func(u unacknowledged) bool { return u.key == key }); at >= 0 && l.isOverdue(f, f.flight[at]) {
+		f.land(at + 1)
+	}
+}
+
+// isOverdue reports whether a bundle should have been acknowledged by now, even after a lost packet.
+func (l *Lanes) isOverdue(f *feed, u unacknowledged) bool {
+	return l.term.Now > u.sent+f.trips.distance+l.term.FetchAfter
+}
+
 // acknowledge notes that a bundle, or a copy, has come from a peer.
 func (l *Lanes) acknowledge(peer int, m *wire.Bundle) {
 	if classOf(m) == Claims {
@@ -172,7 +185,7 @@ func (l *Lanes) isOnItsWay(peer int, b *Bundle) bool {
 		return false
 	}
 	justSent := func(u unacknowledged) bool {
-		return u.Bundle == b && l.term.Now < u.sent+f.trips.distance+l.term.FetchAfter
+		return u.Bundle == b && !l.isOverdue(f, u)
 	}
 	return at >= 0 || b.Seat == l.term.Self && slices.ContainsFunc(f.flight, justSent)
 }

@@ -34,7 +34,7 @@ func (l *Lanes) feedsAreBehind() bool {
 	for peer := range t.Live.Seats() {
 		f := &l.feeds[peer]
 		var overdue *Bundle
-		if len(f.flight) > 0 && t.Now > f.flight[0].sent+f.trips.distance+t.FetchAfter {
+		if len(f.flight) > 0 && l.isOverdue(f, f.flight[0]) {
 			overdue = f.flight[0].Bundle
 		}
 		if l.quickest.Has(peer) && (len(f.waiting) > 0 && l.Queue() > t.QueueAim/2 || overdue != nil && !overdue.Carried(t.Size)) {
