@@ -189,6 +189,8 @@ func (o options) validate() error {
 		return errors.New("the episode copy-old needs --followers")
 	case o.liars == nil && slices.Contains(o.episodes, "draw-absence"):
 		return errors.New("the episode draw-absence needs --liars")
+	case o.liars != nil && slices.Contains(o.episodes, "outage-in-change"):
+		return errors.New("the episode outage-in-change cannot have --liars, whose votes would end the outage")
 	case o.bills && (o.relays != "none" || o.hasAnyOf(unrationing)):
 		return fmt.Errorf("--bills needs --relays none, and goes with none of the episodes %v", unrationing)
 	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade-in-turn")):
