@@ -99,6 +99,8 @@ func (l *Lanes) Finished(height uint64) {
 		}
 	}
 
+	t.Rushing = int(k.lately) > world.AmountIn(toBeDue+within, road)/5
+
 	// The registry may have under way what it finishes in the time that a claim may take, and a little more with which to grow.
 	room := int(k.lately) + road/6
 	late := len(k.backlog) > 0 && t.Reached(k.backlog[0].at+within)

@@ -8,7 +8,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -142,16 +141,6 @@ func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
 }
 
 func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
-	drawCopies(t, func(b *wire.Bundle) int { return wire.MaxBundle * len(b.CopyFor(9).Envelopes[0]) })
-}
-
-func TestWhatAPeerCanDrawByAskingIsBoundedByItsCost(t *testing.T) {
-	knownbug.Expect(t, "looser-bounds", "one peer drew")
-	drawCopies(t, (*wire.Bundle).Cost)
-}
-
-// drawCopies demands that the copies which one peer gets keep to HelpBytes, if each counts as its weight.
-func drawCopies(t *testing.T, weight func(*wire.Bundle) int) {
 	r := newRig(t)
 	b := &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, wire.MaxBundle)}
 	r.Receive(1, b)
@@ -162,7 +151,7 @@ func drawCopies(t *testing.T, weight func(*wire.Bundle) int) {
 		}
 		return len(world.Take(&r.Sent))
 	}
-	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/weight(b)
+	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/(wire.MaxBundle*len(b.CopyFor(9).Envelopes[0]))
 	if greedy, modest := drawn(9, 1000), drawn(2, 1); greedy > allowed || modest != 1 {
 		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
 	}

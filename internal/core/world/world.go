@@ -58,6 +58,8 @@ type World struct {
 	Cause time.Duration
 	// Read is when the message that is being received was read from its socket, or 0 if the Env has not said.
 	Read time.Duration
+	// Rushing is set while the registry finishes claims at a good part of the road's rate.
+	Rushing bool
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
 	// Gone holds the peers that have closed every connection to this operator, as a process does that is killed.
@@ -67,12 +69,13 @@ type World struct {
 	// Filing counts the pieces of work on the ledger that are running. No catch-up may start meanwhile.
 	Filing int
 
-	env    Env
-	wake   time.Duration
-	paused time.Duration // when the last Tick was, if it left work for the next, or 0
-	help   [roster.MaxSeats]Pace
-	proofs [roster.MaxSeats]Pace
-	err    error
+	env     Env
+	wake    time.Duration
+	paused  time.Duration // when the last Tick was, if it left work for the next, or 0
+	help    [roster.MaxSeats]Pace
+	proofs  [roster.MaxSeats]Pace
+	rations [roster.MaxSeats]Pace
+	err     error
 }
 
 // Counters say what an operator has done since it started.
@@ -179,32 +182,6 @@ func (w *World) Send(to roster.Set, m wire.Message) {
 
 // One returns the set of a single seat.
 func One(seat int) roster.Set { return roster.Set(0).With(seat) }
-
-// MayHelp reports whether a peer can be sent more of what it has missed. Liars can always claim to have missed something.
-func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
-
-// MayProve is MayHelp for blocks and for the paths of shares. The peer's fold waits for those, and must ask again if it is not answered. So
-// they have a budget of their own, which copies and recaps cannot use up.
-func (w *World) MayProve(seat int) bool { return w.Reached(w.proofs[seat].Next(2 * w.FetchAfter)) }
-
-// Prove is Help for those.
-func (w *World) Prove(seat int, m wire.Message, bytes int) {
-	w.proofs[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
-	w.Send(One(seat), m)
-}
-
-// MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
-// help there is. So it waits for longer than the copies and checkpoints do, without which the peer would stay behind for good.
-func (w *World) MayRecap(seat int) bool { return w.Reached(w.help[seat].Next(0)) }
-
-// Help sends a peer something that it has missed, of about so many bytes.
-func (w *World) Help(seat int, m wire.Message, bytes int) {
-	w.Charge(seat, bytes)
-	w.Send(One(seat), m)
-}
-
-// Charge counts help that leaves by another way.
-func (w *World) Charge(seat, bytes int) { w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes)) }
 
 // Draw picks so many peers out of a set, at random. If they took turns, liars could see to it that whoever needs help
 // always asks one of them.
