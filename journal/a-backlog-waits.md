@@ -70,5 +70,7 @@ On the simulated clock, at 0.02 of the rate, five operators paused for 15 s. The
 
 - **A mob gets all that the honest leave, so a siege runs at the registry's limit.** In the last row a typical honest claim took 1.9 s, of which 0.15 were at the desk and 0.51 in its receipts. The p99 was 3.2 s.
   A seat could serve the sources that overflow their lines only while it sees no queue. We did not build that. A mob need only keep its lines just short of full, and honest clients would be throttled after a long stall, as the windows did.
+- **A fair queue puts a whole backlog on the busiest clients.** In the third row a typical claim waited at the desk for 0.3 s, and the slowest 1% for 5.9 s. None of those was a newcomer's. Serving all in the order of arrival would even that out, and give the lane to a mob.
+  At one seat, a city's busiest client asks for about as much as an address of the siege's mob, so we saw no rule that tells them apart.
 - **The siege misses 1.2 bundles for each claim.** Our reading is that a busy client's claims wait at its first seat for about as long as its hedges are held, so that both bundle them.
 - **A hedge behind liars who drop claims in silence waits for its hold**, which is 0.3 s while the queue is 0.2 s. A seat learns only of liars who lure.

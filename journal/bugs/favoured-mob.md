@@ -50,4 +50,4 @@ against up to twice that a quick one widens it. With that, 27% of the honest cla
 
 The test still fails: 34% of the honest claims had no answer, and the rest took 9 s. The slow operator's link no longer has a long queue. But it never catches up: 20 s after its link had mended, the operators still fetched 200 copies a second.
 By reading, it fetches from third parties the bundles that the mob's claims have made due, those copies go first in every [feed](../feeds.md), and the bundles that need its receipt wait behind them. That is not proven.
-The desk cannot help, since the mob's addresses each ask for no more than an honest city's client does.
+The desk cannot help, since the mob's addresses each ask for about as much as an honest city's client does.
