@@ -27,7 +27,7 @@ type Account struct {
 	Owed uint64 // how far it is from full, in claims times the seconds of a day
 	// Recent is the part of Owed that has come since the last filling. In a draw that is what waits for the window's end.
 	Recent uint64
-	Held   int // for envelopes that are queued or sent, and that the seat has yet to pay for
+	Held   int // for envelopes that are bundled, and that the seat has yet to pay for
 
 	Units   uint64 // that it has been charged since the operator started
 	Refused uint64 // envelopes that it could not cover, likewise
