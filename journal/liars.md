@@ -44,6 +44,11 @@ Five equivocators that bridge a partition made two certificates for 9 of 40 cont
 `TestFiveLiarsMakeTwoCertificates` (`cmd/arklab`), each held by a client, and the checker said so. What does it is not the
 two-faced batches but finishing quorums: 4 honest votes and 5 keys are a proof. With 4 keys the same code makes none.
 
+For a time that run had no partition, and the gang had to fork the log before the honest showed each other the rival blocks. It had five views to try in.
+Once operators joined a majority of complaints, so did the honest code inside each liar, and all five views ended at once: two runs of two found nothing.
+With those complaints muted the gang keeps its first view, and won the race in only 3 runs of 5. So the partition is back, and the liars keep the true blocks
+from the second audience. The same assertions then held in 14 runs of 14, on a machine with a load of 80 to 200 on 32 cores.
+
 On `smoke.json` with `wan.json`, four liars won 3 names in one run, and pushed 51 of 1,930 slots into round 1.
 
 ## What we got wrong

@@ -97,7 +97,7 @@ func (c *Conn) Send(m wire.Message) {
 		return
 	}
 	c.noteSent(m)
-	m = c.disguise(m)
+	m = l.uncomplaining(c.disguise(m))
 	for _, t := range l.activeTricks() {
 		if m != nil && t.Out != nil {
 			m = t.Out(c, m)
@@ -135,7 +135,7 @@ func (c *Conn) noteSent(m wire.Message) {
 }
 
 func (c *Conn) lie(m wire.Message) {
-	if c.replayInstead(m) {
+	if c.replayInstead(m) || c.revealsFork(m) {
 		return
 	}
 	switch m := m.(type) {
@@ -263,11 +263,15 @@ func (c *Conn) Recv() (wire.Message, error) {
 			}
 		}
 		if m != nil {
-			return c.hear(m), nil
+			m = c.hear(m)
+		}
+		if m != nil {
+			return m, nil
 		}
 	}
 }
 
+// hear returns what the honest code is to hear of a message, or nil.
 func (c *Conn) hear(m wire.Message) wire.Message {
 	l := c.liar
 	switch m := m.(type) {
@@ -281,6 +285,9 @@ func (c *Conn) hear(m wire.Message) wire.Message {
 		if c.Among(l.Honest()) {
 			l.heard[m.Header.Seat].Store(m.Header)
 			c.parrot(m)
+		}
+		if c.audience() == 1 && l.endangersFork(m) { // Its other votes are for the false blocks.
+			return nil
 		}
 	case *wire.Proposal:
 		if seat, seated := c.Seat(); seated {

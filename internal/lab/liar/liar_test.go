@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -209,6 +210,23 @@ func TestFiveEquivocatorsCertifyBothSidesAndFourDoNot(t *testing.T) {
 		}
 		if quorums != want {
 			t.Errorf("%d liars made %d quorums", size, quorums)
+		}
+	}
+}
+
+func TestFiveEquivocatorsNeitherComplainNorHearAMajorityDoSo(t *testing.T) {
+	complaint, prepare := cert.Entry{Kind: cert.KindComplaint}, cert.Entry{Kind: cert.KindPrepare, Number: 1}
+	for size, muted := range map[int]bool{4: false, 5: true} {
+		s := newStage(t, size, "equivocate")
+		s.broadcast(s.batch(0, complaint, prepare))
+		for _, seat := range []int{1, 5} {
+			said := got[*wire.Batch](s.peers[seat])[0].Entries
+			if slices.Contains(said, complaint) == muted || !slices.Contains(said, prepare) {
+				t.Errorf("one of %d liars told seat %d %v", size, seat, said)
+			}
+		}
+		if heard := s.peers[12].wrapped.(*Conn).hear(s.batch(12, complaint)); (heard == nil) != muted {
+			t.Errorf("one of %d liars heard %v from the second audience", size, heard)
 		}
 	}
 }

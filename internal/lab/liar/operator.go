@@ -107,7 +107,7 @@ func (l *Liar) twin(m wire.Message, audience int) wire.Message {
 		}
 		return &wire.Proposal{Opening: m.Opening, Block: t.blocks.get(m.Block.Digest(), func() *wire.Block { return l.twinBlock(m.Block, parent) })}
 	}
-	if l.gang.Len() > l.verifier.Size().Liars() { // The second audience must open its own blocks before it hears of the first's.
+	if l.isOneTooMany() { // The second audience must open its own blocks before it hears of the first's.
 		return nil
 	}
 	switch m := m.(type) {
@@ -137,7 +137,7 @@ func (l *Liar) twinReport(r *wire.Report, audience int) *wire.Report {
 func (l *Liar) twinBatch(b *wire.Batch) *wire.Batch {
 	entries := slices.Clone(b.Entries)
 	for i := range entries {
-		if entries[i].Digest[0] ^= 1; l.gang.Len() > l.verifier.Size().Liars() {
+		if entries[i].Digest[0] ^= 1; l.isOneTooMany() {
 			entries[i].Kind, entries[i].Name = cert.KindReport, record.NameHash{}
 		}
 	}
@@ -196,7 +196,7 @@ func (c *Conn) parrot(b *wire.Batch) {
 	var entries []cert.Entry
 	l.twins.Lock()
 	for _, e := range b.Entries {
-		deposesTheGang := e.Kind == cert.KindComplaint && l.gang.Len() > l.verifier.Size().Liars()
+		deposesTheGang := isComplaint(e) && l.isOneTooMany()
 		if e.Kind != cert.KindReport && e.Kind != cert.KindLeave && !deposesTheGang {
 			l.twins.parroted[audience].get(vote{b.Header.Epoch, e}, func() bool { entries = append(entries, e); return true })
 		}
@@ -216,6 +216,42 @@ func (c *Conn) parrot(b *wire.Batch) {
 			link.emit(m, equivocate)
 		}
 	}
+}
+
+// isOneTooMany reports whether the gang is larger than the registry can bear.
+func (l *Liar) isOneTooMany() bool { return l.gang.Len() > l.verifier.Size().Liars() }
+
+func isComplaint(e cert.Entry) bool { return e.Kind == cert.KindComplaint }
+
+// forks reports whether the gang is leading its two audiences along two logs.
+func (l *Liar) forks() bool { return l.will(equivocate) && l.isOneTooMany() }
+
+// revealsFork reports whether a message would bring the second audience back to the true log.
+func (c *Conn) revealsFork(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Passed, *wire.Blocks:
+		return c.liar.forks() && c.audience() == 1
+	}
+	return false
+}
+
+// endangersFork reports whether a batch could help to depose a leader that is forking the log. The honest code inside would join the
+// complaints of the honest, and end its own gang's views. So a gang that can fork utters none, and hears only those of the first audience.
+func (l *Liar) endangersFork(b *wire.Batch) bool {
+	return l.forks() && slices.ContainsFunc(b.Entries, isComplaint)
+}
+
+// uncomplaining returns a message without the complaints that would endanger a fork, or nil if that leaves nothing.
+func (l *Liar) uncomplaining(m wire.Message) wire.Message {
+	b, isBatch := m.(*wire.Batch)
+	if !isBatch || !l.endangersFork(b) {
+		return m
+	}
+	rest := without(b.Entries, isComplaint)
+	if len(rest)+len(b.Early) == 0 {
+		return nil
+	}
+	return l.mintEarly(l.cfg.Seat, b.Header, rest, b.Early)
 }
 
 // censor keeps from the desk the updates of the censored names. It cannot read a claim, so it drops as large a share of those.
