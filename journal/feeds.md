@@ -34,6 +34,7 @@ The figures are from the simulator's rushes, of one seed each, unless they say o
 ## What it gains
 
 - On a halved link the queue's median is 140 to 157 ms over three seeds, with 9,800 claims a second saved.
+- `TestRushBesideASlowOperatorAndFlatterers` holds for world seeds 1 to 7. With windows it lost a leader in two of six. The rule for deposing leaders changed meanwhile too.
 - Whole envelopes go out only when five operators ask. Before, liars drew 3.6 MB/s of bundles each from an honest seat at full size, where an honest peer got 1.7.
 - In a rush, recaps, snapshots and old blocks come out of one ration for each peer. Four liars can draw 2.1 MB/s of those in all, after 16 MB each at the start. In the siege they drew 9.6. The new figure is from the limits, and was not measured at full size.
 - A lane that misdeals loses its queued slips after 0.6 s. Before, they kept every block in doubt for as long as the queue lasted.
@@ -47,5 +48,6 @@ The figures are from the simulator's rushes, of one seed each, unless they say o
 - Delay that swings for some other cause passes for a queue. With 100 to 400 ms on idle links, the simulator's feeds carried 6,700 claims a second.
 - `TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes` fails with `-world 2`. A simulated operator's work there is by the block, so even a trickle keeps it busy.
 - Copies, passed blocks and paths are outside the ration, since an honest operator that liars shun needs them without end, and no holder can tell it from a liar. A peer can draw `HelpBytes` of copies, and as much of the other two. The ledger's pages have a budget of their own.
+- The rushes after a pause are near their limit of 2 s, as they were with windows. Drafts that differed in small ways took 1.5 to 2.7 s.
 - A route that grows 100 ms longer passes for a queue for 40 s.
 - A mob can still make every lane's envelopes whole, by misdealing once at each seat.
