@@ -113,9 +113,11 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 		trueEnd := w.at(0).status().Epoch
 		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
 		forged := forge(claims, 0)
-		for tries := 0; cmp.Compare(forged.at(7).status().Epoch, trueEnd) != order; tries++ { // Each claim takes about one checkpoint.
-			w.assume(tries < 24)
-			forged = forge(tries/2, time.Duration(tries%2)*w.limits.TickAfter)
+		// A claim takes about one checkpoint, but may take two. So the search stays near the number, and shifts the timing until it hits that.
+		for tries := 1; cmp.Compare(forged.at(7).status().Epoch, trueEnd) != order; tries++ {
+			w.assume(tries <= 24)
+			claims = max(claims+cmp.Compare(order, cmp.Compare(forged.at(7).status().Epoch, trueEnd)), 0)
+			forged = forge(claims, time.Duration(tries)*w.limits.TickAfter/7%w.limits.TickAfter)
 		}
 
 		for seat := range followers.With(outgoing).Seats() {
