@@ -19,7 +19,7 @@ const (
 )
 
 // question has a mirror's question answered or refused, without troubling the loop. Peers and certified mirrors have budgets that
-// nobody else can spend, and are answered at once. Anyone can be a stranger many times over, so those share one goroutine.
+// nobody else can spend, and wait only at the wicket. Anyone can be a stranger many times over, so those share one goroutine.
 func (o *Operator) question(s *session, q *wire.Question) {
 	s.Requests.Charge(questionRequests - 1)
 	switch {
@@ -33,6 +33,12 @@ func (o *Operator) question(s *session, q *wire.Question) {
 }
 
 func (o *Operator) answer(s *session, q *wire.Question) {
+	var sender any // which is nil for all strangers together
+	if !s.stranger() {
+		sender = s.allowance
+	}
+	o.wicket.enter(sender, costOf(q))
+	defer o.wicket.leave()
 	statement := o.node.Statement(&q.Question)
 	if statement == nil {
 		front.Refuse(s, s.allowance, q, wire.NotReady)
@@ -41,6 +47,9 @@ func (o *Operator) answer(s *session, q *wire.Question) {
 	o.asked.Add(uint64(q.Names()))
 	s.Send(&wire.Statement{ID: q.ID, Statement: *statement, Behind: o.node.NamesBehind(statement, &q.Question)})
 }
+
+// costOf returns the work of answering a question, in names.
+func costOf(q *wire.Question) int { return signatureNames + q.Names() + len(q.Asks) }
 
 // questions is those of strangers. Sources take turns by the work that they ask for, so a mob slows down only the mirrors that
 // ask for more than each of its own addresses does.
@@ -65,7 +74,7 @@ func newQuestions() *questions {
 
 // push reports whether there was room. No source may have more queued than is left for the others.
 func (qs *questions) push(s *session, q *wire.Question) bool {
-	cost := signatureNames + q.Names() + len(q.Asks)
+	cost := costOf(q)
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	own := qs.shares[s.allowance] + cost
