@@ -45,6 +45,14 @@ So when the host or the kernel took the loop's core away for 20 ms in the middle
 
 An event is now charged 1 ms at most, and the rest comes out of its party's idle time, up to 100 ms. On one machine, where the loop was two thirds busy and little was withheld, that wait's p99 went from 14, 25 and 28 ms to 14, 14 and 19.
 
+## Questions that took the loop's cores
+
+On an operator that lacked four of its eight cores, the loop got 9 s of 102 s of processor while the answers to mirrors' questions took 19 s. Each mirror's connection has a goroutine, and the kernel shares what is left evenly among threads.
+Questions now pass a [wicket](../internal/server/operator/wicket.go) that admits one for every four cores, with senders taking turns by the work that they ask for.
+
+**The gain is not shown.** On one machine, with four seats of two cores, 24 mirrors, 120,000 lookups and 20,000 claims a second, a vote's wait at the p99 went from 28, 33 and 61 ms to 27, 30 and 30, which is within the noise.
+The load was itself late there, so its latencies say nothing. Answering took 0.7 µs a lookup, so 300,000 a second should fit a fifth of one core.
+
 ## What failed, or was not built
 
 - **A thread of its own for the loop**, so that its cache would stay warm. Three runs each on a busy machine gave the loop 1.5 to 1.9 s either way, and the scheduler 0.4 s without and 0.9 with.
