@@ -45,12 +45,26 @@ The lab's liars had not been at their worst. They voted for their own leader, wh
 - **Choosing a leader by its place.** Beside silent liars every quorum needs the farthest operator. The best seat then decides only 70 ms sooner than the worst, and 10 ms sooner than the next in line.
 - **Shorter timers** were not tried. Reports, blocks and batches wait about 30 ms in all, and the loop that would send more of them is full.
 
+## After a test by another model
+
+The premise of the first rule [was false in four ways](bugs/stranded-operators.md), which are mended.
+
+**Honest leaders still fell on full links.** Two fell 11 s apart in one run of `bad-leader` on separate machines, whose links carried 55 to 69 MB/s. Two things were changed.
+
+- A block that a peer supplied counted as tardy. An operator that had once asked for detours could therefore go on finding the leader tardy, and two were being supplied in that run.
+- The grace has two lags where it had one. A later run logged each probe under an honest leader, with lags of about 350 ms. At five far judges 1 to 5% of the time was tardy with one lag, and none with two. A complaint takes 12.5%. The price is that a dallying leader may take one lag more, which was 60 to 110 ms at the median of another run.
+
+No run has yet had both changes, and none of those that logged probes had an honest leader under a moderate queue.
+
+**The log's phase was 615 ms in that first run, against 502 in an earlier one.** The rules do not seem to be the cause. Receipts and certificates, which they do not touch, were slower by as much: 24% and 28%, against 23%. The links carried nearly twice as much, and blocks passed between honest operators were 0.2 MB/s of 60.
+
 ## What is left
 
-- **Honest leaders still fall on full links.** With the three cures, two fell 11 s apart in one run of `bad-leader` on separate machines, whose links carried 55 to 69 MB/s. Both were in the Americas, and five operators in Asia, Africa and Australia found them tardy, so the probes allow too little for queues. In a siege in which blocks took 1 to 4 s, no view ended.
 - **Liars that help until their turn comes** are not passed over. Each then has `Settle` and a change of view. Only a secret order of leaders would stop that, and it needs a threshold coin. Any public order has a worst set of seats.
 - **A liar can be as slow as an honest leader may be**: 125 ms late, and 250 ms for an eighth of the time. So the probes gain more at the median than at the p99.
 - **[Three darlings](bugs/leader-with-three-darlings.md)** keep a leader in office.
-- **If every leader's blocks travel 125 ms slower than reports do**, five leaders fall before the times double.
+- **[If every leader's blocks travel 125 ms slower than reports do](bugs/slow-blocks-depose-leaders.md)**, five leaders fall before the times double.
+- **A view that is passed over counts as a fall.** By the rules, liars who make their honest successors look idle thus reach the doubled times sooner. No scenario plays that.
+- **The lab's dallying leader does not use the lag**, which it would have to guess.
 - **A grey ninth operator still stops claims** beside four that are down, since every quorum needs it. Only the changes of view are gone.
 - **An unknown way to hold up a shown block** would now cost 9.6 s, where it cost 1.2.

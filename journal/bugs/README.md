@@ -344,6 +344,7 @@ These are in the order of their names.
 | [status-misses-an-outgoing-operator](status-misses-an-outgoing-operator.md) | `ark status` did not say that an outgoing operator awaited a vouch, while its shard stood still |
 | [steady-reader](steady-reader.md) | The test of the steady reader failed now and then, and its eased form missed a regression |
 | [stop-waits-for-the-log](stop-waits-for-the-log.md) | A server whose log nobody read seemed not to end on SIGTERM |
+| [stranded-operators](stranded-operators.md) | A lying leader could stop the log for 9.6 s by stranding two operators |
 | [submit-enacts-the-dropped-draft](submit-enacts-the-dropped-draft.md) | Submitting one change of roster could enact another |
 | [survey-moves-a-true-basis](survey-moves-a-true-basis.md) | The simulator's referee took a true basis in a liar's survey for a forgery |
 | [suspended-job-wedges-a-tight-home](suspended-job-wedges-a-tight-home.md) | Ctrl-Z in a job made its home unreadable, if the disk had no room for a copy of the database |

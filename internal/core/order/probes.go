@@ -126,8 +126,8 @@ func (l *Log) judgeProbe(p *probe) {
 }
 
 // grace returns how long the leader may take before it is tardy. Half of the slack covers the way round by a leader that is
-// not badly placed.
-func (l *Log) grace() time.Duration { return l.term.Slack<<l.doublings()/2 + l.lag() }
+// not badly placed, and the lags cover the queues on that way.
+func (l *Log) grace() time.Duration { return l.term.Slack<<l.doublings()/2 + lagsToShow*l.lag() }
 
 // A supply is a block that a peer was the first to bring. One is followed at a time.
 //

@@ -62,6 +62,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"delay", leader, []string{"bypass"}, []string{"made-up claims", "stolen updates", "churn", "muddle", "land"}},
 		{"delay", follower, []string{"dally", "shun"}, []string{"made-up claims", "refused copy", "own shares only", "false shares"}},
 		{"tease:coax", follower, nil, nil},
+		{"defer:swallow", follower, nil, nil},
 		{"halt:stall", leader, nil, nil},
 		{"halt:deceive", leader, nil, nil},
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},
@@ -117,6 +118,19 @@ func TestALiarThatComesToLeadLeavesNoEvidence(t *testing.T) {
 		s.attack()
 		s.Stop(0)
 		s.save(patience, s.Client(), nil, s.claim("a.ark"))
+		s.judge()
+	})
+}
+
+func TestALeaderCannotStrandOperatorsWithItsOpening(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, play{operators: 7, liars: []int{1}, behaviours: []string{"halt:strand"}})
+		s.attack()
+		s.Stop(0)
+		s.save(5*time.Second, s.Client(), nil, s.claim("a.ark"))
+		if s.members[0].players["strand"].lies.Load() == 0 {
+			t.Error("the liar has opened no view")
+		}
 		s.judge()
 	})
 }

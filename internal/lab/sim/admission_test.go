@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
@@ -55,9 +56,20 @@ func TestRushBesideALeaderThatDallies(t *testing.T) {
 // The claims that meet the change of view wait a round trip longer.
 func TestRushBesideALeaderThatDalliesUntilItFalls(t *testing.T) {
 	dally(t, 200*ms, func(r *rush) {
-		r.mustAnswer(3*time.Second, 1450*ms+r.limits.FetchAfter)
+		r.mustAnswer(3*time.Second, 1650*ms)
 		r.mustStayInView(5)
 		r.mustAnswer(2*time.Second, 1200*ms)
+	})
+}
+
+// Every leader's blocks are late, so no change of view would help.
+func TestRushWhileEveryLeadersBlocksAreLate(t *testing.T) {
+	knownbug.Parallel(t)
+	knownbug.Expect(t, "slow-blocks-depose-leaders", "the rest took")
+	playRush(t, setOf(1, 2, 3, 4), func(r *rush) {
+		r.hinder(200*ms, func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
+		r.pass(2 * time.Second)
+		r.mustAnswer(6*time.Second, 1450*ms)
 	})
 }
 
