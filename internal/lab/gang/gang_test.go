@@ -63,6 +63,8 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"delay", follower, []string{"dally", "shun"}, []string{"made-up claims", "refused copy", "own shares only", "false shares"}},
 		{"tease:coax", follower, nil, nil},
 		{"defer:swallow", follower, nil, nil},
+		{"clog", follower, nil, nil},
+		{"swamp", follower, nil, nil},
 		{"halt:stall", leader, nil, nil},
 		{"halt:deceive", leader, nil, nil},
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},

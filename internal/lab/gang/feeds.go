@@ -1,0 +1,65 @@
+package gang
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// loiter has the last member pose as a queue that a quorum needs, so that the honest desks wait for its feed. It
+// acknowledges no bundle, and learns of each from its seat's own receipt. Its receipts mark nothing good. They are prompt
+// for a part of the time, or the seats would take it to be far away.
+func loiter(p *player) {
+	if p.cfg.Place != p.cfg.Members-1 {
+		return
+	}
+	const period, promptFor = 10 * time.Second, time.Second
+	began := sync.OnceValue(time.Now)
+	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
+		reports, ok := m.(*wire.Reports)
+		if !ok || !c.Among(p.Honest()) {
+			return m
+		}
+		late := core.QueueAim
+		if time.Since(began())%period < promptFor {
+			late = 0
+		}
+		seat, _ := c.Seat()
+		for _, r := range reports.Reports {
+			for _, receipt := range r.Receipts {
+				if r.Seat() == seat && receipt.Bundle.Seat == seat {
+					p.lies.Add(1)
+					time.AfterFunc(late, func() { p.lane.give(wire.Receipt{Bundle: receipt.Bundle}) })
+				}
+			}
+		}
+		return m
+	}, Out: func(c *liar.Conn, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Got); ok && !c.Fellow() {
+			return nil
+		}
+		return m
+	}})
+}
+
+// hush keeps the brakes as tight as it can: the seat never says that it is hindered.
+func hush(p *player) { p.pulseAs(false) }
+
+// wail loosens the brakes beside an operator that is overloaded: the seat always says that it is hindered.
+func wail(p *player) { p.pulseAs(true) }
+
+// pulseAs has the seat say whether it is hindered, and that every peer's link is jammed.
+func (p *player) pulseAs(hindered bool) {
+	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
+		pulse, ok := m.(*wire.Pulse)
+		if !ok || c.Fellow() {
+			return m
+		}
+		p.lies.Add(1)
+		posed := *pulse
+		posed.Hindered, posed.Jammed = hindered, p.others()
+		return &posed
+	}})
+}
