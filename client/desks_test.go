@@ -52,13 +52,14 @@ const hop = 10 * time.Millisecond
 // An offer is one write as one seat got it.
 type offer struct {
 	*desks
-	seat   int
-	conn   transport.Conn
-	at     time.Time
-	hedge  bool
-	digest record.Digest
-	sealed seal.Envelope  // nil for an update
-	record *record.Record // nil if the envelope is for another roster
+	seat    int
+	conn    transport.Conn
+	at      time.Time
+	hedge   bool
+	overdue bool
+	digest  record.Digest
+	sealed  seal.Envelope  // nil for an update
+	record  *record.Record // nil if the envelope is for another roster
 }
 
 type certificate struct {
@@ -167,7 +168,7 @@ func (d *desks) serve(seat int, raw net.Conn) {
 		switch m := m.(type) {
 		case *wire.Submit:
 			for _, e := range m.Envelopes {
-				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, digest: seal.Envelope(e).Digest(), sealed: e})
+				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, overdue: m.Overdue, digest: seal.Envelope(e).Digest(), sealed: e})
 			}
 			for _, raw := range m.Updates {
 				d.take(&offer{seat: seat, conn: conn, hedge: m.Hedge, digest: record.Sum(raw), record: must(record.Parse(raw))})

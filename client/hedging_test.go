@@ -184,6 +184,22 @@ func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 	})
 }
 
+func TestAClaimThatHasWaitedAndBeenRefusedIsSentAgainAsOverdue(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.direct(func(o *offer) { time.Sleep(limits.OverdueAfter); o.refuse(wire.Overloaded) }, everySeat...)
+		c := d.connected()
+		time.AfterFunc(time.Second, func() { d.direct(honest, everySeat...) })
+		must(c.Save(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		for i, o := range offers {
+			if o.overdue != (i >= 5) || len(offers) < 6 {
+				t.Errorf("offer %d of %d is overdue: %v", i, len(offers), o.overdue)
+			}
+		}
+	})
+}
+
 func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 10*ms)

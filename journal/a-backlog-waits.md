@@ -64,7 +64,8 @@ Each row is one run on [separate machines](where-the-time-goes.md), of a shorten
 
 Many of the updates' duplicates were repairs. Five seats owed one for each update that a liar had lured, and none of them looked at the honest bundle that was already carrying it.
 
-On the simulated clock, at 0.02 of the rate, five operators paused for 15 s. The backlog then drained at the road's whole rate, in about 16 s, and 5 of the 6,000 claims of the pause had no outcome within 30 s.
+On the simulated clock, at 0.02 of the rate, five operators paused for 15 s. The backlog then drained at the road's whole rate, in about 16 s. But a claim that was refused after 10 s went to the back of its own client's line. In two runs, 5 and 30 of the pause's 6,000 claims had no outcome within 30 s, and the others' p99 was 27.5 s.
+A client now says that a write is overdue, which puts it first in that line. In one run all then had outcomes, and the p99 was 21 s.
 
 ## What stands in the way
 

@@ -25,7 +25,7 @@ func TestEveryTicketWaitsInOnePlaceAndIsAnsweredOnce(t *testing.T) {
 		some := rapid.SliceOfN(rapid.SampledFrom(envelopes), 1, 8)
 		draws.Repeat(map[string]func(*rapid.T){
 			"bring": func(draws *rapid.T) {
-				manner := Manner{rapid.SampledFrom([]roster.Set{0, 2, 30}).Draw(draws, "holders"), rapid.Bool().Draw(draws, "patient")}
+				manner := Manner{rapid.SampledFrom([]roster.Set{0, 2, 30}).Draw(draws, "holders"), rapid.Bool().Draw(draws, "patient"), rapid.Bool().Draw(draws, "overdue")}
 				claims := seal.Hash(some.Draw(draws, "claims")...)
 				r.desk.Submit(Waiter{&clients[rapid.IntRange(0, 3).Draw(draws, "client")], manner}, claims, nil, true)
 				brought += len(claims)

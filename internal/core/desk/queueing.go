@@ -26,6 +26,7 @@ type Waiter struct {
 type Manner struct {
 	Holders roster.Set // the other seats that were handed the write first
 	Patient bool       // it would rather wait for Backlog than be refused
+	Overdue bool       // it was first sent long ago
 }
 
 func mannerOf(c Client) (Client, Manner) {
@@ -136,6 +137,9 @@ func (d *Desk) lineUp(t *ticket) {
 	}
 	if t.order = t.began; t.rank > 0 {
 		t.order += time.Duration(t.rank)*spread + time.Duration(w.Dice.Int64N(int64(spread)))
+	}
+	if t.Overdue {
+		t.order -= w.Backlog
 	}
 	q := d.queueOf(source, t.class)
 	if t.place.release(); !t.waits() {

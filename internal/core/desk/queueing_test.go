@@ -144,6 +144,20 @@ func TestAfterAStallASeatBeginsWithWhatItWasHandedFirst(t *testing.T) {
 	}
 }
 
+func TestAnOverdueClaimGoesFirstInItsOwnLineAlone(t *testing.T) {
+	r, busy := newNarrowRig(t), new(client)
+	for range 50 {
+		r.hand(busy)
+	}
+	r.bundled()
+	other, again := r.hand(new(client)), r.envelope()
+	r.submit(Waiter{busy, Manner{Patient: true, Overdue: true}}, again)
+	before := int(r.Counters.Bundled)
+	if r.bundled(); r.placeOf(other) != before || r.placeOf(again) != before+1 {
+		t.Errorf("after %d, a newcomer went in place %d and the overdue claim in %d", before, r.placeOf(other), r.placeOf(again))
+	}
+}
+
 // An honest client hands each claim to five seats, and a mob's address hands each to one.
 func TestASourceDoesNotPayForTheHedgesThatPeersHaveBundled(t *testing.T) {
 	r, mob, owner := newNarrowRig(t), new(client), new(client)

@@ -31,6 +31,8 @@ type Submit struct {
 	Holders roster.Set
 	// Patient says that the writes are to wait in the seat's queue for some seconds, if need be. Otherwise a busy seat refuses them at once.
 	Patient bool
+	// Overdue says that the writes were first sent long ago. They go before their source's others, so a refusal does not cost them their place.
+	Overdue bool
 }
 
 func (m *Submit) Code(c *codec.Codec) {
@@ -40,6 +42,7 @@ func (m *Submit) Code(c *codec.Codec) {
 	c.Bool(&m.Hedge)
 	codec.Uint(c, &m.Holders, ^roster.Set(0))
 	c.Bool(&m.Patient)
+	c.Bool(&m.Overdue)
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.

@@ -61,5 +61,5 @@ func (o *Operator) clientOf(s *submission) desk.Client {
 	if s.Hedge {
 		client = desk.Hedging{Client: client}
 	}
-	return desk.Waiter{Client: client, Manner: desk.Manner{Holders: s.Holders, Patient: s.Patient}}
+	return desk.Waiter{Client: client, Manner: desk.Manner{Holders: s.Holders, Patient: s.Patient, Overdue: s.Overdue}}
 }

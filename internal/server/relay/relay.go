@@ -106,7 +106,7 @@ func (c *Caller) Handle(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Submit:
 		envelopes, updates := c.relay.shard.Screen(c.client, c.source, m)
-		screened, cost := &wire.Submit{Hedge: m.Hedge, Holders: m.Holders, Patient: m.Patient}, 0
+		screened, cost := &wire.Submit{Hedge: m.Hedge, Holders: m.Holders, Patient: m.Patient, Overdue: m.Overdue}, 0
 		for _, e := range envelopes {
 			screened.Envelopes = append(screened.Envelopes, e)
 			cost += 1 + len(e)/front.WriteBytes

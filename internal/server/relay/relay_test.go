@@ -194,7 +194,7 @@ func TestASourceThatTheDeskHasBarredIsRefusedHereForThatLong(t *testing.T) {
 		r, operator := connected(t)
 		mob, other := &end{}, &end{}
 		caller, waiting := r.Join(mob, admit.NewSource(admit.Default())), claims(3)
-		waiting.Holders, waiting.Patient = 0b101, true
+		waiting.Holders, waiting.Patient, waiting.Overdue = 0b101, true, true
 		caller.Handle(waiting)
 		sent := operator.take()[0].(*wire.Relay)
 		if !reflect.DeepEqual(sent.Message, waiting) {
