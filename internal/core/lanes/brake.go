@@ -112,7 +112,8 @@ func (l *Lanes) Finished(height uint64) {
 	if wary := late || k.trusted < road; wary && k.cost+l.undecidedCost() >= room {
 		k.allowed = 0
 	}
-	if l.isJammed() || len(k.backlog) > 0 && t.Now > k.backlog[0].at+max(within, 2*t.FinishWithin) {
+	// A few claims that are late show nothing about this operator.
+	if l.isJammed() || k.cost > road/12 && t.Now > k.backlog[0].at+max(within, 2*t.FinishWithin) {
 		k.swampedUntil = t.Now + t.FetchAfter
 	}
 	if late || l.feedsAreBehind() {
