@@ -52,3 +52,11 @@ Each cell is one run, and none had a violation. The quiet runs had their faults 
 
 **The cause is a lack of cores.** With eight, the operators used 5.3, and on three the lookups are refused without any change of key. The change adds to a backlog that is already there. Nothing was changed to cure this run.
 What remains is that a shard is dear when it is nearly idle: beside careless liars, an operator's process took 0.14 of a core for three writes and ten lookups a second.
+
+## The curve
+
+The question was whether the rate grows with the machines, and whether latency stays flat. [The manual](../docs/performance.md#many-shards) has the result, and [reports/shards](reports/shards) the summaries.
+
+We first gave each operator 2 cores, to save machines. That was a wrong guess: at 500 claims a second an operator computes for 0.8 cores and its tunnel takes 0.6, so one shard's p99 was 1.1, 2.3 and 6.7 s at the three rates. With 4 cores it was 0.67 to 0.70 s. The build was also an hour newer, and the machines were of a newer family.
+
+At 32 shards and 96,000 claims a second, one load machine sent 3.6% of its requests late and saw a p99 of 4.7 s. Two honest leaders also fell, as `tardy`. We did not find out which of those made the slowest shard take 3.7 s. The grace for leaders was widened after this run. We did not go on to 1,000 machines, since nothing but the load machines is shared among shards.
