@@ -48,3 +48,7 @@ Four seats earn 0.296 MB/s. All 1,679 of the second address's writes were saved.
 - Nine seats have 2% to spare at 2,000 updates a second, and only if the load is even. A seat that gets more than its share rations it, and clients then go to others.
 - A mob's claims are live names, and each is one more name with which to make owners wait. Only an allowance bounds those.
 - The lab's determined liars have no move that spends a budget. The simulator's have three.
+
+## A window is charged at its end
+
+A seat forgot what it had bundled after two checkpoints, but a window's winners are charged only at its draw. In the simulator a mob so overdrew an honest lane of 1 MB by 40 kB. The seat now forgets no claims while any wait for a draw. One that restarts within a window still forgets, and a liar's lane can pass its budget by one window's allowance.

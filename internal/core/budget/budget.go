@@ -87,10 +87,13 @@ func (b *Budget) Charge(via *wire.Bundle, winner *record.Record) {
 	}
 }
 
-// Checkpoint takes the time of the next checkpoint, in seconds, after all its winners.
-func (b *Budget) Checkpoint(now uint64) {
+// Checkpoint takes the time of the next checkpoint, in seconds, after all its winners. Claims that still wait for a draw have not been
+// charged, so while there are any, the seat forgets none that it has sent.
+func (b *Budget) Checkpoint(now uint64, claimsWait bool) {
 	if b.daily > 0 {
-		b.debts.repay(now, b.daily)
+		if b.debts.repay(now, b.daily); claimsWait {
+			b.sent[0][Claims] += b.sent[1][Claims]
+		}
 		b.sent = [2][Kinds]uint64{1: b.sent[0]}
 	}
 }

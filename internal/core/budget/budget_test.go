@@ -94,7 +94,7 @@ func (r *registry) tick(t *testing.T) {
 	}
 	r.bundled, r.now = r.bundled[:0], r.now+1
 	for seat := range r.desks {
-		if r.desks[seat].Checkpoint(r.now); min(r.desks[seat].Left(seat, Claims), r.desks[seat].Left(seat, Updates)) < 0 {
+		if r.desks[seat].Checkpoint(r.now, false); min(r.desks[seat].Left(seat, Claims), r.desks[seat].Left(seat, Updates)) < 0 {
 			t.Fatalf("honest seat %d has overdrawn a lane after %d s", seat, r.now)
 		}
 	}

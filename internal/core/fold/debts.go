@@ -10,7 +10,7 @@ func (s *State) takeDebts() (debts budget.Debts) {
 // debtsAt returns what the lanes owe at a checkpoint whose winners are all drawn. The last of an epoch forgives everything. The next
 // roster may have a smaller budget, under which an honest lane would be overdrawn for days, or a new party in a liar's seat.
 func (f *Fold) debtsAt(k *filing) budget.Debts {
-	if f.term.Budget.Checkpoint(k.elapsed); k.roster != f.term.Roster.Version() {
+	if f.term.Budget.Checkpoint(k.elapsed, k.waiting); k.roster != f.term.Roster.Version() {
 		return budget.Debts{}
 	}
 	return f.term.Budget.Debts()

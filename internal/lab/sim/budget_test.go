@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/budget"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -154,6 +155,27 @@ func TestAttackByLeavingABurstToRepairs(t *testing.T) {
 	})
 }
 
+// A window's winners are charged only at its end, so the seat must remember until then what it has bundled.
+func TestAWindowOverdrawsNoHonestLane(t *testing.T) {
+	s := usual(4, 0)
+	s.rules.DailyMB, s.segment, s.rules.Opening = 4, 0, draws
+	s.rules.ClaimsBurst, s.rules.DrawCheckpoints = 1000, 30
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		seat := w.at(0)
+		w.until(func() bool { return seat.node.Stats().Phase == fold.Drawing })
+		w.repeat(10*time.Second, 25*ms, func() {
+			e := w.seal(w.bulky(w.coin(0), nil))
+			seat.turn(0, func() { seat.node.Submit(new(entrant), []seal.Envelope{e}, nil) })
+		})
+		w.pass(10 * time.Second)
+		left, most := w.budgetOf(0, budget.Claims)
+		if w.assume(left < most/2); left < 0 {
+			w.violate("an honest lane of claims is overdrawn by %d bytes, and could save %d", -left, most)
+		}
+	})
+}
+
 // A mob that owns names brings updates to honest seats, from one address or from a new one each time.
 func TestAttackBySpendingTheBudgetsOfHonestSeats(t *testing.T) {
 	for name, addresses := range map[string]int{"from one address": 1, "from countless": 1 << 30} {
@@ -182,5 +204,6 @@ var budgets = []mutation{
 	{"forgetting the debts in a restart", "fold/debts.go", theAttack("ByFillingTheLedger"), []string{"return f.term.Budget.Debts()", "return budget.Debts{}"}},
 	{"repairing all that a lane leaves", "budget/budget.go", theAttack("ByLeavingJunkToRepairs"), []string{"case !b.IsScarce(Updates):", "case true:"}},
 	{"owing more repairs than the budget has left", "budget/budget.go", theAttack("ByLeavingABurstToRepairs"), []string{"return min(usual, affordable)", "return usual"}},
+	{"forgetting the claims that wait for a draw", "budget/budget.go", "^TestAWindowOverdrawsNoHonestLane$", []string{"; claimsWait {", "; false {"}},
 	{"rationing no name", "budget/budget.go", theAttack("BySpendingTheBudgetsOfHonestSeats"), []string{"float64(w.Rested) >= k*float64(w.Size)-b.grace()", "true"}},
 }
