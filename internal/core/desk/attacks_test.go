@@ -154,3 +154,19 @@ func TestARepairIsLeftToALaterBundleOnlyIfThatCameInTime(t *testing.T) {
 		t.Error("a bundle that came after the first had failed has put the repair off")
 	}
 }
+
+func TestALightSourceThatWillNotWaitTakesTheRoomOfAHeavyOne(t *testing.T) {
+	r, heavy := newRig(t), new(client)
+	claim := r.Claim("example")
+	for len(heavy.refusals) == 0 {
+		r.submit(heavy, r.sealer.Seal(claim))
+	}
+	length := func() int { return r.desk.queues[lanes.Claims].cost / seal.SignatureCost }
+	light, queued := new(client), length()
+	for len(light.refusals) == 0 {
+		r.submit(light, r.sealer.Seal(claim))
+	}
+	if pushed := len(heavy.refusals) - 1; pushed < queued/2-2 || pushed > queued/2 || length() != queued {
+		t.Errorf("%d of %d claims were pushed out, and %d are queued", pushed, queued, length())
+	}
+}

@@ -277,3 +277,18 @@ func TestRepairsGoNextVersionsFirstAndOtherwiseAtRandom(t *testing.T) {
 		t.Error("they went in the order in which every other operator has them too")
 	}
 }
+
+func TestABrakedSeatKeepsHalfABundleWaitingForClientsWhoWillNotWait(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.lanes.Decide(&wire.Block{Height: 1})
+	r.lanes.Need(wire.BundleKey{Seat: 1, Count: 1}, wire.All(1), 0)
+	r.Pass(4 * r.FinishWithin) // as long as a hindered operator allows
+	r.lanes.Finished(0)
+	half, taken := r.lanes.Full(lanes.Claims)/2/seal.SignatureCost, -1
+	for ; len(c.refusals) == 0; taken++ {
+		r.submit(c, r.envelope())
+	}
+	if taken < half-1 || taken > half+1 || c.refusals[0] != wire.Overloaded {
+		t.Errorf("it took %d where half a bundle is %d, and then refused for %v", taken, half, c.refusals)
+	}
+}

@@ -30,7 +30,7 @@ func TestLatenessThatLiarsCanCauseBrakesNoLane(t *testing.T) {
 
 func TestLatenessWithNoSuchCauseBrakesTheLaneUntilItEnds(t *testing.T) {
 	r := newRig(t)
-	if least := r.finishLate(2500*ms, 5*time.Second); least > r.Roster.Rules.ClaimBytes/16 {
+	if least := r.finishLate(2500*ms, 5*time.Second); least > r.Roster.Rules.ClaimBytes/128 {
 		t.Errorf("the lane was allowed %d all along", least)
 	}
 	if r.finishLate(300*ms, 2*time.Second); r.Allowed() < r.Roster.Rules.ClaimBytes {
