@@ -39,6 +39,20 @@ The figures are from the simulator's rushes, of one seed each, unless they say o
 - In a rush, recaps, snapshots and old blocks come out of one ration for each peer. Four liars can draw 2.1 MB/s of those in all, after 16 MB each at the start. In the siege they drew 9.6. The new figure is from the limits, and was not measured at full size.
 - A lane that misdeals loses its queued slips after 0.6 s. Before, they kept every block in doubt for as long as the queue lasted.
 
+## What a tester found
+
+A model that had not written the code found these three, which are fixed. The figures are from one seed of the simulator, or from the unit test.
+
+| Fault | Before | After | The rule now |
+|---|---|---|---|
+| A late bundle was sent again, and the Got for the first timed the second. The peer seemed near, and its distance passed for a queue | The feed carried 6% of its lane on an idle link | Over 95% | A bundle that was sent again never lowers the distance |
+| Beside a distant operator, one liar made itself the ninth of the quickest, gave its receipts later than it had, and acknowledged nothing | 7,200 claims a second of 20,000 | 20,000, with the next rule too | A peer that had not been sent a bundle is not among its quickest |
+| Three liars marked nothing good, and the fourth posed as a slow link. Doubts that only distance had left then stopped the desks | 11% refused, and the slowest took 2.0 s | Under 0.5%, and 0.7 s | A doubt counts only once receipts are overdue, and only for a peer that has given none |
+
+For the second, we first let the desk go on whenever nine peers had no bundle waiting. Laggards then caught up more slowly, and `TestRushInNarrowerLanesAfterAPause` failed.
+
+An operator that restarted six times in a rush, and so drew on its ration each time, was level again 0.4 s after its last start. The simulator's ration is eight times too generous for bundles and shares, so that says little of full size.
+
 ## What it costs, and what is left
 
 - Each peer is sent up to 33 small messages a second more.
@@ -49,5 +63,5 @@ The figures are from the simulator's rushes, of one seed each, unless they say o
 - `TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes` fails with `-world 2`. A simulated operator's work there is by the block, so even a trickle keeps it busy.
 - Copies, passed blocks and paths are outside the ration, since an honest operator that liars shun needs them without end, and no holder can tell it from a liar. A peer can draw `HelpBytes` of copies, and as much of the other two. The ledger's pages have a budget of their own.
 - The rushes after a pause are near their limit of 2 s, as they were with windows. Drafts that differed in small ways took 1.5 to 2.7 s.
-- A route that grows 100 ms longer passes for a queue for 40 s.
+- A route that grows 100 ms longer passes for a queue for 40 s. With 300 ms more to one needed operator, that seat was braked, and a fifth of a rush's claims had no answer.
 - A mob can still make every lane's envelopes whole, by misdealing once at each seat.

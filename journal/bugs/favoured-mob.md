@@ -1,6 +1,6 @@
 # Liars and a mob can keep honest claims out after one operator has paused
 
-**The collapse is fixed. A mob that makes most of a rush can still slow the recovery, and that is open.** Nothing is lost, and no answer is wrong.
+**It is fixed, as far as its tests show.** Nothing is lost, and no answer is wrong.
 
 **Found by** [a later attacker of progress](../attacks-on-the-fixes.md#another-on-progress).
 
@@ -23,7 +23,7 @@ In one run each, all was well again 8 s after a pause of 3 s, 11 s after one of 
 **Cures that failed.** Not sending the operator again the bundles that nine have receipted, and not fetching those with no good item, did not cure it. Nor did asking for no recap after an overflow: the copies then kept the link full.
 Nor did sending no claims to a peer that was late with a receipt, which left 64 to 100% of the honest claims unanswered in six runs, and 4 to 76% in three more in which that peer fetched no copies either.
 
-## What is still open
+## What windows left open
 
 The mob's claims are finished quickly, and widen the seats' windows faster than [the others narrow them](scorning-liars.md) once they are much more than half of the rush. The slow operator then catches up with only what its link has to spare.
 With four fifths of the rush a mob's, and that link halved for 10 s, 29% of the honest claims that were sent 10 to 15 s afterwards had no answer when the test ended, and the rest took up to 7 s. The queue on the link was shrinking by a second in about 17.
@@ -40,7 +40,7 @@ By arithmetic, a mob that took care not to be refused would hold the windows at 
 **[The gauge](../admission.md) does not close it.** The liars' receipts are prompt and the log is quick, so the slow operator looks just like a liar who poses as one. A late claim in doubt narrows a window by twice its cost,
 against up to twice that a quick one widens it. With that, 27% of the honest claims had no answer in the same test, and the rest took 7.2 s. By arithmetic a weight of eight would close it, and would let one liar and a mob with a fifth of the rush throttle the rest.
 
-`TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` shows what is open, and is expected to fail.
+`TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` showed what was open.
 
 **[The weight of eight](../../experiments/progress/favoured-mob.patch)** has since been run. In that test 2% of the honest claims had no answer, where 32% had none, and the rest took 2.2 s. That still fails, and allows the cheaper attack.
 
@@ -48,6 +48,8 @@ against up to twice that a quick one widens it. With that, 27% of the honest cla
 
 ## With feeds in place of windows
 
-The test still fails: 34% of the honest claims had no answer, and the rest took 9 s. The slow operator's link no longer has a long queue. But it never catches up: 20 s after its link had mended, the operators still fetched 200 copies a second.
+At first the test still failed: 34% of the honest claims had no answer, and the rest took 9 s. The slow operator's link no longer has a long queue. But it never catches up: 20 s after its link had mended, the operators still fetched 200 copies a second.
 By reading, it fetches from third parties the bundles that the mob's claims have made due, those copies go first in every [feed](../feeds.md), and the bundles that need its receipt wait behind them. That is not proven.
 The desk cannot help, since the mob's addresses each ask for about as much as an honest city's client does.
+
+It passes, unchanged and in three worlds, since [three faults of the feeds](../feeds.md#what-a-tester-found) were fixed. Which of the fixes cured it was not measured. The cases without a mob were not run again.

@@ -38,7 +38,8 @@ type unsent struct {
 
 type unacknowledged struct {
 	*Bundle
-	sent time.Duration
+	sent  time.Duration
+	again bool // the peer had been sent it before
 }
 
 // widest returns the window with which a feed holds nothing back, even while the lane is full and copies flow beside it.
@@ -74,7 +75,8 @@ func (l *Lanes) fed(peer int, b *Bundle) {
 	}
 	spread := (f.trips.distance + t.QueueAim/4) * time.Duration(b.Cost()) / time.Duration(cmp.Or(f.window, l.widest(f)))
 	f.pace.Spend(t.Now, min(spread, f.trips.distance+t.FetchAfter))
-	f.flight, f.inFlight = append(f.flight, unacknowledged{b, t.Clock()}), f.inFlight+b.Cost()
+	f.flight, f.inFlight = append(f.flight, unacknowledged{b, t.Clock(), b.fedTo.Has(peer)}), f.inFlight+b.Cost()
+	b.fedTo = b.fedTo.With(peer)
 }
 
 // land takes the oldest bundles out of the flight, and returns their cost.
@@ -95,7 +97,12 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	if at < 0 {
 		return
 	}
-	f.trips.add(t.Now, max(t.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1))
+	// This may answer an earlier sending of the bundle (Karn and Partridge, 1987). The peer would then seem near, and its true distance would
+	// pass for a queue for minutes. So a bundle that was sent again never sets the distance.
+	took := max(t.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1)
+	if !f.flight[at].again || f.trips.distance > 0 && took >= f.trips.distance {
+		f.trips.add(t.Now, took)
+	}
 	window, queue, aim := cmp.Or(f.window, l.widest(f)), f.trips.queue(), t.QueueAim/2
 	if queue > aim {
 		f.queuedAt = t.Now

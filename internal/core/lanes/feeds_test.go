@@ -120,3 +120,26 @@ func TestLiarsCannotMakeAnOperatorWaitForTheirBundles(t *testing.T) {
 		t.Error("the word of four liars and two honest peers has put the request off")
 	}
 }
+
+// A bundle is late, and so is sent again. The acknowledgement of the first then comes just after the second has left.
+func TestABundleThatIsSentTwiceMakesNoPeerSeemNear(t *testing.T) {
+	r, far := newRig(t), &path{roundTrip: 300 * ms}
+	lane, paths := r.Roster.Rules.ClaimBytes, map[int]*path{1: far}
+	far.rate = 10 * lane
+	r.fillLane(2*time.Second, paths)
+	key := far.acks[len(far.acks)-1].key
+	far.acks = nil
+	r.Pass(time.Second)
+	r.WantBundle(1, &wire.WantBundle{Key: key})
+	r.serveFeeds()
+	if sent := world.Take(&r.Sent); len(sent) != 1 || sent[0].Message.(*wire.Copy).Bundle == nil {
+		t.Fatal("no copy was sent")
+	}
+	r.Pass(10 * ms)
+	r.Got(1, &wire.Got{Key: key})
+
+	r.fillLane(2*time.Second, paths)
+	if r.fillLane(2*time.Second, paths); far.carried < 2*lane*95/100 {
+		t.Errorf("on an idle link the peer was sent %d of %d", far.carried, 2*lane)
+	}
+}

@@ -15,7 +15,8 @@ type holdups struct {
 	// than some honest operator's. Its distance is that of the farthest of the nine, or it would show a queue once near liars fell silent.
 	gauges [roster.MaxSeats]gauge
 	ninth  gauge
-	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine.
+	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine. It leaves out any that had
+	// not been sent the bundle. A liar could have it from a fellow, and so stay among the quickest while its feed held the desk up.
 	quickest roster.Set
 	// doubting is the time for which the desk has waited on account of doubts, of which it last did at doubtedAt.
 	doubting  world.Pace
@@ -29,6 +30,7 @@ type holdups struct {
 //
 // That is so if one of the quickest nine is behind, and receipts are late. A liar is among those only while it is quicker than some
 // honest operator. Liars can also give prompt receipts that mark nothing good, and so leave claims in doubt until a slow operator's come.
+// They can do so until a distant operator's come too, so a doubt counts only once those are overdue.
 func (l *Lanes) feedsAreBehind() bool {
 	t, inDoubt := l.term, false
 	for peer := range t.Live.Seats() {
@@ -41,7 +43,7 @@ func (l *Lanes) feedsAreBehind() bool {
 			return true
 		}
 		for _, b := range f.waiting {
-			inDoubt = inDoubt || t.Now > b.since+t.QueueAim && b.Carried(t.Size) && b.isInDoubt()
+			inDoubt = inDoubt || t.Now > b.since+l.Carriage() && !b.answered.Has(peer) && b.Carried(t.Size) && b.isInDoubt()
 		}
 	}
 	return inDoubt && l.mayAwaitDoubts()

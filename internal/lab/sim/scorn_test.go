@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
@@ -66,9 +65,7 @@ func TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob(t *testing
 	scornBesideALargeMob(t, roster.Size(13).All())
 }
 
-// So many of the claims are due at once that the windows stay wide, and the slow operator catches up with only what its link has to spare.
+// So many of the claims are due without the slow operator that it must catch up with only what its link has to spare.
 func TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood(t *testing.T) {
-	knownbug.Parallel(t)
-	knownbug.Expect(t, "favoured-mob", "% had no answer")
 	scornBesideALargeMob(t, 0)
 }
