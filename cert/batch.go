@@ -32,8 +32,8 @@ type Kind uint8
 
 // A reader meets only the first three kinds, and a claimant the last. The rest run the log, and reach a reader only inside evidence.
 const (
-	// KindEarly endorses one update ahead of the log. Name and Number are its slot, and Digest is the record's.
-	KindEarly Kind = iota
+	// KindFastPath endorses one update ahead of the log. Name and Number are its slot, and Digest is the record's.
+	KindFastPath Kind = iota
 	// KindWinners endorses every record of a list. Number is the height of the block that they won in, Round says which of
 	// that block's lists it is, and Digest is the list's.
 	KindWinners
@@ -65,15 +65,15 @@ func (k Kind) String() string {
 // nothing but their digests, unless they are lists of losses, which it does not store.
 type Entry struct {
 	Kind   Kind
-	Name   record.NameHash // zero, and not encoded, unless the kind is KindEarly
+	Name   record.NameHash // zero, and not encoded, unless the kind is KindFastPath
 	Number uint64
 	Round  uint64
 	Digest record.Digest
 }
 
-// EarlyEntry returns the entry that endorses an update ahead of the log.
-func EarlyEntry(r *record.Record) Entry {
-	return Entry{Kind: KindEarly, Name: r.Slot().Name, Number: r.Version, Digest: r.Digest()}
+// FastPathEntry returns the entry that endorses an update ahead of the log.
+func FastPathEntry(r *record.Record) Entry {
+	return Entry{Kind: KindFastPath, Name: r.Slot().Name, Number: r.Version, Digest: r.Digest()}
 }
 
 // Code is the binary layout.
@@ -84,7 +84,7 @@ func (e *Entry) codeAlone(c *codec.Codec) { e.code(c, KindLeave) }
 
 func (e *Entry) code(c *codec.Codec, last Kind) {
 	codec.Uint(c, &e.Kind, last)
-	if e.Kind == KindEarly {
+	if e.Kind == KindFastPath {
 		e.Name.Code(c)
 	}
 	c.Uint64(&e.Number)
@@ -95,7 +95,7 @@ func (e *Entry) code(c *codec.Codec, last Kind) {
 // Contradicts reports whether the two entries say different things about one subject.
 func (e Entry) Contradicts(other Entry) bool {
 	return e.Kind == other.Kind && e.Number == other.Number && e.Round == other.Round && e.Digest != other.Digest &&
-		(e.Kind != KindEarly || e.Name == other.Name) && e.Kind != KindLosses
+		(e.Kind != KindFastPath || e.Name == other.Name) && e.Kind != KindLosses
 }
 
 // Hash returns the entry's leaf in the tree of a batch.

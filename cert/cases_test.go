@@ -102,7 +102,7 @@ func plusOrder(scalar []byte) []byte {
 func forge(registry record.Digest, content record.Content, signers ...signer) []byte {
 	raw := append(codec.Append(nil, &content), byte(len(signers)))
 	for _, s := range signers {
-		raw = codec.Append(raw, &record.Share{Key: s.index, Signature: key(s.name).Sign(content.Message(registry))})
+		raw = codec.Append(raw, &record.OwnerSignature{Key: s.index, Signature: key(s.name).Sign(content.Message(registry))})
 	}
 	return raw
 }
@@ -256,7 +256,7 @@ func (w *world) claimVectors() (vectors vectorList) {
 
 // batchVectors are for operators, who hear whole batches, single entries, and the quorums that run the log.
 func (w *world) batchVectors() (vectors vectorList) {
-	entries := []Entry{EarlyEntry(w.chain[1]), EarlyEntry(w.chain[2]), {Kind: KindLeave, Round: 1<<53 - 1}}
+	entries := []Entry{FastPathEntry(w.chain[1]), FastPathEntry(w.chain[2]), {Kind: KindLeave, Round: 1<<53 - 1}}
 	batch := func(signedBy string, entries ...Entry) *Batch {
 		return NewBatch(w.id(), key(signedBy), Header{Roster: 1, Seat: 2, Number: 1}, entries)
 	}
@@ -293,7 +293,7 @@ func (w *world) batchVectors() (vectors vectorList) {
 func (w *world) entries() []Entry {
 	digest := func(of string) record.Digest { return record.Sum([]byte(of)) }
 	return []Entry{
-		EarlyEntry(w.chain[1]),
+		FastPathEntry(w.chain[1]),
 		endorsing(listOf(w.chain[0])),
 		w.checkpoint(5, w.names, 1).Entry(),
 		{Kind: KindReport, Number: 900, Digest: digest("a report")},
@@ -371,8 +371,8 @@ func (w *world) certifiedVectors() (vectors []vector) {
 		return &Certified{Record: r, Later: later, Checkpoint: w.checkpoint(number, names, 1), Path: names.path(r.Slot().Name)}
 	}
 	entry, update := w.certificate(r, 1).Entry, w.chain[1]
-	early := func(edit func(*Entry)) *Certified {
-		entry := EarlyEntry(update)
+	fastPath := func(edit func(*Entry)) *Certified {
+		entry := FastPathEntry(update)
 		edit(&entry)
 		return &Certified{Record: update, Certificate: w.quorum(1, entry)}
 	}
@@ -419,16 +419,16 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("roster 0", invalid, 0, w.certified(r, 0))
 	add("signed in the wrong shard", invalid, 0, w.certified(r, 1, func(h *Header) { h.Shard = 1 }))
 	for kind := KindCheckpoint; kind <= KindLeave; kind++ {
-		add("a record's digest, in entries of the kind "+kind.String(), invalid, 0, early(func(e *Entry) { e.Kind = kind }))
+		add("a record's digest, in entries of the kind "+kind.String(), invalid, 0, fastPath(func(e *Entry) { e.Kind = kind }))
 	}
-	add("an early certificate of round 1", invalid, 0, early(func(e *Entry) { e.Round = 1 }))
+	add("an early certificate of round 1", invalid, 0, fastPath(func(e *Entry) { e.Round = 1 }))
 	add("a rival's early certificate", invalid, 0, &Certified{Record: w.stolen(r), Certificate: w.certificate(update, 1)})
 	add("a rival's certificate", invalid, 0, &Certified{Record: rival, Certificate: w.certificate(r, 1)})
 	add("a rival under the winner's path", invalid, 0, byPath(rival, 5, w.names))
 	add("a rival linked to the winner's successor", invalid, 0, byPath(rival, 5, w.names, w.chain[1]))
 	add("an invented import", invalid, 0, byPath(rival, 0, tree{leafOf(rival)}))
-	add("the right digest, under another name", invalid, 0, early(func(e *Entry) { e.Name = record.HashName(unclaimed) }))
-	add("the right digest, as another version", invalid, 0, early(func(e *Entry) { e.Number++ }))
+	add("the right digest, under another name", invalid, 0, fastPath(func(e *Entry) { e.Name = record.HashName(unclaimed) }))
+	add("the right digest, as another version", invalid, 0, fastPath(func(e *Entry) { e.Number++ }))
 	add("a member beyond the end of its batch", invalid, 0, edited(func(q *Quorum) { q.Members[0].Index++ }))
 	add("a member's path is too long", invalid, 0, edited(func(q *Quorum) { q.Members[0].Path = make([]record.Digest, 1) }))
 	add("a member's path is too short", invalid, 0, edited(func(q *Quorum) { q.Members[1].Path = nil }))
@@ -805,7 +805,7 @@ func (w *world) evidenceVectors() (vectors []vector) {
 		}
 		vectors = append(vectors, vec)
 	}
-	one, other, nextSlot := EarlyEntry(w.chain[1]), EarlyEntry(w.stolen(w.chain[0])), EarlyEntry(w.chain[2])
+	one, other, nextSlot := FastPathEntry(w.chain[1]), FastPathEntry(w.stolen(w.chain[0])), FastPathEntry(w.chain[2])
 	next, nextEpoch := func(h *Header) { h.Number++ }, func(h *Header) { h.Epoch++ }
 	a := w.say(1, 4, one)
 

@@ -65,7 +65,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 	v := w.verifier(0)
 	ask, _ := w.lookup(claimed, 1)
 	second := func(_ any, err error) error { return err }
-	headless := &Quorum{Entry: EarlyEntry(w.chain[0]), Members: make([]Member, 9)}
+	headless := &Quorum{Entry: FastPathEntry(w.chain[0]), Members: make([]Member, 9)}
 	for i, err := range []error{
 		second(new(Certified).MarshalBinary()),
 		second(new(Evidence).MarshalBinary()),

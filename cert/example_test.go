@@ -56,7 +56,7 @@ func certifiedBy(signers int) (_ *roster.Genesis, text []byte) {
 	owner, draft := record.GenerateKey(), record.After("shop.ark", nil, record.Format2)
 	draft.Owner, draft.Data = record.Sole(owner.Public()), []byte("@ A 192.0.2.1")
 	claim := orExit(draft.Sign(genesis.ID(), nil, owner))
-	quorum := &cert.Quorum{Entry: cert.EarlyEntry(claim)}
+	quorum := &cert.Quorum{Entry: cert.FastPathEntry(claim)}
 	for seat, key := range keys[:signers] {
 		batch := cert.NewBatch(genesis.ID(), key, cert.Header{Roster: 1, Seat: seat}, []cert.Entry{quorum.Entry})
 		quorum.Members = append(quorum.Members, batch.Signed(0).Member)

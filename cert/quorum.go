@@ -83,8 +83,8 @@ var errOtherSubject = fmt.Errorf("%w: the certificate is for something else", Er
 
 // certificate checks that q certifies the record of that slot and digest.
 func (v *Verifier) certificate(q *Quorum, shard int, slot record.Slot, digest record.Digest) error {
-	early := q.Entry == Entry{Kind: KindEarly, Name: slot.Name, Number: slot.Version, Digest: digest}
-	if !early && (q.Kind != KindWinners || q.Place == nil || !q.Place.in(q.Digest, slot, digest)) {
+	fastPath := q.Entry == Entry{Kind: KindFastPath, Name: slot.Name, Number: slot.Version, Digest: digest}
+	if !fastPath && (q.Kind != KindWinners || q.Place == nil || !q.Place.in(q.Digest, slot, digest)) {
 		return errOtherSubject
 	}
 	return v.Quorum(q, shard)

@@ -26,7 +26,7 @@ func (w *world) rescue(current *roster.Roster, next *record.Record, edits ...fun
 		{Checkpoint: Checkpoint{Shard: 1, Number: number}},
 	}}
 	for seat := range 9 {
-		r.Shares = append(r.Shares, record.Share{Key: seat})
+		r.Shares = append(r.Shares, record.OwnerSignature{Key: seat})
 	}
 	for _, edit := range edits {
 		edit(r)
@@ -61,10 +61,10 @@ func (w *world) rescueChangeVectors() (vectors vectorList) {
 	add(" that gives two seats to others", ok, w.rescue(first, replaced.Record))
 	add(" signed by the offline keys that it brings in", invalid, w.rescue(replaced, replaced.Record))
 	add(" signed by 8", invalid, edited(func(r *Rescue) { r.Shares = r.Shares[1:] }))
-	add(" signed by 10", invalid, edited(func(r *Rescue) { r.Shares = append(r.Shares, record.Share{Key: 9}) }))
+	add(" signed by 10", invalid, edited(func(r *Rescue) { r.Shares = append(r.Shares, record.OwnerSignature{Key: 9}) }))
 	add(" signed twice by one key", invalid, edited(func(r *Rescue) { r.Shares[8].Key = 7 }))
 	add(" signed for a seat that does not exist", invalid, edited(func(r *Rescue) { r.Shares[8].Key = 13 }))
-	add(" with 17 signatures", malformed, edited(func(r *Rescue) { r.Shares = make([]record.Share, 17) }))
+	add(" with 17 signatures", malformed, edited(func(r *Rescue) { r.Shares = make([]record.OwnerSignature, 17) }))
 	add(" of one shard of two", invalid, edited(func(r *Rescue) { r.Restarts = r.Restarts[:1] }))
 	add(" of 65 shards", malformed, edited(func(r *Rescue) { r.Restarts = make([]Restart, 65) }))
 	add(" whose checkpoint is not the one that was signed", invalid, tampered(func(c *Certified) { c.Rescue.Restarts[0].Checkpoint.Root[0]++ }))
@@ -143,7 +143,7 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 
 	evidence := func(name, verdict string, a, b uint64) {
 		oneEpoch := func(h *Header) { h.Epoch = epochOf(a) }
-		e := &Evidence{w.say(a, 4, EarlyEntry(w.chain[1])), w.say(b, 4, EarlyEntry(w.stolen(claim)), oneEpoch), true}
+		e := &Evidence{w.say(a, 4, FastPathEntry(w.chain[1])), w.say(b, 4, FastPathEntry(w.stolen(claim)), oneEpoch), true}
 		vectors.add("evidence", name, verdict, 4, e).Follow = firstRescue + 1
 	}
 	evidence("both from before a rescue", ok, 7, 7)

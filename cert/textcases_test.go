@@ -220,9 +220,9 @@ func (w *world) fileVectors() (vectors []vector) {
 	}
 	claim, rival, theft := w.chain[0], w.claim(claimed, "mallory"), w.stolen(w.chain[0])
 	one, change := certified(claim), text(File{Changes: w.changes[:1]})
-	lie := &Evidence{w.say(1, 4, EarlyEntry(w.chain[1])), w.say(1, 4, EarlyEntry(theft)), true}
+	lie := &Evidence{w.say(1, 4, FastPathEntry(w.chain[1])), w.say(1, 4, FastPathEntry(theft)), true}
 	evidence := text(File{Evidence: []*Evidence{lie}})
-	laterEvidence := text(File{Evidence: []*Evidence{{w.say(2, 4, EarlyEntry(w.chain[1])), w.say(2, 4, EarlyEntry(theft)), true}}})
+	laterEvidence := text(File{Evidence: []*Evidence{{w.say(2, 4, FastPathEntry(w.chain[1])), w.say(2, 4, FastPathEntry(theft)), true}}})
 	linked := w.certified(theft, 1)
 	linked.Record, linked.Later = claim, []*record.Record{theft}
 	other := w.claim(elsewhere, "bob")

@@ -128,9 +128,9 @@ var checks = map[string]check{
 	"signature": func(_ *Verifier, vec *vector) (uint64, error) {
 		key, signature := record.PublicKey(vec.Key), (*record.Signature)(vec.Bytes)
 		// Owners' signatures are checked in the first way, and operators' in the others.
-		seal := record.Seal{Key: key.Prepare(), Message: vec.Message, Signature: signature}
+		seal := record.SignedMessage{Key: key.Prepare(), Message: vec.Message, Signature: signature}
 		plain := key.Verify(vec.Message, signature)
-		if plain != record.VerifySeals(seal) || plain != record.VerifySeals(seal, seal) {
+		if plain != record.VerifyMessages(seal) || plain != record.VerifyMessages(seal, seal) {
 			panic("the ways to verify a signature disagree")
 		}
 		if !plain {

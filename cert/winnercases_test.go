@@ -29,7 +29,7 @@ func (w *world) placed(r *record.Record, entry Entry, place *Place) *Certified {
 
 func listOf(records ...*record.Record) Winners { return NewWinners(records) }
 
-// winnerVectors are of the certificates that the fold makes.
+// winnerVectors are of the certificates that the executor makes.
 func (w *world) winnerVectors() (vectors vectorList) {
 	add := func(name, verdict string, c *Certified) *vector {
 		return vectors.add("certified", name, verdict, c.Record.Version, c)
@@ -70,7 +70,7 @@ func (w *world) winnerVectors() (vectors vectorList) {
 	add("a place whose path is too long", invalid, moved(func(p *Place) { p.Path = append(p.Path, record.Digest{}) }))
 	add("one member endorses another block", invalid, lastSaid(func(e *Entry) { e.Number++ }))
 	add("one member endorses another list of the block", invalid, lastSaid(func(e *Entry) { e.Round++ }))
-	add("one member endorses the record early", invalid, lastSaid(func(e *Entry) { *e = EarlyEntry(r) }))
+	add("one member endorses the record early", invalid, lastSaid(func(e *Entry) { *e = FastPathEntry(r) }))
 	add("a list's bare root, for its digest", invalid, said(func(e *Entry) { e.Digest = three.tree.Root() }))
 	add("the record's own digest, for a list's", invalid, said(func(e *Entry) { e.Digest = r.Digest() }))
 

@@ -148,11 +148,11 @@ func (w *world) quorum(version uint64, entry Entry, edits ...func(*Header)) *Quo
 	return q
 }
 
-// certificate is of the kind that r would usually get: early for an owner's update, and otherwise the fold's.
+// certificate is of the kind that r would usually get: of the fast path for an owner's update, and otherwise the executor's.
 func (w *world) certificate(r *record.Record, version uint64, edits ...func(*Header)) *Quorum {
 	edits = slices.Insert(edits, 0, func(h *Header) { h.Shard = r.Slot().Name.Shard(shards) })
 	if r.Version > 1 && r.Name != record.RosterName {
-		return w.quorum(version, EarlyEntry(r), edits...)
+		return w.quorum(version, FastPathEntry(r), edits...)
 	}
 	list := listOf(w.imported, r)
 	q := w.quorum(version, endorsing(list), edits...)

@@ -316,7 +316,7 @@ func forgeries(cluster *inproc.Cluster, r *record.Record) (outcomes []*wire.Outc
 		q := &cert.Quorum{Entry: e, Members: members}
 		outcomes = append(outcomes, &wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: of, Certificate: q}})
 	}
-	early, vote := cert.EarlyEntry(r), cert.Entry{Kind: cert.KindCommit, Number: r.Version, Digest: r.Digest()}
+	early, vote := cert.FastPathEntry(r), cert.Entry{Kind: cert.KindCommit, Number: r.Version, Digest: r.Digest()}
 	good, other := threeSay(cluster, early), claim(cluster, "other.ark", alice)
 	add(vote, r, threeSay(cluster, vote)...)
 	add(early, r, threeSay(cluster, vote)...)
@@ -324,7 +324,7 @@ func forgeries(cluster *inproc.Cluster, r *record.Record) (outcomes []*wire.Outc
 	add(early, r, good[0], good[1], say(cluster, cluster.Keys[2], cert.Header{Seat: 2, Epoch: 1}, early))
 	add(early, r, good[0], good[0], good[0])
 	add(early, r, good[0], good[1])
-	add(cert.EarlyEntry(other), other, threeSay(cluster, cert.EarlyEntry(other))...)
+	add(cert.FastPathEntry(other), other, threeSay(cluster, cert.FastPathEntry(other))...)
 	return outcomes
 }
 

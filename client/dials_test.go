@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// behindRelays gives each seat three relays, which are also the mirrors of the genesis file. Each is its seat's desk under another address.
-func (d *desks) behindRelays() {
+// behindRelays gives each seat three relays, which are also the mirrors of the genesis file. Each is its seat under another address.
+func (d *fakeSeats) behindRelays() {
 	operators := slices.Clone(d.roster.Operators)
 	var mirrors []string
 	for seat := range operators {
@@ -31,30 +31,30 @@ func (d *desks) behindRelays() {
 	d.genesis = &roster.Genesis{Roster: d.roster, Mirrors: mirrors}
 }
 
-func (d *desks) dialAnyPort(ctx context.Context, addr string) (net.Conn, error) {
+func (d *fakeSeats) dialAnyPort(ctx context.Context, addr string) (net.Conn, error) {
 	host, _, _ := strings.Cut(addr, ":")
 	return d.dial(ctx, host+":7000")
 }
 
-type dialInTrouble = func(*desks, context.Context, string) (net.Conn, error)
+type dialInTrouble = func(*fakeSeats, context.Context, string) (net.Conn, error)
 
 // troubles are the ways in which all the servers of a collapsed registry treat a call.
 var troubles = map[string]dialInTrouble{
-	"no packet arrives": func(_ *desks, ctx context.Context, _ string) (net.Conn, error) {
+	"no packet arrives": func(_ *fakeSeats, ctx context.Context, _ string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	},
-	"no handshake begins": func(*desks, context.Context, string) (net.Conn, error) {
+	"no handshake begins": func(*fakeSeats, context.Context, string) (net.Conn, error) {
 		time.Sleep(5 * hop)
 		near, _ := net.Pipe()
 		return near, nil
 	},
-	"calls are closed at once": func(*desks, context.Context, string) (net.Conn, error) {
+	"calls are closed at once": func(*fakeSeats, context.Context, string) (net.Conn, error) {
 		time.Sleep(5 * hop)
 		near, far := net.Pipe()
 		return near, far.Close()
 	},
-	"every place is taken": func(d *desks, _ context.Context, addr string) (net.Conn, error) {
+	"every place is taken": func(d *fakeSeats, _ context.Context, addr string) (net.Conn, error) {
 		var seat int
 		fmt.Sscanf(addr, "192.0.2.%d", &seat)
 		time.Sleep(time.Duration(1+seat) * hop)
@@ -71,13 +71,13 @@ var troubles = map[string]dialInTrouble{
 		}()
 		return near, nil
 	},
-	"nothing is answered": (*desks).dialAnyPort,
+	"nothing is answered": (*fakeSeats).dialAnyPort,
 }
 
 // countDials returns how many a newcomer makes in half a minute, if it makes a call again a second after each has failed.
-func countDials(t *testing.T, trouble dialInTrouble, call func(context.Context, *desks, *client.Client)) int64 {
+func countDials(t *testing.T, trouble dialInTrouble, call func(context.Context, *fakeSeats, *client.Client)) int64 {
 	const lasts = 30 * time.Second
-	d := newDesks(t, 2*lasts)
+	d := newFakeSeats(t, 2*lasts)
 	d.behindRelays()
 	d.proofTakes = 2 * lasts
 	var dials atomic.Int64
@@ -93,7 +93,7 @@ func countDials(t *testing.T, trouble dialInTrouble, call func(context.Context, 
 	return dials.Load()
 }
 
-func (d *desks) clientOf(dial func(context.Context, string) (net.Conn, error)) *client.Client {
+func (d *fakeSeats) clientOf(dial func(context.Context, string) (net.Conn, error)) *client.Client {
 	c := must(client.Dial(d.t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Reveal: true, Dial: dial}))
 	d.t.Cleanup(func() { c.Close() })
 	return c
@@ -101,9 +101,9 @@ func (d *desks) clientOf(dial func(context.Context, string) (net.Conn, error)) *
 
 // A crowd whose dials grew with the trouble would keep the registry in it.
 func TestANewcomersDialsAreFewHoweverTheServersFail(t *testing.T) {
-	calls := map[string]func(context.Context, *desks, *client.Client){
-		"claim":  func(ctx context.Context, d *desks, c *client.Client) { c.Save(ctx, d.claim("a.ark")) },
-		"lookup": func(ctx context.Context, _ *desks, c *client.Client) { c.Lookup(ctx, "a.ark") },
+	calls := map[string]func(context.Context, *fakeSeats, *client.Client){
+		"claim":  func(ctx context.Context, d *fakeSeats, c *client.Client) { c.Save(ctx, d.claim("a.ark")) },
+		"lookup": func(ctx context.Context, _ *fakeSeats, c *client.Client) { c.Lookup(ctx, "a.ark") },
 	}
 	for trouble, dial := range troubles {
 		for name, call := range calls {
@@ -123,7 +123,7 @@ func TestAClientThatHasSpentItsDialsStillSavesAWriteSoonAfterTheTrouble(t *testi
 	for _, name := range []string{"no packet arrives", "no handshake begins", "calls are closed at once", "every place is taken"} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d, over := newDesks(t, 50*ms), time.Now().Add(20*time.Second)
+				d, over := newFakeSeats(t, 50*ms), time.Now().Add(20*time.Second)
 				d.behindRelays()
 				c := d.clientThat(func(ctx context.Context, addr string) (net.Conn, error) {
 					if time.Now().Before(over) {

@@ -15,27 +15,27 @@ import (
 )
 
 // checkpointAged returns a checkpoint that the first roster's operators have certified, and whose time is so long ago.
-func (d *desks) checkpointAged(age time.Duration) *cert.CertifiedCheckpoint {
+func (d *fakeSeats) checkpointAged(age time.Duration) *cert.CertifiedCheckpoint {
 	return d.certifyCheckpoint(cert.Checkpoint{Number: 1, Time: uint64(time.Now().Add(-age).UnixMilli())})
 }
 
-func (d *desks) certifyCheckpoint(k cert.Checkpoint) *cert.CertifiedCheckpoint {
+func (d *fakeSeats) certifyCheckpoint(k cert.Checkpoint) *cert.CertifiedCheckpoint {
 	return &cert.CertifiedCheckpoint{Checkpoint: k, Certificate: d.quorum(k.Shard, k.Entry())}
 }
 
 // firstOffer has a new client make a claim, and returns how long that took to reach a seat.
-func (d *desks) firstOffer() time.Duration {
+func (d *fakeSeats) firstOffer() time.Duration {
 	began := time.Now()
 	must(d.client().Submit(d.t.Context(), d.claim("a.ark")))
 	return d.seen()[0].at.Sub(began)
 }
 
 func TestOnlyARecentCheckpointInTheHandshakeProvesTheRoster(t *testing.T) {
-	aged := func(age time.Duration) func(*desks) *cert.CertifiedCheckpoint {
-		return func(d *desks) *cert.CertifiedCheckpoint { return d.checkpointAged(age) }
+	aged := func(age time.Duration) func(*fakeSeats) *cert.CertifiedCheckpoint {
+		return func(d *fakeSeats) *cert.CertifiedCheckpoint { return d.checkpointAged(age) }
 	}
 	for name, test := range map[string]struct {
-		shown  func(*desks) *cert.CertifiedCheckpoint
+		shown  func(*fakeSeats) *cert.CertifiedCheckpoint
 		proves bool
 	}{
 		"of this moment": {aged(0), true},
@@ -43,22 +43,22 @@ func TestOnlyARecentCheckpointInTheHandshakeProvesTheRoster(t *testing.T) {
 		"29 s ahead":     {aged(-29 * time.Second), true},
 		"31 s old":       {aged(31 * time.Second), false},
 		"31 s ahead":     {aged(-31 * time.Second), false},
-		"with no time":   {func(d *desks) *cert.CertifiedCheckpoint { return d.certifyCheckpoint(cert.Checkpoint{Number: 1}) }, false},
-		"of another shard": {func(d *desks) *cert.CertifiedCheckpoint {
+		"with no time":   {func(d *fakeSeats) *cert.CertifiedCheckpoint { return d.certifyCheckpoint(cert.Checkpoint{Number: 1}) }, false},
+		"of another shard": {func(d *fakeSeats) *cert.CertifiedCheckpoint {
 			return d.certifyCheckpoint(cert.Checkpoint{Shard: 1, Number: 1, Time: d.checkpointAged(0).Time})
 		}, false},
-		"with a time that was not signed": {func(d *desks) *cert.CertifiedCheckpoint {
+		"with a time that was not signed": {func(d *fakeSeats) *cert.CertifiedCheckpoint {
 			k := d.checkpointAged(time.Hour)
 			k.Time = d.checkpointAged(0).Time
 			return k
 		}, false},
-		"with no certificate": {func(d *desks) *cert.CertifiedCheckpoint {
+		"with no certificate": {func(d *fakeSeats) *cert.CertifiedCheckpoint {
 			return &cert.CertifiedCheckpoint{Checkpoint: d.checkpointAged(0).Checkpoint}
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d := newDesks(t, 50*ms)
+				d := newFakeSeats(t, 50*ms)
 				d.proofTakes, d.greeting = time.Second, test.shown(d)
 				if waited := d.firstOffer(); (waited < 2*hop) != test.proves || !test.proves && waited < d.proofTakes {
 					t.Errorf("the claim left after %v", waited)
@@ -70,7 +70,7 @@ func TestOnlyARecentCheckpointInTheHandshakeProvesTheRoster(t *testing.T) {
 
 func TestANewcomersClaimCostsOneRaceAndNoLookup(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 500*ms)
+		d := newFakeSeats(t, 500*ms)
 		d.greeting = d.checkpointAged(5 * time.Second)
 		d.firstOffer()
 		d.mu.Lock()
@@ -84,7 +84,7 @@ func TestANewcomersClaimCostsOneRaceAndNoLookup(t *testing.T) {
 // The seats refuse the claim and answer no lookup. Each new connection shows the same checkpoint, until that is too old.
 func TestAClaimGoesToNoFurtherSeatOnceItsCheckpointIsNotRecent(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofTakes, d.greeting = 10*time.Second, d.checkpointAged(28*time.Second)
 		d.direct(func(o *offer) { o.conn.Close() }, everySeat...)
 		began := time.Now()
@@ -100,7 +100,7 @@ func TestAClaimGoesToNoFurtherSeatOnceItsCheckpointIsNotRecent(t *testing.T) {
 // The change keeps every key, so the checkpoint still verifies.
 func TestARecentCheckpointOfAnEarlierRosterProvesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofTakes, d.greeting = time.Second, d.checkpointAged(0)
 		c, first := d.client(), d.roster
 		check(t, c.Verifier().Follow(d.certify(must(first.Record.Next().Sign(d.genesis.ID(), first.Record, d.offline...)))))

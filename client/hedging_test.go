@@ -58,7 +58,7 @@ func wantSpread(t *testing.T, offers []*offer, count int) {
 
 func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 600*ms)
+		d := newFakeSeats(t, 600*ms)
 		d.direct(silent, everySeat...)
 		c, r := d.connected(), d.claim("secret.ark")
 		ctx, cancel := context.WithTimeout(t.Context(), wire.WriteLife)
@@ -82,7 +82,7 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 
 func TestAnUpdateGoesToFiveSeatsWithinHalfASecond(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 300*ms)
+		d := newFakeSeats(t, 300*ms)
 		d.direct(silent, everySeat...)
 		first := d.claim("a.ark")
 		second := must(first.Next().Sign(d.genesis.ID(), first, alice))
@@ -99,7 +99,7 @@ func TestAnUpdateGoesToFiveSeatsWithinHalfASecond(t *testing.T) {
 
 func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newFakeSeats(t, 100*ms)
 		d.direct(forTheFirst(5, silent), everySeat...)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -112,7 +112,7 @@ func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 
 func TestFiveSeatsThatRefuseAreAskedAtOnceAndThenTwoInEachTry(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 5*ms)
+		d := newFakeSeats(t, 5*ms)
 		d.direct(forTheFirst(8, refusing(wire.Overloaded)), everySeat...)
 		must(d.connected().Save(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -140,7 +140,7 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 	} {
 		t.Run(reason.Err().Error(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d := newDesks(t, 100*ms)
+				d := newFakeSeats(t, 100*ms)
 				d.direct(refusing(reason), everySeat[:test.seats-1]...)
 				must(d.client().Submit(t.Context(), d.claim("a.ark")))
 
@@ -158,7 +158,7 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 
 func TestABadRecordIsNotHeldAgainstTheSeatsThatRefuseIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		c := d.client()
 		d.direct(refusing(wire.BadSignature), everySeat...)
 		_, err := c.Submit(t.Context(), d.claim("bad.ark"))
@@ -172,7 +172,7 @@ func TestABadRecordIsNotHeldAgainstTheSeatsThatRefuseIt(t *testing.T) {
 
 func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newFakeSeats(t, 100*ms)
 		d.direct(refusing(wire.Overloaded), everySeat...)
 		time.AfterFunc(30*time.Second, func() { d.direct(honest, everySeat...) })
 		must(d.client().Save(t.Context(), d.claim("a.ark")))
@@ -186,7 +186,7 @@ func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 
 func TestAClaimThatHasWaitedAndBeenRefusedIsSentAgainAsOverdue(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.direct(func(o *offer) { time.Sleep(limits.OverdueAfter); o.refuse(wire.Overloaded) }, everySeat...)
 		c := d.connected()
 		time.AfterFunc(time.Second, func() { d.direct(honest, everySeat...) })
@@ -202,7 +202,7 @@ func TestAClaimThatHasWaitedAndBeenRefusedIsSentAgainAsOverdue(t *testing.T) {
 
 func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		d.direct(func(o *offer) { o.conn.Close() }, 0)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -215,7 +215,7 @@ func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 
 func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		rules := d.roster.Rules
 		rules.ClaimBytes++
 		change := must(must(d.roster.Amend(rules)).Sign(d.genesis.ID(), d.roster.Record, d.offline...))
@@ -238,7 +238,7 @@ func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 
 func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		d.direct(refusing(wire.OldRoster), 0)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		wantSeats(t, d.seen(), 0, 1)
@@ -248,7 +248,7 @@ func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 // It leaves when the second seat is connected, and the two have proven the roster.
 func TestAOneShotClaimTakesOneRaceAndFiveHandshakes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 600*ms)
+		d := newFakeSeats(t, 600*ms)
 		d.proofTakes = 200 * ms
 		began := time.Now().Add(d.proofTakes)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
@@ -266,7 +266,7 @@ func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
 		t.Run(latency.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				const writes = 200
-				d := newDesks(t, latency)
+				d := newFakeSeats(t, latency)
 				c := d.connected()
 				must(c.Submit(t.Context(), d.claim("first.ark")))
 				time.Sleep(time.Second)
@@ -291,7 +291,7 @@ func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
 
 func TestAClientReturnsToANearSeatThatHasRecovered(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 600*ms)
+		d := newFakeSeats(t, 600*ms)
 		c := d.connected()
 		d.direct(silent, 0)
 		d.stream(c, 100*ms, 5*time.Second)
@@ -306,7 +306,7 @@ func TestAClientReturnsToANearSeatThatHasRecovered(t *testing.T) {
 // Its own link may be what holds such a client's writes up.
 func TestAClientWithManyWritesUnderWayIsSlowToGoBeyondTwoSeats(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 3*time.Second)
+		d := newFakeSeats(t, 3*time.Second)
 		writes := len(d.stream(d.connected(), 20*time.Microsecond, 50*ms))
 		if copies := float64(len(d.seen())) / float64(writes); copies > 2 {
 			t.Errorf("each write was sent %.2f times", copies)
@@ -316,7 +316,7 @@ func TestAClientWithManyWritesUnderWayIsSlowToGoBeyondTwoSeats(t *testing.T) {
 
 func TestAnOverloadedRegistryIsSparedMostWrites(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		c := d.connected()
 		d.stream(c, 100*ms, 100*ms)
 		d.direct(func(o *offer) { time.Sleep(time.Duration(1+o.seat) * hop); o.refuse(wire.Overloaded) }, everySeat...)
@@ -362,7 +362,7 @@ func TestNoLiarHoldsAWriteUpForLongerThanTheSchedule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d := newDesks(t, latency)
+				d := newFakeSeats(t, latency)
 				c := d.connected()
 				d.stream(c, every, time.Second)
 				d.direct(test.lie, test.liars...)
@@ -385,7 +385,7 @@ func TestNoLiarHoldsAWriteUpForLongerThanTheSchedule(t *testing.T) {
 func TestAClientWhoseWritesAreSlowDrawsItsSecondSeatAtRandom(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const latency = 900 * ms
-		d := newDesks(t, latency)
+		d := newFakeSeats(t, latency)
 		d.direct(silent, 0, 1, 2, 3)
 		took := d.stream(d.connected(), 100*ms, 20*time.Second)
 		if slices.Sort(took); took[len(took)/2] > latency+250*ms {
@@ -396,7 +396,7 @@ func TestAClientWhoseWritesAreSlowDrawsItsSecondSeatAtRandom(t *testing.T) {
 
 func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 20*ms)
+		d := newFakeSeats(t, 20*ms)
 		// The first four seats are within a millisecond of each other, and the rest are far.
 		dial := func(ctx context.Context, addr string) (net.Conn, error) {
 			seat := time.Duration(slices.IndexFunc(d.roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr }))
@@ -427,7 +427,7 @@ func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
 
 func TestANewClientPassesFourSilentNeighboursAtOnceAndWithOneRace(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.greeting = d.checkpointAged(0)
 		d.direct(silent, 0, 1, 2, 3)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
@@ -440,7 +440,7 @@ func TestANewClientPassesFourSilentNeighboursAtOnceAndWithOneRace(t *testing.T) 
 
 func TestASeatThatHasNoRoomForClaimsIsStillSentUpdates(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		c := d.connected()
 		d.direct(refusing(wire.Overloaded), 0)
 		must(c.Submit(t.Context(), d.claim("a.ark")))
@@ -453,7 +453,7 @@ func TestASeatThatHasNoRoomForClaimsIsStillSentUpdates(t *testing.T) {
 // Seat 0 sits on a burst of claims, and then serves a later one.
 func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		c := d.connected()
 		d.direct(silent, 0, 1)
 		var burst sync.WaitGroup
@@ -473,7 +473,7 @@ func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
 // The other seats have refused nothing, and would go first if those five were blamed.
 func TestSeatsThatRefuseABadRecordKeepTheirPlaces(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 10*ms)
+		d := newFakeSeats(t, 10*ms)
 		c := d.connected()
 		d.direct(refusing(wire.BadSignature), everySeat...)
 		ctx, cancel := context.WithTimeout(t.Context(), 50*ms)

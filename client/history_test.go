@@ -16,7 +16,7 @@ func TestHistoryChecksOwnersSignatures(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, _, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			forged := must(claim(cluster, "a.ark", alice).With(claim(cluster, "a.ark", bob).Shares))
-			certificate := &cert.Quorum{Entry: cert.EarlyEntry(forged), Members: threeSay(cluster, cert.EarlyEntry(forged))}
+			certificate := &cert.Quorum{Entry: cert.FastPathEntry(forged), Members: threeSay(cluster, cert.FastPathEntry(forged))}
 			return tapped(func(inproc.Server) tap {
 				return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
 					answer, ok := m.(*wire.Answer)

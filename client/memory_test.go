@@ -34,8 +34,8 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 				last = must(next.With(nil))
 				certified.Later = append(certified.Later, last)
 			}
-			member := say(cluster, cluster.Keys[liar], cert.Header{Roster: 99, Seat: liar}, cert.EarlyEntry(last))
-			certified.Certificate = &cert.Quorum{Entry: cert.EarlyEntry(last), Members: slices.Repeat([]cert.Member{member}, 3)}
+			member := say(cluster, cluster.Keys[liar], cert.Header{Roster: 99, Seat: liar}, cert.FastPathEntry(last))
+			certified.Certificate = &cert.Quorum{Entry: cert.FastPathEntry(last), Members: slices.Repeat([]cert.Member{member}, 3)}
 			return &wire.Outcome{Slot: r.Slot(), Certified: certified}
 		},
 	} {

@@ -11,7 +11,7 @@ import (
 func TestAWriteThatItsSeatHasPassedOverIsHedgedEarly(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const latency = 400 * ms
-		d := newDesks(t, latency)
+		d := newFakeSeats(t, latency)
 		c := d.connected()
 		d.stream(c, 100*ms, time.Second)
 		var offered atomic.Int64

@@ -8,7 +8,7 @@ import (
 // The seat that has served the client hangs up, and is slow once it is back.
 func TestASeatThatHasHungUpIsNotTrustedAsBefore(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		c := d.connected()
 		must(c.Save(t.Context(), d.claim("a.ark")))
 		served := d.seen()[0]

@@ -117,7 +117,7 @@ func (g *ghosts) answer(id uint64, ask *cert.Ask) *wire.Answer {
 }
 
 func (g *ghosts) certify(r *record.Record) *cert.Certified {
-	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+	q := &cert.Quorum{Entry: cert.FastPathEntry(r)}
 	for seat, key := range g.keys {
 		q.Members = append(q.Members, say(g.Cluster, key, cert.Header{Seat: seat}, q.Entry))
 	}
@@ -235,7 +235,7 @@ func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T)
 // A retired key finds fault with an update. Then the news comes, and four present operators lie likewise. Five would be believed.
 func TestARetiredKeysRefusalIsNotCounted(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		c, first := d.connected(), d.claim("a.ark")
 		successor := d.roster.Operators[0]
 		key := record.GenerateKey()
@@ -335,7 +335,7 @@ func TestServersFindPeersWhoHaveAllMovedByTheChanges(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		cluster := inproc.StartSimulated(t, inproc.Options{Keeps: true})
+		cluster := inproc.StartSimulated(t, inproc.Options{Guards: true})
 		witness := replaceSeats(ctx, t, cluster, 3)
 		cluster.Wipe(3)
 

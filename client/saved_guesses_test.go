@@ -19,7 +19,7 @@ func TestASeatCannotSaveUpGuessesAtASealedClaim(t *testing.T) {
 	word := func(i int) string { return fmt.Sprintf("word%d.ark", i) }
 	replies := func(secret string) (count int) {
 		synctest.Test(t, func(t *testing.T) {
-			d := newDesks(t, time.Second)
+			d := newFakeSeats(t, time.Second)
 			d.direct(silent, 0)
 			c := d.connected()
 			for i := range dictionary {

@@ -89,7 +89,7 @@ func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
 
 func TestAProofOfTheRosterLapses(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofTakes = 300 * ms
 		c := d.connected()
 		time.Sleep(6 * time.Second)
@@ -104,7 +104,7 @@ func TestAProofOfTheRosterLapses(t *testing.T) {
 // The first seats may have lost the envelope, and the roster may have changed while the claimant's machine was asleep or cut off.
 func TestAClaimGoesToNoFurtherSeatOnceItsProofHasLapsed(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.direct(refusing(wire.NotReady), everySeat...)
 		c := d.connected()
 		setProofTakes := func(takes time.Duration) {
@@ -132,7 +132,7 @@ func TestAClaimGoesToNoFurtherSeatOnceItsProofHasLapsed(t *testing.T) {
 // Whoever chose a nonce may have had it answered long ago.
 func TestAnAnswerToSomebodyElsesNonceProvesNoRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.reading, d.proofTakes = true, 30*time.Second
 		c := d.client()
 		must(c.LookupWithNonce(t.Context(), "other.ark", [16]byte{1}))
@@ -147,7 +147,7 @@ func TestAnAnswerToSomebodyElsesNonceProvesNoRoster(t *testing.T) {
 
 func TestAClientThatKeepsOnClaimingWaitsForOneProofAndAsksForFew(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofTakes = 300 * ms
 		c := d.connected()
 		const claims, every = 60, 500 * ms
@@ -184,7 +184,7 @@ func TestOneSeatIsEnoughToProveTheRosterAndToClaim(t *testing.T) {
 
 func TestAClaimThatWillNotWaitIsShedWithItsProof(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofsShed = time.Now().Add(3 * time.Second)
 		_, err := d.client().Submit(t.Context(), d.claim("a.ark"))
 		wantRefused(t, err, client.ErrOverloaded)
@@ -195,7 +195,7 @@ func TestAClaimThatWillNotWaitIsShedWithItsProof(t *testing.T) {
 // In a rush a crowd of new clients each need a proof. If a slow one cost more handshakes, it would make all the others slower.
 func TestASlowProofCostsANewClientNoMoreConnections(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 50*ms)
+		d := newFakeSeats(t, 50*ms)
 		d.proofTakes = time.Second
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		d.mu.Lock()

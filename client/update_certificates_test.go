@@ -17,7 +17,7 @@ func TestHowManyCertificatesAnUpdateIsSent(t *testing.T) {
 	for _, c := range []struct{ updates, least, most int }{{1, holders, holders}, {job, job, job + (holders-1)*lastFew}} {
 		t.Run(fmt.Sprint(c.updates, " at once"), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d := newDesks(t, 600*ms)
+				d := newFakeSeats(t, 600*ms)
 				owner := d.connected()
 				var writers sync.WaitGroup
 				for i := range c.updates {

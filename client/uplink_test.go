@@ -21,7 +21,7 @@ func TestABusyClientHedgesPromptlyWhileItsOwnLinkIsFree(t *testing.T) {
 	for name, mute := range map[string]roster.Set{"liars answer pings": 0, "liars do not": liars} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				d := newDesks(t, takes)
+				d := newFakeSeats(t, takes)
 				d.ponging = roster.Size(13).All() &^ mute
 				d.direct(silent, slices.Collect(liars.Seats())...)
 				took := d.stream(d.connected(), 2*ms, 12*time.Second)
@@ -53,7 +53,7 @@ func (c narrowConn) Write(p []byte) (written int, _ error) {
 func TestALargeJobDoesNotFillANarrowLinkWithHedges(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const writers, each = 1000, 4
-		d, link := newDesks(t, 600*ms), rate.NewLimiter(300_000, 1500)
+		d, link := newFakeSeats(t, 600*ms), rate.NewLimiter(300_000, 1500)
 		d.ponging = roster.Size(13).All()
 		c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Memory: client.NoMemory, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := d.dial(ctx, addr)

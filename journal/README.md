@@ -9,6 +9,22 @@ The authors, readers, attackers and testers on these pages were all language mod
 **There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one.
 The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Most of the tests that those pages name went with their cores.
 
+**Words have changed.** Older pages use the words on the left, and may name a test or a file as it was then.
+
+| Then | Now |
+|---|---|
+| desk | admission controller, in package `admission` |
+| fold, to fold | executor, to execute |
+| early, of an endorsement or a certificate | on the fast path, in package `fastpath` |
+| teller | notifier |
+| pulse, recap | heartbeat, retransmission |
+| braid | forward error correction, in package `fec` |
+| road | shared rate |
+| term | session |
+| the keep | the rollback guard |
+| stake | thaw token |
+| `record.Seal`, `record.Share` | `record.SignedMessage`, `record.OwnerSignature` |
+
 ## Design decisions
 
 ### Writing and reading

@@ -47,7 +47,7 @@ An update is marked as a hedge only while over 64 writes are under way. At first
 
 ### Lanes that are not waited for
 
-A newcomer has no memory, but seats do. See [letdowns.go](../internal/core/desk/letdowns.go).
+A newcomer has no memory, but seats do. See [letdowns.go](../internal/core/admission/letdowns.go).
 
 | Weighed | Verdict |
 |---|---|

@@ -4,7 +4,7 @@
 
 It was loss. TCP sends a lost packet again a round trip later, and holds up all that follows it. At one packet in a thousand, a connection with 125 votes a second and 250 ms of round trip is stalled 3% of the time. With all 13 voting, the quorum does without that voter. With nine, every stall on a long link delays everyone.
 
-**The cure** is forward error correction across the connections that two operators already have, in [package braid](../internal/net/braid/braid.go). The core, and all that is signed, are unchanged.
+**The cure** is forward error correction across the connections that two operators already have, in [package braid](../internal/net/fec/link.go). The core, and all that is signed, are unchanged.
 Over real TCP on one machine it took the p99 from 1.26 to 0.98 s beside four silent seats, and from 0.95 to 0.88 beside careless liars. It has not run on separate machines.
 
 ## Each way alone

@@ -42,14 +42,14 @@ Two faults were found by reading, and not in any profile:
 | A turn draws 2,048 | Not measured alone |
 | A free core goes to the checkpoint, and then to the oldest block. The fold has five cores in eight, where it had four | Not measured alone |
 | A failed batch of signatures keeps its decoded points | A forged claim took 64 to 68 µs, and then 60 to 63 |
-| A lane with forgeries has [batches of its own](../internal/core/fold/batches.go), and none while they keep coming | 61 to 84 µs, and then 50 to 54. What it spares honest lanes was not measured |
+| A lane with forgeries has [batches of its own](../internal/core/executor/batches.go), and none while they keep coming | 61 to 84 µs, and then 50 to 54. What it spares honest lanes was not measured |
 | A block that waits for a core drops the shares of a liar who is caught meanwhile | By the profile, 5 µs for each envelope that would have been tried twice |
 | An envelope is hashed once for the desk and for the seat's own share | A refusal took 7.6 µs beside the loop, in one run, and then 4.6 to 5.9 |
 | Shares are extended by tables of multiples | Opening took 6.2 to 6.9 µs, and then 6.0 to 6.3 |
 | The later claims of a decided race are not verified | A copy took 18, 35 and 19 µs, and then 20, 33 and 16, so **the gain is not shown**. On paper it is 2 µs a claim in `capacity.json` |
 | The witness's index is a table too | 1.0 to 1.4 µs a name, and then 0.5 to 0.7 |
 | A batch has 384 signatures, and not 128 | 14.2 µs each at best, and then 12.7 |
-| A term's old frames are [sifted](../internal/core/fold/sift.go) on every core | Not measured. On one core that had taken up to 13 s in four resumptions |
+| A term's old frames are [sifted](../internal/core/executor/sift.go) on every core | Not measured. On one core that had taken up to 13 s in four resumptions |
 
 Most were timed on six cores of a busy AMD EPYC, where runs of one program differ by up to a third.
 

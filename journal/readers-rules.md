@@ -52,7 +52,7 @@ Figures are the p99 in the attack, in ms. Only about 150 lookups are newcomers'.
 | Bans that grow | **Removed.** It changed nothing alone |
 | One more server beside a slow favourite | Kept. The victims did worse in both runs that had neither this nor growing bans, so one of the two is needed, and this is the shorter. No workload ran with just the three removals together |
 | A new reader's second server | Kept. Newcomers' p99 was about 850 ms in all three runs without it |
-| The trial for callers who gave up | Kept. No test had needed it, and I nearly removed it. A reader behind silent relays, whose callers cancel after 400 ms, fails 2 lookups of 20 with it and all without. That is now [a test](../client/hurry_test.go) |
+| The trial for callers who gave up | Kept. No test had needed it, and I nearly removed it. A reader behind silent relays, whose callers cancel after 400 ms, fails 2 lookups of 20 with it and all without. That is now [a test](../client/short_deadline_test.go) |
 | A challenger in each race | Kept. Without it and seven others, a reader whose mirrors had failed it stayed with an operator, in the one test that failed |
 | Probing all servers at once | Kept, and not tried alone. It is for neighbours that fail together, which these workloads lack |
 | Bans as such, the panel after a quarter of the time, shedding late lookups, and the probe | Kept, and not tried. Each has a test of the attack that it answers |

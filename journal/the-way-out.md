@@ -27,13 +27,13 @@ that differ, and other parts changed between them, so only counts of bytes and m
 
 | Change | What it gained by itself | What it costs |
 |---|---|---|
-| [The teller](../internal/core/teller/teller.go) finds who waits, puts certificates together and reads the ledger, in one background job after another. The loop passes it whole lists | With the next three rows, on one machine: the loop's processor time fell from 9.7 s (7.8 to 9.9) to 6.9 s (6.4 to 8.4) for 1.1 million writes. On separate machines the loop's part in answers fell from 26% to about 9% | A second table of recent winners, and two more hops for an outcome. The teller takes 3 to 4% of an operator, so the whole is no cheaper |
-| [Glimpses](../internal/core/desk/glimpses.go) are eight bytes in a bucket of one cache line, and are never deleted. Tables keep their hashes apart from their cells | Not apart | One write in some hundreds finds its bucket full, and gets an item |
+| [The teller](../internal/core/notifier/notifier.go) finds who waits, puts certificates together and reads the ledger, in one background job after another. The loop passes it whole lists | With the next three rows, on one machine: the loop's processor time fell from 9.7 s (7.8 to 9.9) to 6.9 s (6.4 to 8.4) for 1.1 million writes. On separate machines the loop's part in answers fell from 26% to about 9% | A second table of recent winners, and two more hops for an outcome. The teller takes 3 to 4% of an operator, so the whole is no cheaper |
+| [Glimpses](../internal/core/admission/glimpses.go) are eight bytes in a bucket of one cache line, and are never deleted. Tables keep their hashes apart from their cells | Not apart | One write in some hundreds finds its bucket full, and gets an item |
 | Landed winners are forgotten 2,048 in a turn, and not while an opened block predates them | The longest turn of `BenchmarkCost/regular` fell from 17 to 33 ms to 6 to 13. In a backlog the draw no longer looks every claim up in the ledger again, which had been 5% of the loop | Up to two more checkpoints' winners in memory |
 | Tickets expire from the front of a list | They had all been read five times a second: 3% of the loop | |
 | A ticket looks its source up once | 5% of the loop, by the profile before | |
 | Reviews rest for 25 µs a bundle | In a stall they had taken a third of the loop, for bundles of which none changed. It was not measured afterwards | A backup can be 100 ms later in a stall |
-| Outcomes go to certified mirrors as [briefs](../internal/net/braid/outcomes.go) | Before an attack, on separate machines: 5.2 to 5.6 MB/s in three runs became 2.9 and 3.2 | 64 kB at each end of a connection |
+| Outcomes go to certified mirrors as [briefs](../internal/net/fec/outcomes.go) | Before an attack, on separate machines: 5.2 to 5.6 MB/s in three runs became 2.9 and 3.2 | 64 kB at each end of a connection |
 | Relays and replies write every 4 ms in a rush, a relay's requests are hashed and queued together, and a batch leaves with its report | Before an attack, on separate machines, writes to relays fell from 1,550 a second to 1,000, and all writes stayed at 7,800. With the last change they were 4,500 and 5,300, but on starved hosts, which batch by themselves | 2 ms each way for a claim in a rush |
 | A mirror gathers asks for up to 40 ms, where it was 25 | Nothing that we could tell from the second connections that mirrors open beside liars | 14 ms for a lookup that already takes 300 |
 | The witness keeps slots, and no records. The heap's headroom is six times what is traced, where it was three | Marking was 6% of an operator, and should halve. It was not measured apart | Up to twice the headroom, within the same bound |

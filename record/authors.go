@@ -9,7 +9,7 @@ import (
 func (r *Record) SignedBy(registry Digest, keys []PublicKey) bool {
 	message := r.Message(registry)
 	return slices.ContainsFunc(keys, func(key PublicKey) bool {
-		return slices.ContainsFunc(r.Shares, func(s Share) bool { return key.Verify(message, &s.Signature) })
+		return slices.ContainsFunc(r.Shares, func(s OwnerSignature) bool { return key.Verify(message, &s.Signature) })
 	})
 }
 

@@ -27,7 +27,7 @@ func twistedClaim(t *testing.T, inKey, inNonce int, nonce uint64) *Record {
 	if err := s.Add(s.Mul(s, a), r).ToBytes(signature[32:]); err != nil {
 		t.Fatal(err)
 	}
-	signed, err := content.With([]Share{{Signature: signature}})
+	signed, err := content.With([]OwnerSignature{{Signature: signature}})
 	if err != nil {
 		t.Fatal(err)
 	}

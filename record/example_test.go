@@ -48,7 +48,7 @@ func ExampleContent_With() {
 	draft.Owner = record.Owner{Threshold: 2, Keys: []record.PublicKey{keys[0].Public(), keys[1].Public(), keys[2].Public()}}
 
 	message := draft.Message(exampleRegistry)
-	claim, err := draft.With([]record.Share{
+	claim, err := draft.With([]record.OwnerSignature{
 		{Key: 0, Signature: keys[0].Sign(message)},
 		{Key: 2, Signature: keys[2].Sign(message)},
 	})

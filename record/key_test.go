@@ -63,21 +63,21 @@ func TestTheZeroKeyOwnsNothing(t *testing.T) {
 }
 
 func BenchmarkNineSignatures(b *testing.B) {
-	var seals []Seal
+	var seals []SignedMessage
 	for range 9 {
 		key, message := GenerateKey(), make([]byte, 100)
-		seals = append(seals, Seal{key.Public().Prepare(), message, new(key.Sign(message))})
+		seals = append(seals, SignedMessage{key.Public().Prepare(), message, new(key.Sign(message))})
 	}
 	b.Run("apart", func(b *testing.B) {
 		for b.Loop() {
 			for _, seal := range seals {
-				VerifySeals(seal)
+				VerifyMessages(seal)
 			}
 		}
 	})
 	b.Run("together", func(b *testing.B) {
 		for b.Loop() {
-			VerifySeals(seals...)
+			VerifyMessages(seals...)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 func TestANameThatTheTablesRejectCanBeReadButNotClaimed(t *testing.T) {
 	key := GenerateKey()
 	content := Content{Name: "xn--a.ark", Version: 1, Owner: Sole(key.Public())}
-	claim, err := content.With([]Share{{Signature: key.Sign(content.Message(Digest{}))}})
+	claim, err := content.With([]OwnerSignature{{Signature: key.Sign(content.Message(Digest{}))}})
 	if err != nil {
 		t.Fatalf("it cannot be read: %v", err)
 	}

@@ -83,7 +83,7 @@ func TestVerifyClaimsBlamesOnlyTheBad(t *testing.T) {
 	unsigned, _ := good.With(nil)
 	content := good.Content
 	content.Name = "xn--e28h.ark" // which Sign refuses
-	symbol, _ := content.With([]Share{{Signature: key.Sign(content.Message(registry))}})
+	symbol, _ := content.With([]OwnerSignature{{Signature: key.Sign(content.Message(registry))}})
 	later, _ := good.Next().Sign(registry, nil, key) // Whether it follows a release is for the caller to say.
 	want := map[*Record]error{forged: ErrBadSignature, unsigned: ErrBadSignature, symbol: ErrBadName}
 	for _, claims := range [][]*Record{{}, {good, later}, {unsigned}, {good, symbol}, {good, forged, unsigned, symbol, later}} {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// DefaultDailyMB lets nine seats carry 2,000 writes a second for ever. The fold counts by it, so only a new revision may change it.
+	// DefaultDailyMB lets nine seats carry 2,000 writes a second for ever. The executor counts by it, so only a new revision may change it.
 	DefaultDailyMB = 6400
 	// LeastDailyMB guards against a slip. A lane that is overdrawn carries nothing, not even the change of roster that would mend that.
 	LeastDailyMB = 1000

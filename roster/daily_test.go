@@ -40,7 +40,7 @@ func TestTheDailyBudgetSurvivesTheGenesisFileAndChangesOfRoster(t *testing.T) {
 
 func TestADailyBudgetNeedsRevision3AndIsNotTiny(t *testing.T) {
 	if inRevision(Revision2).DailyBytes() != 0 {
-		t.Error("an earlier release has folded under revision 2 with no budget")
+		t.Error("an earlier release has executed under revision 2 with no budget")
 	}
 	if err := withDailyMB(LeastDailyMB - 1).checkAfter(DefaultRules()); !errors.Is(err, ErrBadRoster) {
 		t.Errorf("a tiny budget: %v", err)

@@ -84,7 +84,7 @@ func TestManySharesAreEachThatOfTheRule(t *testing.T) {
 	}
 }
 
-// Operators with and without vector instructions must make the same of every envelope, or their folds would part.
+// Operators with and without vector instructions must make the same of every envelope, or their executors would part.
 func TestOfferAllDoesWhatOfferDoesWithoutVectors(t *testing.T) {
 	dice, states := rand.New(rand.NewPCG(1, 2)), map[state]int{}
 	for _, size := range []roster.Size{4, 7, 13, 16} {

@@ -7,7 +7,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Before revision 3, format 2 must be void as it was for the releases that could not read it, since their logs are folded again.
+// Before revision 3, format 2 must be void as it was for the releases that could not read it, since their logs are executed again.
 func TestTheRevisionSaysWhichFormatsOfClaimAreVoid(t *testing.T) {
 	before := newWorld(4)
 	rules := before.roster.Rules

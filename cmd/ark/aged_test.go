@@ -90,7 +90,7 @@ func (r *agedRegistry) importAll(a age) record.Digest {
 	next := func(i int, version uint64) *record.Record {
 		content := record.Content{Name: agedName(i), Version: version, Prev: digests[i], Owner: record.Sole(agedOwner.Public())}
 		content.Data = slices.Repeat([]byte{';'}, a.dataBytes)
-		made := clitest.Must(content.With([]record.Share{{}}))
+		made := clitest.Must(content.With([]record.OwnerSignature{{}}))
 		digests[i] = made.Digest()
 		return made
 	}

@@ -28,7 +28,7 @@ func TestAGatewayCreatesFromItsSponsorsQuota(t *testing.T) {
 		return func() (sponsors.List, error) { return sponsors.List{Capped: true, Sponsors: listed}, nil }
 	}
 	cluster := inproc.Start(t, inproc.Options{
-		Keeps: true, Rules: &rules, Sponsors: map[int]func() (sponsors.List, error){0: listing(acme), 1: listing(), 2: listing(), 3: listing()},
+		Guards: true, Rules: &rules, Sponsors: map[int]func() (sponsors.List, error){0: listing(acme), 1: listing(), 2: listing(), 3: listing()},
 	})
 	p := newParty(t, cluster.Genesis)
 	g, kill := p.initGateway("acme"), func() {}
@@ -62,7 +62,7 @@ func TestAGatewayCreatesFromItsSponsorsQuota(t *testing.T) {
 
 	time.Sleep(2 * time.Second) // for a checkpoint
 	cluster.Stop(0)
-	bill := clitest.Must(sponsors.ReadStatement(cluster.Keep(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})).Lines
+	bill := clitest.Must(sponsors.ReadStatement(cluster.Guard(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})).Lines
 	if len(bill) != 1 || bill[0].Name != acme.Name || bill[0].Won != quota {
 		t.Errorf("the seat's statement has %+v", bill)
 	}

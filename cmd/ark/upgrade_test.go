@@ -103,10 +103,10 @@ func inherit(ts *testscript.TestScript, _ bool, _ []string) {
 	ts.Check(ts.Exec("tar", "-xmof", "older.tar"))
 	for _, party := range parties(ts) {
 		data := filepath.Join(party, "data")
-		keeps, err := filepath.Glob(data + ".keep/*/shard-0")
+		guards, err := filepath.Glob(data + ".keep/*/shard-0")
 		ts.Check(err)
-		for _, keep := range keeps {
-			ts.Check(custody.Excuse(custody.Paths{Data: data, Keep: keep}, record.PublicKey{}))
+		for _, guard := range guards {
+			ts.Check(custody.Excuse(custody.Paths{Data: data, Guard: guard}, record.PublicKey{}))
 		}
 	}
 }

@@ -24,7 +24,7 @@ var nextRelease = map[string][]string{
 		"type Unknown ", "type News struct{}; func (*News) Code(*codec.Codec) {}; type Unknown ",
 	},
 	"roster/revision.go": {"NewestRevision = ", "NewestRevision = 1 + "},
-	"internal/core/fold/state.go": {
+	"internal/core/executor/state.go": {
 		"s.Clocks.countStandstill(size)",
 		"s.Clocks.countStandstill(size); if current.Rules.Revision == roster.NewestRevision { s.Clocks.Time++ }",
 	},

@@ -104,7 +104,7 @@ func TestAMergedReportHasTheServersCosts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.PerWrite.OperatorMicroseconds <= 0 || r.PerWrite.BytesBetweenOperators <= 0 || r.DecidingRound[report.Folded] == 0 || r.Lies["withhold"] == 0 {
+	if r.PerWrite.OperatorMicroseconds <= 0 || r.PerWrite.BytesBetweenOperators <= 0 || r.DecidingRound[report.Executed] == 0 || r.Lies["withhold"] == 0 {
 		t.Errorf("per write %+v, deciding rounds %v, lies %v", r.PerWrite, r.DecidingRound, r.Lies)
 	}
 	const honest = int(workload.Operators) - 1

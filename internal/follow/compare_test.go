@@ -24,7 +24,7 @@ func branch(c *clitest.Ceremony, changes int, faster int) *cert.Verifier {
 		rules := current.Rules
 		rules.ClaimBytes += faster
 		change := clitest.Must(clitest.Must(current.Amend(rules)).Sign(c.V.ID(), current.Record, c.Offline...))
-		clitest.Must(0, desk.V.Follow(&cert.Certified{Record: change, Certificate: desk.SignedBy(3, cert.EarlyEntry(change))}))
+		clitest.Must(0, desk.V.Follow(&cert.Certified{Record: change, Certificate: desk.SignedBy(3, cert.FastPathEntry(change))}))
 	}
 	return desk.V
 }

@@ -260,22 +260,22 @@ func TestEachKindOfFaultIsFound(t *testing.T) {
 	}
 	tr := load(t, fstest.MapFS{
 		"ARCHITECTURE.md": {Data: []byte("## The layout\n\n| Packages | |\n|---|---|\n| `internal/lab`, `gone` | `client` |\n" +
-			"| `cmd/ark`, **`client`** | |\n| `internal/core/node`, `fold` | |\n")},
-		"cmd/ark/main.go":            source(`import ("@client"; "@internal/core/node")`),
-		"client/client_windows.go":   source(`import "@internal/lab/liar"`),
-		"client/client_test.go":      source(`import "@internal/lab/sim"`),
-		"internal/lab/liar/liar.go":  source(`import "@cmd/ark"`),
-		"internal/core/node/node.go": source(`import ("time"; "@internal/core/fold"); var _ time.Duration`),
-		"internal/core/fold/fold.go": source(`import ("net/http"; clock "time"); var _, _ = http.Get, clock.Now`),
-		"internal/stray/stray.go":    source("var _ = &wire.GetRosters{}"),
+			"| `cmd/ark`, **`client`** | |\n| `internal/core/node`, `executor` | |\n")},
+		"cmd/ark/main.go":                    source(`import ("@client"; "@internal/core/node")`),
+		"client/client_windows.go":           source(`import "@internal/lab/liar"`),
+		"client/client_test.go":              source(`import "@internal/lab/sim"`),
+		"internal/lab/liar/liar.go":          source(`import "@cmd/ark"`),
+		"internal/core/node/node.go":         source(`import ("time"; "@internal/core/executor"); var _ time.Duration`),
+		"internal/core/executor/executor.go": source(`import ("net/http"; clock "time"); var _, _ = http.Get, clock.Now`),
+		"internal/stray/stray.go":            source("var _ = &wire.GetRosters{}"),
 	})
 	got := slices.Concat(tr.upwardImports(), tr.impurities(), tr.labInProduct(), tr.rostersAskedElsewhere())
 	want := []string{
 		"the layout names gone, which does not exist",
 		"client imports internal/lab/liar, which is above it in the layout",
 		"internal/stray has no row in the layout",
-		"internal/core/fold is part of the core or linked by it, and uses net/http.Get",
-		"internal/core/fold is part of the core or linked by it, and uses time.Now",
+		"internal/core/executor is part of the core or linked by it, and uses net/http.Get",
+		"internal/core/executor is part of the core or linked by it, and uses time.Now",
 		"ark links client, which imports internal/lab/liar",
 		"internal/stray asks for the changes of roster, and should leave that to internal/follow",
 	}

@@ -28,17 +28,17 @@ type Knowledge struct {
 	Lost          bool          // it has forgotten something that it said
 	Roster, Epoch uint64        // under which it signs, and the checkpoint at which that epoch began
 	Scope         record.Digest // of that roster
-	Outset        record.Digest // the last checkpoint of the roster before, if the operator's latest term began there
+	Outset        record.Digest // the last checkpoint of the roster before, if the operator's latest session began there
 	Reached       uint64        // a checkpoint that its ledger once had
 
-	End    End
-	InTerm bool                      // it is taking part in an epoch
-	Ledger *cert.CertifiedCheckpoint // its ledger's
-	Newest *cert.CertifiedCheckpoint // the newest that it has been shown and believes
-	State  State
+	End       End
+	InSession bool                      // it is taking part in an epoch
+	Ledger    *cert.CertifiedCheckpoint // its ledger's
+	Newest    *cert.CertifiedCheckpoint // the newest that it has been shown and believes
+	State     State
 }
 
-// State describes the state of the fold from which an operator would go on.
+// State describes the state of the executor from which an operator would go on.
 type State struct {
 	Roster, Ended uint64                    // the roster that is in force after the checkpoint of that number
 	Checkpoint    *cert.CertifiedCheckpoint // the one that vouches for it
@@ -112,10 +112,10 @@ func (o Knowledge) mayBeASecondEnd(k *cert.CertifiedCheckpoint) bool {
 	return SignedUnder(k) < o.Roster && k.Digest() != o.Outset && !followed
 }
 
-// IsWorthless reports whether the operator's own checkpoint is one that it may not go on from. A void one counts only outside a term,
-// since the operator ends a term itself when it hears of the rival.
+// IsWorthless reports whether the operator's own checkpoint is one that it may not go on from. A void one counts only outside a session,
+// since the operator ends a session itself when it hears of the rival.
 func (o Knowledge) IsWorthless(k *cert.CertifiedCheckpoint) bool {
-	return IsOutdated(o.Verifier, k) || Disproves(o.Newest, k) || outlasts(k, o.Roster, o.Epoch) || !o.InTerm && IsVoid(o.Verifier, k)
+	return IsOutdated(o.Verifier, k) || Disproves(o.Newest, k) || outlasts(k, o.Roster, o.Epoch) || !o.InSession && IsVoid(o.Verifier, k)
 }
 
 // LogIsDisprovedBy reports whether a checkpoint shows that the operator's log is of a forged ledger, which it may be unable to read. The

@@ -77,7 +77,7 @@ func (h *history) rescue() *checkpoint {
 	restart := cert.Checkpoint{Number: 3 * cert.Lifetime}
 	rescue := &cert.Rescue{Restarts: []cert.Restart{{From: 10, Checkpoint: restart}}}
 	for seat, key := range h.OfflineKeys[:h.Size().Quorum()] {
-		rescue.Shares = append(rescue.Shares, record.Share{Key: seat, Signature: key.Sign(rescue.Message(h.ID(), next.Record))})
+		rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: seat, Signature: key.Sign(rescue.Message(h.ID(), next.Record))})
 	}
 	h.Must(h.Follow(&cert.Certified{Record: next.Record, Rescue: rescue}))
 	return &checkpoint{Checkpoint: restart}
@@ -146,7 +146,7 @@ func TestWhenAServerGivesUpWhatItHolds(t *testing.T) {
 		"beyond the newest one's epoch":     {trust.Knowledge{Verifier: v, Newest: h.later}.IsWorthless(h.beyond), true},
 		"beyond its own epoch":              {trust.Knowledge{Verifier: v, Roster: 2, Epoch: 10}.IsWorthless(h.beyond), true},
 		"void":                              {trust.Knowledge{Verifier: v}.IsWorthless(h.underRival), true},
-		"void, in a term":                   {trust.Knowledge{Verifier: v, InTerm: true}.IsWorthless(h.underRival), false},
+		"void, in a session":                {trust.Knowledge{Verifier: v, InSession: true}.IsWorthless(h.underRival), false},
 		"a log that stopped at the end":     {trust.Knowledge{Roster: 1, Reached: 10}.LogIsDisprovedBy(h.first), false},
 		"a log that went on":                {trust.Knowledge{Roster: 1, Reached: 11}.LogIsDisprovedBy(h.first), true},
 		"a log that began at a later end":   {trust.Knowledge{Roster: 2, Epoch: 50, Outset: h.beyond.Digest()}.LogIsDisprovedBy(h.first), true},

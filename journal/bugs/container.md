@@ -6,7 +6,7 @@
 
 **The cause.** The Containerfile set a variable that does not exist, which the linker passes over in silence. And an image from scratch has no `/tmp`.
 
-**The fix.** It sets `internal/buildinfo.version`, and `TMPDIR=/data`. It also has a directory `/keep`, for an operator's [second volume](../../docs/operator-files.md#the-keep). It costs nothing.
+**The fix.** It sets `internal/buildinfo.version`, and `TMPDIR=/data`. It also has a directory `/keep`, for an operator's [second volume](../../docs/operator-files.md#the-rollback-guard). It costs nothing.
 
 **The tests.** `TestTheImageKnowsItsVersion` builds with the file's own flags, and `TestTheImageHasATemporaryDirectory` reads the file. Both fail on the old one.
 

@@ -9,7 +9,7 @@ They certified the same slots again for other records: `arkcheck wide --seed 114
 
 **The fix.** Package [custody](../../internal/store/custody/custody.go) asks the machine, before the log is read.
 
-- Each start is numbered, in the data directory and then in a second directory, [the keep](../../docs/operator-files.md#the-keep). After each sync of the write-ahead log, and before anything in it is sent, the keep notes how far the log goes.
+- Each start is numbered, in the data directory and then in a second directory, [the keep](../../docs/operator-files.md#the-rollback-guard). After each sync of the write-ahead log, and before anything in it is sent, the keep notes how far the log goes.
   A directory of an earlier start, or with a shorter log, is old. The note is written after the log, so no crash can leave it ahead.
 - The stamp and the note hold the times at which the stamp's file and the log's newest file were created. A copy has other times, even if the keep was restored too, or is new.
   Inode numbers would not do, since a copy often gets the same one, and nor would the time of the last change, which `chown` alters.

@@ -8,7 +8,7 @@
 
 **The fix.** [The rule for late reads](short-deadline.md): after half of its time, the rest of a walk goes to the panel, and takes the longest page.
 
-**The tests.** [withheld_test.go](../../client/withheld_test.go), and `TestAHistoryInAHurryGetsPastRelaysThatWithholdIt`.
+**The tests.** [withheld_test.go](../../client/withheld_history_test.go), and `TestAHistoryInAHurryGetsPastRelaysThatWithholdIt`.
 
 **The cost.** A walk that takes over 2.5 s fetches each further page from five operators. Since [history-on-a-slow-link](history-on-a-slow-link.md), that is so only if it has stalled for that long, or has used half of its caller's time.
 

@@ -6,7 +6,7 @@
 
 **The fix.** `ark operator check` refuses two files with one registry, key and shard.
 
-**What was tried against it.** That helps only those who give `check` both files. So the software no longer depends on it: a machine's shards share one [keep](../../docs/operator-files.md#the-keep), in which each shard has a directory that is locked while it runs.
+**What was tried against it.** That helps only those who give `check` both files. So the software no longer depends on it: a machine's shards share one [keep](../../docs/operator-files.md#the-rollback-guard), in which each shard has a directory that is locked while it runs.
 The second process does not start, and once the first has run, `init` refuses too. It costs nothing.
 
 **The tests** are the scripts `twice`, for `check`, and `keep`, for the lock.

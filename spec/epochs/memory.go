@@ -75,7 +75,7 @@ func (o *operator) forgot() bool {
 	return forgot
 }
 
-// askPeers is what an unproven operator does with its peers' pulses. The code waits until it is needed. Here it may think so at any
+// askPeers is what an unproven operator does with its peers' heartbeats. The code waits until it is needed. Here it may think so at any
 // time, which allows more.
 func (m *model) askPeers(s *state, i int, to next) {
 	o, roster := &s.operators[i], m.rosterOf(s.operators[i].epoch)

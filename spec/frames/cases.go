@@ -25,7 +25,7 @@ func Cases() []search.Case {
 		without(lostFile, "", search.Holds),
 
 		without(marks, "resume: what was given up is kept again", Forgotten),
-		without(endorsed, "term: at its end the signer is told the log's height", Forgotten),
+		without(endorsed, "session: at its end the signer is told the log's height", Forgotten),
 		without(votes, "trim: the last block prepared is noted again", Forgotten),
 		without(votes, "resume: its done is read from the checkpoint too", Forgotten),
 		without(lostFile, "resume: the last frame read is the last that was written", Forgotten),

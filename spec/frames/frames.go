@@ -43,10 +43,10 @@ type state struct {
 	filling         notes // the next frame
 	height, givenUp uint8 // as the signer has them
 
-	inTerm         bool
-	stopped        bool  // It has found frames missing, and leaves the rest to package epochs.
-	knows          notes // in this term
-	folded, ledger uint8 // the heights that its fold and its checkpoint have reached
+	inSession        bool
+	stopped          bool  // It has found frames missing, and leaves the rest to package epochs.
+	knows            notes // in this session
+	executed, ledger uint8 // the heights that its executor and its checkpoint have reached
 
 	// The rest is what the world keeps, which no restart takes back.
 	said     notes // The receipt is here only while the log may count it.
@@ -64,7 +64,7 @@ type model struct {
 // keeps reports whether a rule is in force.
 func (m *model) keeps(rule string) bool { return m.without != rule }
 
-func (m *model) Start() state { return state{inTerm: true} }
+func (m *model) Start() state { return state{inSession: true} }
 
 type next = func(state, search.Step)
 
@@ -76,7 +76,7 @@ func (m *model) Steps(s state, to next) {
 	if s.stopped {
 		return
 	}
-	if s.inTerm {
+	if s.inSession {
 		m.speak(s, to)
 		m.follow(s, to)
 	} else if s.filling == 0 {
@@ -95,7 +95,7 @@ func (m *model) speak(s state, to next) {
 		if t := s; m.notes&n != 0 && (s.said|s.filling)&n&spoken == 0 {
 			t.filling, t.knows = s.filling|n&^(s.knows&mark), s.knows|n
 			if n == winners {
-				t.wonAt = s.folded
+				t.wonAt = s.executed
 			}
 			to(t, step("queues", object))
 		}
@@ -103,34 +103,34 @@ func (m *model) speak(s state, to next) {
 	queue(mark|receipt, "a receipt")
 	queue(done, "its done")
 	queue(vote|block, "a vote on a dead fork")
-	if s.folded > s.ledger {
+	if s.executed > s.ledger {
 		queue(winners, "the winners of the last block")
 	}
 }
 
 func (s *state) write() {
-	if s.inTerm {
-		s.height = s.folded
+	if s.inSession {
+		s.height = s.executed
 	}
 	s.frames[s.written] = frame{s.filling, s.height}
 	s.written, s.said, s.filling = s.written+1, s.said|s.filling&spoken, 0
 }
 
-// follow has a term's other steps: a block, a checkpoint, and its end.
+// follow has a session's other steps: a block, a checkpoint, and its end.
 func (m *model) follow(s state, to next) {
-	if t := s; s.folded < maxHeight {
-		t.folded++
-		to(t, step("folds", "a block"))
+	if t := s; s.executed < maxHeight {
+		t.executed++
+		to(t, step("executes", "a block"))
 	}
-	if t := s; s.ledger < s.folded && s.written < maxFrames {
+	if t := s; s.ledger < s.executed && s.written < maxFrames {
 		t.ledger++
 		m.land(&t)
 		to(t, step("reaches", "a checkpoint, and trims"))
 	}
-	if s.inTerm, s.knows = false, 0; m.keeps("term: at its end the signer is told the log's height") {
-		s.height = s.folded
+	if s.inSession, s.knows = false, 0; m.keeps("session: at its end the signer is told the log's height") {
+		s.height = s.executed
 	}
-	to(s, step("ends", "its term"))
+	to(s, step("ends", "its session"))
 }
 
 // land gives up the frames that the ledger's checkpoint has made needless, and deletes those that the one before it gave up.
@@ -154,7 +154,7 @@ func (m *model) land(s *state) {
 
 func (s *state) ledgerHasDone() bool { return s.doneAt != 0 && s.doneAt <= s.ledger }
 
-// resume begins a term without a restart, from the ledger's checkpoint or any later one.
+// resume begins a session without a restart, from the ledger's checkpoint or any later one.
 func (m *model) resume(s state, to next) {
 	s.stopped = s.lostTail && m.keeps("resume: the last frame read is the last that was written")
 	if m.keeps("resume: what was given up is kept again") {
@@ -165,9 +165,9 @@ func (m *model) resume(s state, to next) {
 	}
 }
 
-// begin starts a term from the frames and the ledger.
+// begin starts a session from the frames and the ledger.
 func (m *model) begin(s state) state {
-	s.inTerm, s.folded, s.knows = true, s.ledger, 0
+	s.inSession, s.executed, s.knows = true, s.ledger, 0
 	for _, f := range s.frames {
 		s.knows |= f.holds
 	}
@@ -184,7 +184,7 @@ func (m *model) suffer(s state, to next) {
 		to(t, search.Step{Actor: "the log", Verb: "drops", Object: "the receipt"})
 	}
 	if t := s; s.said&done != 0 && s.doneAt == 0 {
-		t.doneAt = s.folded + 1
+		t.doneAt = s.executed + 1
 		to(t, search.Step{Actor: "the log", Verb: "takes", Object: "the done"})
 	}
 	if s.lostTail { // A restart would now be one on an old disk.
@@ -210,7 +210,7 @@ func (m *model) Judge(s *state) search.Verdict {
 	if s.wonAt > s.ledger {
 		binds |= s.said & winners
 	}
-	if s.inTerm && !s.stopped && binds&^s.knows != 0 {
+	if s.inSession && !s.stopped && binds&^s.knows != 0 {
 		return Forgotten
 	}
 	return search.Holds

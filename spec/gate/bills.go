@@ -23,12 +23,12 @@ func (c counts) plus(more counts) counts {
 // A tally is the bills of two names, each of which any lane may enter any number of times. No seat remembers anything,
 // so kills and lost disks change nothing here.
 type tally struct {
-	taken   [2]bool
-	fold    counts // the open sheet, as of the last block
-	state   counts // the same, as of the last checkpoint
-	ledger  counts // the sheets that have been filed
-	winners counts // the judge's own reckoning
-	settled bool   // no block has come since the last checkpoint
+	taken    [2]bool
+	executor counts // the open sheet, as of the last block
+	state    counts // the same, as of the last checkpoint
+	ledger   counts // the sheets that have been filed
+	winners  counts // the judge's own reckoning
+	settled  bool   // no block has come since the last checkpoint
 }
 
 type billing struct{ rules }
@@ -38,20 +38,20 @@ func (m *billing) Start() tally { return tally{settled: true} }
 func (m *billing) Steps(s tally, to func(tally, search.Step)) {
 	for name := range s.taken {
 		for lane, whose := range []string{"one seat's entry", "the other seat's entry", "the liar's copy"} {
-			to(m.open(s, name, lane), search.Step{Actor: "the fold", Verb: "opens", Object: whose})
+			to(m.open(s, name, lane), search.Step{Actor: "the executor", Verb: "opens", Object: whose})
 		}
 	}
 	n := s
-	n.state, n.settled = s.fold, true
+	n.state, n.settled = s.executor, true
 	to(n, search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint", Owed: true})
 
-	if n.fold, n.state = (counts{}), (counts{}); m.keeps("bill: the sheet is filed when the hour turns") {
-		n.ledger = s.ledger.plus(s.fold)
+	if n.executor, n.state = (counts{}), (counts{}); m.keeps("bill: the sheet is filed when the hour turns") {
+		n.ledger = s.ledger.plus(s.executor)
 	}
 	to(n, search.Step{Actor: "the log", Verb: "ends", Object: "a checkpoint in another hour"})
 
 	if n.ledger = s.ledger.plus(s.state); m.keeps("bill: a rescue files the sheet as its replay leaves it") {
-		n.ledger = s.ledger.plus(s.fold)
+		n.ledger = s.ledger.plus(s.executor)
 	}
 	to(n, search.Step{Actor: "the parties", Verb: "sign", Object: "a rescue"})
 }
@@ -62,7 +62,7 @@ func (m *billing) open(s tally, name, lane int) tally {
 		billed = 0
 	}
 	if !s.taken[name] || !m.keeps("bill: only the entry that wins is counted") {
-		s.fold[billed]++
+		s.executor[billed]++
 	}
 	if !s.taken[name] {
 		s.winners[lane]++
@@ -84,7 +84,7 @@ func (m *billing) Judge(s *tally) search.Verdict {
 }
 
 func (m *billing) Reduce(s *tally) {
-	s.fold[liarsLane], s.state[liarsLane], s.ledger[liarsLane] = 0, 0, 0 // A liar can bill its own sponsors anything.
+	s.executor[liarsLane], s.state[liarsLane], s.ledger[liarsLane] = 0, 0, 0 // A liar can bill its own sponsors anything.
 }
 
 func (m *billing) Goal(s *tally) bool { return s.settled }

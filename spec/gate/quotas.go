@@ -4,7 +4,7 @@ import "github.com/ark-registry/ark/spec/search"
 
 // The verdicts of the model of quotas.
 const (
-	Bounced    search.Verdict = "cannot pay"  // The fold throws out a bundle that an honest desk has taken.
+	Bounced    search.Verdict = "cannot pay"  // The executor throws out a bundle that an honest admission controller has taken.
 	CrowdedOut search.Verdict = "crowded out" // The sponsor has less than its own claims have left of its quota.
 )
 
@@ -14,8 +14,8 @@ const public, sponsor = 0, 1
 // The seat's allowance holds so many claims, and earns one for each account whenever it fills.
 const seatsBurst = 4
 
-// A books is one honest seat's allowance as the fold has it, and the accounts into which its desk divides that. The fold knows nothing of
-// those, so only the desk's rules keep a mob of the public's from spending what a sponsor has been promised.
+// A books is one honest seat's allowance as the executor has it, and the accounts into which its admission controller divides that. The
+// executor knows nothing of those, so only the admission controller's rules keep a mob of the public's from spending what a sponsor has been promised.
 type books struct {
 	allowance          int8
 	burst, level, sent [2]int8 // by account. The last counts the claims that are not due yet.
@@ -34,7 +34,7 @@ func (m *quotas) Steps(s books, to func(books, search.Step)) {
 	for account, whose := range []string{public: "the public's claim", sponsor: "the sponsor's claim"} {
 		if n := s; m.left(&s, account) > 0 && s.sent[account] <= seatsBurst {
 			n.sent[account]++
-			to(n, search.Step{Actor: "the desk", Verb: "bundles", Object: whose})
+			to(n, search.Step{Actor: "the admission controller", Verb: "bundles", Object: whose})
 		}
 		if n := s; s.sent[account] > 0 {
 			n.sent[account]--
@@ -58,7 +58,7 @@ func (m *quotas) Steps(s books, to func(books, search.Step)) {
 	}
 }
 
-// left returns how many more claims the desk would take from an account.
+// left returns how many more claims the admission controller would take from an account.
 func (m *quotas) left(s *books, account int) int8 {
 	sent := s.sent
 	if !m.keeps("quota: a claim holds its price until it is due") {

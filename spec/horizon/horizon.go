@@ -1,8 +1,8 @@
 // Package horizon models a reader who asks whether a name has been claimed, and names nothing: see "Lookups that name nothing" in
 // section 6 of docs/protocol.md.
 //
-// The log is taken as agreed. It ends checkpoint 1, gives the name to a claim, and ends checkpoint 2. Each operator's fold lags behind the
-// log, and its ledger behind its fold, as they like. The liars have signed everything.
+// The log is taken as agreed. It ends checkpoint 1, gives the name to a claim, and ends checkpoint 2. Each operator's executor lags behind the
+// log, and its ledger behind its executor, as they like. The liars have signed everything.
 package horizon
 
 import (
@@ -24,7 +24,7 @@ const (
 var endOf = [...]uint8{0, firstEnd, secondEnd}
 
 type operator struct {
-	drawn    uint8 // the height that its fold has reached
+	drawn    uint8 // the height that its executor has reached
 	filed    uint8 // the checkpoint of its ledger
 	endorsed bool  // the claim, which it remembers through a restart
 	horizon  uint8 // what it tells readers, unless its ledger is further

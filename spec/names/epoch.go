@@ -5,8 +5,8 @@ import "slices"
 // sayDone is an operator's share of closing the first epoch.
 func (m *model) sayDone(s *state, i int, to next) {
 	o := &s.operators[i]
-	unsettled := o.early&^upTo[o.settled] != 0
-	if !s.requested || s.epoch > 0 || o.done || unsettled && m.keeps("epoch: it is done once its early endorsements are settled") {
+	unsettled := o.fastPath&^upTo[o.settled] != 0
+	if !s.requested || s.epoch > 0 || o.done || unsettled && m.keeps("epoch: it is done once its fast-path endorsements are settled") {
 		return
 	}
 	t := *s
@@ -43,7 +43,7 @@ func (m *model) endEpoch(s *state, to next) {
 		for _, r := range records {
 			if due, _ := m.due(s, r); due && m.follows(s, r) && !m.keeps("epoch: later blocks are ignored") {
 				t.beyond = r.id
-				to(t, byLog("ends the epoch, and goes on to fold", r.name, false))
+				to(t, byLog("ends the epoch, and goes on to execute", r.name, false))
 			}
 		}
 
@@ -64,8 +64,8 @@ func (m *model) enter(s *state, i int, to next) {
 	if n.role, n.epoch, n.done, n.unproven = honest, 1, false, false; m.keeps("epoch: marks are dropped") {
 		n.good, n.first = 0, 0
 	}
-	if m.keeps("epoch: early endorsements are dropped") {
-		n.early = 0
+	if m.keeps("epoch: fast-path endorsements are dropped") {
+		n.fastPath = 0
 	}
 	m.resume(n, s.cut)
 	to(t, by(i, "enters", "the new epoch from its checkpoint", true))

@@ -1,7 +1,7 @@
 package names
 
-// restart is a power cut, which any operator may have any number of times, or a leap to a checkpoint that it has not folded its way
-// to. Either way its fold starts again from its ledger, so a slot that was settled may not be any more.
+// restart is a power cut, which any operator may have any number of times, or a leap to a checkpoint that it has not reached by executing
+// the log. Either way its executor starts again from its ledger, so a slot that was settled may not be any more.
 func (m *model) restart(s *state, i int, to next) {
 	if !m.restarts {
 		return
@@ -11,8 +11,8 @@ func (m *model) restart(s *state, i int, to next) {
 	switch n.settled = n.filed; {
 	case !m.keeps("restart: it remembers its marks"):
 		n.good, n.first = 0, 0
-	case !m.keeps("restart: it remembers its early endorsements"):
-		n.early = 0
+	case !m.keeps("restart: it remembers its fast-path endorsements"):
+		n.fastPath = 0
 	case !m.keeps("restart: it remembers the winners that it has endorsed"):
 		n.noted = n.filed
 	case !m.keeps("restart: it remembers that it is done"):

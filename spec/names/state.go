@@ -1,4 +1,4 @@
-// Package names models what becomes of one name: the rules under "Fold", "Early" and "Epoch" in section 10 of docs/protocol.md,
+// Package names models what becomes of one name: the rules under "Executor", "Fast path" and "Epoch" in section 10 of docs/protocol.md,
 // each in a file of its own. faults.go has what can befall an operator. promises.go has the judge, and the reader's rule of section 6.
 //
 // There are four operators, so three stand for the protocol's nine. A liar has signed everything, and there is no network: a
@@ -66,15 +66,15 @@ const (
 // A memory is what an operator loses with its disk.
 type memory struct {
 	epoch   uint8
-	settled uint8 // the newest version that its own fold has drawn, which may lag behind the log
-	filed   uint8 // the newest in its ledger, from which its fold starts again after a restart
-	noted   uint8 // Its statements vouch for no version below this, nor below one that it has endorsed early.
+	settled uint8 // the newest version that its own executor has drawn, which may lag behind the log
+	filed   uint8 // the newest in its ledger, from which its executor starts again after a restart
+	noted   uint8 // Its statements vouch for no version below this, nor below one that it has endorsed on the fast path.
 
-	good, first, early set
-	done               bool
+	good, first, fastPath set
+	done                  bool
 }
 
-func (o *memory) marked() set { return o.good | o.first | o.early }
+func (o *memory) marked() set { return o.good | o.first | o.fastPath }
 
 type operator struct {
 	role role
@@ -83,7 +83,7 @@ type operator struct {
 	// The rest is what the world keeps of it, which no loss of memory takes back.
 	bits            set    // good bits that are on their way to the log, or in an open tally
 	firsts, earlies [2]set // by epoch
-	endorsed        uint8  // the newest version that it has endorsed from the fold
+	endorsed        uint8  // the newest version that it has endorsed from the executor
 	saidDone        bool
 	unproven        bool  // It has started on an old disk, and no epoch has begun since.
 	ousted          bool  // A liar holds the key that this seat had in the first epoch.
@@ -93,7 +93,7 @@ type operator struct {
 type state struct {
 	operators [size.Operators]operator
 
-	folded    set   // the winners, as the log has them
+	executed  set   // the winners, as the log has them
 	newest    uint8 // the version of the last of those
 	certified set
 
@@ -168,7 +168,7 @@ func (m *model) Steps(s state, to next) {
 		for i, o := range s.operators {
 			if o.role == honest || o.role != liar && !m.keeps("rejoin: without its memory it marks and endorses nothing") {
 				m.mark(&s, i, r, to)
-				m.endorseEarly(&s, i, r, to)
+				m.endorseOnFastPath(&s, i, r, to)
 				m.lapse(&s, i, r, to)
 			}
 		}

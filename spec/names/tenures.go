@@ -13,10 +13,10 @@ import (
 
 // These are its ways to break a promise.
 const (
-	Replayed     search.Verdict = "replayed"      // An honest claim follows a release that came after it was signed.
-	SameTenure   search.Verdict = "same tenure"   // Two holdings of the name have one tenure.
-	WrongOutcome search.Verdict = "wrong outcome" // A claimant is told that it has lost, and has won or does later.
-	FoldsDiffer  search.Verdict = "folds differ"  // An operator whose ledger lags would pass over a claim that wins.
+	Replayed        search.Verdict = "replayed"         // An honest claim follows a release that came after it was signed.
+	SameTenure      search.Verdict = "same tenure"      // Two holdings of the name have one tenure.
+	WrongOutcome    search.Verdict = "wrong outcome"    // A claimant is told that it has lost, and has won or does later.
+	ExecutorsDiffer search.Verdict = "executors differ" // An operator whose ledger lags would pass over a claim that wins.
 )
 
 const (
@@ -85,7 +85,7 @@ func (m *tenureModel) Steps(s tenures, to func(tenures, search.Step)) {
 		if m.keeps("date: it is later than the last") {
 			last.releasedIn = max(last.releasedIn, h.freed+1)
 		}
-		to(t, byLog("folds", "a release", false))
+		to(t, byLog("executes", "a release", false))
 	}
 	for i, c := range s.claims {
 		if c.since == 0 {
@@ -111,7 +111,7 @@ func (m *tenureModel) sign(s tenures, i uint8, to func(tenures, search.Step)) {
 func (m *tenureModel) enter(s tenures, i uint8, to func(tenures, search.Step)) {
 	c := s.claims[i]
 	mayFollow := func(h holding, isFree bool) bool {
-		return isFree && (h.releasedIn < c.since || !m.keeps("fold: a claim follows only a release from before its checkpoint"))
+		return isFree && (h.releasedIn < c.since || !m.keeps("executor: a claim follows only a release from before its checkpoint"))
 	}
 	h, isFree := s.newest(s.ended + 1)
 	if !mayFollow(h, isFree) || s.count == holdings {
@@ -120,9 +120,9 @@ func (m *tenureModel) enter(s tenures, i uint8, to func(tenures, search.Step)) {
 	t := s
 	t.history[s.count], t.count = holding{claimant: i, freed: h.releasedIn, claimedIn: s.ended + 1}, s.count+1
 	for ledger := range s.ended + 1 {
-		trusts := c.since <= ledger+1 || !m.keeps("fold: a ledger shows a claim lost only once it has that checkpoint")
+		trusts := c.since <= ledger+1 || !m.keeps("executor: a ledger shows a claim lost only once it has that checkpoint")
 		if trusts && !mayFollow(s.newest(ledger)) {
-			t.broken = FoldsDiffer
+			t.broken = ExecutorsDiffer
 		}
 	}
 	isTwin := func(before holding) bool {
@@ -136,7 +136,7 @@ func (m *tenureModel) enter(s tenures, i uint8, to func(tenures, search.Step)) {
 	case c.isLost:
 		t.broken = WrongOutcome
 	}
-	to(t, byLog("opens and folds", fmt.Sprint("claim ", i), false))
+	to(t, byLog("opens and executes", fmt.Sprint("claim ", i), false))
 }
 
 // conclude is an honest claimant's verdict, from a lookup and as little of the history as the rule allows.
@@ -173,8 +173,8 @@ func tenureCases() []search.Case {
 		without("date: a release has the number of its checkpoint", Replayed),
 		without("date: it is later than the last", SameTenure),
 		without("claim: it states a certified checkpoint, or the date of the newest release", Replayed),
-		without("fold: a claim follows only a release from before its checkpoint", Replayed),
-		without("fold: a ledger shows a claim lost only once it has that checkpoint", FoldsDiffer),
+		without("executor: a claim follows only a release from before its checkpoint", Replayed),
+		without("executor: a ledger shows a claim lost only once it has that checkpoint", ExecutorsDiffer),
 		without("tenure: it covers the date of the release", SameTenure),
 		without("client: a claim that could still follow the newest record has not lost", WrongOutcome),
 		without("client: it looks behind each release that is later than its claim", WrongOutcome),

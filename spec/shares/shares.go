@@ -10,8 +10,8 @@ import (
 	"github.com/ark-registry/ark/spec/size"
 )
 
-// FoldsDiffer means that an honest operator has found otherwise than it would have with other shares.
-const FoldsDiffer search.Verdict = "folds differ"
+// ExecutorsDiffer means that an honest operator has found otherwise than it would have with other shares.
+const ExecutorsDiffer search.Verdict = "executors differ"
 
 // enough is how many shares open an envelope. It stands for the protocol's five.
 const enough = size.Liars + 1
@@ -156,7 +156,7 @@ func (m *model) open(s *state, o operator, step move) {
 
 func (m *model) Judge(s *state) search.Verdict {
 	if s.count(func(o operator) bool { return o.finding >= claim && (o.finding == void) != m.misdealt }) > 0 {
-		return FoldsDiffer
+		return ExecutorsDiffer
 	}
 	return search.Holds
 }
@@ -182,9 +182,9 @@ func Cases() []search.Case {
 		without(sound, "hand: an operator keeps the first that it is dealt", search.Stall),
 		without(sound, "hand: it is stored before its receipt", search.Stall),
 		without(sound, "inherit: a bundle is stored again before its receipt in the next epoch", search.Stall),
-		without(sound, "doubt: shares that do not fit make an envelope void only if they are proven", FoldsDiffer),
-		without(sound, "doubt: a path must lead to the root", FoldsDiffer),
+		without(sound, "doubt: shares that do not fit make an envelope void only if they are proven", ExecutorsDiffer),
+		without(sound, "doubt: a path must lead to the root", ExecutorsDiffer),
 		without(misdealt, "doubt: peers give the paths of the shares that they have sent", search.Stall),
-		without(misdealt, "fit: five shares must lead to every commitment", FoldsDiffer),
+		without(misdealt, "fit: five shares must lead to every commitment", ExecutorsDiffer),
 	}
 }

@@ -82,11 +82,11 @@ func (j *judge) holds(r *record.Record) bool {
 // hasSigned reports whether the key has signed a certified record. A first version says who its signers are. A later one numbers them
 // by the owner before, and to try the signature costs less than to fetch that version.
 func (j *judge) hasSigned(r *record.Record) bool {
-	return slices.ContainsFunc(r.Shares, func(share record.Share) bool {
+	return slices.ContainsFunc(r.Shares, func(share record.OwnerSignature) bool {
 		if r.Version == 1 {
 			return share.Key == slices.Index(r.Owner.Keys, j.key)
 		}
-		return record.VerifySeals(record.Seal{Key: j.prepared, Message: r.Message(j.reader.Verifier.ID()), Signature: &share.Signature})
+		return record.VerifyMessages(record.SignedMessage{Key: j.prepared, Message: r.Message(j.reader.Verifier.ID()), Signature: &share.Signature})
 	})
 }
 

@@ -92,7 +92,7 @@ func NewCeremony() *Ceremony {
 func (c *Ceremony) Amend() {
 	current := c.V.Roster()
 	change := Must(Must(current.Amend(current.Rules)).Sign(c.V.ID(), current.Record, c.Offline...))
-	q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+	q := &cert.Quorum{Entry: cert.FastPathEntry(change)}
 	for seat, key := range c.Keys[:3] {
 		header := cert.Header{Roster: current.Version(), Seat: seat}
 		q.Members = append(q.Members, cert.NewBatch(c.V.ID(), key, header, []cert.Entry{q.Entry}).Signed(0).Member)

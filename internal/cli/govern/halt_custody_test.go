@@ -35,7 +35,7 @@ func TestADirectoryThatWasAbsentAtTheHaltIsHaltedWhenItReturns(t *testing.T) {
 	}
 }
 
-// The keep has no note of a run since the rescue, as when it has been restored too.
+// The rollback guard has no note of a run since the rescue, as when it has been restored too.
 func TestAPlanIsNotAppliedAgainToARestoredDirectory(t *testing.T) {
 	p := newParties(t)
 	p.halt("at")

@@ -169,10 +169,10 @@ func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
 // follow has the plan's verifier follow the rescue, if there are signatures enough.
 func (p *plan) follow() error {
 	offline := p.before.Record.Owner
-	var shares []record.Share
+	var shares []record.OwnerSignature
 	for seat, key := range offline.Keys {
 		if signature, ok := p.Signatures[key]; ok {
-			shares = append(shares, record.Share{Key: seat, Signature: record.Signature(signature)})
+			shares = append(shares, record.OwnerSignature{Key: seat, Signature: record.Signature(signature)})
 		}
 	}
 	if len(shares) < offline.Threshold {

@@ -71,7 +71,7 @@ func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFl
 		return err
 	}
 	defer data.Close()
-	// Whatever the directory holds now, the keep remembers. Apply itself refuses a directory that has not halted.
+	// Whatever the directory holds now, the rollback guard remembers. Apply itself refuses a directory that has not halted.
 	if data.RanUnder >= p.after.Version() && errors.Is(members.CheckNotHalted(data), members.ErrHalted) {
 		return exit.Errorf(exit.Refused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
 	}
@@ -119,7 +119,7 @@ func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFl
 		return exit.Errorf(exit.Refused, "%w.\nDo not start it as it is: clients that reached it would see two chains of rosters, and stop.\n"+
 			"Ask the other operators whether they have signed this plan, since retired offline keys could have forged it.\n"+
 			"If they have, wait until they are live, and get their changes of roster (\"ark roster show --out\") for the file genesis.rosters.\n"+
-			"Then move away all that is in %s and in %s, and start it without \"init\": it will rejoin.", err, s.Data, s.Paths().Keep)
+			"Then move away all that is in %s and in %s, and start it without \"init\": it will rejoin.", err, s.Data, s.Paths().Guard)
 	case errors.Is(err, rescue.ErrNotHalted):
 		return exit.Errorf(exit.Refused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
 	case err != nil:

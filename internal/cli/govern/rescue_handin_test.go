@@ -39,7 +39,7 @@ func TestAPlanCarriesOverTheRecordInASavedLookup(t *testing.T) {
 	d := clitest.NewDesk(t)
 	claim, update := d.Versions("a.ark")
 	answer := d.Commit(claim)
-	answer.Items[0].Record, answer.Items[0].Certificate = update, d.SignedBy(3, cert.EarlyEntry(update))
+	answer.Items[0].Record, answer.Items[0].Certificate = update, d.SignedBy(3, cert.FastPathEntry(update))
 	p, output := planWith(d, map[string]cert.File{"a.proof": {Lookups: []*cert.Lookup{{Name: "a.ark", Answer: answer}}}})
 	isUpdate := func(r *record.Record) bool { return r.Digest() == update.Digest() }
 	if !slices.ContainsFunc(clitest.Must(p.records(0)), isUpdate) || strings.Contains(output, "warning") {
@@ -52,7 +52,7 @@ func TestAHomesPackedCertificatesCanBeHandedIn(t *testing.T) {
 	claim, update := d.Versions("a.ark")
 	d.Commit(claim)
 	owners := &home.Home{Dir: "home", Form: namefiles.Packed}
-	clitest.Must(owners.KeepCertificate(d.V, &cert.Certified{Record: update, Certificate: d.SignedBy(3, cert.EarlyEntry(update))}))
+	clitest.Must(owners.KeepCertificate(d.V, &cert.Certified{Record: update, Certificate: d.SignedBy(3, cert.FastPathEntry(update))}))
 	clitest.Must(0, owners.Files(d.V).Commit(update.Name))
 	owners.Files(d.V).Close()
 	clitest.Must(d.Ark("rescue", "certificates", "--out", "handed"))
@@ -68,7 +68,7 @@ func TestAPlanNamesEachFileThatItPassesOverAndIsNotChangedByThem(t *testing.T) {
 	_, orphan := d.Versions("b.ark")
 	answer := d.Commit(claim)
 	certificate := func(r *record.Record, signers int) cert.File {
-		return cert.File{Certificates: []*cert.Certified{{Record: r, Certificate: d.SignedBy(signers, cert.EarlyEntry(r))}}}
+		return cert.File{Certificates: []*cert.Certified{{Record: r, Certificate: d.SignedBy(signers, cert.FastPathEntry(r))}}}
 	}
 	without, _ := planWith(d, nil)
 	with, output := planWith(d, map[string]cert.File{

@@ -47,7 +47,7 @@ func TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken(
 	check(err)
 	rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 << 50}}}}
 	for key := range first.Size().Quorum() {
-		rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, forged.Record))})
+		rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, forged.Record))})
 	}
 	deceived := cert.NewVerifier(cluster.Genesis)
 	check(deceived.Follow(&cert.Certified{Record: forged.Record, Rescue: rescue}))
@@ -81,7 +81,7 @@ func TestATwinOfTheNewestChangeIsNotHandedOut(t *testing.T) {
 	next := clitest.Must(first.Amend(first.Rules))
 	clitest.Must(u.Cluster.Client().ChangeRoster(t.Context(), clitest.Must(next.Sign(id, first.Record, u.Cluster.OfflineKeys[:3]...))))
 	twin := &cert.Certified{Record: clitest.Must(next.Sign(id, first.Record, u.Cluster.OfflineKeys[1:]...))}
-	twin.Certificate = &cert.Quorum{Entry: cert.EarlyEntry(twin.Record)}
+	twin.Certificate = &cert.Quorum{Entry: cert.FastPathEntry(twin.Record)}
 	for seat, key := range u.Cluster.Keys[:3] {
 		batch := cert.NewBatch(id, key, cert.Header{Roster: 1, Seat: seat}, []cert.Entry{twin.Certificate.Entry})
 		twin.Certificate.Members = append(twin.Certificate.Members, batch.Signed(0).Member)

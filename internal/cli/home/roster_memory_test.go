@@ -67,7 +67,7 @@ func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T)
 		next := clitest.Must(v.Roster().Rescue(v.Roster().Operators))
 		rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: checkpoint}}}}
 		for key := range next.Size().Quorum() {
-			rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
+			rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
 		}
 		return append(v.Changes(0), &cert.Certified{Record: next.Record, Rescue: rescue})
 	}

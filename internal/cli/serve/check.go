@@ -121,7 +121,7 @@ func (a *App) reportSetup(s *OperatorSetup, data, quotas string) {
 		}
 		a.Field("roster", fmt.Sprint(known, " is the newest that it knows"))
 		if found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); err == nil && s.mayHaveLostRosters(found) {
-			a.Printf("The key has neither a log nor a keep here, so \"run\" needs %s, unless \"init\" comes first.", home.HandedOutWith(s.Genesis))
+			a.Printf("The key has neither a log nor a rollback guard here, so \"run\" needs %s, unless \"init\" comes first.", home.HandedOutWith(s.Genesis))
 		}
 		if founder {
 			a.Field(fmt.Sprint("seat ", seat), shell.DescribeOperator(s.Registry.Roster.Operators[seat]))
@@ -141,7 +141,7 @@ func (s *OperatorSetup) describeData() (string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
-	if err := members.RecallRosters(disk.ReadOnly(s.Paths().Keep), data, v); err != nil {
+	if err := members.RecallRosters(disk.ReadOnly(s.Paths().Guard), data, v); err != nil {
 		return "", s.ExplainCustody(err)
 	}
 	switch found, err := custody.Inspect(s.Paths(), s.PrivateKey.Public()); {

@@ -30,7 +30,7 @@ func (s *OperatorSetup) Paths() custody.Paths {
 	return paths
 }
 
-// lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
+// lockData locks the data directory and its rollback guard, and makes sure that the directory is not another shard's.
 func (s *OperatorSetup) lockData() (*custody.Dir, error) {
 	// Root may be making these for an operator that runs as another user. That user is given the data directory, but not its parents.
 	if err := os.MkdirAll(filepath.Dir(filepath.Clean(s.Data)), 0o755); err != nil {
@@ -69,21 +69,21 @@ func (a *App) OpenData(s *OperatorSetup) (*custody.Dir, error) {
 
 // OpenRosters adds the changes of roster that the operator has stored to those that were handed out.
 func (s *OperatorSetup) OpenRosters(data *custody.Dir) error {
-	return s.ExplainCustody(members.OpenRosters(data.Keep, data, s.rosters))
+	return s.ExplainCustody(members.OpenRosters(data.Guard, data, s.rosters))
 }
 
 func (s *OperatorSetup) adviseOnRosters() string {
 	return fmt.Sprintf("If there is a later roster, get its changes from someone whom you trust, and put them in %s. Retired keys could otherwise deceive it.", home.HandedOutWith(s.Genesis))
 }
 
-// mayHaveLostRosters reports whether an operator would start on the first roster only because it has lost its keep with its data.
+// mayHaveLostRosters reports whether an operator would start on the first roster only because it has lost its rollback guard with its data.
 // Keys that have left the roster since could then lead it into a registry of their own. An empty file of changes says that there are none.
 func (s *OperatorSetup) mayHaveLostRosters(found custody.Finding) bool {
 	_, err := os.Stat(home.HandedOutWith(s.Genesis))
 	return err != nil && s.rosters.Roster().Version() == 1 && found.RanUnder == 0 && found.Verdict() != custody.Current
 }
 
-// ExplainCustody adds what to do to an error about the data directory's past or its keep.
+// ExplainCustody adds what to do to an error about the data directory's past or its rollback guard.
 func (s *OperatorSetup) ExplainCustody(err error) error {
 	switch {
 	case errors.Is(err, custody.ErrLeft):
@@ -96,7 +96,7 @@ func (s *OperatorSetup) ExplainCustody(err error) error {
 	case errors.Is(err, disk.ErrInUse):
 		return fmt.Errorf("%w\nShard %d is running already, from another data directory. Correct \"shard\", or stop the other first", err, s.Shard)
 	case exit.IsAny(err, os.ErrPermission, syscall.EROFS):
-		return fmt.Errorf("%w\nThe operator must own %s and its keep, %s. The setting \"keep\" names another", err, s.Data, s.Keep)
+		return fmt.Errorf("%w\nThe operator must own %s and its rollback guard, %s. The setting \"keep\" names another", err, s.Data, s.Keep)
 	}
 	return err
 }

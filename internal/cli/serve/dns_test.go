@@ -18,7 +18,7 @@ func TestNoRosterStandsAfterAFork(t *testing.T) {
 	for number, stands := range []bool{true, false} {
 		rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 + uint64(number)}}}}
 		for key := range v.Size().Quorum() {
-			rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
+			rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
 		}
 		err := v.Follow(&cert.Certified{Record: next.Record, Rescue: rescue})
 		if got := standingRoster(v)(); (got != nil) != stands {

@@ -304,7 +304,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		}
 		var o *operator.Operator
 		o, err = operator.New(operator.Config{
-			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Keep: data.Keep, Archive: archive, Listener: listener,
+			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Guard: data.Guard, Archive: archive, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics, Sponsors: setup.readSponsors, Curves: curves,
 			Renew:  (&renewer{setup: setup, log: s.log}).renew,
 			Porter: func() *exec.Cmd { return child.Self("operator", "porter") },

@@ -164,10 +164,10 @@ func (a *App) readStatement(s *OperatorSetup, q sponsors.Query) (view statementV
 	if list, err := s.readSponsors(); err == nil {
 		q.Listed = list
 	}
-	keep := s.Paths().Keep
-	statement, err := sponsors.ReadStatement(disk.ReadOnly(keep), q)
+	guard := s.Paths().Guard
+	statement, err := sponsors.ReadStatement(disk.ReadOnly(guard), q)
 	if errors.Is(err, fs.ErrNotExist) {
-		return view, exit.Errorf(exit.Usage, "there is no %s, so this shard has not run with this keep", keep)
+		return view, exit.Errorf(exit.Usage, "there is no %s, so this shard has not run with this keep", guard)
 	} else if err != nil {
 		return view, err
 	}
@@ -178,7 +178,7 @@ func (a *App) readStatement(s *OperatorSetup, q sponsors.Query) (view statementV
 			"or have another operator give the statement with --seat")
 	}
 	for _, name := range statement.Damaged {
-		a.Warn([]string{filepath.Join(keep, name) + " is damaged, so the use that it held is left out"})
+		a.Warn([]string{filepath.Join(guard, name) + " is damaged, so the use that it held is left out"})
 	}
 	view = statementView{Shard: &s.Shard, From: q.From, To: q.To, Sponsors: []statementLine{}, Damaged: append([]string{}, statement.Damaged...)}
 	if statement.Behind {

@@ -77,7 +77,7 @@ func hasForgotten(data string) bool {
 // mayVoteFromDisk reports whether something speaks for an operator's log, given the checkpoint that its ledger has reached.
 //
 // Whoever runs "init", or applies a rescue, declares that the key has signed nothing that the new log lacks. That is false if the
-// command is repeated after a disk has been lost with its keep. So the declaration only lets the key's first epoch begin, and lapses
+// command is repeated after a disk has been lost with its rollback guard. So the declaration only lets the key's first epoch begin, and lapses
 // once a checkpoint shows that the peers have begun it.
 func mayVoteFromDisk(trust custody.Trust, v *cert.Verifier, key record.PublicKey, k *cert.CertifiedCheckpoint) bool {
 	if trust != custody.Declared || k == nil || k.Certificate == nil || k.Number <= v.LastRestart(k.Shard) {

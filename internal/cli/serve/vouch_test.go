@@ -28,7 +28,7 @@ func awaitCheckpoint(t *testing.T, c *inproc.Cluster) *cert.CertifiedCheckpoint 
 	return begun
 }
 
-// A second "init", after a disk was lost with its keep, must not let an empty log vote in a registry that is under way.
+// A second "init", after a disk was lost with its rollback guard, must not let an empty log vote in a registry that is under way.
 func TestADeclarationLapsesOnceThePeersHaveBegun(t *testing.T) {
 	c := inproc.Start(t, inproc.Options{})
 	begun := awaitCheckpoint(t, c)

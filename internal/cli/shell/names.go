@@ -22,12 +22,12 @@ func (sh *Shell) OwnedName(typed string) (string, error) {
 // Name makes what was typed canonical, and warns if it could be taken for another name.
 func (sh *Shell) Name(typed string) (string, error) {
 	if name, isMarker := markerName(typed); isMarker { // A change to all of a key's names must not give up a frozen write.
-		return "", fmt.Errorf(`%w %q: it is a rescue's. If it is your stake in a frozen version, see "ark renew" first; only "ark release" gives it up`, record.ErrBadName, name)
+		return "", fmt.Errorf(`%w %q: it is a rescue's. If it is your thaw token in a frozen version, see "ark renew" first; only "ark release" gives it up`, record.ErrBadName, name)
 	}
 	return sh.nameBy(record.Canonical, typed)
 }
 
-// NameToRelease is OwnedName, but also takes a stake that a rescue has given.
+// NameToRelease is OwnedName, but also takes a thaw token that a rescue has given.
 func (sh *Shell) NameToRelease(typed string) (string, error) {
 	if name, isMarker := markerName(typed); isMarker {
 		sh.Notef(`warning: this gives up any write that was saved in a frozen version. First see what "ark renew" says, in every home.`)

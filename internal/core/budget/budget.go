@@ -1,6 +1,6 @@
 // Package budget bounds how fast the ledger grows, which is for ever, although nobody can tell junk from a real write.
 //
-// Each seat may add so many bytes a day, and its lanes can save some of that up for a rush. The fold charges each winner to the lane
+// Each seat may add so many bytes a day, and its lanes can save some of that up for a rush. The executor charges each winner to the lane
 // that brought it, and operators take nothing from a lane that is overdrawn. That bounds liars.
 //
 // An honest seat must not let a mob spend its day, so it rations the second half of what a lane has saved, by one rule:
@@ -58,13 +58,13 @@ const (
 // savedPart is the part of a day's bytes that a lane can save up: for claims, enough for nine seats to take 40 million at once.
 var savedPart = [Kinds]uint64{Claims: 4, Updates: 40}
 
-// A Budget is one operator's view of all lanes' budgets during a term, and the rations of its own. The zero Budget bounds nothing.
+// A Budget is one operator's view of all lanes' budgets during a session, and the rations of its own. The zero Budget bounds nothing.
 type Budget struct {
 	debts Debts
 	daily uint64
 	self  int
 
-	// sent is what this seat has bundled since the last checkpoint, and in the time before that. The fold may not have charged it yet,
+	// sent is what this seat has bundled since the last checkpoint, and in the time before that. The executor may not have charged it yet,
 	// and a seat that left it out would overdraw its lane.
 	sent [2][Kinds]uint64
 
@@ -77,7 +77,7 @@ func New(rules roster.Rules, self int, debts Debts) Budget {
 	return Budget{debts: debts, daily: rules.DailyBytes(), self: self}
 }
 
-// Debts returns what the fold's state must hold.
+// Debts returns what the executor's state must hold.
 func (b *Budget) Debts() Debts { return b.debts }
 
 // Charge takes a winner, and the bundle that has brought it. Losers and copies add nothing to the ledger, and so are free.
@@ -109,7 +109,7 @@ func (b *Budget) Left(seat int, kind Kind) int64 {
 // Overdrawn reports whether a bundle's lane has added more than its budget.
 func (b *Budget) Overdrawn(m *wire.Bundle) bool { return b.Left(m.Seat, kindOf(m)) < 0 }
 
-// unspent returns what one of this seat's lanes will have left once the fold has charged what it has sent.
+// unspent returns what one of this seat's lanes will have left once the executor has charged what it has sent.
 func (b *Budget) unspent(kind Kind) int64 {
 	return b.Left(b.self, kind) - int64(b.sent[0][kind]+b.sent[1][kind])
 }
@@ -132,7 +132,7 @@ func (b *Budget) scarcity(kind Kind) float64 {
 func (b *Budget) IsScarce(kind Kind) bool { return b.scarcity(kind) > 0 }
 
 // HoldsClaims reports whether the public's claims must wait for the seat to earn more. A claim's name is sealed and new, so a mob with
-// enough addresses passes the rule. The desk's fair queue then shares out what is earned, and sponsors have what is left.
+// enough addresses passes the rule. The admission controller's fair queue then shares out what is earned, and sponsors have what is left.
 func (b *Budget) HoldsClaims() bool { return b.scarcity(Claims) > mostForSources }
 
 // grace is how much of a rest is let off. The ledger grows in steps, and a busy source could otherwise write only once in each.

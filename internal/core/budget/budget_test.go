@@ -32,13 +32,13 @@ func usualSizes(t *testing.T) (claim, update int) {
 	return len(first.Bytes()), len(sign(first).Bytes())
 }
 
-// A registry is the desks of nine honest seats, and a fold that files what they bundle once a second.
+// A registry is the admission controllers of nine honest seats, and an executor that files what they bundle once a second.
 type registry struct {
-	desks   [honestSeats]Budget
-	now     uint64
-	ledger  int64
-	bundled []write
-	written map[any]int64 // by name: where its newest version is, or -1 while that is on its way. Others are at the ledger's start.
+	controllers [honestSeats]Budget
+	now         uint64
+	ledger      int64
+	bundled     []write
+	written     map[any]int64 // by name: where its newest version is, or -1 while that is on its way. Others are at the ledger's start.
 }
 
 type write struct {
@@ -50,8 +50,8 @@ type write struct {
 func newRegistry(dailyMB int) *registry {
 	r, rules := &registry{written: map[any]int64{}, now: 1}, roster.DefaultRules()
 	rules.DailyMB = dailyMB
-	for seat := range r.desks {
-		r.desks[seat] = New(rules, seat, Debts{})
+	for seat := range r.controllers {
+		r.controllers[seat] = New(rules, seat, Debts{})
 	}
 	return r
 }
@@ -64,10 +64,10 @@ func (r *registry) offer(seat int, source, name any, size int) bool {
 			w.Rested = r.ledger - r.written[name]
 		}
 	}
-	if name == nil && r.desks[seat].HoldsClaims() || !r.desks[seat].Admits(w) {
+	if name == nil && r.controllers[seat].HoldsClaims() || !r.controllers[seat].Admits(w) {
 		return false
 	}
-	r.desks[seat].Spend(w)
+	r.controllers[seat].Spend(w)
 	if r.bundled = append(r.bundled, write{seat, name, w}); name != nil {
 		r.written[name] = -1
 	}
@@ -90,11 +90,11 @@ func (r *registry) tick(t *testing.T) {
 			r.written[w.name] = r.ledger
 		}
 		r.ledger += int64(w.Size + rowBytes)
-		r.desks[w.seat].debts.owed[w.seat][w.Kind] += uint64(w.Size + rowBytes)
+		r.controllers[w.seat].debts.owed[w.seat][w.Kind] += uint64(w.Size + rowBytes)
 	}
 	r.bundled, r.now = r.bundled[:0], r.now+1
-	for seat := range r.desks {
-		if r.desks[seat].Checkpoint(r.now, false); min(r.desks[seat].Left(seat, Claims), r.desks[seat].Left(seat, Updates)) < 0 {
+	for seat := range r.controllers {
+		if r.controllers[seat].Checkpoint(r.now, false); min(r.controllers[seat].Left(seat, Claims), r.controllers[seat].Left(seat, Updates)) < 0 {
 			t.Fatalf("honest seat %d has overdrawn a lane after %d s", seat, r.now)
 		}
 	}
@@ -128,8 +128,8 @@ func TestNineSeatsCarryTheBriefsLoadAndALandrushWithNoRefusal(t *testing.T) {
 			if !r.offer(serial%honestSeats, source+serial%honestSeats, name, scale*(size+rowBytes)-rowBytes) {
 				t.Fatalf("a write is refused after %d s", r.now)
 			}
-			if w := r.bundled[len(r.bundled)-1]; !isUpdate && r.desks[w.seat].IsScarce(Claims) { // The seat sees only the padded size.
-				r.desks[w.seat].sources[Claims].prolong(w.Source, 0, r.desks[w.seat].scarcity(Claims)*scale*padding)
+			if w := r.bundled[len(r.bundled)-1]; !isUpdate && r.controllers[w.seat].IsScarce(Claims) { // The seat sees only the padded size.
+				r.controllers[w.seat].sources[Claims].prolong(w.Source, 0, r.controllers[w.seat].scarcity(Claims)*scale*padding)
 			}
 		}
 	}
@@ -138,7 +138,7 @@ func TestNineSeatsCarryTheBriefsLoadAndALandrushWithNoRefusal(t *testing.T) {
 		offer(steadyRate/2, update, true)
 		r.tick(t)
 	}
-	t.Logf("the rush has left %d%% of what a lane of claims can save", 100*r.desks[0].Left(0, Claims)/r.desks[0].Most(Claims))
+	t.Logf("the rush has left %d%% of what a lane of claims can save", 100*r.controllers[0].Left(0, Claims)/r.controllers[0].Most(Claims))
 	for _, updates := range []int{steadyRate / 2, 0, steadyRate} {
 		for range secondsInADay / 2 {
 			offer(steadyRate-updates, claim, false)
@@ -186,7 +186,7 @@ func TestAMobSpendsNoOwnersChance(t *testing.T) {
 				if isTime && (mob.names > 0 || mob.addresses < endless) {
 					claimedAt = second
 				}
-				// The desk's fair queue puts a newcomer first, and keeps it while claims are held.
+				// The admission controller's fair queue puts a newcomer first, and keeps it while claims are held.
 				if claimedAt != 0 && r.offerAround(second+endless, nil, size) {
 					claimedAt = 0
 				} else if claimedAt != 0 && second > claimedAt+3 {
@@ -199,17 +199,17 @@ func TestAMobSpendsNoOwnersChance(t *testing.T) {
 					}
 					r.offer(seat%honestSeats, dice.IntN(mob.addresses), name, mob.size)
 				}
-				wasScarce = wasScarce || r.desks[0].IsScarce(Claims) || r.desks[0].IsScarce(Updates)
+				wasScarce = wasScarce || r.controllers[0].IsScarce(Claims) || r.controllers[0].IsScarce(Updates)
 				name := "the owner's"
 				if mob.sharesAddress || mob.outlasts { // Then only a name that is as old as the mob's is sure to pass.
 					name += fmt.Sprint(second)
 				}
 				if isTime && !r.offerAround(address, name, size) {
-					t.Errorf("the owner is refused after %d s, at a scarcity of %.0f", second, r.desks[0].scarcity(Updates))
+					t.Errorf("the owner is refused after %d s, at a scarcity of %.0f", second, r.controllers[0].scarcity(Updates))
 				}
 				r.tick(t)
 			}
-			b := &r.desks[0]
+			b := &r.controllers[0]
 			most := honestSeats * (int64(b.daily)*int64(length/time.Second)/secondsInADay + b.Most(Claims) + b.Most(Updates))
 			t.Logf("the ledger grew by %d of at most %d kB; the scarcities are %.0f and %.0f", (r.ledger-began)/1000, most/1000, b.scarcity(Claims), b.scarcity(Updates))
 			if !wasScarce || r.ledger-began > most {
@@ -257,8 +257,8 @@ func TestALoneWriterIsSlowedAndNotStopped(t *testing.T) {
 		longest = max(longest, r.now-saved)
 		r.tick(t)
 	}
-	if !r.desks[0].IsScarce(Claims) || longest > 10 {
-		t.Errorf("it has waited for %d s, and the scarcity is %.1f", longest, r.desks[0].scarcity(Claims))
+	if !r.controllers[0].IsScarce(Claims) || longest > 10 {
+		t.Errorf("it has waited for %d s, and the scarcity is %.1f", longest, r.controllers[0].scarcity(Claims))
 	}
 }
 

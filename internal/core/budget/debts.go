@@ -5,17 +5,17 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Debts are what each lane has added to the ledger in an epoch, less what time has repaid. They are part of the fold's state, so every
+// Debts are what each lane has added to the ledger in an epoch, less what time has repaid. They are part of the executor's state, so every
 // operator has the same, and neither a restart nor a lost disk forgives any.
 type Debts struct {
-	repaidAt uint64 // in seconds, by the clock of the fold; 0 until the first checkpoint
+	repaidAt uint64 // in seconds, by the clock of the executor; 0 until the first checkpoint
 	owed     [roster.MaxSeats][Kinds]uint64
 }
 
 // IsZero reports whether the debts are as they begin, in which case a state need not have them.
 func (d *Debts) IsZero() bool { return *d == Debts{} }
 
-// Code is the layout in the fold's state.
+// Code is the layout in the executor's state.
 func (d *Debts) Code(c *codec.Codec) {
 	c.Uint64(&d.repaidAt)
 	for seat := range d.owed {

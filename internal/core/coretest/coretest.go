@@ -26,7 +26,7 @@ const Seats = 13
 
 // A Rig is one operator's world, and the keys of all.
 type Rig struct {
-	*world.Term
+	*world.Session
 	Signer      *signer.Signer
 	Keys        []record.PrivateKey
 	OfflineKeys []record.PrivateKey
@@ -66,7 +66,7 @@ func New(t testing.TB, seat int) *Rig {
 		Log: slog.New(slog.DiscardHandler), Dice: rand.New(rand.NewPCG(1, 2)),
 	}
 	w.Attach(env{r})
-	r.Term = &world.Term{World: w, Roster: first, Live: w.Size.All().Without(seat)}
+	r.Session = &world.Session{World: w, Roster: first, Live: w.Size.All().Without(seat)}
 	r.check(signer.Init(fs))
 	r.Signer, _, err = signer.Open(w, r.Keys[seat], fs, 0)
 	r.check(err)
@@ -142,10 +142,10 @@ func (r *Rig) Vote(seat int, e cert.Entry) ballot.Vote {
 }
 
 // Batch signs a seat's next.
-func (r *Rig) Batch(seat int, entries []cert.Entry, early ...wire.Endorsement) *wire.Batch {
+func (r *Rig) Batch(seat int, entries []cert.Entry, fastPath ...wire.Endorsement) *wire.Batch {
 	r.batches++
 	header := cert.Header{Roster: 1, Epoch: r.Epoch, Seat: seat, Number: r.batches}
-	return wire.NewBatch(r.Verifier.ID(), r.Keys[seat], header, entries, early...)
+	return wire.NewBatch(r.Verifier.ID(), r.Keys[seat], header, entries, fastPath...)
 }
 
 // Quorum returns an entry as the last nine seats have signed it.

@@ -15,14 +15,14 @@ type Marks interface {
 	FirstsSettled(count uint64) bool
 	// AwaitFirsts says for how many the oldest drain is waiting, or 0.
 	AwaitFirsts(count uint64)
-	// AllSettled reports whether everything that it has endorsed early is.
+	// AllSettled reports whether everything that it has endorsed on the fast path is.
 	AllSettled() bool
 }
 
 // A Clerk does one operator's share of rejoins and of the end of an epoch, by what it puts into that operator's reports.
 type Clerk struct {
-	term  *world.Term
-	marks Marks
+	session *world.Session
+	marks   Marks
 
 	// Asking is the nonce of the operator's own request while it votes from its disk. It is not done before the log has that, so
 	// the end of the epoch lets it in.
@@ -30,13 +30,13 @@ type Clerk struct {
 
 	rejoins  []*wire.Rejoin // for the next report
 	passedOn wire.Lives     // that the requests which it has dealt with would begin
-	// lives is all that the operator has known. After a restart that may be more than its fold shows.
+	// lives is all that the operator has known. After a restart that may be more than its executor shows.
 	lives  wire.Lives
 	drains [roster.MaxSeats]drain
 
 	change bool // it has reported a newer roster
-	closed bool // it has said that it is done, in this term or before
-	done   bool // it has in this term. A report from before may be of a life that the log has left.
+	closed bool // it has said that it is done, in this session or before
+	done   bool // it has in this session. A report from before may be of a life that the log has left.
 }
 
 // A drain is what an operator owes to one seat's request.
@@ -47,8 +47,8 @@ type drain struct {
 }
 
 // NewClerk returns a Clerk that stands by what the operator has reported, as a checkpoint's epoch and the frames since then show it.
-func NewClerk(t *world.Term, e *Epoch, marks Marks, frames []*signer.Frame) *Clerk {
-	c := &Clerk{term: t, marks: marks, lives: e.Lives(), closed: e.Done.Has(t.Self)}
+func NewClerk(sess *world.Session, e *Epoch, marks Marks, frames []*signer.Frame) *Clerk {
+	c := &Clerk{session: sess, marks: marks, lives: e.Lives(), closed: e.Done.Has(sess.Self)}
 	for _, f := range frames {
 		if f.Report != nil {
 			c.closed = c.closed || f.Report.Done
@@ -58,11 +58,11 @@ func NewClerk(t *world.Term, e *Epoch, marks Marks, frames []*signer.Frame) *Cle
 	return c
 }
 
-// Done reports whether the operator has said that it is done, and so must endorse nothing more early. After a restart it may have
-// said so in blocks that it has yet to fold again.
+// Done reports whether the operator has said that it is done, and so must endorse nothing more on the fast path. After a restart it may have
+// said so in blocks that it has yet to execute again.
 func (c *Clerk) Done() bool { return c.closed }
 
-// Lives returns the newest of each seat that the operator has known, given how its fold stands.
+// Lives returns the newest of each seat that the operator has known, given how its executor stands.
 func (c *Clerk) Lives(e *Epoch) wire.Lives {
 	c.lives.Raise(new(e.Lives()))
 	return c.lives
@@ -70,22 +70,22 @@ func (c *Clerk) Lives(e *Epoch) wire.Lives {
 
 // Rejoin takes a peer's request.
 func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
-	t := c.term
-	if r.Seat == from && c.passedOn[from] <= r.Life && e.Admits(r, checkpoints, t.Size) {
-		if c.passedOn[from] = r.Life + 1; Signed(r, t.Verifier, t.Shard, t.Roster) {
+	sess := c.session
+	if r.Seat == from && c.passedOn[from] <= r.Life && e.Admits(r, checkpoints, sess.Size) {
+		if c.passedOn[from] = r.Life + 1; Signed(r, sess.Verifier, sess.Shard, sess.Roster) {
 			c.rejoins = append(c.rejoins, r)
 		}
 	}
 }
 
 func (c *Clerk) isLeftOut(e *Epoch) bool {
-	last := &e.Rejoins[c.term.Self]
+	last := &e.Rejoins[c.session.Self]
 	return c.Asking != nil && *c.Asking != last.Nonce && last.Life < cert.LastLife
 }
 
 // Fill puts into a report what the operator has to say about lives and the epoch, and reports whether any of that is news.
 func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
-	t := c.term
+	sess := c.session
 	r.Rejoins, r.Lives = world.Take(&c.rejoins), c.Lives(e)
 	var awaited uint64
 	for seat := range e.Rejoining.Seats() {
@@ -101,8 +101,8 @@ func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 		}
 	}
 	c.marks.AwaitFirsts(awaited)
-	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
-	r.Done = !c.done && e.Closing(t.Size) && c.marks.AllSettled() && !c.isLeftOut(e)
+	r.Change = !c.change && sess.Verifier.Roster().Version() > sess.Roster.Version()
+	r.Done = !c.done && e.Closing(sess.Size) && c.marks.AllSettled() && !c.isLeftOut(e)
 	c.change, c.done, c.closed = c.change || r.Change, c.done || r.Done, c.closed || r.Done
 	return len(r.Rejoins) > 0 || r.Drained != 0 || r.Change || r.Done
 }

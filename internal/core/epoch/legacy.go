@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// An operator that is upgraded folds its last stored blocks again, and must come to the checkpoints that it has signed. Protocols 3 and 4
+// An operator that is upgraded executes its last stored blocks again, and must come to the checkpoints that it has signed. Protocols 3 and 4
 // had no lives: a rejoin ended the epoch, after a wait that grew with the seat's earlier ones. This file keeps those rules, which hold until
 // the log's first report that is not Legacy. They must not change.
 
@@ -32,7 +32,7 @@ const (
 	quietDay      = uint64(24 * time.Hour / time.Millisecond)
 )
 
-// CodeRations is the layout after the clocks in the fold's state.
+// CodeRations is the layout after the clocks in the executor's state.
 func (e *Epoch) CodeRations(c *codec.Codec) {
 	c.Bool(&e.Due)
 	for seat := range e.Rations {

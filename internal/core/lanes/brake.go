@@ -58,40 +58,40 @@ func (l *Lanes) noteDue(b *Bundle, count int) {
 			return
 		}
 	}
-	l.brake.backlog, l.brake.cost = append(l.brake.backlog, due{cost, l.height, l.term.Now}), l.brake.cost+cost
+	l.brake.backlog, l.brake.cost = append(l.brake.backlog, due{cost, l.height, l.session.Now}), l.brake.cost+cost
 }
 
-// Hindered reports whether this operator's fold has lately waited for proofs, or for a bundle although its link had room.
-func (l *Lanes) Hindered() bool { return l.term.Now < l.brake.hinderedUntil && !l.isJammed() }
+// Hindered reports whether this operator's executor has lately waited for proofs, or for a bundle although its link had room.
+func (l *Lanes) Hindered() bool { return l.session.Now < l.brake.hinderedUntil && !l.isJammed() }
 
 func (l *Lanes) noteHindrance() {
-	t, k := l.term, &l.brake
-	waits := t.Counters.Doubts != k.doubts
+	sess, k := l.session, &l.brake
+	waits := sess.Counters.Doubts != k.doubts
 	for _, b := range l.missing {
-		waits = waits || b.search != nil && b.dueAt != 0 && t.Now > b.dueAt+t.QueueAim
+		waits = waits || b.search != nil && b.dueAt != 0 && sess.Now > b.dueAt+sess.QueueAim
 	}
-	if k.doubts = t.Counters.Doubts; waits {
-		k.hinderedUntil = t.Now + t.ResumeAfter
+	if k.doubts = sess.Counters.Doubts; waits {
+		k.hinderedUntil = sess.Now + sess.ResumeAfter
 	}
 }
 
 // Finished takes the height up to which the registry has finished the log, and sets the brake.
 func (l *Lanes) Finished(height uint64) {
-	t, k := l.term, &l.brake
-	within, toBeDue := t.FinishWithin+l.beyondEarth(), 2*t.FetchAfter
-	if len(k.backlog) > 0 && t.Now > k.backlog[0].at+within {
-		k.lateUntil = t.Now + t.ResumeAfter
+	sess, k := l.session, &l.brake
+	within, toBeDue := sess.FinishWithin+l.beyondEarth(), 2*sess.FetchAfter
+	if len(k.backlog) > 0 && sess.Now > k.backlog[0].at+within {
+		k.lateUntil = sess.Now + sess.ResumeAfter
 	}
-	if l.noteHindrance(); l.Hindered() || k.hindered&t.Live != 0 {
+	if l.noteHindrance(); l.Hindered() || k.hindered&sess.Live != 0 {
 		within *= hinderedFactor
 	}
-	road := Claims.Total(t.Roster)
-	usual := world.AmountIn(within, road)
-	k.lately, k.fadedAt = k.lately*math.Exp(-float64(t.Now-k.fadedAt)/float64(toBeDue+within)), t.Now
+	sharedRate := Claims.Total(sess.Roster)
+	usual := world.AmountIn(within, sharedRate)
+	k.lately, k.fadedAt = k.lately*math.Exp(-float64(sess.Now-k.fadedAt)/float64(toBeDue+within)), sess.Now
 	for len(k.backlog) > 0 && k.backlog[0].height <= height {
 		d := k.backlog[0]
 		k.backlog, k.cost = k.backlog[1:], k.cost-d.cost
-		if took := t.Now - d.at; took > within {
+		if took := sess.Now - d.at; took > within {
 			counts := float64(d.cost) * float64(toBeDue+within) / float64(toBeDue+took)
 			k.lately, k.trusted = k.lately+counts, max(min(k.trusted, usual)-d.cost+int(counts), 0)
 		} else {
@@ -99,44 +99,44 @@ func (l *Lanes) Finished(height uint64) {
 		}
 	}
 
-	t.Rushing = int(k.lately) > world.AmountIn(toBeDue+within, road)/5
+	sess.Rushing = int(k.lately) > world.AmountIn(toBeDue+within, sharedRate)/5
 
 	// The registry may have under way what it finishes in the time that a claim may take, and a little more with which to grow.
-	room := int(k.lately) + road/6
-	late := len(k.backlog) > 0 && t.Reached(k.backlog[0].at+within)
+	room := int(k.lately) + sharedRate/6
+	late := len(k.backlog) > 0 && sess.Reached(k.backlog[0].at+within)
 	if !late {
 		room = max(room, min(k.trusted, usual))
 	}
 	// While all is well, what is not yet due counts as if the log took its usual time. So the lanes flow on through a change of leader.
-	k.allowed = min(float64(max(room-k.cost, 0))/float64(world.AmountIn(toBeDue, road)+1), 1)
-	if wary := late || k.trusted < road; wary && k.cost+l.undecidedCost() >= room {
+	k.allowed = min(float64(max(room-k.cost, 0))/float64(world.AmountIn(toBeDue, sharedRate)+1), 1)
+	if wary := late || k.trusted < sharedRate; wary && k.cost+l.undecidedCost() >= room {
 		k.allowed = 0
 	}
 	// A few claims that are late show nothing about this operator.
-	if l.isJammed() || k.cost > road/12 && t.Now > k.backlog[0].at+max(within, 2*t.FinishWithin) {
-		k.swampedUntil = t.Now + t.FetchAfter
+	if l.isJammed() || k.cost > sharedRate/12 && sess.Now > k.backlog[0].at+max(within, 2*sess.FinishWithin) {
+		k.swampedUntil = sess.Now + sess.FetchAfter
 	}
 	if late || l.feedsAreBehind() {
-		k.strainedUntil = t.Now + t.FetchAfter
+		k.strainedUntil = sess.Now + sess.FetchAfter
 	}
 }
 
 // slowedRate returns the rate that the brake leaves a lane of claims, which gets some part of what is allowed.
 func (l *Lanes) slowedRate(part float64) int {
-	return max(int(float64(Claims.Rate(l.term.Roster.Rules))*max(part*l.brake.allowed, leastAllowed)), 1)
+	return max(int(float64(Claims.Rate(l.session.Roster.Rules))*max(part*l.brake.allowed, leastAllowed)), 1)
 }
 
 // isBraked reports whether this seat's next bundle of claims must wait for the brake.
 func (l *Lanes) isBraked() bool {
 	k := &l.brake
-	return k.allowed < 1 && !l.term.Reached(k.pace.Next(0))
+	return k.allowed < 1 && !l.session.Reached(k.pace.Next(0))
 }
 
 // Allowed returns the cost of claims that the brake lets this seat bundle in a second.
 func (l *Lanes) Allowed() int { return l.slowedRate(1) }
 
 // Strained reports whether this seat's claims are being held back by more than its lane's rate.
-func (l *Lanes) Strained() bool { return l.term.Now < l.brake.strainedUntil }
+func (l *Lanes) Strained() bool { return l.session.Now < l.brake.strainedUntil }
 
 // Swamped reports whether this operator is so far behind that a claim would do better at another seat.
-func (l *Lanes) Swamped() bool { return l.term.Now < l.brake.swampedUntil }
+func (l *Lanes) Swamped() bool { return l.session.Now < l.brake.swampedUntil }

@@ -22,7 +22,7 @@ func (r *rig) finishLate(took, span time.Duration) (least int) {
 
 func TestLatenessThatLiarsCanCauseBrakesNoLane(t *testing.T) {
 	r := newRig(t)
-	r.Pulse(5, &wire.Pulse{Hindered: true})
+	r.HearHeartbeat(5, &wire.Heartbeat{Hindered: true})
 	if least := r.finishLate(2500*ms, 10*time.Second); least < r.Roster.Rules.ClaimBytes {
 		t.Errorf("while a peer waited for copies, the lane was held to %d", least)
 	}

@@ -44,38 +44,38 @@ type unacknowledged struct {
 
 // widest returns the window with which a feed holds nothing back, even while the lane is full and copies flow beside it.
 func (l *Lanes) widest(f *feed) int {
-	t := l.term
-	return world.AmountIn(t.FetchAfter+cmp.Or(f.trips.distance, t.FetchAfter), Claims.Rate(t.Roster.Rules))
+	sess := l.session
+	return world.AmountIn(sess.FetchAfter+cmp.Or(f.trips.distance, sess.FetchAfter), Claims.Rate(sess.Roster.Rules))
 }
 
 // narrowest returns the least window, by which any window also grows in a round.
 func (l *Lanes) narrowest() int {
-	return max(world.AmountIn(l.term.BundleEvery/2, Claims.Rate(l.term.Roster.Rules)), 1)
+	return max(world.AmountIn(l.session.BundleEvery/2, Claims.Rate(l.session.Roster.Rules)), 1)
 }
 
 // mayFeed reports whether a peer's window has room. A bundle or its acknowledgement may have been lost, so none is awaited
 // for longer than LaneQueue. The peer may as well have paused, so the window then begins again from the least.
 func (l *Lanes) mayFeed(peer int) bool {
-	t, f := l.term, &l.feeds[peer]
+	sess, f := l.session, &l.feeds[peer]
 	for f.inFlight >= cmp.Or(f.window, l.widest(f)) {
-		if !t.Reached(f.flight[0].sent + t.LaneQueue) {
+		if !sess.Reached(f.flight[0].sent + sess.LaneQueue) {
 			return false
 		}
 		f.land(1)
 		f.window = l.narrowest()
 	}
-	return t.Reached(f.pace.Next(t.BundleEvery))
+	return sess.Reached(f.pace.Next(sess.BundleEvery))
 }
 
 // fed notes that a peer has been sent a bundle of claims, or a copy of one.
 func (l *Lanes) fed(peer int, b *Bundle) {
-	t, f := l.term, &l.feeds[peer]
-	for len(f.flight) > 0 && f.flight[0].sent+2*t.LaneQueue < t.Now {
+	sess, f := l.session, &l.feeds[peer]
+	for len(f.flight) > 0 && f.flight[0].sent+2*sess.LaneQueue < sess.Now {
 		f.land(1)
 	}
-	spread := (f.trips.distance + t.QueueAim/4) * time.Duration(b.Cost()) / time.Duration(cmp.Or(f.window, l.widest(f)))
-	f.pace.Spend(t.Now, min(spread, f.trips.distance+t.FetchAfter))
-	f.flight, f.inFlight = append(f.flight, unacknowledged{b, t.Clock(), b.fedTo.Has(peer)}), f.inFlight+b.Cost()
+	spread := (f.trips.distance + sess.QueueAim/4) * time.Duration(b.Cost()) / time.Duration(cmp.Or(f.window, l.widest(f)))
+	f.pace.Spend(sess.Now, min(spread, f.trips.distance+sess.FetchAfter))
+	f.flight, f.inFlight = append(f.flight, unacknowledged{b, sess.Clock(), b.fedTo.Has(peer)}), f.inFlight+b.Cost()
 	b.fedTo = b.fedTo.With(peer)
 }
 
@@ -92,22 +92,22 @@ func (f *feed) land(count int) (cost int) {
 //
 // The round trip is timed between the sockets. A busy loop at either end makes no vote late on the link, and must not narrow the window.
 func (l *Lanes) Got(peer int, m *wire.Got) {
-	t, f := l.term, &l.feeds[peer]
+	sess, f := l.session, &l.feeds[peer]
 	at := slices.IndexFunc(f.flight, func(b unacknowledged) bool { return b.key == m.Key })
 	if at < 0 {
 		return
 	}
 	// This may answer an earlier sending of the bundle (Karn and Partridge, 1987). The peer would then seem near, and its true distance would
 	// pass for a queue for minutes. So a bundle that was sent again never sets the distance.
-	took := max(t.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1)
+	took := max(sess.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1)
 	if !f.flight[at].again || f.trips.distance > 0 && took >= f.trips.distance {
-		f.trips.add(t.Now, took)
+		f.trips.add(sess.Now, took)
 	}
-	window, queue, aim := cmp.Or(f.window, l.widest(f)), f.trips.queue(), t.QueueAim/2
+	window, queue, aim := cmp.Or(f.window, l.widest(f)), f.trips.queue(), sess.QueueAim/2
 	if queue > aim {
-		f.queuedAt = t.Now
+		f.queuedAt = sess.Now
 	}
-	if queue > t.QueueAim { // Room that was never used would put the effect off for rounds.
+	if queue > sess.QueueAim { // Room that was never used would put the effect off for rounds.
 		window = min(window, f.inFlight)
 	}
 	// In one round the window moves to what would have left the queue at its aim, and grows by its least size besides. That
@@ -115,7 +115,7 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	least := l.narrowest()
 	haste := min(float64(f.trips.distance+aim)/float64(max(f.trips.distance+queue, 1)), 2)
 	// With next to no queue it doubles instead, so that a link which has mended is soon used again.
-	if landed := f.land(at + 1); queue < aim/3 && t.Now > f.queuedAt+f.trips.distance+t.QueueAim {
+	if landed := f.land(at + 1); queue < aim/3 && sess.Now > f.queuedAt+f.trips.distance+sess.QueueAim {
 		window, f.pace = window+landed, world.Pace{}
 	} else {
 		window += int(float64(min(landed, window)) * (haste - 1 + float64(least)/float64(window)))
@@ -133,36 +133,36 @@ func (l *Lanes) giveUp(peer int, key wire.BundleKey) {
 
 // isOverdue reports whether a bundle should have been acknowledged by now, even after a lost packet.
 func (l *Lanes) isOverdue(f *feed, u unacknowledged) bool {
-	return l.term.Now > u.sent+f.trips.distance+l.term.FetchAfter
+	return l.session.Now > u.sent+f.trips.distance+l.session.FetchAfter
 }
 
 // acknowledge notes that a bundle, or a copy, has come from a peer.
 func (l *Lanes) acknowledge(peer int, m *wire.Bundle) {
 	if classOf(m) == Claims {
 		f := &l.feeds[peer]
-		f.got, f.gotAt = &wire.Got{Key: m.Key()}, l.term.Came()
+		f.got, f.gotAt = &wire.Got{Key: m.Key()}, l.session.Came()
 	}
 }
 
-// serveFeeds acknowledges what has come, and sends each peer what its window has room for. Copies go first, since the peer's fold waits for those.
+// serveFeeds acknowledges what has come, and sends each peer what its window has room for. Copies go first, since the peer's executor waits for those.
 //
 // A bundle that has long waited for receipts is passed over, or a peer that had fallen behind would get every bundle too late for its receipt
 // to count. So is one that the peer's checkpoint has left behind.
 func (l *Lanes) serveFeeds() {
-	t := l.term
-	for peer := range int(t.Size) {
+	sess := l.session
+	for peer := range int(sess.Size) {
 		f := &l.feeds[peer]
-		if f.got != nil && t.Reached(f.nextGot) {
-			f.got.Held = uint16(min((t.Clock() - f.gotAt).Milliseconds(), math.MaxUint16))
-			t.Send(world.One(peer), f.got)
-			f.got, f.nextGot = nil, t.Now+t.BundleEvery*3/2
+		if f.got != nil && sess.Reached(f.nextGot) {
+			f.got.Held = uint16(min((sess.Clock() - f.gotAt).Milliseconds(), math.MaxUint16))
+			sess.Send(world.One(peer), f.got)
+			f.got, f.nextGot = nil, sess.Now+sess.BundleEvery*3/2
 		}
 		f.waiting = slices.DeleteFunc(f.waiting, func(b unsent) bool {
-			stale := t.Now > b.since+2*t.LaneQueue && !b.allAssured()
+			stale := sess.Now > b.since+2*sess.LaneQueue && !b.allAssured()
 			needless := b.dropped || b.allDue() && b.until <= f.settled
-			return stale || needless || !t.Live.Has(peer)
+			return stale || needless || !sess.Live.Has(peer)
 		})
-		for len(l.wanted[peer]) > 0 && l.mayFeed(peer) && t.MayHelp(peer) {
+		for len(l.wanted[peer]) > 0 && l.mayFeed(peer) && sess.MayHelp(peer) {
 			l.serveCopy(peer)
 		}
 		for len(f.waiting) > 0 && l.mayFeed(peer) {
@@ -176,9 +176,9 @@ func (l *Lanes) serveFeeds() {
 
 func (l *Lanes) deal(peer int, b *Bundle) {
 	if l.owesWhole(peer, b.Seat) {
-		l.term.Send(world.One(peer), b.Bundle)
+		l.session.Send(world.One(peer), b.Bundle)
 	} else {
-		l.term.Deal(world.One(peer), b.Bundle)
+		l.session.Deal(world.One(peer), b.Bundle)
 	}
 }
 
@@ -194,5 +194,5 @@ func (l *Lanes) isOnItsWay(peer int, b *Bundle) bool {
 	justSent := func(u unacknowledged) bool {
 		return u.Bundle == b && !l.isOverdue(f, u)
 	}
-	return at >= 0 || b.Seat == l.term.Self && slices.ContainsFunc(f.flight, justSent)
+	return at >= 0 || b.Seat == l.session.Self && slices.ContainsFunc(f.flight, justSent)
 }

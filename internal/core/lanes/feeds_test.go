@@ -113,7 +113,7 @@ func TestALostPacketIsNoQueueAndAnOldQueueIsForgotten(t *testing.T) {
 func TestLiarsCannotMakeAnOperatorWaitForTheirBundles(t *testing.T) {
 	r := newRig(t)
 	for peer := range roster.Set(0b111_1110).Seats() {
-		r.Pulse(peer, &wire.Pulse{Jammed: r.Size.All()})
+		r.HearHeartbeat(peer, &wire.Heartbeat{Jammed: r.Size.All()})
 	}
 	r.Need(wire.BundleKey{Seat: 1, Count: 1}, wire.All(1), world.One(9))
 	if r.Tick(0); r.Counters.Fetches != 1 {

@@ -25,16 +25,16 @@ func (g *gauge) queue() time.Duration { return max(min(g.took[0], g.took[1])-g.d
 // Queue returns how long this seat's bundles have lately waited on their way to nine receipts. One that was last seen long
 // ago has probably drained.
 func (l *Lanes) Queue() time.Duration {
-	if l.term.Now > l.ninth.readAt+l.term.Patience {
+	if l.session.Now > l.ninth.readAt+l.session.Patience {
 		return 0
 	}
 	return l.ninth.queue()
 }
 
 // beyondEarth returns by how much nine receipts take longer, with no queue, than the longest round trip on earth. The limits allow for that much.
-func (l *Lanes) beyondEarth() time.Duration { return max(l.ninth.distance-l.term.FetchAfter, 0) }
+func (l *Lanes) beyondEarth() time.Duration { return max(l.ninth.distance-l.session.FetchAfter, 0) }
 
 // Carriage returns how long nine receipts for one of this seat's bundles may take while all is well.
 func (l *Lanes) Carriage() time.Duration {
-	return l.term.FetchAfter + l.beyondEarth() + l.term.QueueAim
+	return l.session.FetchAfter + l.beyondEarth() + l.session.QueueAim
 }

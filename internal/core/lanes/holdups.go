@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// holdups is what an operator knows of the feeds that are behind: which of its own the desk must wait for, and whether those of its
+// holdups is what an operator knows of the feeds that are behind: which of its own the admission controller must wait for, and whether those of its
 // peers are held up by its link. A liar can always let its own feed fall behind, so a feed counts only as far as a quorum needs it.
 type holdups struct {
 	// gauges time each peer's receipts for this seat's bundles, and ninth the ninth of each bundle. Liars can make that sooner, but no later
@@ -16,9 +16,9 @@ type holdups struct {
 	gauges [roster.MaxSeats]gauge
 	ninth  gauge
 	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine. It leaves out any that had
-	// not been sent the bundle. A liar could have it from a fellow, and so stay among the quickest while its feed held the desk up.
+	// not been sent the bundle. A liar could have it from a fellow, and so stay among the quickest while its feed held the admission controller up.
 	quickest roster.Set
-	// doubting is the time for which the desk has waited on account of doubts, of which it last did at doubtedAt.
+	// doubting is the time for which the admission controller has waited on account of doubts, of which it last did at doubtedAt.
 	doubting  world.Pace
 	doubtedAt time.Duration
 	// jammed holds the peers that say that their bundles are held up on the way here.
@@ -26,24 +26,24 @@ type holdups struct {
 }
 
 // feedsAreBehind reports whether this seat's claims are waiting for a peer's link. More bundles would only wait behind them, whereas claims
-// that stay at the desk take their turns fairly.
+// that stay at the admission controller take their turns fairly.
 //
 // That is so if one of the quickest nine is behind, and receipts are late. A liar is among those only while it is quicker than some
 // honest operator. Liars can also give prompt receipts that mark nothing good, and so leave claims in doubt until a slow operator's come.
 // They can do so until a distant operator's come too, so a doubt counts only once those are overdue.
 func (l *Lanes) feedsAreBehind() bool {
-	t, inDoubt := l.term, false
-	for peer := range t.Live.Seats() {
+	sess, inDoubt := l.session, false
+	for peer := range sess.Live.Seats() {
 		f := &l.feeds[peer]
 		var overdue *Bundle
 		if len(f.flight) > 0 && l.isOverdue(f, f.flight[0]) {
 			overdue = f.flight[0].Bundle
 		}
-		if l.quickest.Has(peer) && (len(f.waiting) > 0 && l.Queue() > t.QueueAim/2 || overdue != nil && !overdue.Carried(t.Size)) {
+		if l.quickest.Has(peer) && (len(f.waiting) > 0 && l.Queue() > sess.QueueAim/2 || overdue != nil && !overdue.Carried(sess.Size)) {
 			return true
 		}
 		for _, b := range f.waiting {
-			inDoubt = inDoubt || t.Now > b.since+l.Carriage() && !b.answered.Has(peer) && b.Carried(t.Size) && b.isInDoubt()
+			inDoubt = inDoubt || sess.Now > b.since+l.Carriage() && !b.answered.Has(peer) && b.Carried(sess.Size) && b.isInDoubt()
 		}
 	}
 	return inDoubt && l.mayAwaitDoubts()
@@ -58,31 +58,31 @@ func (b *Bundle) isInDoubt() bool {
 // A mob can spoil envelopes so that they need a liar's receipt, and the liar can pose as a slow link. So that may cost an eighth of the time at most.
 func (l *Lanes) mayAwaitDoubts() bool {
 	const oneIn, saved = 8, 5 * time.Second
-	t := l.term
-	if t.Now < l.doubting.Next(oneIn*saved) {
+	sess := l.session
+	if sess.Now < l.doubting.Next(oneIn*saved) {
 		return false
 	}
-	l.doubting.Spend(t.Now, oneIn*min(t.Now-l.doubtedAt, t.QueueAim))
-	l.doubtedAt = t.Now
+	l.doubting.Spend(sess.Now, oneIn*min(sess.Now-l.doubtedAt, sess.QueueAim))
+	l.doubtedAt = sess.Now
 	return true
 }
 
-// Jammed returns, for this operator's pulse, the peers on the way to which its bundles meet a longer queue than on the way to most.
+// Jammed returns, for this operator's heartbeat, the peers on the way to which its bundles meet a longer queue than on the way to most.
 // A queue on its own link is not theirs.
 func (l *Lanes) Jammed() (peers roster.Set) {
-	t := l.term
+	sess := l.session
 	var queues [roster.MaxSeats]time.Duration
-	for peer := range t.Live.Seats() {
+	for peer := range sess.Live.Seats() {
 		if f := &l.feeds[peer]; len(f.waiting) > 0 {
-			queues[peer] = max(f.trips.queue(), t.Now-f.waiting[0].since)
-		} else if t.Now < f.trips.readAt+t.Patience {
+			queues[peer] = max(f.trips.queue(), sess.Now-f.waiting[0].since)
+		} else if sess.Now < f.trips.readAt+sess.Patience {
 			queues[peer] = f.trips.queue()
 		}
 	}
 	sorted := queues
-	slices.Sort(sorted[:t.Size])
-	for peer := range t.Live.Seats() {
-		if queues[peer] > sorted[t.Size/2]+t.QueueAim/4 {
+	slices.Sort(sorted[:sess.Size])
+	for peer := range sess.Live.Seats() {
+		if queues[peer] > sorted[sess.Size/2]+sess.QueueAim/4 {
 			peers = peers.With(peer)
 		}
 	}
@@ -91,5 +91,5 @@ func (l *Lanes) Jammed() (peers roster.Set) {
 
 // isJammed reports whether so many peers find this operator's link full that several of them are honest.
 func (l *Lanes) isJammed() bool {
-	return l.jammed.Len() >= max(l.term.Size.Quorum()-2, l.term.Size.OneHonest())
+	return l.jammed.Len() >= max(l.session.Size.Quorum()-2, l.session.Size.OneHonest())
 }

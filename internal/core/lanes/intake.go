@@ -13,17 +13,17 @@ import (
 // meter takes a bundle that has come over the network for the first time. It counts as no more than its seat has paid to send it, so an honest
 // lane never gets ahead. An operator that catches up gets much at once, and so a lane owes no more than LaneQueue beyond its leeway.
 func (l *Lanes) meter(m *wire.Bundle) {
-	t, class, size := l.term, classOf(m), m.Cost()
+	sess, class, size := l.session, classOf(m), m.Cost()
 	for _, r := range m.Updates { // The seat may not have had to check their signatures.
 		size -= wire.UpdateCost(r) - len(r.Bytes())
 	}
-	if intake := &l.roads[class].lanes[m.Seat].intake; intake.Next(t.Places+t.LaneQueue) < t.Now {
-		intake.Spend(t.Now, world.TimeFor(size, class.Rate(t.Roster.Rules)))
+	if intake := &l.sharedRates[class].lanes[m.Seat].intake; intake.Next(sess.Places+sess.LaneQueue) < sess.Now {
+		intake.Spend(sess.Now, world.TimeFor(size, class.Rate(sess.Roster.Rules)))
 	}
 }
 
 // overruns reports whether a bundle's lane is further ahead of its rate than all that its seat may have taken on. The bundle must then be
-// dropped. If it were queued, a desk would rely on it, and liars could keep it there for ever.
+// dropped. If it were queued, an admission controller would rely on it, and liars could keep it there for ever.
 func (l *Lanes) overruns(m *wire.Bundle) bool {
-	return l.term.Now < l.roads[classOf(m)].lanes[m.Seat].intake.Next(l.term.Places)
+	return l.session.Now < l.sharedRates[classOf(m)].lanes[m.Seat].intake.Next(l.session.Places)
 }

@@ -29,7 +29,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) restart(frames ...*signer.Frame) {
-	r.Lanes = New(r.Term, r.Signer, seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0]), nil, 0, 0, frames)
+	r.Lanes = New(r.Session, r.Signer, seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0]), nil, 0, 0, frames)
 }
 
 func (r *rig) send(seat int) *wire.Bundle {
@@ -65,10 +65,10 @@ func TestASeatThatOverrunsItsLaneDelaysOnlyItself(t *testing.T) {
 	}
 }
 
-func TestNoReceiptsWhileTheFoldIsBehind(t *testing.T) {
+func TestNoReceiptsWhileTheExecutorIsBehind(t *testing.T) {
 	r := newRig(t)
 	if r.send(1); len(r.report(r.Behind).Receipts) != 0 || len(r.report(0).Receipts) != 1 {
-		t.Fatal("the receipt should have waited for the fold, and then been given")
+		t.Fatal("the receipt should have waited for the executor, and then been given")
 	}
 }
 
@@ -82,7 +82,7 @@ func TestABundleThatNineHaveStoredGetsItsReceiptWithinTheGrace(t *testing.T) {
 		r.Hear(r.Report(1+peer, stored))
 	}
 	if len(r.report(r.UpdateGrace*r.Behind).Receipts) != 0 || len(r.report(r.Behind).Receipts) != 1 {
-		t.Fatal("the receipt should have waited while the fold was beyond the grace, and then been given")
+		t.Fatal("the receipt should have waited while the executor was beyond the grace, and then been given")
 	}
 }
 
@@ -113,7 +113,7 @@ func TestARestartedSeatSendsNoPricedBundleFromItsLog(t *testing.T) {
 		}
 		r.restart(&signer.Frame{Bundles: []*wire.Bundle{{Seat: r.Self, Priced: rationed, Envelopes: []seal.Envelope{r.envelope}}}})
 		r.report(0)
-		if r.Recap(5); len(r.Sent) > 0 == rationed {
+		if r.Retransmit(5); len(r.Sent) > 0 == rationed {
 			t.Errorf("%d messages are sent for a bundle whose Priced is %v", len(r.Sent), rationed)
 		}
 	}
@@ -171,7 +171,7 @@ func TestAWideLaneCarriesItsRateInFullBundlesOnly(t *testing.T) {
 }
 
 // Twelve seats keep their lanes full, and one sends little.
-func TestAllLanesTogetherKeepToTheRoadAndShareItFairly(t *testing.T) {
+func TestAllLanesTogetherKeepToTheSharedRateAndShareItFairly(t *testing.T) {
 	r := newRig(t)
 	perTurn := slices.Repeat([]seal.Envelope{r.envelope}, world.AmountIn(r.BundleEvery, r.Roster.Rules.ClaimBytes)/r.envelope.Cost())
 	const turns, modest = 60, 12
@@ -191,7 +191,7 @@ func TestAllLanesTogetherKeepToTheRoadAndShareItFairly(t *testing.T) {
 		total += cost
 	}
 	if total < room*9/10 || total > room*11/10 {
-		t.Errorf("the lanes carried %d on a road for %d", total, room)
+		t.Errorf("the lanes carried %d at a shared rate of %d", total, room)
 	}
 	if least, most := slices.Min(served[:modest]), slices.Max(served[:modest]); least < most*9/10 || served[modest] < (turns-2)*r.envelope.Cost() {
 		t.Errorf("the shares were %v", served)
@@ -214,7 +214,7 @@ func TestCopiesAreNotFetchedAtOnceWhenManyLanesAreLate(t *testing.T) {
 	}
 }
 
-func TestALaneThatWasIdleHasSavedUpNoShareOfTheRoad(t *testing.T) {
+func TestALaneThatWasIdleHasSavedUpNoShareOfTheSharedRate(t *testing.T) {
 	r := newRig(t)
 	perTurn := slices.Repeat([]seal.Envelope{r.envelope}, world.AmountIn(r.BundleEvery, r.Roster.Rules.ClaimBytes)/r.envelope.Cost())
 	fill := func(seats, turns int) (served [coretest.Seats]int) {
@@ -236,7 +236,7 @@ func TestALaneThatWasIdleHasSavedUpNoShareOfTheRoad(t *testing.T) {
 	}
 }
 
-func TestCopiesTakeTheirPartOfTheRoad(t *testing.T) {
+func TestCopiesTakeTheirPartOfTheSharedRate(t *testing.T) {
 	r := newRig(t)
 	envelopes := slices.Repeat([]seal.Envelope{r.envelope}, wire.MaxBundle)
 	for left := world.AmountIn(r.LaneQueue/2, Claims.Total(r.Roster)); left > 0; {
@@ -248,7 +248,7 @@ func TestCopiesTakeTheirPartOfTheRoad(t *testing.T) {
 	}
 	r.Tick(0)
 	if r.send(3); len(r.report(0).Receipts) != 0 {
-		t.Fatal("the road had room for a bundle besides the copies")
+		t.Fatal("the shared rate had room for a bundle besides the copies")
 	}
 	if r.Pass(r.BundleEvery); len(r.report(0).Receipts) != 1 {
 		t.Fatal("another lane had to wait until the copies were paid for")

@@ -7,10 +7,10 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// mustBePriced reports whether a bundle gets a receipt only if its key states a price. The fold never sees the bundle, so it takes one with no
+// mustBePriced reports whether a bundle gets a receipt only if its key states a price. The executor never sees the bundle, so it takes one with no
 // price for updates, and would let it past the allowance, the opening time and the draw.
 func (l *Lanes) mustBePriced(m *wire.Bundle) bool {
-	return classOf(m) == Claims && l.term.Roster.Rules.Rationed()
+	return classOf(m) == Claims && l.session.Roster.Rules.Rationed()
 }
 
 // isCut reports whether a priced bundle has an envelope that is not whole, for which the bundle is ignored. Without its commitments a misdealt
@@ -20,7 +20,7 @@ func (l *Lanes) isCut(m *wire.Bundle) bool {
 }
 
 func (l *Lanes) isWhole(m *wire.Bundle) bool {
-	return !slices.ContainsFunc(m.Envelopes, func(e seal.Envelope) bool { return e.Check(l.term.Size) != nil })
+	return !slices.ContainsFunc(m.Envelopes, func(e seal.Envelope) bool { return e.Check(l.session.Size) != nil })
 }
 
 // Unpaid returns the price of this seat's bundles that may yet become due.
@@ -41,6 +41,6 @@ func (l *Lanes) Known(key wire.BundleKey) *Bundle { return l.bundles[key] }
 // Dropped reports whether the log is done with the bundle.
 func (b *Bundle) Dropped() bool { return b.dropped }
 
-// mayHavePaidUnseen reports whether the bundle's lane may have paid for it in a block that this term has not seen. Peers that have forgotten
+// mayHavePaidUnseen reports whether the bundle's lane may have paid for it in a block that this session has not seen. Peers that have forgotten
 // the bundle would give new receipts if they were sent it again, and its seat would pay twice.
 func (b *Bundle) mayHavePaidUnseen() bool { return b.recalled && b.key.Price > 0 }

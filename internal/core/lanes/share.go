@@ -25,23 +25,23 @@ func (f *flow) add(now time.Duration, cost int) {
 
 // share returns the rate at which this operator serves a lane of claims.
 //
-// Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once the road is
-// three quarters full, or claims are late, no lane gets much more than the fifth busiest, for one of those five is honest. It gets half
+// Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once the shared rate
+// is three quarters used, or claims are late, no lane gets much more than the fifth busiest, for one of those five is honest. It gets half
 // of what the brake allows all the same, or a few busy seats could hold each other down.
 func (l *Lanes) share() int {
-	t := l.term
+	sess := l.session
 	var flows [roster.MaxSeats]int
 	total := 0
 	for seat := range flows {
-		f := &l.roads[Claims].lanes[seat].flow
-		f.add(t.Now, 0)
+		f := &l.sharedRates[Claims].lanes[seat].flow
+		f.add(sess.Now, 0)
 		flows[seat] = max(f.before, f.cost)
 		total += flows[seat]
 	}
-	rate := Claims.Rate(t.Roster.Rules)
-	if total < Claims.Total(t.Roster)*3/4 && t.Now >= l.brake.lateUntil && l.brake.allowed > 0 {
+	rate := Claims.Rate(sess.Roster.Rules)
+	if total < Claims.Total(sess.Roster)*3/4 && sess.Now >= l.brake.lateUntil && l.brake.allowed > 0 {
 		return rate
 	}
 	slices.Sort(flows[:])
-	return min(max(flows[len(flows)-t.Size.OneHonest()]*5/4, l.slowedRate(0.5)), rate)
+	return min(max(flows[len(flows)-sess.Size.OneHonest()]*5/4, l.slowedRate(0.5)), rate)
 }

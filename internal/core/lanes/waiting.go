@@ -8,7 +8,7 @@ import (
 )
 
 // A draw's window that protocol 4 has adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
-// one of the five dropped its bundle with the epoch, the window could never be opened, and the fold would stop for good.
+// one of the five dropped its bundle with the epoch, the window could never be opened, and the executor would stop for good.
 
 // Retain takes back, from the frames of any epoch, the bundles that wait for a draw.
 func (l *Lanes) Retain(frames []*signer.Frame) {
@@ -19,8 +19,8 @@ func (l *Lanes) Retain(frames []*signer.Frame) {
 	}
 }
 
-// retain takes a bundle of an earlier term, if it waits for a draw. It gets no new receipt, since it has been paid for. If the
-// operator had promised to keep it, that holds for as long as the fold counts the operator among its holders.
+// retain takes a bundle of an earlier session, if it waits for a draw. It gets no new receipt, since it has been paid for. If the
+// operator had promised to keep it, that holds for as long as the executor counts the operator among its holders.
 func (l *Lanes) retain(hand *Hand, promised *promise) {
 	b := l.bundles[hand.Key()]
 	if b == nil || !b.Waits || b.own != nil {
@@ -35,7 +35,7 @@ func (l *Lanes) retain(hand *Hand, promised *promise) {
 	}
 }
 
-// Lost returns a waiting bundle that the fold counts this operator as holding, and that its disk no longer has, or nil.
+// Lost returns a waiting bundle that the executor counts this operator as holding, and that its disk no longer has, or nil.
 func (l *Lanes) Lost(counted func(wire.BundleKey) bool) *Bundle {
 	for _, b := range l.all {
 		if b.Waits && b.own == nil && counted(b.key) {

@@ -24,17 +24,17 @@ type demands struct {
 
 // demandWhole takes the seat of a lane that has brought a misdealt envelope.
 func (l *Lanes) demandWhole(seat int) {
-	t := l.term
-	if t.Now >= l.demands.until[seat] {
-		l.demands.from[seat] = t.Now + t.Patience/2
+	sess := l.session
+	if sess.Now >= l.demands.until[seat] {
+		l.demands.from[seat] = sess.Now + sess.Patience/2
 	}
-	l.demands.until[seat] = t.Now + wholeFor
+	l.demands.until[seat] = sess.Now + wholeFor
 }
 
-// Whole returns the lanes from which this operator wants whole envelopes, for its pulse.
+// Whole returns the lanes from which this operator wants whole envelopes, for its heartbeat.
 func (l *Lanes) Whole() (seats roster.Set) {
 	for seat, until := range l.demands.until {
-		if l.term.Now < until {
+		if l.session.Now < until {
 			seats = seats.With(seat)
 		}
 	}
@@ -48,7 +48,7 @@ func (l *Lanes) demanding(seat int) (count int) {
 			count++
 		}
 	}
-	if l.term.Now < l.demands.until[seat] {
+	if l.session.Now < l.demands.until[seat] {
 		count++
 	}
 	return count
@@ -57,7 +57,7 @@ func (l *Lanes) demanding(seat int) (count int) {
 // owesWhole reports whether a peer is to be sent whole envelopes from a lane. They are twice the size of slips, and liars
 // could demand them for nothing. So five must ask, of whom one is honest.
 func (l *Lanes) owesWhole(peer, seat int) bool {
-	return l.demands.ofPeers[peer].Has(seat) && l.demanding(seat) >= l.term.Size.OneHonest()
+	return l.demands.ofPeers[peer].Has(seat) && l.demanding(seat) >= l.session.Size.OneHonest()
 }
 
 // copyFor returns a bundle in the form that a peer is owed, as far as this operator has that.
@@ -73,20 +73,20 @@ func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
 func (l *Lanes) spurns(m *wire.Bundle) bool { return l.spurnsAfter(m, 0) }
 
 func (l *Lanes) spurnsAfter(m *wire.Bundle, grace time.Duration) bool {
-	now := l.term.Now
+	now := l.session.Now
 	inForce := now >= l.demands.from[m.Seat]+grace && now < l.demands.until[m.Seat]
-	return inForce && l.demanding(m.Seat) >= l.term.Size.Quorum() && !l.isWhole(m)
+	return inForce && l.demanding(m.Seat) >= l.session.Size.Quorum() && !l.isWhole(m)
 }
 
 // spurnsCopy is spurns for a copy. The holders have nothing better of a bundle that they took before their own demands began.
-func (l *Lanes) spurnsCopy(m *wire.Bundle) bool { return l.spurnsAfter(m, l.term.Patience/2) }
+func (l *Lanes) spurnsCopy(m *wire.Bundle) bool { return l.spurnsAfter(m, l.session.Patience/2) }
 
 // sheds reports whether a bundle that waits for its receipt must be dropped, since it would be spurned if it came now. A liar
 // could otherwise keep a queue of misdealt slips, which would hold up every block for seconds more.
 func (l *Lanes) sheds(b *Bundle) bool {
-	if !b.cut || b.Seat == l.term.Self || !l.spurns(b.Hand.Bundle) {
+	if !b.cut || b.Seat == l.session.Self || !l.spurns(b.Hand.Bundle) {
 		return false
 	}
-	l.term.Missed, b.Hand.dealt = l.term.Missed.With(b.Seat), false
+	l.session.Missed, b.Hand.dealt = l.session.Missed.With(b.Seat), false
 	return true
 }

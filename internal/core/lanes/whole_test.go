@@ -36,7 +36,7 @@ func (r *rig) fetchFromAMisdealersLane(holders, haveWhole roster.Set) *wire.Bund
 // demandAlong has some peers ask for whole envelopes from a lane.
 func (r *rig) demandAlong(lane int, peers roster.Set) {
 	for peer := range peers.Seats() {
-		r.Pulse(peer, &wire.Pulse{Whole: world.One(lane)})
+		r.HearHeartbeat(peer, &wire.Heartbeat{Whole: world.One(lane)})
 	}
 }
 

@@ -19,7 +19,7 @@ func TestTheDefaultsPassAndNoneMayBeLeftOut(t *testing.T) {
 	}
 }
 
-func TestALanesQueueMustHoldADesksRoomTwice(t *testing.T) {
+func TestALanesQueueMustHoldAnAdmissionControllersRoomTwice(t *testing.T) {
 	for over, passes := range map[time.Duration]bool{0: true, 1: false} {
 		l := Default()
 		if l.Room = l.LaneQueue/2 + over; (l.Check() == nil) != passes {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/core/coretest"
-	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/parallel"
@@ -95,7 +95,7 @@ func (c *echoChamber) claims(count int, label func(int) string) ([]seal.Envelope
 	return envelopes, records
 }
 
-// A crowd is the clients of the operator's own desk.
+// A crowd is the clients of the operator's own admission controller.
 type crowd struct {
 	c       *echoChamber
 	waiting int
@@ -103,7 +103,7 @@ type crowd struct {
 
 type claimant struct{ *crowd }
 
-func (w *claimant) Source() desk.Source { return w }
+func (w *claimant) Source() admission.Source { return w }
 
 func (w *claimant) Send(m wire.Message) {
 	if _, certified := m.(*wire.Outcome); !certified && w.c.flaw == (flaw{}) {

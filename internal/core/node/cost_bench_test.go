@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/core/coretest"
-	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/misdeal"
 	"github.com/ark-registry/ark/internal/parallel"
@@ -104,7 +104,7 @@ func (w *crowd) hedge(k kindOfWrite, envelopes []seal.Envelope) {
 		c.after(time.Duration(i)*time.Second/time.Duration(k.rate)+late, func() {
 			var hashed []*seal.Hashed
 			c.aside(func() { hashed = seal.Hash(envelopes[i]) })
-			c.turn(func() { c.node.SubmitHashed(desk.Hedging{Client: client}, hashed, nil) })
+			c.turn(func() { c.node.SubmitHashed(admission.Hedging{Client: client}, hashed, nil) })
 		})
 	}
 }
@@ -148,7 +148,7 @@ var importedOwner = record.Sole(ledgertest.Owner.Public())
 
 // importedRecord has a signature of zeros, which nobody checks again.
 func importedRecord(i int) *record.Record {
-	return must(record.Content{Name: ledgertest.Name(i), Version: 1, Owner: importedOwner}.With([]record.Share{{}}))
+	return must(record.Content{Name: ledgertest.Name(i), Version: 1, Owner: importedOwner}.With([]record.OwnerSignature{{}}))
 }
 
 // A madeWrite is an update, or a claim with the shares of the first seats.

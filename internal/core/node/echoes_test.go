@@ -57,7 +57,7 @@ func echoChamberOf(b *testing.B, rig *coretest.Rig, opening roster.Opening) *ech
 	intact := func() bool { return true }
 	c.node = must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits, Curves: r.Curves, Clock: clock, Intact: intact}, c))
 	b.Cleanup(func() { c.node.Close(); fs.Close() })
-	c.runUntil(func() bool { return c.node.term != nil && c.node.snapshot.Checkpoint.Number > 0 })
+	c.runUntil(func() bool { return c.node.session != nil && c.node.snapshot.Checkpoint.Number > 0 })
 	return c
 }
 
@@ -145,10 +145,10 @@ func (c *echoChamber) deliver(from int, m wire.Message) {
 
 func (c *echoChamber) echo(peer int, m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Pulse:
-		pulse := *m
-		pulse.Headers, pulse.Missed, pulse.Recaps = nil, 0, m.Missed
-		return &pulse
+	case *wire.Heartbeat:
+		heartbeat := *m
+		heartbeat.Headers, heartbeat.Missed, heartbeat.Retransmissions = nil, 0, m.Missed
+		return &heartbeat
 	case *wire.Progress:
 		return m
 	case *wire.Batch:
@@ -185,7 +185,7 @@ func (c *echoChamber) echo(peer int, m wire.Message) wire.Message {
 func (c *echoChamber) signAs(peer int, b *wire.Batch) *wire.Batch {
 	header := *b.Header
 	header.Seat = peer
-	return wire.NewBatch(c.rig.Verifier.ID(), c.rig.Keys[peer], header, b.Entries, b.Early...)
+	return wire.NewBatch(c.rig.Verifier.ID(), c.rig.Keys[peer], header, b.Entries, b.FastPath...)
 }
 
 func (c *echoChamber) openerOf(seat int) *seal.Opener {

@@ -10,7 +10,7 @@ import (
 // loseMemory is for an operator that has found out that its key has said more than its disk holds.
 func (n *Node) loseMemory(why string) {
 	n.world.Log.Warn(why + "; it will rejoin once it has caught up")
-	if n.term != nil { // The state at its checkpoint has been used up, and its fold may be about to change the ledger.
+	if n.session != nil { // The state at its checkpoint has been used up, and its executor may be about to change the ledger.
 		n.snapshot = nil
 	}
 	n.end()

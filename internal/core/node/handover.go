@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/trust"
@@ -37,8 +37,8 @@ type arrival struct {
 // noteHandover takes a frame that is durable.
 func (n *Node) noteHandover(f *signer.Frame) {
 	h := &n.handover
-	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 && fold.Hash(f.Snapshot) != h.State {
-		*h = handover{End: trust.End{Roster: f.Roster, Scope: f.Scope, Number: fold.NumberOf(f.Snapshot), State: fold.Hash(f.Snapshot)}}
+	if f.Snapshot != nil && !f.Lost && executor.RosterOf(f.Snapshot) == f.Roster+1 && executor.Hash(f.Snapshot) != h.State {
+		*h = handover{End: trust.End{Roster: f.Roster, Scope: f.Scope, Number: executor.NumberOf(f.Snapshot), State: executor.Hash(f.Snapshot)}}
 	}
 	if f.Batch == nil || !h.IsOf(f.Roster, f.Scope) {
 		return
@@ -63,10 +63,10 @@ func (n *Node) handsOver() bool {
 	return k.Certificate != nil && trust.SignedUnder(k) < n.state.Epoch.Roster
 }
 
-// forgetOutgoingPeer is for a state that the operator has just reached. If a roster takes over there, its last pulses may be the outgoing key's.
+// forgetOutgoingPeer is for a state that the operator has just reached. If a roster takes over there, its last heartbeats may be the outgoing key's.
 func (n *Node) forgetOutgoingPeer() {
 	if n.handsOver() {
-		n.peers.ForgetPulses()
+		n.peers.ForgetHeartbeats()
 	}
 }
 
@@ -106,10 +106,10 @@ func (n *Node) awaitsTrueEnd() bool { return n.gathering && n.arrival.told }
 
 func (n *Node) peersAtOwnOutset() int {
 	outset := n.outset()
-	return n.peers.Where(func(p *wire.Pulse) bool { return p.Outset == outset }).Len()
+	return n.peers.Where(func(p *wire.Heartbeat) bool { return p.Outset == outset }).Len()
 }
 
-// isSureOfOutset reports whether an operator that has no term may tell its peers that it stands where its epoch begins. They count on
+// isSureOfOutset reports whether an operator that has no session may tell its peers that it stands where its epoch begins. They count on
 // that, so it must have been admitted there: one whose disk is empty or old may have signed another end, and not know it.
 func (n *Node) isSureOfOutset() bool {
 	if n.state == nil || n.snapshot == nil || !n.handsOver() {

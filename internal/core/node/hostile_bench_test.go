@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -16,7 +16,7 @@ import (
 // A flaw is how a kind of claim differs from a good one of a claimant whom the operator knows.
 type flaw struct{ newPoint, forged, spoilt, copied bool }
 
-// BenchmarkKindsOfClaim fills the default road with one kind at a time. The operator has one core meanwhile, so its two times add up to
+// BenchmarkKindsOfClaim uses up the default shared rate with one kind at a time. The operator has one core meanwhile, so its two times add up to
 // all that it spends, but for sockets and the garbage collector.
 func BenchmarkKindsOfClaim(b *testing.B) {
 	const count, rate, originals = 56_000, 28_000, 1000
@@ -64,10 +64,10 @@ func (c *echoChamber) seal(sealer *seal.Sealer, claim record.Content) (seal.Enve
 
 type refused struct{ count int }
 
-func (r *refused) Source() desk.Source { return r }
-func (r *refused) Send(wire.Message)   { r.count++ }
+func (r *refused) Source() admission.Source { return r }
+func (r *refused) Send(wire.Message)        { r.count++ }
 
-// BenchmarkRefusals brings a desk whose room is full one claim at a time.
+// BenchmarkRefusals brings an admission controller whose room is full one claim at a time.
 func BenchmarkRefusals(b *testing.B) {
 	const count, filling = 60_000, 10_000
 	for b.Loop() {

@@ -10,7 +10,7 @@ import (
 
 // No part imports one that comes after it, and none can reach a socket or a file of its own accord.
 func TestImports(t *testing.T) {
-	parts := []string{"limits", "world", "ballot", "signer", "peers", "lanes", "order", "epoch", "fold", "early", "desk", "node"}
+	parts := []string{"limits", "world", "ballot", "signer", "peers", "lanes", "order", "epoch", "executor", "fastpath", "notifier", "admission", "node"}
 	for i, part := range parts {
 		pkg, err := build.ImportDir(filepath.Join("..", part), 0)
 		if err != nil {

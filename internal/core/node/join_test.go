@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
@@ -38,16 +38,16 @@ func atAHandover(t *testing.T, log *slog.Logger) (_ *Node, follow func()) {
 	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: log, Limits: r.Limits}, stillEnv{}))
 	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
 	end.Certificate = r.Quorum(end.Entry())
-	n.snapshot, n.state = &wire.Snapshot{Checkpoint: end}, &fold.State{Epoch: epoch.Epoch{Number: 5, Roster: 2}}
+	n.snapshot, n.state = &wire.Snapshot{Checkpoint: end}, &executor.State{Epoch: epoch.Epoch{Number: 5, Roster: 2}}
 	n.trust, n.nonce = proven, [16]byte{}
 	n.reconsider()
 	return n, func() {
 		change := must(must(r.Roster.Amend(r.Roster.Rules)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
-		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.FastPathEntry(change))}))
 	}
 }
 
-// Another goroutine may follow a change in the middle of a turn. The pulses that the operator holds may then be the outgoing key's, and
+// Another goroutine may follow a change in the middle of a turn. The heartbeats that the operator holds may then be the outgoing key's, and
 // must not count towards the eight peers for which it waits.
 func TestAnOperatorJoinsNoRosterBeforeItHasReconsidered(t *testing.T) {
 	n, follow := atAHandover(t, slog.New(slog.DiscardHandler))
@@ -66,7 +66,7 @@ func TestAnOperatorSaysOnceThatItWaitsForItsPeersInANewEpoch(t *testing.T) {
 	n, follow := atAHandover(t, slog.New(slog.NewTextHandler(&log, nil)))
 	follow()
 	n.reconsider()
-	n.join() // as it does when its term ends
+	n.join() // as it does when its session ends
 	for range 3 {
 		n.reconsider()
 		n.resume()
@@ -84,7 +84,7 @@ func TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint(t *testing.T) {
 	key, successor := record.GenerateKey(), r.Roster.Operators[0]
 	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
 	change := must(must(r.Roster.Replace(0, successor)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
-	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.FastPathEntry(change))}))
 	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
 	end.Certificate, n.handover = r.Quorum(end.Entry()), handover{End: trust.End{Roster: 1, Number: 5, Digest: end.Digest()}}
 
@@ -108,7 +108,7 @@ func TestAHandoverUnderARivalStopsNoStatementUnderTheTrueRoster(t *testing.T) {
 	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits}, stillEnv{}))
 	follow := func(next record.Content) {
 		change := must(next.Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
-		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.FastPathEntry(change))}))
 		n.reconsider()
 	}
 	follow(must(r.Roster.Amend(r.Roster.Rules)))

@@ -27,7 +27,7 @@ func (n *Node) openerFor(current *roster.Roster) *seal.Opener {
 func (n *Node) Spoilt(all []*seal.Hashed) []bool {
 	o, spoilt := n.opener.Load(), make([]bool, len(all))
 	if o == nil || o.roster.Version() != n.world.Verifier.Roster().Version() {
-		return spoilt // The desk has a better answer, as it has for an envelope of another roster.
+		return spoilt // The admission controller has a better answer, as it has for an envelope of another roster.
 	}
 	envelopes, identities := make([]seal.Envelope, len(all)), make([]record.Digest, len(all))
 	for i, e := range all {
@@ -40,4 +40,4 @@ func (n *Node) Spoilt(all []*seal.Hashed) []bool {
 }
 
 // Expect makes SubmitHashed quicker, for a moment, for some envelopes.
-func (n *Node) Expect(envelopes []*seal.Hashed) { n.desk.Expect(envelopes) }
+func (n *Node) Expect(envelopes []*seal.Hashed) { n.admission.Expect(envelopes) }

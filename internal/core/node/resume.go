@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -13,14 +13,14 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A resumption is how an operator gets to where it can begin a term. It needs three things:
+// A resumption is how an operator gets to where it can begin a session. It needs three things:
 //
-//   - a recent checkpoint in its ledger, with the fold's state;
+//   - a recent checkpoint in its ledger, with the executor's state;
 //   - a seat in that epoch's roster: see rosters.go;
 //   - to know that it remembers all that it has said in its seat's present life: see memory.go.
 type resumption struct {
 	snapshot   *wire.Snapshot  // of the ledger's checkpoint, or nil
-	state      *fold.State     // the same, decoded, until a term begins from it
+	state      *executor.State // the same, decoded, until a session begins from it
 	frames     []*signer.Frame // as they were found, until then
 	earlier    []*signer.Frame // those of epochs that the signer has left, of which only the bundles that wait for a draw matter
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
@@ -29,7 +29,7 @@ type resumption struct {
 	waitedIn   uint64          // the last epoch of which it has logged that
 
 	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
-	outrun           bool   // that leap was beyond the end of the signer's epoch, and no term has begun since
+	outrun           bool   // that leap was beyond the end of the signer's epoch, and no session has begun since
 
 	newest      *cert.CertifiedCheckpoint // that any peer has shown
 	behindSince time.Duration             // since when the ledger has stood still, short of that one
@@ -43,11 +43,11 @@ type resumption struct {
 // none of its pages. So the operator gives up nothing for an offer until it has them.
 type offer struct {
 	*wire.Snapshot
-	state   *fold.State
+	state   *executor.State
 	fetched bool
 }
 
-// findState finds the fold's state at the ledger's checkpoint among the frames.
+// findState finds the executor's state at the ledger's checkpoint among the frames.
 func (n *Node) findState() {
 	k := n.world.Ledger.Checkpoint()
 	if n.ledgerless = k == nil; n.ledgerless {
@@ -58,8 +58,8 @@ func (n *Node) findState() {
 		candidates = append(candidates, f.Snapshot)
 	}
 	for _, encoded := range candidates {
-		if state, err := fold.Restore(&k.Checkpoint, encoded, n.world.Verifier); err == nil {
-			n.snapshot, n.state = &wire.Snapshot{Checkpoint: k, Fold: encoded}, state
+		if state, err := executor.Restore(&k.Checkpoint, encoded, n.world.Verifier); err == nil {
+			n.snapshot, n.state = &wire.Snapshot{Checkpoint: k, ExecutorState: encoded}, state
 			return
 		}
 	}
@@ -75,8 +75,8 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 	} else if (own == nil || own.Number < n.signer.Checkpoint) && n.knowledge().LogIsDisprovedBy(k) {
 		n.leaveForgery(n.signer.Epoch, k)
 	}
-	if n.term != nil && k.Certificate != nil {
-		n.term.fold.Shown(k)
+	if n.session != nil && k.Certificate != nil {
+		n.session.executor.Shown(k)
 	}
 }
 
@@ -105,7 +105,7 @@ func (n *Node) lag() uint64 {
 	return max(n.newest.Number, n.snapshot.Checkpoint.Number) - n.snapshot.Checkpoint.Number
 }
 
-// wantsSnapshot reports whether the operator should fetch a later checkpoint, rather than fold its way there. Its peers keep
+// wantsSnapshot reports whether the operator should fetch a later checkpoint, rather than execute the blocks that lead there. Its peers keep
 // what that takes for only a few checkpoints, and not beyond the end of an epoch.
 func (n *Node) wantsSnapshot() bool {
 	w, lag := n.world, n.lag()
@@ -117,29 +117,29 @@ func (n *Node) wantsSnapshot() bool {
 		n.behindSince = w.Now
 	}
 	return n.step == resting && n.offer == nil && !n.retired &&
-		(n.term == nil || lag > uint64(w.Kept) || n.leftBehind() || w.Reached(n.behindSince+w.ResumeAfter))
+		(n.session == nil || lag > uint64(w.Kept) || n.leftBehind() || w.Reached(n.behindSince+w.ResumeAfter))
 }
 
-// leftBehind reports whether the operator's peers have gone on to a later epoch than its term, and so no longer help with this one.
+// leftBehind reports whether the operator's peers have gone on to a later epoch than its session, and so no longer help with this one.
 // Liars can keep that epoch from certifying anything, so the word of five is enough, once all that they sent before has had time to come.
 // Peers that have restarted from a later checkpoint cannot help it there either.
 func (n *Node) leftBehind() bool {
 	w, k := n.world, n.newest
-	unable := n.peers.Where(func(p *wire.Pulse) bool { return n.term.joined(p) && p.Keeps > n.term.fold.Drawn() })
+	unable := n.peers.Where(func(p *wire.Heartbeat) bool { return n.session.joined(p) && p.Keeps > n.session.executor.Drawn() })
 	if unable.Len() >= w.Size.OneHonest() && w.Reached(n.behindSince+w.FetchAfter) {
 		return true
 	}
-	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.term.Epoch ||
-		n.peersHaveReached(n.term.Epoch+1) && w.Reached(n.behindSince+w.FetchAfter)
+	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.session.Epoch ||
+		n.peersHaveReached(n.session.Epoch+1) && w.Reached(n.behindSince+w.FetchAfter)
 }
 
 // peersHaveReached reports whether five peers, one of whom is honest, take part in an epoch or a later one.
 func (n *Node) peersHaveReached(epoch uint64) bool {
-	ahead := n.peers.Present() & n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch >= epoch })
+	ahead := n.peers.Present() & n.peers.Where(func(p *wire.Heartbeat) bool { return p.Epoch >= epoch })
 	return ahead.Len() >= n.world.Size.OneHonest()
 }
 
-// resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
+// resume takes the operator a step towards a session, or out of one in which it has fallen too far behind.
 func (n *Node) resume() {
 	w := n.world
 	n.gathering = false
@@ -153,12 +153,12 @@ func (n *Node) resume() {
 		n.offer = nil
 		n.leap(o)
 	}
-	if n.term == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
+	if n.session == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
 		n.join()
 	}
 	if n.wantsSnapshot() && w.Reached(n.nextAsk) {
 		n.nextAsk = w.Now + w.FetchAfter
-		w.Send(w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() })), &wire.WantSnapshot{})
+		w.Send(w.Draw(1, n.peers.Where(func(p *wire.Heartbeat) bool { return p.Checkpoint > n.leastUseful() })), &wire.WantSnapshot{})
 	}
 }
 
@@ -193,7 +193,7 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	if !n.wantsSnapshot() || k.Number < n.leastUseful() || n.mayBeHoarded(k) || w.Ledger.Excludes(k) {
 		return
 	}
-	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
+	state, err := executor.Restore(&k.Checkpoint, m.ExecutorState, w.Verifier)
 	if err != nil || !couldSign(k, state) {
 		return
 	}
@@ -214,7 +214,7 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	if w.Now >= n.waryUntil || k.Certificate == nil || k.Pages <= w.Ledger.Held() || n.newest != nil && k.Number < n.newest.Number {
 		return false
 	}
-	return n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number }).Len() < w.Size.OneHonest()
+	return n.peers.Where(func(p *wire.Heartbeat) bool { return p.Checkpoint > k.Number }).Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The
@@ -225,12 +225,12 @@ func (n *Node) leap(o *offer) {
 		return
 	}
 	after, note := resting, n.signer.Note()
-	if n.term != nil {
+	if n.session != nil {
 		after = stale
 	}
 	n.end()
 	n.stepTo(leaping)
-	n.snapshot, n.state, note.Snapshot = nil, nil, o.Fold
+	n.snapshot, n.state, note.Snapshot = nil, nil, o.ExecutorState
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
 			n.stepTo(after)
@@ -242,7 +242,7 @@ func (n *Node) leap(o *offer) {
 			n.leapt, n.leapFrame = k.Number, note.Serial
 			n.roster.Store(nil)
 			n.forgetOutgoingPeer()
-			n.desk.Survey()
+			n.admission.Survey()
 			n.trimAfterLeap(o.state)
 		})
 	})
@@ -250,7 +250,7 @@ func (n *Node) leap(o *offer) {
 
 // trimAfterLeap gives up the frames before a leap's, if the operator will say no more in their epoch. A log that has lost its end must
 // not look as if the operator could go on there, so the oldest frame that is kept has to be from after an earlier such leap.
-func (n *Node) trimAfterLeap(state *fold.State) {
+func (n *Node) trimAfterLeap(state *executor.State) {
 	switch s := n.signer; {
 	case s.Lost:
 		s.Trim(n.leapt, n.leapFrame)
@@ -263,12 +263,12 @@ func (n *Node) trimAfterLeap(state *fold.State) {
 	}
 }
 
-// join begins a term from the state at the ledger's checkpoint, if the operator may.
+// join begins a session from the state at the ledger's checkpoint, if the operator may.
 func (n *Node) join() {
 	w, e := n.world, &n.state.Epoch
 	current := w.Verifier.RosterAt(e.Roster)
 	switch {
-	case w.Verifier.Roster() != n.judgedBy: // It has advanced within this turn, and the pulses may be a retired key's. The next turn reconsiders.
+	case w.Verifier.Roster() != n.judgedBy: // It has advanced within this turn, and the heartbeats may be a retired key's. The next turn reconsiders.
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
@@ -310,22 +310,22 @@ func (n *Node) join() {
 	}
 }
 
-// helpResume sends a peer what its pulse shows that it lacks: the newer rosters, and a checkpoint to aim for.
-func (n *Node) helpResume(peer int, p *wire.Pulse) {
+// helpResume sends a peer what its heartbeat shows that it lacks: the newer rosters, and a checkpoint to aim for.
+func (n *Node) helpResume(peer int, p *wire.Heartbeat) {
 	w := n.world
 	known := p.Roster
-	if known == w.Verifier.LastRescue() && (n.term == nil || !n.term.joined(p)) { // It may hold the change of that number which the rescue gave up.
+	if known == w.Verifier.LastRescue() && (n.session == nil || !n.session.joined(p)) { // It may hold the change of that number which the rescue gave up.
 		known--
 	}
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		first := wire.FirstRosters(0, changes)
 		w.Help(peer, first, len(first.Changes)*certifiedBytes)
 	}
-	// A peer that seems to be far ahead may have been led there with a retired key. So may one that seems level, and nothing in its pulses
+	// A peer that seems to be far ahead may have been led there with a retired key. So may one that seems level, and nothing in its heartbeats
 	// would show that, so it is sent the checkpoint now and then.
-	const everyPulses = 16
+	const everyHeartbeats = 16
 	apart := func(k *cert.CertifiedCheckpoint) bool {
-		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || trust.SignedUnder(k) > 1 && p.Serial%everyPulses == 0
+		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || trust.SignedUnder(k) > 1 && p.Serial%everyHeartbeats == 0
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && apart(k) && !n.worthless(k) && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)

@@ -30,17 +30,17 @@ type decision struct {
 }
 
 // timeDecision is called for each block as the log decides it.
-func (t *term) timeDecision(height uint64) {
-	if t.log.Voting > 0 {
-		t.Counters.Stages[world.Block].Add(t.log.Voting)
+func (sess *session) timeDecision(height uint64) {
+	if sess.log.Voting > 0 {
+		sess.Counters.Stages[world.Block].Add(sess.log.Voting)
 	}
-	t.decisions = append(t.decisions, decision{height, t.Now})
+	sess.decisions = append(sess.decisions, decision{height, sess.Now})
 }
 
-// timeFold is called after each turn of the fold.
-func (t *term) timeFold() {
-	for len(t.decisions) > 0 && t.decisions[0].height <= t.fold.Finished() {
-		t.Time(world.Fold, t.decisions[0].at)
-		t.decisions = t.decisions[1:]
+// timeExecutor is called after each turn of the executor.
+func (sess *session) timeExecutor() {
+	for len(sess.decisions) > 0 && sess.decisions[0].height <= sess.executor.Finished() {
+		sess.Time(world.Execute, sess.decisions[0].at)
+		sess.decisions = sess.decisions[1:]
 	}
 }

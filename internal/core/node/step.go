@@ -9,11 +9,11 @@ import (
 type step uint8
 
 const (
-	// The ledger and the frames are as the operator knows them. It can have a term in no other step.
+	// The ledger and the frames are as the operator knows them. It can have a session in no other step.
 	resting step = iota
 	// The ledger is being brought to the checkpoint of an offer.
 	leaping
-	// A term has been given up, so the frames must be read again before another begins.
+	// A session has been given up, so the frames must be read again before another begins.
 	stale
 	// The frames are being read.
 	rereading
@@ -35,7 +35,7 @@ func (n *Node) stepTo(next step) {
 		n.world.Fail(fmt.Errorf("%w: a resumption that is %v cannot become %v", ErrInvariant, n.step, next))
 		return
 	}
-	// A mark that the last term has noted and not reported would otherwise be stored beside a rival that the next term marks first.
+	// A mark that the last session has noted and not reported would otherwise be stored beside a rival that the next session marks first.
 	if n.step = next; next == stale {
 		n.signer.Sync(func() {})
 	}
@@ -43,7 +43,7 @@ func (n *Node) stepTo(next step) {
 
 // checkStep stops an operator that would vote without knowing all that it has stored. No input should be able to bring that about.
 func (n *Node) checkStep() {
-	if n.term != nil && n.step != resting {
+	if n.session != nil && n.step != resting {
 		n.world.Fail(fmt.Errorf("%w: an operator takes part in an epoch while its resumption is %v", ErrInvariant, n.step))
 	}
 }

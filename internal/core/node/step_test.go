@@ -11,9 +11,9 @@ import (
 func TestARecoveryThatBreaksItsOwnRulesStopsTheOperator(t *testing.T) {
 	for name, fault := range map[string]func(*Node){
 		"stale frames are used without being read again": func(n *Node) { n.step = stale; n.stepTo(resting) },
-		"it votes during a leap":                         func(n *Node) { n.step, n.term = leaping, new(term); n.checkStep() },
+		"it votes during a leap":                         func(n *Node) { n.step, n.session = leaping, new(session); n.checkStep() },
 		"a proven disk goes straight to helping":         func(n *Node) { n.trust = proven; n.become(helping) },
-		"it votes while it only asks to rejoin":          func(n *Node) { n.trust, n.term = asking, new(term); n.checkTrust() },
+		"it votes while it only asks to rejoin":          func(n *Node) { n.trust, n.session = asking, new(session); n.checkTrust() },
 	} {
 		n, _ := atAHandover(t, slog.New(slog.DiscardHandler))
 		if fault(n); !errors.Is(n.world.Err(), ErrInvariant) {
@@ -22,7 +22,7 @@ func TestARecoveryThatBreaksItsOwnRulesStopsTheOperator(t *testing.T) {
 	}
 }
 
-func TestWhatATermHasNotedIsAmongTheFramesOfTheNext(t *testing.T) {
+func TestWhatASessionHasNotedIsAmongTheFramesOfTheNext(t *testing.T) {
 	n, _ := atAHandover(t, slog.New(slog.DiscardHandler))
 	n.signer.Note().Marks = []signer.Mark{{First: true}}
 	if n.abandon(); n.signer.Reread(func([]*signer.Frame) {}) {

@@ -21,7 +21,7 @@ import (
 //   - six races whose bundles all had stored and reported, and which were in no block.
 //
 // Seat 3 stays down, so every certificate needs each of the others.
-func TestLogsOfProtocol3FoldToTheSameWinners(t *testing.T) {
+func TestLogsOfProtocol3GiveTheSameWinners(t *testing.T) {
 	var old struct {
 		Roster    []byte
 		Disks     []map[string]string

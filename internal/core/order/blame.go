@@ -26,55 +26,55 @@ const lagsToShow = 2
 // noteLag takes a delay that any leader's blocks would have met too. The bound keeps one stall from giving a lying
 // leader many seconds.
 func (l *Log) noteLag(took time.Duration) {
-	if took = min(took, l.term.Patience/2); took > l.lag() {
-		l.longestLag, l.laggedAt = took, l.term.Now
+	if took = min(took, l.session.Patience/2); took > l.lag() {
+		l.longestLag, l.laggedAt = took, l.session.Now
 	}
 }
 
 // lag returns the longest of late that this operator's votes have taken to be stored, or that its bundles have been
 // queued. A busy shard is slow by fits, so the last reading alone would say little.
-func (l *Log) lag() time.Duration { return max(l.longestLag-(l.term.Now-l.laggedAt)/lagFades, 0) }
+func (l *Log) lag() time.Duration { return max(l.longestLag-(l.session.Now-l.laggedAt)/lagFades, 0) }
 
 // lagFades is the ratio of the time that passes to what the lag loses.
 const lagFades = 8
 
 // noteExcuses is called while a report waits. It counts the operators that have spoken within half of the patience.
 func (l *Log) noteExcuses() {
-	t, since, heard := l.term, l.term.Now-l.Patience()/2, 1
-	for seat := range t.Size.All().Without(t.Self).Seats() {
+	sess, since, heard := l.session, l.session.Now-l.Patience()/2, 1
+	for seat := range sess.Size.All().Without(sess.Self).Seats() {
 		if l.heardFrom[seat] > since {
 			heard++
 		}
 	}
-	if heard < t.Size.Quorum() || l.Awaited() > t.Patience {
-		l.excusedAt = t.Now
+	if heard < sess.Size.Quorum() || l.Awaited() > sess.Patience {
+		l.excusedAt = sess.Now
 	}
-	if heard <= t.Size.OneHonest() {
-		l.deafAt = t.Now
+	if heard <= sess.Size.OneHonest() {
+		l.deafAt = sess.Now
 	}
 }
 
 // HeldUp reports whether a report has waited for so long that peers will soon need to hear this operator.
 func (l *Log) HeldUp() bool {
 	oldest := l.OldestHeard()
-	return oldest != world.Never && l.term.Reached(oldest+l.term.Patience/4)
+	return oldest != world.Never && l.session.Reached(oldest+l.session.Patience/4)
 }
 
 // silenceDue returns when a seat will have been silent for too long to lead, or world.Never.
 func (l *Log) silenceDue(seat int) time.Duration {
-	t, heard, patience := l.term, l.heardFrom[seat], l.Patience()
-	if t.Gone.Has(seat) { // It has hung up and can say no more, so its silence need not be waited out.
-		heard = min(heard, t.Now-patience)
+	sess, heard, patience := l.session, l.heardFrom[seat], l.Patience()
+	if sess.Gone.Has(seat) { // It has hung up and can say no more, so its silence need not be waited out.
+		heard = min(heard, sess.Now-patience)
 	}
 	switch waiting := l.OldestHeard(); {
 	case heard == longAgo:
 		return longAgo
-	case seat == t.Self:
+	case seat == sess.Self:
 		return world.Never
 	case waiting == world.Never:
 		return heard + patience
 	default:
-		// While reports wait, every operator pulses several times in half of the patience.
+		// While reports wait, every operator sends several heartbeats in half of the patience.
 		return min(max(heard, waiting, l.deafAt)+patience/2, max(heard, l.deafAt)+patience)
 	}
 }
@@ -86,5 +86,5 @@ func (l *Log) lastResort() time.Duration {
 	if waiting == world.Never {
 		return world.Never
 	}
-	return waiting + l.term.Patience<<mostDoublings
+	return waiting + l.session.Patience<<mostDoublings
 }

@@ -42,7 +42,7 @@ func (r *rig) timeToComplaint(heard roster.Set) time.Duration {
 	r.log.Report(3, r.Report(3, wire.Report{}))
 	for ; ; r.Pass(10 * ms) {
 		for seat := range heard.Seats() {
-			r.log.Pulse(seat, &wire.Pulse{Heard: [roster.MaxSeats]uint64{3: 1}})
+			r.log.HearHeartbeat(seat, &wire.Heartbeat{Heard: [roster.MaxSeats]uint64{3: 1}})
 		}
 		if len(r.complaints()) > 0 {
 			return r.Now - began
@@ -111,7 +111,7 @@ func TestAGapInASeatsReportsDrawsNoComplaint(t *testing.T) {
 	for range 10 {
 		r.Pass(r.Patience)
 		for seat := range r.Size.All().Seats() {
-			r.log.Pulse(seat, &wire.Pulse{Heard: [roster.MaxSeats]uint64{3: 2}})
+			r.log.HearHeartbeat(seat, &wire.Heartbeat{Heard: [roster.MaxSeats]uint64{3: 2}})
 		}
 		if len(r.complaints()) > 0 {
 			t.Fatal("the leader was blamed for a report that it could not propose")
@@ -354,7 +354,7 @@ func TestASecondOpeningIsShownToAllAndEndsTheView(t *testing.T) {
 func TestAnOperatorThatGoesDeafBlamesNoLeader(t *testing.T) {
 	r := settled(t)
 	for seat := range r.Size.All().Seats() {
-		r.log.Pulse(seat, &wire.Pulse{Heard: [roster.MaxSeats]uint64{3: 1}})
+		r.log.HearHeartbeat(seat, &wire.Heartbeat{Heard: [roster.MaxSeats]uint64{3: 1}})
 	}
 	if got := r.timeToComplaint(0); got != 8*r.Patience {
 		t.Errorf("it complained after %v", got)

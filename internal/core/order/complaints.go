@@ -36,20 +36,20 @@ const mostDoublings = 3
 const longAgo = -time.Hour
 
 // recentFalls returns how many views have ended of late. Each minute of the present one takes one back.
-func (l *Log) recentFalls() int { return max(l.falls-int((l.term.Now-l.entered)/time.Minute), 0) }
+func (l *Log) recentFalls() int { return max(l.falls-int((l.session.Now-l.entered)/time.Minute), 0) }
 
-func (l *Log) mostFalls() int { return mostDoublings * l.term.Size.OneHonest() }
+func (l *Log) mostFalls() int { return mostDoublings * l.session.Size.OneHonest() }
 
 // doublings returns how often a leader's times are doubled at present. Four leaders in a row that fall may be liars,
 // but a fifth shows that the network or the machines are less steady than those times allow for.
-func (l *Log) doublings() int { return l.recentFalls() / l.term.Size.OneHonest() }
+func (l *Log) doublings() int { return l.recentFalls() / l.session.Size.OneHonest() }
 
 // Patience returns how long the leader may now be silent.
-func (l *Log) Patience() time.Duration { return l.term.Patience << l.doublings() }
+func (l *Log) Patience() time.Duration { return l.session.Patience << l.doublings() }
 
-// Pulse notes that a peer takes part in this epoch, and how far it says that it has got.
-func (l *Log) Pulse(peer int, p *wire.Pulse) {
-	l.heardFrom[peer], l.claimed[peer], l.peersHave[peer] = l.term.Now, p.Decided, p.Heard
+// HearHeartbeat notes that a peer takes part in this epoch, and how far it says that it has got.
+func (l *Log) HearHeartbeat(peer int, p *wire.Heartbeat) {
+	l.heardFrom[peer], l.claimed[peer], l.peersHave[peer] = l.session.Now, p.Decided, p.Heard
 	l.noteWants(peer, p.Wants)
 	if p.Leaving {
 		l.Excuse(peer)
@@ -65,7 +65,7 @@ func (l *Log) Excuse(seat int) {
 // watchLeader complains if there is a ground. A complaint counts only in its era. Otherwise any nine hiccups, however
 // far apart, would add up.
 func (l *Log) watchLeader(era uint64) {
-	t := l.term
+	sess := l.session
 	if era != l.era {
 		l.era, l.unhappy, l.complained, l.doubted = era, 0, 0, 0
 	}
@@ -83,7 +83,7 @@ func (l *Log) watchLeader(era uint64) {
 	if ground == world.Idle {
 		first = max(l.number, l.doubted)
 	}
-	for last < l.number+uint64(t.Size.Liars()) && l.passesOver(last+1) {
+	for last < l.number+uint64(sess.Size.Liars()) && l.passesOver(last+1) {
 		last++
 	}
 	for view := last + 1; view > first; view-- { // The furthest goes first, so that peers do not enter the views between.
@@ -98,14 +98,14 @@ func (l *Log) watchLeader(era uint64) {
 }
 
 func (l *Log) complain(ground world.Ground) {
-	t := l.term
+	sess := l.session
 	if ground != l.ground {
 		l.ground = ground
-		t.Log.Info("complaining of the leader", "view", l.number, "leader", l.Leader(), "why", ground)
+		sess.Log.Info("complaining of the leader", "view", l.number, "leader", l.Leader(), "why", ground)
 	}
 	l.complained = l.number + 1
-	t.Counters.Complaints++
-	t.Counters.ComplaintsBy[ground]++
+	sess.Counters.Complaints++
+	sess.Counters.ComplaintsBy[ground]++
 	l.signer.Say(l.complaint())
 }
 
@@ -119,19 +119,19 @@ func (l *Log) doubtOf(view uint64) cert.Entry {
 
 // groundNow returns the gravest ground for complaining of the leader, and whether there is any.
 func (l *Log) groundNow() (_ world.Ground, found bool) {
-	t, leader, lost := l.term, l.Leader(), l.losesRace()
+	sess, leader, lost := l.session, l.Leader(), l.losesRace()
 	switch {
 	case l.convicted:
 		return world.Deceitful, true
 	case l.heardFrom[leader] == longAgo:
 		return world.Leaving, true
-	case t.Reached(l.silenceDue(leader)):
+	case sess.Reached(l.silenceDue(leader)):
 		return world.Silent, true
 	case lost:
 		return world.Late, true
 	case l.dallies():
 		return world.Tardy, true
-	case t.Reached(l.lastResort()):
+	case sess.Reached(l.lastResort()):
 		return world.Undecided, true
 	case l.mostAreUnhappy():
 		return world.Unseen, true
@@ -142,15 +142,15 @@ func (l *Log) groundNow() (_ world.Ground, found bool) {
 // passesOver reports whether the operator would rather not wait for a view to be opened. One that has had no clients
 // of late cannot tell who is idle, and goes by the majority.
 func (l *Log) passesOver(view uint64) bool {
-	t, leader := l.term, LeaderOf(view, l.firstLeader, l.term.Size)
+	sess, leader := l.session, LeaderOf(view, l.firstLeader, l.session.Size)
 	switch {
-	case t.Now >= l.silenceDue(leader):
+	case sess.Now >= l.silenceDue(leader):
 		return true
 	case l.recentFalls() == l.mostFalls(): // Operators that differ on who is idle might pass over every honest seat.
 		return false
 	case l.idlers().Has(leader):
 		return true
-	case t.Now < l.probedAt+t.Patience/2:
+	case sess.Now < l.probedAt+sess.Patience/2:
 		return false
 	}
 	count := 0
@@ -159,15 +159,15 @@ func (l *Log) passesOver(view uint64) bool {
 			count++
 		}
 	}
-	return count > int(t.Size)/2
+	return count > int(sess.Size)/2
 }
 
 // mostAreUnhappy reports whether the operator should join its peers' complaints. A lying leader could otherwise stay by
 // serving one honest operator. It takes more than half of the seats, so that liars and two slow operators are too few.
 // Five must not be idlers, so that liars who hold the shard up gain no say by this.
 func (l *Log) mostAreUnhappy() bool {
-	size := l.term.Size
-	if l.term.Now < l.deafAt+l.term.Patience { // It may be reading old complaints, of a stall that is over.
+	size := l.session.Size
+	if l.session.Now < l.deafAt+l.session.Patience { // It may be reading old complaints, of a stall that is over.
 		return false
 	}
 	return l.unhappy.Len() > int(size)/2 && (l.unhappy&^l.idlers()).Len() >= size.OneHonest()
@@ -176,17 +176,17 @@ func (l *Log) mostAreUnhappy() bool {
 // acquit takes back the last doubling once a view has decided something, and has long kept within the plain slack.
 // The network is quick then, and liars who lead next must not inherit the longest times.
 func (l *Log) acquit() {
-	if t := l.term; l.decided.View == l.number && t.Now > max(l.lateAt, l.entered)+2*t.Patience {
-		l.falls = min(l.falls, l.mostFalls()-t.Size.OneHonest())
+	if sess := l.session; l.decided.View == l.number && sess.Now > max(l.lateAt, l.entered)+2*sess.Patience {
+		l.falls = min(l.falls, l.mostFalls()-sess.Size.OneHonest())
 	}
 }
 
 func (l *Log) countComplaint(v ballot.Vote) {
 	view := v.Entry().Round
-	if view < l.number || view > l.number+uint64(l.term.Size.Liars()) {
+	if view < l.number || view > l.number+uint64(l.session.Size.Liars()) {
 		return
 	}
-	if v.Entry() == l.complaint() && v.Seat() != l.term.Self {
+	if v.Entry() == l.complaint() && v.Seat() != l.session.Self {
 		l.unhappy = l.unhappy.With(v.Seat())
 	}
 	at := slices.IndexFunc(l.complaints, func(s cert.Signed) bool {
@@ -198,7 +198,7 @@ func (l *Log) countComplaint(v ballot.Vote) {
 	case l.complaints[at].Header.Number < v.Batch.Header.Number: // Its era may be an earlier one, if the seat has restarted.
 		l.complaints[at] = v.Signed()
 	}
-	if q := ballot.Assemble(l.complaints, v.Entry(), l.term.Size); q != nil {
+	if q := ballot.Assemble(l.complaints, v.Entry(), l.session.Size); q != nil {
 		l.NewView(q)
 	}
 }

@@ -44,7 +44,7 @@ func TestAPeerThatHasHadItsShareOfHelpIsPassedTheBlocksLater(t *testing.T) {
 	r := settled(t)
 	first := r.block(0, nil, 1)
 	second := r.block(0, first, 1)
-	ask := func() { r.log.Pulse(5, &wire.Pulse{Wants: world.One(r.Self)}) }
+	ask := func() { r.log.HearHeartbeat(5, &wire.Heartbeat{Wants: world.One(r.Self)}) }
 	r.prepares(first, true)
 	r.Prove(5, new(wire.Blocks), r.HelpBytes)
 	ask()
@@ -60,7 +60,7 @@ func TestAPeerThatHasHadItsShareOfHelpIsPassedTheBlocksLater(t *testing.T) {
 
 func TestOnlyTheFirstBlockThatAPeerHasNotPreparedIsRepeated(t *testing.T) {
 	r := settled(t)
-	r.log.Pulse(5, &wire.Pulse{Wants: world.One(r.Self)})
+	r.log.HearHeartbeat(5, &wire.Heartbeat{Wants: world.One(r.Self)})
 	var chain []*wire.Block
 	for b := (*wire.Block)(nil); len(chain) < 3; chain = append(chain, b) {
 		b = r.block(0, b, 1)

@@ -10,8 +10,8 @@ import (
 // Lead makes the next block, if this operator leads and it is time. A block holds reports by value, so voting never waits for a
 // bundle. It should be called just before a frame is written, since the block leaves with that frame's batch.
 func (l *Log) Lead() {
-	t := l.term
-	if t.Self != l.Leader() || l.number < l.decided.View {
+	sess := l.session
+	if sess.Self != l.Leader() || l.number < l.decided.View {
 		return
 	}
 	p := new(wire.Proposal)
@@ -20,17 +20,17 @@ func (l *Log) Lead() {
 	switch {
 	case l.tip != nil:
 		parent, known = l.position(l.tip.digest)
-		known = known && !l.held && parent.Height < l.base()+uint64(t.InFlight) && l.hasReportsAfter(parent)
-	case len(l.leaves) >= t.Size.Quorum():
+		known = known && !l.held && parent.Height < l.base()+uint64(sess.InFlight) && l.hasReportsAfter(parent)
+	case len(l.leaves) >= sess.Size.Quorum():
 		p.Opening = slices.Clone(l.leaves)
 		parent, known = l.position(highestLock(l.leaves).Digest)
 		known = known && l.opensAfter(l.leaves, parent)
 	}
-	if !known || !t.Reached(l.nextSend) {
+	if !known || !sess.Reached(l.nextSend) {
 		return
 	}
-	l.nextSend, p.Block = t.Now+t.BlockEvery, l.blockAfter(parent)
-	if l.Propose(t.Self, p); len(p.Opening) > 0 {
+	l.nextSend, p.Block = sess.Now+sess.BlockEvery, l.blockAfter(parent)
+	if l.Propose(sess.Self, p); len(p.Opening) > 0 {
 		l.signer.Note().Opening = p
 	}
 }
@@ -39,7 +39,7 @@ func (l *Log) Lead() {
 // leader that lost power could come back and propose another at the same height, which nobody would prepare.
 func (l *Log) announce(prepare cert.Entry) {
 	if b := l.blocks[prepare.Digest]; b != nil {
-		l.term.Send(l.term.Live, l.proposal(b))
+		l.session.Send(l.session.Live, l.proposal(b))
 	}
 }
 
@@ -51,7 +51,7 @@ func (l *Log) proposal(b *wire.Block) *wire.Proposal {
 }
 
 func (l *Log) hasReportsAfter(parent Position) bool {
-	for seat := range int(l.term.Size) {
+	for seat := range int(l.session.Size) {
 		if in := &l.inboxes[seat]; max(parent.Next[seat], in.start) < in.next && l.mayPropose(seat) {
 			return true
 		}
@@ -61,14 +61,14 @@ func (l *Log) hasReportsAfter(parent Position) bool {
 
 // mayPropose reports whether the other operators would prepare more of a seat's reports now. Only a liar's backlog has to wait.
 func (l *Log) mayPropose(seat int) bool {
-	return l.term.Reached(l.prepared[seat].Next(l.term.Patience))
+	return l.session.Reached(l.prepared[seat].Next(l.session.Patience))
 }
 
 // blockAfter returns a block with each seat's next reports. It is kept well below the most that a block may hold, so that after a
-// stall the first is decided soon, and none is much work to fold.
+// stall the first is decided soon, and none is much work to execute.
 func (l *Log) blockAfter(parent Position) *wire.Block {
-	b := &wire.Block{Epoch: l.term.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
-	for seat := range int(l.term.Size) {
+	b := &wire.Block{Epoch: l.session.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
+	for seat := range int(l.session.Size) {
 		in, room := &l.inboxes[seat], wire.SeatBytes/8
 		for r := in.reports[max(b.Next[seat], in.start)]; r != nil && r.heard != 0 && room > 0 && l.mayPropose(seat); r = in.reports[b.Next[seat]] {
 			b.Reports, room = append(b.Reports, r.Report), room-r.Size()
@@ -84,9 +84,9 @@ func (l *Log) proposeAgain(peer int) {
 		return
 	}
 	for _, b := range slices.Backward(l.ancestry(l.tip.digest, l.decided.Height)) {
-		if box := l.prepares[b.Height]; b.View == l.number && box != nil && box.Has(l.term.Self) {
+		if box := l.prepares[b.Height]; b.View == l.number && box != nil && box.Has(l.session.Self) {
 			p := l.proposal(b)
-			l.term.Help(peer, p, b.Size()+len(p.Opening)*quorumBytes)
+			l.session.Help(peer, p, b.Size()+len(p.Opening)*quorumBytes)
 		}
 	}
 }

@@ -23,7 +23,9 @@ func beginsLaterLife(number, next uint64) bool {
 }
 
 // Outlived reports whether a block's chain has a later life of this operator's seat than its own.
-func (l *Log) Outlived(b *wire.Block) bool { return cert.LifeOf(b.Next[l.term.Self]) > l.signer.Life() }
+func (l *Log) Outlived(b *wire.Block) bool {
+	return cert.LifeOf(b.Next[l.session.Self]) > l.signer.Life()
+}
 
 // lockOnRejoining gives a bare lock to an operator that has yet to speak in its life. Later that could change a leave which it has signed.
 func (l *Log) lockOnRejoining() {
@@ -43,10 +45,10 @@ func (l *Log) opensAfter(leaves []*wire.Leave, parent Position) bool {
 			left = left.With(h.Seat)
 		}
 	}
-	return left.Len() >= l.term.Size.Quorum()
+	return left.Len() >= l.session.Size.Quorum()
 }
 
-// Accept takes the lives that the fold has accepted. The operator hears no later ones. A liar could otherwise show the leader one birth
+// Accept takes the lives that the executor has accepted. The operator hears no later ones. A liar could otherwise show the leader one birth
 // after another, so that it never proposed any, and have it blamed for that.
 func (l *Log) Accept(lives wire.Lives) {
 	before := l.lives
@@ -61,15 +63,15 @@ func (l *Log) Accept(lives wire.Lives) {
 }
 
 // isNear reports whether a life is the newest of a seat, or next to it. An operator that helps from its disk may be in the one
-// before, and a peer whose fold is ahead may relay the one after.
+// before, and a peer whose executor is ahead may relay the one after.
 func (l *Log) isNear(seat int, life cert.Life) bool {
 	return life+1 >= l.lives[seat] && life <= l.lives[seat]+1
 }
 
 // hasRoomFor reports whether a report that is not decided is worth keeping.
 func (l *Log) hasRoomFor(r *wire.Report) bool {
-	t, from, life := l.term, l.undecidedFrom(r.Seat()), cert.LifeOf(r.Number)
-	window := uint64((t.UpdateGrace + 1) * t.UndecidedReports) // more than an honest seat ever has undecided
+	sess, from, life := l.session, l.undecidedFrom(r.Seat()), cert.LifeOf(r.Number)
+	window := uint64((sess.UpdateGrace + 1) * sess.UndecidedReports) // more than an honest seat ever has undecided
 	return r.Number < from+window || l.isNear(r.Seat(), life) && r.Number < life.Start()+window
 }
 

@@ -27,7 +27,7 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) restart() { r.log = New(r.Term, r.Signer, 0, Position{}, r.frames) }
+func (r *rig) restart() { r.log = New(r.Session, r.Signer, 0, Position{}, r.frames) }
 
 // block returns one with the next report of a seat, so that blocks with different seats are forks.
 func (r *rig) block(view uint64, parent *wire.Block, seat int) *wire.Block {
@@ -59,10 +59,10 @@ func (r *rig) prepares(b *wire.Block, want bool, opening ...*wire.Leave) {
 	}
 }
 
-// hear has some seats pulse.
+// hear has some seats send heartbeats.
 func (r *rig) hear(seats roster.Set) {
 	for seat := range seats.Seats() {
-		r.log.Pulse(seat, new(wire.Pulse))
+		r.log.HearHeartbeat(seat, new(wire.Heartbeat))
 	}
 }
 
@@ -162,7 +162,7 @@ func TestANewViewMustExtendTheHighestLockOfNine(t *testing.T) {
 // An operator that has rejoined knows the view only from its checkpoint, and its old life may have left any before that.
 func TestNothingIsCommittedInAViewBeforeTheLastDecidedOne(t *testing.T) {
 	r := newRig(t)
-	r.log = New(r.Term, r.Signer, 0, At(r.block(1, nil, 2)), nil)
+	r.log = New(r.Session, r.Signer, 0, At(r.block(1, nil, 2)), nil)
 	dead := r.block(0, r.block(0, nil, 1), 1)
 	r.log.Propose(0, &wire.Proposal{Block: dead})
 	if r.votes(9, entry(cert.KindPrepare, dead)); r.said(entry(cert.KindCommit, dead)) {
@@ -189,7 +189,7 @@ func TestComplaintsOfDifferentErasDoNotAddUp(t *testing.T) {
 	}
 }
 
-// Every report that is heard is relayed, proposed and folded, so a liar's must cost no more than its rate.
+// Every report that is heard is relayed, proposed and executed, so a liar's must cost no more than its rate.
 func TestASeatsReportsAreHeardOnlyAtItsRate(t *testing.T) {
 	r := newRig(t)
 	var size int
@@ -241,9 +241,9 @@ func TestANewLeaderIsSentOnlyTheReportsThatItLacks(t *testing.T) {
 		r.log.Report(3, r.Report(3, wire.Report{Number: number}))
 	}
 	r.log.Tick(0)
-	var pulse wire.Pulse
-	pulse.Heard[3] = 2
-	r.log.Pulse(1, &pulse)
+	var heartbeat wire.Heartbeat
+	heartbeat.Heard[3] = 2
+	r.log.HearHeartbeat(1, &heartbeat)
 	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
 	r.Pass(r.RelayAfter)
 	r.log.Tick(0)
@@ -293,7 +293,7 @@ func TestABacklogIsRelayedNoFasterThanALeaderHearsIt(t *testing.T) {
 	}
 }
 
-func TestNothingIsRelayedToANewLeaderBeforeItCouldHavePulsed(t *testing.T) {
+func TestNothingIsRelayedToANewLeaderBeforeItCouldHaveSentAHeartbeat(t *testing.T) {
 	r := newRig(t)
 	r.log.Report(3, r.Report(3, wire.Report{}))
 	r.log.Tick(0)

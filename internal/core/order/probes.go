@@ -48,19 +48,19 @@ const (
 
 // Published takes a bundle of claims that the operator has just sent.
 func (l *Log) Published(key wire.BundleKey) {
-	gap := l.term.Now - l.probedAt
+	gap := l.session.Now - l.probedAt
 	if gap < probeEvery {
 		return
 	}
-	p := probe{key: key, item: int(gap) % key.Count, gap: min(gap, longestGap), sent: l.term.Now}
-	l.open, l.probedAt = append(l.open[max(len(l.open)+1-maxProbes, 0):], p), l.term.Now
+	p := probe{key: key, item: int(gap) % key.Count, gap: min(gap, longestGap), sent: l.session.Now}
+	l.open, l.probedAt = append(l.open[max(len(l.open)+1-maxProbes, 0):], p), l.session.Now
 }
 
 // probesIn calls f with each open probe for which a report has a receipt, and says whether that finds it good.
 func (l *Log) probesIn(r *wire.Report, f func(p *probe, good bool)) {
 	for i := range r.Receipts {
 		receipt := &r.Receipts[i]
-		if receipt.Bundle.Seat != l.term.Self {
+		if receipt.Bundle.Seat != l.session.Self {
 			continue
 		}
 		at := slices.IndexFunc(l.open, func(p probe) bool { return p.key == receipt.Bundle })
@@ -76,10 +76,10 @@ func (l *Log) noteHeard(r *wire.Report) {
 		if l.noteStored(p, r.Seat()); !good {
 			return
 		}
-		if p.heard = p.heard.With(r.Seat()); p.ninth != 0 || p.heard.Len() < l.term.Size.Quorum() {
+		if p.heard = p.heard.With(r.Seat()); p.ninth != 0 || p.heard.Len() < l.session.Size.Quorum() {
 			return
 		}
-		p.ninth = l.term.Now
+		p.ninth = l.session.Now
 		for seat := range l.missed {
 			blend(&l.missed[seat], p.gap, missedSpan, !p.heard.Has(seat))
 		}
@@ -89,45 +89,45 @@ func (l *Log) noteHeard(r *wire.Report) {
 // noteStored times the ninth receipt of any kind. Beyond the longest round trip that has met queues, half of them each way,
 // and so would anybody's blocks. The ninth good one would not do: for a claim that is spoilt, it comes when a liar likes.
 func (l *Log) noteStored(p *probe, seat int) {
-	t := l.term
-	if p.stored.Len() < t.Size.Quorum() {
-		if p.stored = p.stored.With(seat); p.stored.Len() == t.Size.Quorum() {
-			l.noteLag((t.Now - p.sent - t.FetchAfter) / 2)
+	sess := l.session
+	if p.stored.Len() < sess.Size.Quorum() {
+		if p.stored = p.stored.With(seat); p.stored.Len() == sess.Size.Quorum() {
+			l.noteLag((sess.Now - p.sent - sess.FetchAfter) / 2)
 		}
 	}
 }
 
 // noteShown takes a block that the operator has just prepared, or seen decided.
 func (l *Log) noteShown(b *wire.Block) {
-	t := l.term
+	sess := l.session
 	for _, r := range b.Reports {
 		l.probesIn(r, func(p *probe, good bool) {
-			if good && p.shown.Len() < t.Size.Quorum() {
-				if p.shown = p.shown.With(r.Seat()); p.shown.Len() == t.Size.Quorum() {
+			if good && p.shown.Len() < sess.Size.Quorum() {
+				if p.shown = p.shown.With(r.Seat()); p.shown.Len() == sess.Size.Quorum() {
 					l.judgeProbe(p)
 				}
 			}
 		})
 	}
-	l.open = slices.DeleteFunc(l.open, func(p probe) bool { return p.ninth != 0 && p.shown.Len() == t.Size.Quorum() })
+	l.open = slices.DeleteFunc(l.open, func(p probe) bool { return p.ninth != 0 && p.shown.Len() == sess.Size.Quorum() })
 }
 
 // judgeProbe is called once the leader has shown nine receipts. A new leader is not judged while it may be working off
 // what its predecessor left.
 func (l *Log) judgeProbe(p *probe) {
-	t := l.term
+	sess := l.session
 	switch {
-	case t.Self == l.Leader():
+	case sess.Self == l.Leader():
 	case p.ninth == 0: // The block was the first to bring some of them.
 		blend(&l.tardy, p.gap, tardySpan, false)
-	case p.ninth > l.excusedAt && p.ninth-t.Patience > l.openable:
-		blend(&l.tardy, p.gap, tardySpan, t.Now > p.ninth+l.grace())
+	case p.ninth > l.excusedAt && p.ninth-sess.Patience > l.openable:
+		blend(&l.tardy, p.gap, tardySpan, sess.Now > p.ninth+l.grace())
 	}
 }
 
 // grace returns how long the leader may take before it is tardy. Half of the slack covers the way round by a leader that is
 // not badly placed, and the lags cover the queues on that way.
-func (l *Log) grace() time.Duration { return l.term.Slack<<l.doublings()/2 + lagsToShow*l.lag() }
+func (l *Log) grace() time.Duration { return l.session.Slack<<l.doublings()/2 + lagsToShow*l.lag() }
 
 // A supply is a block that a peer was the first to bring. One is followed at a time.
 //
@@ -142,7 +142,7 @@ type supply struct {
 // noteSupplied takes a block that has just been passed on, and that the operator lacked.
 func (l *Log) noteSupplied(b *wire.Block) {
 	if l.supplied.block == nil {
-		l.supplied = supply{b, l.term.Now, l.blocks[b.Digest()] != nil}
+		l.supplied = supply{b, l.session.Now, l.blocks[b.Digest()] != nil}
 	}
 }
 
@@ -156,7 +156,7 @@ func (l *Log) noteProposed(b *wire.Block) {
 // judgeSupply finds the leader tardy unless it has sent that block and its prepare within the grace.
 func (l *Log) judgeSupply() {
 	s := l.supplied
-	if s.block == nil || !l.term.Reached(s.came+l.grace()) {
+	if s.block == nil || !l.session.Reached(s.came+l.grace()) {
 		return
 	}
 	box := l.prepares[s.block.Height] // nil once the block is decided
@@ -180,7 +180,7 @@ func (l *Log) dallies() bool { return l.tardy > mostTardy }
 // idlers returns the peers without which most of the latest probes got their nine receipts. They may lie, or be down,
 // slow or far away. A receipt after the ninth does not count, since it would cost a liar nothing.
 func (l *Log) idlers() (seats roster.Set) {
-	for seat := range l.term.Size.All().Without(l.term.Self).Seats() {
+	for seat := range l.session.Size.All().Without(l.session.Self).Seats() {
 		if l.missed[seat] > mostMissed {
 			seats = seats.With(seat)
 		}

@@ -33,15 +33,15 @@ func (l *Log) noteVouched(prepare cert.Signed) {
 	if first, known := l.vouched[prepare.Number]; !known {
 		l.vouched[prepare.Number] = prepare
 	} else if first.Contradicts(prepare.Entry) {
-		l.term.Accuse(&cert.Evidence{A: first, B: prepare, Entries: true})
+		l.session.Accuse(&cert.Evidence{A: first, B: prepare, Entries: true})
 	}
 }
 
 // showRival sends a peer a signed block that cannot lie on one chain with the one that it has prepared, if there is any.
 // An honest peer has the leader's signature on its own, and so will have two.
 func (l *Log) showRival(peer int, prepare cert.Entry) {
-	t := l.term
-	if t.Now < l.toldUntil[peer] || prepare.Number <= l.decided.Height {
+	sess := l.session
+	if sess.Now < l.toldUntil[peer] || prepare.Number <= l.decided.Height {
 		return
 	}
 	rival := l.rivalOf(prepare)
@@ -49,8 +49,8 @@ func (l *Log) showRival(peer int, prepare cert.Entry) {
 		rival = l.opened
 	}
 	if rival != nil {
-		l.toldUntil[peer] = t.Now + t.FetchAfter
-		t.Send(world.One(peer), rival)
+		l.toldUntil[peer] = sess.Now + sess.FetchAfter
+		sess.Send(world.One(peer), rival)
 	}
 }
 
@@ -73,10 +73,10 @@ func (l *Log) expose(m *wire.Passed) {
 	if l.opened != nil && l.opened.Block.Digest() != m.Block.Digest() && l.opens(&m.Proposal) {
 		rival = l.opened
 	}
-	if t := l.term; rival != nil {
+	if sess := l.session; rival != nil {
 		l.convicted = true
-		t.Send(t.Live, m)
-		t.Send(t.Live, rival)
+		sess.Send(sess.Live, m)
+		sess.Send(sess.Live, rival)
 	}
 }
 
@@ -98,11 +98,11 @@ func (l *Log) makeWayFor(m *wire.Passed) {
 // Accused takes verified evidence. If that shows the leader to have prepared two blocks at one height of its view,
 // every operator is told, and so all the honest complain.
 func (l *Log) Accused(e *cert.Evidence) {
-	t, a := l.term, e.A
+	sess, a := l.session, e.A
 	ofThisView := e.Entries && a.Kind == cert.KindPrepare && a.Round == l.number
-	byLeader := a.Header.Seat == l.Leader() && t.Owns(a.Header)
+	byLeader := a.Header.Seat == l.Leader() && sess.Owns(a.Header)
 	if ofThisView && byLeader && !l.convicted {
 		l.convicted = true
-		t.Send(t.Live, &wire.Evidence{Cases: []*cert.Evidence{e}})
+		sess.Send(sess.Live, &wire.Evidence{Cases: []*cert.Evidence{e}})
 	}
 }

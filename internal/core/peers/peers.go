@@ -21,23 +21,23 @@ type Peers struct {
 	peers    [roster.MaxSeats]peer
 	evidence []*cert.Evidence
 
-	run, serial uint64 // of this operator's pulses
-	nextPulse   time.Duration
-	restUntil   time.Duration // when the next is due at rest; 0 if a peer is waiting for it
+	run, serial   uint64 // of this operator's heartbeats
+	nextHeartbeat time.Duration
+	restUntil     time.Duration // when the next is due at rest; 0 if a peer is waiting for it
 }
 
 type peer struct {
-	pulse   wire.Pulse // its last
-	heardAt time.Duration
+	heartbeat wire.Heartbeat // its last
+	heardAt   time.Duration
 
-	// The counts in this operator's pulses to it.
-	missed, recaps uint64
-	recapDue       bool
-	severed        bool
-	recapPace      world.Pace
+	// The counts in this operator's heartbeats to it.
+	missed, retransmissions uint64
+	retransmissionDue       bool
+	severed                 bool
+	retransmissionPace      world.Pace
 
 	newest *cert.Header
-	recent [256]*cert.Header // by number. That is two seconds' worth, which is longer than a pulse takes to come.
+	recent [256]*cert.Header // by number. That is two seconds' worth, which is longer than a heartbeat takes to come.
 }
 
 // New returns the peers of an operator that has stored these headers and this evidence.
@@ -49,32 +49,32 @@ func New(w *world.World, headers []*cert.Header, evidence []*cert.Evidence) *Pee
 	return ps
 }
 
-// Hear takes a pulse. It reports whether that is news, and whether requests to the peer, or its replies, may have been lost.
-func (ps *Peers) Hear(seat int, m *wire.Pulse) (news, interrupted bool) {
+// Hear takes a heartbeat. It reports whether that is news, and whether requests to the peer, or its replies, may have been lost.
+func (ps *Peers) Hear(seat int, m *wire.Heartbeat) (news, interrupted bool) {
 	p := &ps.peers[seat]
-	last, restarted := p.pulse, m.Run != p.pulse.Run
+	last, restarted := p.heartbeat, m.Run != p.heartbeat.Run
 	if !restarted && m.Serial <= last.Serial {
 		return false, false
 	}
-	p.pulse, p.heardAt = *m, ps.world.Now
-	p.recapDue = p.recapDue || restarted || m.Missed != last.Missed
-	return true, restarted || m.Recaps != last.Recaps
+	p.heartbeat, p.heardAt = *m, ps.world.Now
+	p.retransmissionDue = p.retransmissionDue || restarted || m.Missed != last.Missed
+	return true, restarted || m.Retransmissions != last.Retransmissions
 }
 
-// ForgetPulses makes every peer count as not heard from, until its next pulse.
-func (ps *Peers) ForgetPulses() {
+// ForgetHeartbeats makes every peer count as not heard from, until its next heartbeat.
+func (ps *Peers) ForgetHeartbeats() {
 	for seat := range ps.peers {
 		ps.peers[seat].heardAt = 0
 	}
 }
 
-// Pulse returns a peer's last, or the zero Pulse.
-func (ps *Peers) Pulse(seat int) *wire.Pulse { return &ps.peers[seat].pulse }
+// Heartbeat returns a peer's last, or the zero Heartbeat.
+func (ps *Peers) Heartbeat(seat int) *wire.Heartbeat { return &ps.peers[seat].heartbeat }
 
-// Where returns the peers that have been heard from, and whose last pulse passes a test.
-func (ps *Peers) Where(test func(*wire.Pulse) bool) (seats roster.Set) {
+// Where returns the peers that have been heard from, and whose last heartbeat passes a test.
+func (ps *Peers) Where(test func(*wire.Heartbeat) bool) (seats roster.Set) {
 	for seat := range int(ps.world.Size) {
-		if p := &ps.peers[seat]; p.heardAt != 0 && test(&p.pulse) {
+		if p := &ps.peers[seat]; p.heardAt != 0 && test(&p.heartbeat) {
 			seats = seats.With(seat)
 		}
 	}
@@ -84,56 +84,56 @@ func (ps *Peers) Where(test func(*wire.Pulse) bool) (seats roster.Set) {
 // Present returns the peers that have lately said that they take part.
 func (ps *Peers) Present() (seats roster.Set) {
 	for seat := range int(ps.world.Size) {
-		if p := &ps.peers[seat]; p.pulse.Live && ps.world.Now < p.heardAt+2*ps.world.Patience {
+		if p := &ps.peers[seat]; p.heartbeat.Live && ps.world.Now < p.heardAt+2*ps.world.Patience {
 			seats = seats.With(seat)
 		}
 	}
 	return seats
 }
 
-// Interrupt notes that some peers may have missed messages of this operator's, and has the next pulses leave at once.
+// Interrupt notes that some peers may have missed messages of this operator's, and has the next heartbeats leave at once.
 func (ps *Peers) Interrupt(seats roster.Set) {
 	for seat := range seats.Seats() {
-		ps.peers[seat].recapDue = true
+		ps.peers[seat].retransmissionDue = true
 	}
-	ps.nextPulse, ps.restUntil = 0, 0
+	ps.nextHeartbeat, ps.restUntil = 0, 0
 }
 
-// SetSevered holds a peer's recaps back while parts of them would be lost. One that has restarted would otherwise use up those that may
+// SetSevered holds a peer's retransmissions back while parts of them would be lost. One that has restarted would otherwise use up those that may
 // come close together, and then wait seconds for a whole one.
 func (ps *Peers) SetSevered(seat int, severed bool) { ps.peers[seat].severed = severed }
 
-// Begin notes that a term has begun. Each peer needs a recap before it can take part, and that must not wait on account of earlier terms.
+// Begin notes that a session has begun. Each peer needs a retransmission before it can take part, and that must not wait on account of earlier sessions.
 func (ps *Peers) Begin() {
 	for seat := range ps.peers {
-		ps.peers[seat].recapPace = world.Pace{}
+		ps.peers[seat].retransmissionPace = world.Pace{}
 	}
 	ps.Interrupt(ps.world.Size.All())
 }
 
-// TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
-func (ps *Peers) TakeRecap(seat int) bool {
+// TakeRetransmission reports whether a peer should now be sent again all that matters. The caller must then do so.
+func (ps *Peers) TakeRetransmission(seat int) bool {
 	w, p := ps.world, &ps.peers[seat]
-	// A recap is megabytes in a landrush, and a liar can always claim to need one. A few may come close together, as a link's
+	// A retransmission is megabytes in a landrush, and a liar can always claim to need one. A few may come close together, as a link's
 	// connections come back one by one.
 	const together = 3
-	if !p.recapDue || p.severed || !w.Reached(p.recapPace.Next(together*w.LaneQueue)) || !w.MayRecap(seat) {
+	if !p.retransmissionDue || p.severed || !w.Reached(p.retransmissionPace.Next(together*w.LaneQueue)) || !w.MayRetransmit(seat) {
 		return false
 	}
-	p.recapPace.Spend(w.Now, w.LaneQueue)
-	p.recapDue, ps.restUntil = false, 0
-	p.recaps++
+	p.retransmissionPace.Spend(w.Now, w.LaneQueue)
+	p.retransmissionDue, ps.restUntil = false, 0
+	p.retransmissions++
 	return true
 }
 
-// SendPulses tells each peer where this operator stands, if it is time to. One that is at rest has little news, and speaks less often.
-func (ps *Peers) SendPulses(standing func() wire.Pulse, resting bool) {
+// SendHeartbeats tells each peer where this operator stands, if it is time to. One that is at rest has little news, and speaks less often.
+func (ps *Peers) SendHeartbeats(standing func() wire.Heartbeat, resting bool) {
 	w := ps.world
 	if resting && w.Missed == 0 && w.Now < ps.restUntil {
-		w.Reached(ps.restUntil + w.PulseEvery) // A peer's pulse should wake it sooner. So they fall into step, and are woken less often.
+		w.Reached(ps.restUntil + w.HeartbeatEvery) // A peer's heartbeat should wake it sooner. So they fall into step, and are woken less often.
 		return
 	}
-	if !w.Reached(ps.nextPulse) {
+	if !w.Reached(ps.nextHeartbeat) {
 		return
 	}
 	common := standing()
@@ -144,13 +144,13 @@ func (ps *Peers) SendPulses(standing func() wire.Pulse, resting bool) {
 		if w.Missed.Has(seat) {
 			p.missed++
 		}
-		m.Missed, m.Recaps = p.missed, p.recaps
+		m.Missed, m.Retransmissions = p.missed, p.retransmissions
 		other := &ps.peers[(uint64(seat)+1+ps.serial%uint64(w.Size-1))%uint64(w.Size)]
 		m.Headers = slices.DeleteFunc([]*cert.Header{p.newest, other.newest}, func(h *cert.Header) bool { return h == nil })
 		w.Send(world.One(seat), &m)
 	}
-	w.Missed, ps.nextPulse, ps.restUntil = 0, w.Now+w.PulseEvery, w.Now+w.Patience/2
-	w.Reached(ps.nextPulse)
+	w.Missed, ps.nextHeartbeat, ps.restUntil = 0, w.Now+w.HeartbeatEvery, w.Now+w.Patience/2
+	w.Reached(ps.nextHeartbeat)
 }
 
 // Sight takes a verified header of a peer's, from that peer or from anyone else.

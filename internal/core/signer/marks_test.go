@@ -19,7 +19,7 @@ func TestAFrameHoldsAnUpdateOnceForItsBundleAndItsMarks(t *testing.T) {
 	}
 	written := &signer.Frame{
 		Bundles: []*wire.Bundle{{Updates: updates[:1]}, {Updates: updates[1:3]}},
-		Marks:   []signer.Mark{{Record: updates[2], First: true}, {Record: updates[3], Early: true}, {Record: updates[0]}},
+		Marks:   []signer.Mark{{Record: updates[2], First: true}, {Record: updates[3], FastPath: true}, {Record: updates[0]}},
 	}
 	encoded, read := codec.Append(nil, written), new(signer.Frame)
 	if err := codec.Decode(encoded, read); err != nil {
@@ -27,7 +27,7 @@ func TestAFrameHoldsAnUpdateOnceForItsBundleAndItsMarks(t *testing.T) {
 	}
 	for i, want := range written.Marks {
 		got, copies := read.Marks[i], bytes.Count(encoded, want.Record.Bytes())
-		if got.Record.Digest() != want.Record.Digest() || got.First != want.First || got.Early != want.Early || copies != 1 {
+		if got.Record.Digest() != want.Record.Digest() || got.First != want.First || got.FastPath != want.FastPath || copies != 1 {
 			t.Errorf("mark %d is read as %+v, and the frame has its record %d times", i, got, copies)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // Proofs show anybody why an operator has endorsed some records. Four liars cannot make them, so a rescue can believe a single disk.
 //
 // A winner is proven by the decided blocks since the checkpoint, the bundles that were due in them, and the shares that opened their
-// envelopes. An early update is proven by its bundle, the nine reports that mark it first, and the versions before it. A frame's
+// envelopes. A fast-path update is proven by its bundle, the nine reports that mark it first, and the versions before it. A frame's
 // Proofs hold only what no earlier frame does.
 type Proofs struct {
 	Commits []*cert.Quorum
@@ -24,7 +24,7 @@ type Proofs struct {
 	Reports []*wire.Report
 	Before  []*record.Record
 
-	// The operator keeps the frames from Since on until a checkpoint has the block at Height, and this frame's early updates.
+	// The operator keeps the frames from Since on until a checkpoint has the block at Height, and this frame's fast-path updates.
 	Since, Height uint64
 }
 
@@ -114,7 +114,7 @@ func (p *prover) drop(serial uint64) {
 	maps.DeleteFunc(p.stored, func(_ part, frame uint64) bool { return frame == serial })
 }
 
-// RecallProofs begins a term with what some frames hold. Those of an earlier epoch may have bundles that wait for a draw.
+// RecallProofs begins a session with what some frames hold. Those of an earlier epoch may have bundles that wait for a draw.
 func (s *Signer) RecallProofs(frames []*Frame) {
 	p := &s.prover
 	p.needed, p.decision, p.proven = nil, nil, 0
@@ -180,7 +180,7 @@ func (s *Signer) ProveDraw(height uint64, due []*wire.Bundle, bases []byte) {
 	}
 }
 
-// ProveFirsts takes the grounds for endorsing some of a bundle's updates early. It returns the oldest frame that has a part of them,
+// ProveFirsts takes the grounds for endorsing some of a bundle's updates on the fast path. It returns the oldest frame that has a part of them,
 // which the caller must keep until the ledger has those updates.
 func (s *Signer) ProveFirsts(b *wire.Bundle, firsts []*wire.Report, before []*record.Record) (since uint64) {
 	p := s.proofs(0)

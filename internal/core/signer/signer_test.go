@@ -71,7 +71,7 @@ func TestALogThatHasLostItsEndIsNotReadAgainAsIfItWereWhole(t *testing.T) {
 	}
 }
 
-// The next term takes back whatever is read again, and may rely on it without storing it anew. So a trim from before must not delete it.
+// The next session takes back whatever is read again, and may rely on it without storing it anew. So a trim from before must not delete it.
 func TestFramesThatAreReadAgainAreGivenUpNoLonger(t *testing.T) {
 	r := coretest.New(t, 0)
 	s, _, err := signer.Open(r.World, r.Keys[0], faultfs.NewMemory(), 1) // Each frame has a file of its own.
@@ -119,7 +119,7 @@ func TestASwitchToARivalRosterIsNoticedAfterAKill(t *testing.T) {
 		r.Verifier = cert.NewVerifier(&roster.Genesis{Roster: r.Roster})
 		change, err := content.Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...)
 		if err == nil {
-			err = r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))})
+			err = r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.FastPathEntry(change))})
 		}
 		if err == nil {
 			r.Signer, _, err = signer.Open(r.World, r.Keys[0], fs, 0)

@@ -31,10 +31,10 @@ type Witness struct {
 	endorsed world.Table[cert.Prefix, endorsed]
 	sharers  map[cert.Prefix][]endorsed
 
-	// horizon is the checkpoint, perhaps still to come, that the last first version which the fold has endorsed goes into.
+	// horizon is the checkpoint, perhaps still to come, that the last first version which the executor has endorsed goes into.
 	horizon uint64
 	// unplaced is the names whose first versions the operator has endorsed without knowing their checkpoint, as when it has restarted and
-	// has yet to fold them again. It can tell no horizon while there are any.
+	// has yet to execute them again. It can tell no horizon while there are any.
 	unplaced map[record.NameHash]struct{}
 }
 
@@ -96,7 +96,7 @@ func (w *Witness) TakeBack(roster uint64) {
 // Note or NoteWinners must be told of each record before its endorsement is sent.
 func (w *Witness) Note(records ...*record.Record) { w.NoteWinners(0, records) }
 
-// NoteWinners is Note for the records that the fold has drawn for a checkpoint. The list must not be changed afterwards.
+// NoteWinners is Note for the records that the executor has drawn for a checkpoint. The list must not be changed afterwards.
 func (w *Witness) NoteWinners(checkpoint uint64, records []*record.Record) {
 	w.noting.Lock()
 	defer w.noting.Unlock()

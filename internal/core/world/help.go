@@ -9,7 +9,7 @@ import (
 // Liars can always claim to have missed something, so all that a peer can ask for is paced.
 //
 // HelpBytes suits an honest peer that has much to catch up with, but four liars who drew that all the time would take a quarter of
-// the link in a rush. An honest peer needs recaps, snapshots and old blocks only now and then. So in a rush those also come out of a
+// the link in a rush. An honest peer needs retransmissions, snapshots and old blocks only now and then. So in a rush those also come out of a
 // ration, which is slow to fill and can be saved up. If a quorum needs a peer that has used its ration, the rush stops, and so does the rationing.
 const (
 	rationOneIn = 10 // of HelpBytes
@@ -19,8 +19,8 @@ const (
 // MayHelp reports whether a peer can be sent more of what it has missed.
 func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
 
-// MayProve is MayHelp for blocks and for the paths of shares. The peer's fold waits for those, and must ask again if it is not answered. So
-// they have a budget of their own, which copies and recaps cannot use up.
+// MayProve is MayHelp for blocks and for the paths of shares. The peer's executor waits for those, and must ask again if it is not answered. So
+// they have a budget of their own, which copies and retransmissions cannot use up.
 func (w *World) MayProve(seat int) bool { return w.Reached(w.proofs[seat].Next(2 * w.FetchAfter)) }
 
 // Prove is Help for those.
@@ -29,9 +29,9 @@ func (w *World) Prove(seat int, m wire.Message, bytes int) {
 	w.Send(One(seat), m)
 }
 
-// MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
+// MayRetransmit is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
 // help there is. So it waits for longer than the copies and checkpoints do, without which the peer would stay behind for good.
-func (w *World) MayRecap(seat int) bool {
+func (w *World) MayRetransmit(seat int) bool {
 	return w.Reached(w.help[seat].Next(0)) && (!w.Rushing || w.Reached(w.rations[seat].Next(rationSaved*2/3)))
 }
 

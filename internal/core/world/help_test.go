@@ -9,15 +9,15 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-func TestARecapLeavesHelpForBlocksAtOnceAndForCopiesBeforeTheNextRecap(t *testing.T) {
+func TestARetransmissionLeavesHelpForBlocksAtOnceAndForCopiesBeforeTheNextRetransmission(t *testing.T) {
 	const peer = 1
 	r := coretest.New(t, 0)
 	r.Help(peer, new(wire.Bundle), world.AmountIn(4*r.FetchAfter, r.HelpBytes))
 	if !r.MayProve(peer) {
-		t.Error("a recap has used up the help for blocks")
+		t.Error("a retransmission has used up the help for blocks")
 	}
-	if r.Pass(r.FetchAfter * 7 / 2); !r.MayHelp(peer) || r.MayRecap(peer) {
-		t.Error("copies have no turn before the next recap")
+	if r.Pass(r.FetchAfter * 7 / 2); !r.MayHelp(peer) || r.MayRetransmit(peer) {
+		t.Error("copies have no turn before the next retransmission")
 	}
 }
 
@@ -26,7 +26,7 @@ func TestInARushAPeerThatAlwaysAsksDrawsOnlyItsRation(t *testing.T) {
 	r := coretest.New(t, 0)
 	draw := func(peer int, span time.Duration) (perSecond int) {
 		for until := r.Now + span; r.Now < until; r.Pass(10 * time.Millisecond) {
-			if r.MayRecap(peer) || r.MayHelp(peer) && r.HasRation(peer) {
+			if r.MayRetransmit(peer) || r.MayHelp(peer) && r.HasRation(peer) {
 				r.Help(peer, new(wire.Snapshot), each)
 				perSecond += each
 			}

@@ -35,8 +35,8 @@ const (
 	Order
 	// Block runs from the operator's prepare of a block until that is decided.
 	Block
-	// Fold runs from there until the block's winners are certified.
-	Fold
+	// Execute runs from there until the block's winners are certified.
+	Execute
 	// Stages is how many there are.
 	Stages
 )

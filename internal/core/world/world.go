@@ -58,7 +58,7 @@ type World struct {
 	Cause time.Duration
 	// Read is when the message that is being received was read from its socket, or 0 if the Env has not said.
 	Read time.Duration
-	// Rushing is set while the registry finishes claims at a good part of the road's rate.
+	// Rushing is set while the registry finishes claims at a good part of the shared rate.
 	Rushing bool
 	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
 	Missed roster.Set
@@ -84,7 +84,7 @@ type Counters struct {
 	Views, Epochs       uint64 // that began while it took part
 	Resumptions         uint64 // from a checkpoint that it had to fetch
 	Rejoinings          uint64 // after it had lost its memory
-	Recaps              uint64 // in which it sent a peer again all that mattered
+	Retransmissions     uint64 `json:"Recaps"` // in which it sent a peer again all that mattered
 
 	// ComplaintsBy counts the complaints by their ground, and ViewsBy the views that ended by that of the operator's last complaint in each.
 	ComplaintsBy, ViewsBy [Grounds]uint64
@@ -92,7 +92,7 @@ type Counters struct {
 	RefusedBy             [wire.Reasons]uint64 // all that were refused, by the reason given
 
 	Latency [2]Histogram // from taking a client's write to sending its outcome, by lanes.Class
-	// These count the envelopes that the fold has opened, of every seat. A copy of a winner counts as lost.
+	// These count the envelopes that the executor has opened, of every seat. A copy of a winner counts as lost.
 	ClaimsWon, ClaimsLost, ClaimsInvalid uint64
 
 	Stages  [Stages]Timing
@@ -107,10 +107,10 @@ type Counters struct {
 	// LaneBytes is the cost of the bundles that it has given receipts for, by their seats.
 	LaneBytes [roster.MaxSeats]uint64
 
-	Due    uint64 // items, counted once for each bundle in which they became so
-	Doubts uint64 // blocks in which the first shares of some envelope did not fit
-	Won    uint64 // slots that the fold has settled
-	Early  uint64 // updates for which it has gathered a certificate ahead of the log
+	Due      uint64 // items, counted once for each bundle in which they became so
+	Doubts   uint64 // blocks in which the first shares of some envelope did not fit
+	Won      uint64 // slots that the executor has settled
+	FastPath uint64 `json:"Early"` // updates for which it has gathered a certificate ahead of the log
 }
 
 // Attach connects a World to its Env.
@@ -250,33 +250,33 @@ func (w *World) resume(err error, then func()) {
 	}
 }
 
-// A Term is one stretch of an operator's taking part in one epoch. It ends with the epoch, or when the operator has to resume
-// from a checkpoint. The parts that are made for a term are thrown away with it.
-type Term struct {
+// A Session is one stretch of an operator's taking part in one epoch. It ends with the epoch, or when the operator has to resume
+// from a checkpoint. The parts that are made for a session are thrown away with it.
+type Session struct {
 	*World
 	Epoch  uint64
 	Roster *roster.Roster
 	// Live holds the peers that have said that they take part in the same epoch. No others are sent anything about it.
 	Live roster.Set
 	Over bool
-	// Budget is as of the last block that has been drawn. The fold keeps it, and the desk and the lanes go by it.
+	// Budget is as of the last block that has been drawn. The executor keeps it, and the admission controller and the lanes go by it.
 	Budget budget.Budget
 }
 
-// Background is World.Background for work whose result is of no use once the term is over.
-func (t *Term) Background(work func() error, then func()) {
-	t.World.Background(work, func() {
-		if !t.Over {
+// Background is World.Background for work whose result is of no use once the session is over.
+func (sess *Session) Background(work func() error, then func()) {
+	sess.World.Background(work, func() {
+		if !sess.Over {
 			then()
 		}
 	})
 }
 
 // File is Background for work that builds on the ledger's checkpoint.
-func (t *Term) File(work func() error, then func()) {
-	t.Filing++
-	t.World.Background(work, func() {
-		if t.Filing--; !t.Over {
+func (sess *Session) File(work func() error, then func()) {
+	sess.Filing++
+	sess.World.Background(work, func() {
+		if sess.Filing--; !sess.Over {
 			then()
 		}
 	})
@@ -284,16 +284,16 @@ func (t *Term) File(work func() error, then func()) {
 
 // JudgesClaims reports whether this release has the Unicode tables and the revision of the rules that the roster names. With others it could give a
 // name to another claim than its peers do, so it takes no part in claims. All else goes on, and so the roster can still be changed.
-func (t *Term) JudgesClaims() bool { return t.Roster.Rules.Known() }
+func (sess *Session) JudgesClaims() bool { return sess.Roster.Rules.Known() }
 
 // Owns reports whether a verified header was signed for this epoch.
-func (t *Term) Owns(h *cert.Header) bool {
-	return h.Epoch == t.Epoch && h.Roster == t.Roster.Version() && h.Shard == t.Shard
+func (sess *Session) Owns(h *cert.Header) bool {
+	return h.Epoch == sess.Epoch && h.Roster == sess.Roster.Version() && h.Shard == sess.Shard
 }
 
 // OwnsQuorum reports whether a verified quorum is of this epoch, and of that kind.
-func (t *Term) OwnsQuorum(q *cert.Quorum, kind cert.Kind) bool {
-	return q.Kind == kind && t.Owns(q.Members[0].Header)
+func (sess *Session) OwnsQuorum(q *cert.Quorum, kind cert.Kind) bool {
+	return q.Kind == kind && sess.Owns(q.Members[0].Header)
 }
 
 // Take returns a list and leaves it empty. It is how the node collects what a part has for the next one.

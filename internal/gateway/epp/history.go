@@ -24,7 +24,7 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	if r.Free() {
 		return true
 	}
-	isByFirstKey := slices.ContainsFunc(next.Shares, func(s record.Share) bool { return s.Key == 0 })
+	isByFirstKey := slices.ContainsFunc(next.Shares, func(s record.OwnerSignature) bool { return s.Key == 0 })
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 

@@ -88,7 +88,7 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 		submit("claims", sealed(v, claim, ""), 200, claim)
 		submit("claims", sealed(v, claim, `, "seat": 3`), 200, claim)
 		submit("claims", sealed(v, newClaim(v, name, rival), ""), 200, claim)
-		call(t, g, "POST /v1/records", submission(must(release.With([]record.Share{{}})).Bytes()), 422, new(any))
+		call(t, g, "POST /v1/records", submission(must(release.With([]record.OwnerSignature{{}})).Bytes()), 422, new(any))
 		lookup("owned", claim)
 		submit("records", submission(release.Bytes()), 200, release)
 		submit("records", submission(newUpdate(v, claim, "too late", key).Bytes()), 409, release)

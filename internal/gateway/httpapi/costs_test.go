@@ -189,7 +189,9 @@ func TestAGatewayPassesOnNoUpdateForWhichASeatCouldFineIt(t *testing.T) {
 		versions := p.history("a", 3, "")
 		release := must(p.direct.Release(t.Context(), p.history("b", 1, "")[0], p.key)).Certified.Record
 		reclaim := must(client.DraftClaim("b", release, record.Sole(p.key.Public()), nil))
-		forgery := func(after *record.Record) *record.Record { return must(after.Next().With(make([]record.Share, 1))) }
+		forgery := func(after *record.Record) *record.Record {
+			return must(after.Next().With(make([]record.OwnerSignature, 1)))
+		}
 		before := seats.updates.Load()
 		for what, test := range map[string]struct {
 			*record.Record

@@ -57,7 +57,7 @@ func TestOneStrangersForgeriesDoNotShutAGatewayOut(t *testing.T) {
 			for i := range 150 {
 				next := second.Next()
 				next.Data = fmt.Appendf(nil, "; %d %d", round, i)
-				forged := must(next.With(make([]record.Share, 1)))
+				forged := must(next.With(make([]record.OwnerSignature, 1)))
 				forging.Go(func() { post(stranger, 8*time.Millisecond, "records", submission(forged.Bytes())) })
 			}
 			forging.Wait()
@@ -80,7 +80,7 @@ func TestAForgerOfClaimsIsFinedByASeatsOwnMirror(t *testing.T) {
 		limits.Claims = 10
 		c := cluster.Client()
 		g, v := serve(t, New(c, cluster.Seats[0]), limits), c.Verifier()
-		forged := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.Share{{}}))
+		forged := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.OwnerSignature{{}}))
 		call(t, g, "POST /v1/claims", sealed(v, forged, ""), 422, new(any))
 		call(t, g, "POST /v1/claims", sealed(v, forged, ""), 503, new(any))
 	})

@@ -66,7 +66,7 @@ func TestASeatsMirror(t *testing.T) {
 		}
 		second := newUpdate(v, claim, "second", key)
 		third := newUpdate(v, second, "third", key)
-		call(t, gateways[0], "POST /v1/records", toSeat(must(second.With([]record.Share{{}})), 0), 422, new(any))
+		call(t, gateways[0], "POST /v1/records", toSeat(must(second.With([]record.OwnerSignature{{}})), 0), 422, new(any))
 		call(t, gateways[0], "POST /v1/records", toSeat(second, 1), 404, new(any))
 		outcome(t, gateways[0], v, "records", toSeat(second, 0), 200)
 		outcome(t, gateways[0], v, "records", toSeat(newUpdate(v, claim, "a rival", key), 0), 409)
@@ -116,7 +116,7 @@ func TestAReleasedNameIsClaimedOnlyInAnEnvelope(t *testing.T) {
 func TestAVoidEnvelopeIsRefused(t *testing.T) {
 	eitherGateway(t, func(t *testing.T, cluster *inproc.Cluster, g gateway) {
 		v := cert.NewVerifier(cluster.Genesis)
-		unsigned := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.Share{{}}))
+		unsigned := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.OwnerSignature{{}}))
 		call(t, g, "POST /v1/claims", sealed(v, unsigned, ""), 422, new(any))
 	})
 }

@@ -19,14 +19,14 @@ import (
 
 // Work is the part of an operator's counters that a report shows.
 type Work struct {
-	Won    uint64 `json:"won"`
-	Early  uint64 `json:"early"`
-	Views  uint64 `json:"views"`
-	Epochs uint64 `json:"epochs"`
+	Won      uint64 `json:"won"`
+	FastPath uint64 `json:"early"`
+	Views    uint64 `json:"views"`
+	Epochs   uint64 `json:"epochs"`
 }
 
 func (w Work) plus(v Work) Work {
-	return Work{w.Won + v.Won, w.Early + v.Early, w.Views + v.Views, w.Epochs + v.Epochs}
+	return Work{w.Won + v.Won, w.FastPath + v.FastPath, w.Views + v.Views, w.Epochs + v.Epochs}
 }
 
 // flatten returns those of an operator's causes that have occurred, under names such as "lookups/link".
@@ -98,7 +98,7 @@ func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 	for i, a := range all {
 		if a.Honest && a.Shard >= 0 {
 			most, now, then := &shards[a.Shard], a.Work, earlier[i].Work
-			most.Won, most.Early = max(most.Won, now.Won-then.Won), max(most.Early, now.Early-then.Early)
+			most.Won, most.FastPath = max(most.Won, now.Won-then.Won), max(most.FastPath, now.FastPath-then.FastPath)
 			most.Views, most.Epochs = max(most.Views, now.Views-then.Views), max(most.Epochs, now.Epochs-then.Epochs)
 		}
 		if a.Honest {
@@ -110,7 +110,7 @@ func (all Accounts) ReportWork(r *report.Report, earlier Accounts) {
 		}
 	}
 	for _, w := range shards {
-		r.DecidingRound.Add(report.Counts{report.Early: w.Early, report.Folded: w.Won - min(w.Early, w.Won)})
+		r.DecidingRound.Add(report.Counts{report.FastPath: w.FastPath, report.Executed: w.Won - min(w.FastPath, w.Won)})
 		r.Views, r.Epochs = r.Views+w.Views, r.Epochs+w.Epochs
 	}
 }

@@ -35,7 +35,7 @@ func newBilling(t *testing.T, operators int, liars []int, quota int) *billing {
 		{Name: "idle", Key: record.GenerateKey().Public(), ClaimsPerDay: 1},
 	}}
 	s := newStage(t, play{operators: operators, liars: liars, behaviours: []string{"overbill"}, amend: func(o *inproc.Options) {
-		o.Rules.Opening, o.Keeps, o.Sponsors = endlessDraws, true, map[int]func() (sponsors.List, error){}
+		o.Rules.Opening, o.Guards, o.Sponsors = endlessDraws, true, map[int]func() (sponsors.List, error){}
 		for seat := range operators {
 			if !slices.Contains(liars, seat) {
 				o.Sponsors[seat] = func() (sponsors.List, error) { return list, nil }
@@ -75,12 +75,12 @@ func (b *billing) judgeBills() (toTheSponsor uint64) {
 	var won uint64
 	for seat := range b.operators {
 		query := sponsors.Query{To: time.Now().Add(time.Hour), Seat: seat}
-		lines := must(sponsors.ReadStatement(b.Keep(0, 0), query)).Lines
+		lines := must(sponsors.ReadStatement(b.Guard(0, 0), query)).Lines
 		for other := range b.operators {
 			if slices.Contains(b.liars, other) {
 				continue
 			}
-			if same := must(sponsors.ReadStatement(b.Keep(other, 0), query)).Lines; !slices.Equal(same, lines) {
+			if same := must(sponsors.ReadStatement(b.Guard(other, 0), query)).Lines; !slices.Equal(same, lines) {
 				b.t.Errorf("for seat %d, operator 0 has %v and operator %d has %v", seat, lines, other, same)
 			}
 		}
@@ -140,7 +140,7 @@ func TestBillsAreExactBesideFourLiarsKillsLostDisksDrawsAndARescue(t *testing.T)
 		// The liars are silent once they attack, and a lost disk would then be a fifth fault, and need a rescue.
 		during(func() {
 			b.Wipe(0)
-			b.LoseKeeps(0)
+			b.LoseGuards(0)
 			b.Restart(0)
 		})
 		time.Sleep(10 * time.Second)
@@ -153,7 +153,7 @@ func TestBillsAreExactBesideFourLiarsKillsLostDisksDrawsAndARescue(t *testing.T)
 			for seat := range 5 {
 				b.Wipe(seat)
 			}
-			b.LoseKeeps(1)
+			b.LoseGuards(1)
 			plan := b.RescueFrom(func(seat int, s *rescue.Survey) {
 				if slices.Contains(liars, seat) {
 					liar.Survey(s, rand.New(rand.NewPCG(uint64(seat), 1)), b.claim("invented.ark"))

@@ -25,7 +25,7 @@ func dally(p *player) {
 			return m
 		}
 		switch m := m.(type) {
-		case *wire.Pulse:
+		case *wire.Heartbeat:
 			posed := *m
 			posed.Heard, posed.Wants = p.pose()
 			return &posed

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// loiter has the last member pose as a queue that a quorum needs, so that the honest desks wait for its feed. It
+// loiter has the last member pose as a queue that a quorum needs, so that the honest admission controllers wait for its feed. It
 // acknowledges no bundle, and learns of each from its seat's own receipt. Its receipts mark nothing good. They are prompt
 // for a part of the time, or the seats would take it to be far away.
 func loiter(p *player) {
@@ -45,20 +45,20 @@ func loiter(p *player) {
 }
 
 // hush keeps the brakes as tight as it can: the seat never says that it is hindered.
-func hush(p *player) { p.pulseAs(false) }
+func hush(p *player) { p.sendHeartbeatsAs(false) }
 
 // wail loosens the brakes beside an operator that is overloaded: the seat always says that it is hindered.
-func wail(p *player) { p.pulseAs(true) }
+func wail(p *player) { p.sendHeartbeatsAs(true) }
 
-// pulseAs has the seat say whether it is hindered, and that every peer's link is jammed.
-func (p *player) pulseAs(hindered bool) {
+// sendHeartbeatsAs has the seat say whether it is hindered, and that every peer's link is jammed.
+func (p *player) sendHeartbeatsAs(hindered bool) {
 	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
-		pulse, ok := m.(*wire.Pulse)
+		heartbeat, ok := m.(*wire.Heartbeat)
 		if !ok || c.Fellow() {
 			return m
 		}
 		p.lies.Add(1)
-		posed := *pulse
+		posed := *heartbeat
 		posed.Hindered, posed.Jammed = hindered, p.others()
 		return &posed
 	}})

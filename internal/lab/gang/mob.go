@@ -96,7 +96,7 @@ func land(p *player) {
 	}))
 }
 
-// jam keeps every honest desk checking forged updates of the victims' names, behind which their owners' wait. A forger hands over
+// jam keeps every honest admission controller checking forged updates of the victims' names, behind which their owners' wait. A forger hands over
 // many at once, before the first is found out, and then stays away until its fines are forgotten.
 func jam(p *player) {
 	const forgottenAfter = 3200 * time.Millisecond
@@ -130,12 +130,12 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// watch spends each address's budget of lookups on the targets' desks. The forgers watch slots that will never be decided, which
-// fills the desk's places. The strangers watch one that is in the ledger, and each time have it read and proved.
+// watch spends each address's budget of lookups on the targets' admission controllers. The forgers watch slots that will never be decided, which
+// fills the admission controller's places. The strangers watch one that is in the ledger, and each time have it read and proved.
 func watch(p *player) {
 	p.swarm(p.forgers(), p.targets(), p.volleys(func() wire.Message {
 		m := &wire.Watch{Slots: slices.Repeat([]record.Slot{{Version: 1}}, p.scaled(wire.MaxSubmit))}
-		for i := 0; i < len(m.Slots); i += 4 { // The rest are all one slot, for which the desk then keeps a long list.
+		for i := 0; i < len(m.Slots); i += 4 { // The rest are all one slot, for which the admission controller then keeps a long list.
 			rand.Read(m.Slots[i].Name[:])
 		}
 		return m

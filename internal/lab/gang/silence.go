@@ -31,7 +31,7 @@ func silence(p *player) {
 				if c.Fellow() {
 					p.lane.back(m)
 				}
-			case *wire.Pulse:
+			case *wire.Heartbeat:
 				if seat, _ := c.Seat(); c.Among(p.Honest()) {
 					p.lane.wantsWhole[seat].Store(m.Whole.Has(p.cfg.Seat))
 				}

@@ -207,7 +207,7 @@ func (s *stage) noteSeat(m wire.Message) {
 		s.see("refused copy", m.Bundle == nil)
 	case *wire.Statement:
 		s.see("muddle", len(m.Exceptions) > 0 && m.Exceptions[0].Version > 1000)
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		s.see("churn", m.Rejoin != nil)
 		s.see("nag", m.Missed >= m.Serial && m.Serial > 10)
 	case *wire.Batch:

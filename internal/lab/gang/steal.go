@@ -242,7 +242,7 @@ func (p *player) tickets(friends *record.Record) []*record.Record {
 	for i := range claims {
 		content := record.Content{Name: friends.Name, Version: 1, Owner: record.Sole(key.Public()), Data: fmt.Appendf(nil, "; %d %d", p.cfg.Seat, i)}
 		var err error
-		if claims[i], err = content.With([]record.Share{{Signature: key.Sign(content.Message(p.Verifier().ID()))}}); err != nil {
+		if claims[i], err = content.With([]record.OwnerSignature{{Signature: key.Sign(content.Message(p.Verifier().ID()))}}); err != nil {
 			panic(err) // The name comes from a record that parsed.
 		}
 	}

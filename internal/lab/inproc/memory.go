@@ -6,7 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 )
@@ -46,7 +46,7 @@ func (c *Cluster) Standing(seat int) *epoch.Epoch {
 	if s == nil {
 		return new(epoch.Epoch)
 	}
-	return &must(fold.Restore(&s.Checkpoint.Checkpoint, s.Fold, cert.NewOperatorVerifier(c.Genesis))).Epoch
+	return &must(executor.Restore(&s.Checkpoint.Checkpoint, s.ExecutorState, cert.NewOperatorVerifier(c.Genesis))).Epoch
 }
 
 // Vouch is "ark operator vouch".

@@ -75,8 +75,8 @@ func (s *story) update(data string) *record.Record {
 }
 
 func (s *story) certify(r *record.Record, kind cert.Kind, seats ...int) []byte {
-	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
-	if kind != cert.KindEarly {
+	q := &cert.Quorum{Entry: cert.FastPathEntry(r)}
+	if kind != cert.KindFastPath {
 		winners := cert.NewWinners([]*record.Record{s.refused, r})
 		q.Entry, q.Place = cert.Entry{Kind: kind, Number: s.batches, Digest: winners.Digest()}, winners.Place(1)
 	}
@@ -97,7 +97,7 @@ func (s *story) write(at time.Duration, sent, got *record.Record) *history.Event
 	e := read(history.Write, at, got)
 	e.Sent, e.Proof, e.Outcome = sent.Bytes(), s.certify(got, cert.KindWinners, nine...), history.Lost
 	if got.Version > 1 {
-		e.Proof = s.certify(got, cert.KindEarly, nine...)
+		e.Proof = s.certify(got, cert.KindFastPath, nine...)
 	}
 	if sent == got {
 		e.Outcome = history.Saved
@@ -123,7 +123,7 @@ func read(kind history.Kind, at time.Duration, got ...*record.Record) *history.E
 func (s *story) append3(signer record.PrivateKey, doctor func(*record.Content)) {
 	next := s.v2.Next()
 	doctor(&next)
-	v3 := must(next.With([]record.Share{{Signature: signer.Sign(next.Message(s.genesis.ID()))}}))
+	v3 := must(next.With([]record.OwnerSignature{{Signature: signer.Sign(next.Message(s.genesis.ID()))}}))
 	s.events["versions"] = read(history.Versions, 80, s.v1, s.v2, v3)
 }
 
@@ -154,7 +154,7 @@ func TestATrueHistoryPasses(t *testing.T) {
 func TestBatchesAreNumberedAfreshInEachEpoch(t *testing.T) {
 	s := newStory()
 	s.epoch, s.batches = 5, 0
-	s.events["replay"].Proof = s.certify(s.v2, cert.KindEarly, nine...)
+	s.events["replay"].Proof = s.certify(s.v2, cert.KindFastPath, nine...)
 	if broken := s.verdict().Broken; len(broken) > 0 {
 		t.Fatalf("broken are %q", broken)
 	}
@@ -206,7 +206,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{Innocent, "a conviction", func(s *story) { s.events["end"].Operators[0].Convicted = []int{1} }},
 		{Innocent, "a batch's number used again", func(s *story) {
 			s.batches = 0
-			s.events["replay"].Proof = s.certify(s.v2, cert.KindEarly, nine...)
+			s.events["replay"].Proof = s.certify(s.v2, cert.KindFastPath, nine...)
 		}},
 		{Innocent, "two early endorsements", func(s *story) { s.events["rival"] = s.write(31, s.rival, s.rival) }},
 		{EqualRoots, "a fork", func(s *story) { s.events["end"].Operators[1].Digest = "b" }},

@@ -62,7 +62,7 @@ func (a *archive) old(l *Liar, m wire.Message) wire.Message {
 
 // gossip has one message of each kind that an operator can be told again.
 var gossip = []wire.Message{
-	&wire.Batch{}, &wire.Reports{}, &wire.Proposal{}, &wire.Passed{}, &wire.Progress{}, &wire.NewView{}, &wire.Leave{}, &wire.Bundle{}, &wire.Shares{}, &wire.Pulse{},
+	&wire.Batch{}, &wire.Reports{}, &wire.Proposal{}, &wire.Passed{}, &wire.Progress{}, &wire.NewView{}, &wire.Leave{}, &wire.Bundle{}, &wire.Shares{}, &wire.Heartbeat{},
 	&wire.Checkpoint{}, &wire.Submit{},
 }
 

@@ -127,7 +127,7 @@ func (c *Conn) noteSent(m wire.Message) {
 		l.lead.noteProposal(m.Block, 0)
 	case *wire.NewView:
 		l.lead.noteView(m.Complaints)
-	case *wire.Pulse, *wire.Bundle:
+	case *wire.Heartbeat, *wire.Bundle:
 		if seat, seated := c.Seat(); seated {
 			l.links[seat][wire.ChannelOf(m)].Store(c)
 		}
@@ -156,7 +156,7 @@ func (c *Conn) lie(m wire.Message) {
 	case *wire.Checkpoint:
 		checkpoint, lies := c.liar.checkpoint(m.Certified)
 		c.emit(&wire.Checkpoint{Certified: checkpoint}, lies)
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		c.emit(m, truth)
 		c.replayGossip()
 	default:
@@ -166,13 +166,13 @@ func (c *Conn) lie(m wire.Message) {
 
 // emit is the way out for every careless lie, so that it counts only if it leaves.
 func (c *Conn) emit(m wire.Message, lies behaviour) {
-	_, isPulse := m.(*wire.Pulse)
+	_, isHeartbeat := m.(*wire.Heartbeat)
 	switch l := c.liar; {
 	case l.will(withhold) && c.silent(m):
 		l.count(withhold)
 	case l.will(late):
 		c.delay(l.patience(m), m, lies|late)
-	case l.will(slow) && !isPulse:
+	case l.will(slow) && !isHeartbeat:
 		c.delay(l.patience(m), m, lies|slow)
 	default:
 		c.Conn.Send(m)
@@ -206,7 +206,7 @@ func (c *Conn) silent(m wire.Message) bool {
 		return c.audience() == 1
 	}
 	switch m.(type) {
-	case *wire.Pulse, *wire.Status, *wire.Checkpoint:
+	case *wire.Heartbeat, *wire.Status, *wire.Checkpoint:
 		return false
 	}
 	return true
@@ -277,7 +277,7 @@ func (c *Conn) hear(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Rosters:
 		l.verifier.Follow(m.Changes...)
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		return l.withoutGangHeaders(m)
 	case *wire.Evidence:
 		return l.withoutGangCases(m)

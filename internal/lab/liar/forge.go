@@ -36,7 +36,7 @@ func (l *Liar) overtake(r *record.Record) *record.Record {
 
 func (l *Liar) seize(content record.Content) *record.Record {
 	content.Owner, content.Data, content.Memo = record.Sole(l.owner.Public()), []byte("; ours now"), nil
-	r, err := content.With([]record.Share{{Signature: l.owner.Sign(content.Message(l.verifier.ID()))}})
+	r, err := content.With([]record.OwnerSignature{{Signature: l.owner.Sign(content.Message(l.verifier.ID()))}})
 	if err != nil {
 		panic(err) // The name is the liars' own, or comes from a record that parsed.
 	}
@@ -45,7 +45,7 @@ func (l *Liar) seize(content record.Content) *record.Record {
 
 func (l *Liar) counterfeit(r *record.Record) *cert.Certified {
 	slot := r.Slot()
-	return &cert.Certified{Record: r, Certificate: l.falseCertificate(slot.Name.Shard(l.verifier.Shards()), cert.EarlyEntry(r))}
+	return &cert.Certified{Record: r, Certificate: l.falseCertificate(slot.Name.Shard(l.verifier.Shards()), cert.FastPathEntry(r))}
 }
 
 // falseCertificate holds the gang's real endorsements, made up to a quorum in a way that one careless check would let by.

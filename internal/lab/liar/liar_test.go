@@ -105,7 +105,7 @@ func newStageAt(t testing.TB, own, gang int, behaviours ...string) *stage {
 	}
 	for _, o := range operators {
 		peer := s.connect(o.Key)
-		peer.wrapped.Send(&wire.Pulse{})
+		peer.wrapped.Send(&wire.Heartbeat{})
 		peer.wrapped.Send(s.batch(own, cert.Entry{}))
 		peer.got, s.peers = nil, append(s.peers, peer)
 	}
@@ -156,8 +156,8 @@ func TestEquivocatorTellsTwoStoriesAndHidesTheEvidence(t *testing.T) {
 		t.Error("lied to its own gang")
 	}
 	evidence := s.peers[4].say(&wire.Evidence{Cases: []*cert.Evidence{e}}).(*wire.Evidence)
-	pulse := s.peers[4].say(&wire.Pulse{Headers: []*cert.Header{e.B.Header}}).(*wire.Pulse)
-	if len(evidence.Cases)+len(pulse.Headers) > 0 {
+	heartbeat := s.peers[4].say(&wire.Heartbeat{Headers: []*cert.Header{e.B.Header}}).(*wire.Heartbeat)
+	if len(evidence.Cases)+len(heartbeat.Headers) > 0 {
 		t.Error("the honest operator inside was shown a forgery")
 	}
 }
@@ -233,7 +233,7 @@ func TestFiveEquivocatorsNeitherComplainNorHearAMajorityDoSo(t *testing.T) {
 
 func TestForgeriesAreWellFormedAndDoNotVerify(t *testing.T) {
 	s := newStage(t, 4, "forge")
-	s.peers[5].say(s.batch(5, cert.EarlyEntry(s.claim("a.ark", 1))))
+	s.peers[5].say(s.batch(5, cert.FastPathEntry(s.claim("a.ark", 1))))
 	for i := range 20 {
 		r, client := s.claim(fmt.Sprint(i, ".ark"), 1), s.connect(record.PublicKey{})
 		client.wrapped.Send(&wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: r}})
@@ -382,15 +382,15 @@ func TestLiesCountWhenTheyLeave(t *testing.T) {
 	})
 }
 
-func TestOnlyALateLiarHoldsBackItsPulses(t *testing.T) {
+func TestOnlyALateLiarHoldsBackItsHeartbeats(t *testing.T) {
 	for behaviour, atOnce := range map[string]int{"slow": 1, "late": 0} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStage(t, 4, behaviour)
-			s.peers[4].wrapped.Send(&wire.Pulse{})
+			s.peers[4].wrapped.Send(&wire.Heartbeat{})
 			time.Sleep(100 * time.Millisecond)
-			early := len(got[*wire.Pulse](s.peers[4]))
+			early := len(got[*wire.Heartbeat](s.peers[4]))
 			time.Sleep(100 * time.Millisecond)
-			if all := len(got[*wire.Pulse](s.peers[4])); early != atOnce || all != 1 {
+			if all := len(got[*wire.Heartbeat](s.peers[4])); early != atOnce || all != 1 {
 				t.Errorf("%s: %d came in 100 ms, and %d in 200", behaviour, early, all)
 			}
 		})

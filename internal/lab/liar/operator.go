@@ -65,7 +65,7 @@ func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
 		}
 	case *wire.Snapshot:
 		if checkpoint, lies := l.checkpoint(m.Checkpoint); lies != truth {
-			return &wire.Snapshot{Checkpoint: checkpoint, Fold: m.Fold}, lies
+			return &wire.Snapshot{Checkpoint: checkpoint, ExecutorState: m.ExecutorState}, lies
 		} else if l.will(erase) {
 			return &wire.Snapshot{Checkpoint: m.Checkpoint}, erase
 		}
@@ -141,11 +141,11 @@ func (l *Liar) twinBatch(b *wire.Batch) *wire.Batch {
 			entries[i].Kind, entries[i].Name = cert.KindReport, record.NameHash{}
 		}
 	}
-	early := slices.Clone(b.Early)
-	for i := range early { // They name the true updates, and sign none of them.
-		early[i].Roots = make([]record.Digest, len(early[i].Roots))
+	fastPath := slices.Clone(b.FastPath)
+	for i := range fastPath { // They name the true updates, and sign none of them.
+		fastPath[i].Roots = make([]record.Digest, len(fastPath[i].Roots))
 	}
-	return wire.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries, early...)
+	return wire.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries, fastPath...)
 }
 
 // twinBlock has the seat's own reports signed afresh. So it is as valid as the true block and makes the same claims due, but it
@@ -201,16 +201,16 @@ func (c *Conn) parrot(b *wire.Batch) {
 			l.twins.parroted[audience].get(vote{b.Header.Epoch, e}, func() bool { entries = append(entries, e); return true })
 		}
 	}
-	var early []wire.Endorsement
-	for _, e := range b.Early {
-		said := cert.Entry{Kind: cert.KindEarly, Digest: record.Sum(codec.Append(nil, &e))}
-		l.twins.parroted[audience].get(vote{b.Header.Epoch, said}, func() bool { early = append(early, e); return true })
+	var fastPath []wire.Endorsement
+	for _, e := range b.FastPath {
+		said := cert.Entry{Kind: cert.KindFastPath, Digest: record.Sum(codec.Append(nil, &e))}
+		l.twins.parroted[audience].get(vote{b.Header.Epoch, said}, func() bool { fastPath = append(fastPath, e); return true })
 	}
 	l.twins.Unlock()
-	if len(entries)+len(early) == 0 {
+	if len(entries)+len(fastPath) == 0 {
 		return
 	}
-	m := l.mintEarly(l.cfg.Seat, b.Header, entries, early)
+	m := l.mintFastPath(l.cfg.Seat, b.Header, entries, fastPath)
 	for seat := range l.audiences()[audience].Seats() {
 		if link := l.link(seat, wire.Votes); link != nil {
 			link.emit(m, equivocate)
@@ -248,13 +248,13 @@ func (l *Liar) uncomplaining(m wire.Message) wire.Message {
 		return m
 	}
 	rest := without(b.Entries, isComplaint)
-	if len(rest)+len(b.Early) == 0 {
+	if len(rest)+len(b.FastPath) == 0 {
 		return nil
 	}
-	return l.mintEarly(l.cfg.Seat, b.Header, rest, b.Early)
+	return l.mintFastPath(l.cfg.Seat, b.Header, rest, b.FastPath)
 }
 
-// censor keeps from the desk the updates of the censored names. It cannot read a claim, so it drops as large a share of those.
+// censor keeps from the admission controller the updates of the censored names. It cannot read a claim, so it drops as large a share of those.
 func (l *Liar) censor(m *wire.Submit) *wire.Submit {
 	if l.archive.keep(l, m); !l.will(censor) {
 		return m

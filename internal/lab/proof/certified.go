@@ -10,7 +10,7 @@ import (
 
 // The kinds of entry that certify something.
 const (
-	kindEarly = iota
+	kindFastPath = iota
 	kindWinners
 	kindCheckpoint
 )
@@ -64,7 +64,7 @@ func (r *Record) leaf() []byte {
 	return append(binary.AppendUvarint(name[:], r.Version), r.Digest[:]...)
 }
 
-// endorsement encodes an entry of round 0. Only an early one has a name.
+// endorsement encodes an entry of round 0. Only a fast-path one has a name.
 func endorsement(kind byte, name []byte, number uint64, digest Digest) []byte {
 	return slices.Concat([]byte{kind}, name, binary.AppendUvarint(nil, number), []byte{0}, digest[:])
 }
@@ -72,18 +72,18 @@ func endorsement(kind byte, name []byte, number uint64, digest Digest) []byte {
 // entry reads one, and returns its encoding along with the fields that a verifier needs.
 func (r *reader) entry() (raw []byte, kind uint64, digest Digest) {
 	mark := r.rest
-	if kind = r.int(7); kind == kindEarly {
+	if kind = r.int(7); kind == kindFastPath {
 		r.digest() // the name
 	}
 	_, _, digest = r.number(), r.number(), r.digest()
 	return r.since(mark), kind, digest
 }
 
-// certificate reads a Quorum, which must endorse the record early or in a list of winners.
+// certificate reads a Quorum, which must endorse the record on the fast path or in a list of winners.
 func (g *Registry) certificate(r *reader, shard, known uint64, rec *Record) error {
 	entry, kind, list := r.entry()
 	name := nameHash(rec.Name)
-	endorsed := bytes.Equal(entry, endorsement(kindEarly, name[:], rec.Version, rec.Digest))
+	endorsed := bytes.Equal(entry, endorsement(kindFastPath, name[:], rec.Version, rec.Digest))
 	if kind == kindWinners {
 		count, index, path := r.int(256), r.int(255), r.path()
 		root, reached := climb(append([]byte{winnerTag}, rec.leaf()...), index, count, path)

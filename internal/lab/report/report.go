@@ -106,8 +106,8 @@ type PerWrite struct {
 
 // The keys of Report.DecidingRound.
 const (
-	Early  = "0" // slots certified ahead of the log
-	Folded = "1" // the rest
+	FastPath = "0" // slots certified ahead of the log
+	Executed = "1" // the rest
 )
 
 // A Report is the result of a run. cmd/arklab/README.md explains each field.

@@ -36,7 +36,7 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	all := r.total()
 	line("\nlies            %v", r.Lies)
-	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[Early], r.DecidingRound[Folded], r.Views, r.Epochs)
+	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[FastPath], r.DecidingRound[Executed], r.Views, r.Epochs)
 	if len(r.Causes) > 0 {
 		line("causes          %v", r.Causes)
 	}

@@ -51,7 +51,7 @@ const (
 	flattering       // it tells each operator that it has voted as that operator has
 	boasting         // its reports mark everything good and first, tick early, say that it is done and has drained, and make up lives
 	spoiling         // its shares and its copies are wrong
-	posing           // its pulses say that it is far ahead, and has missed everything
+	posing           // its heartbeats say that it is far ahead, and has missed everything
 	thieving         // it claims each name that it can read
 	silent           // it helps with nothing
 )
@@ -213,7 +213,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 			}
 			return posed, 0
 		}
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		if a.has(posing) {
 			posed := *m
 			posed.Checkpoint, posed.Decided, posed.Settled, posed.Missed, posed.Headers = m.Checkpoint+5, m.Decided+100, 0, m.Serial, nil
@@ -229,7 +229,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 // itself to have lost its memory.
 func (a *adversary) screen(message wire.Message) wire.Message {
 	switch m := message.(type) {
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		bare := *m
 		bare.Headers = nil
 		return &bare
@@ -304,14 +304,14 @@ func (a *adversary) overhear(from *machine, message wire.Message) {
 	if a.eavesdrop != nil {
 		a.eavesdrop(message)
 	}
-	if _, isPulse := message.(*wire.Pulse); !isPulse || a.chance(0.05) {
+	if _, isHeartbeat := message.(*wire.Heartbeat); !isHeartbeat || a.chance(0.05) {
 		if len(a.heard) < 256 {
 			a.heard = append(a.heard, overheard{from.shard, message})
 		} else {
 			a.heard[a.IntN(len(a.heard))] = overheard{from.shard, message}
 		}
 	}
-	if p, ok := message.(*wire.Pulse); ok && p.Rejoin != nil {
+	if p, ok := message.(*wire.Heartbeat); ok && p.Rejoin != nil {
 		a.requests[from] = p.Rejoin
 	}
 	m, ok := message.(*wire.Batch)
@@ -328,7 +328,7 @@ func (a *adversary) overhear(from *machine, message wire.Message) {
 	}
 	if a.has(flattering) {
 		for seat := range a.seatsIn(from.verifier.RosterAt(m.Header.Roster)).Seats() {
-			a.tell(from, seat, a.endorse(*m.Header, seat, m.Early, m.Entries...))
+			a.tell(from, seat, a.endorse(*m.Header, seat, m.FastPath, m.Entries...))
 		}
 	}
 }
@@ -344,11 +344,11 @@ func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *wire
 	return a.endorse(like, seat, nil, entries...)
 }
 
-// endorse is say for a batch with early endorsements.
-func (a *adversary) endorse(like cert.Header, seat int, early []wire.Endorsement, entries ...cert.Entry) *wire.Batch {
+// endorse is say for a batch with fast-path endorsements.
+func (a *adversary) endorse(like cert.Header, seat int, fastPath []wire.Endorsement, entries ...cert.Entry) *wire.Batch {
 	a.numbers++
 	like.Seat, like.Number = seat, like.Life().Start()+a.numbers
-	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, early...)
+	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, fastPath...)
 }
 
 // tell sends a machine a message from a liar's seat, if the machine still takes the liar for that seat's holder.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/bills"
@@ -66,7 +66,7 @@ func TestBillsAreExactBesideKillsAndLostDisks(t *testing.T) {
 }
 
 // pester has a sponsor hand a claim to one of some seats, and again about once a second until it has an outcome.
-func (w *world) pester(sponsor desk.Sponsor, r *record.Record, seats ...*machine) *client {
+func (w *world) pester(sponsor admission.Sponsor, r *record.Record, seats ...*machine) *client {
 	c := w.newClient(r)
 	c.sponsor = sponsor
 	var try func()
@@ -80,7 +80,7 @@ func (w *world) pester(sponsor desk.Sponsor, r *record.Record, seats ...*machine
 		m := oneOf(w, seats...)
 		m.turn(0, func() {
 			half := w.rules.ClaimsPerDay / 2
-			m.node.SetQuotas([]desk.Quota{{Sponsor: sponsors[0], PerDay: half}, {Sponsor: sponsors[1], PerDay: half}})
+			m.node.SetQuotas([]admission.Quota{{Sponsor: sponsors[0], PerDay: half}, {Sponsor: sponsors[1], PerDay: half}})
 			w.referee.noteSponsored(m, c)
 			m.node.Submit(caller{c, m}, []seal.Envelope{c.envelope}, nil)
 		})

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/crowd"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -21,7 +21,7 @@ import (
 
 // A memory is what a restart would find of one epoch.
 type memory struct {
-	from *fold.State // the earliest from which the operator might go on
+	from *executor.State // the earliest from which the operator might go on
 
 	entries map[cert.Entry]bool
 	reports map[uint64]bool // by number
@@ -33,7 +33,7 @@ type memory struct {
 	lock    cert.Entry
 }
 
-func recall(from *fold.State, frames []*signer.Frame) *memory {
+func recall(from *executor.State, frames []*signer.Frame) *memory {
 	kept := &memory{
 		from: from, entries: map[cert.Entry]bool{}, reports: map[uint64]bool{}, bundles: map[wire.BundleKey]bool{},
 		marks: map[record.Digest]signer.Mark{}, blocks: map[record.Digest]bool{}, lists: map[record.Digest]bool{},
@@ -70,11 +70,11 @@ func recall(from *fold.State, frames []*signer.Frame) *memory {
 	return kept
 }
 
-// learnState notes the fold's state at a ledger's checkpoint.
+// learnState notes the executor's state at a ledger's checkpoint.
 func (r *referee) learnState(m *machine, k *cert.CertifiedCheckpoint) {
 	if at := (place{shard: m.shard, number: k.Number}); r.states[at] == nil {
 		s := m.snapshot()
-		if state, err := fold.Restore(&k.Checkpoint, s.Fold, m.verifier); err == nil {
+		if state, err := executor.Restore(&k.Checkpoint, s.ExecutorState, m.verifier); err == nil {
 			r.snapshots[at], r.states[at] = s, state
 			r.learnGrants(at, &state.Epoch)
 		}
@@ -148,8 +148,8 @@ func (r *referee) missingReport(m *machine, said *word, kept *memory) string {
 func (r *referee) missingEndorsement(said *word, kept *memory) string {
 	for _, e := range said.entries {
 		switch {
-		case e.Kind == cert.KindEarly && !kept.marks[e.Digest].Early && !r.hasLanded(r.records[e.Digest].Slot(), kept.from.Ended):
-			return "its early endorsement of " + r.records[e.Digest].Slot().String()
+		case e.Kind == cert.KindFastPath && !kept.marks[e.Digest].FastPath && !r.hasLanded(r.records[e.Digest].Slot(), kept.from.Ended):
+			return "its fast-path endorsement of " + r.records[e.Digest].Slot().String()
 		case e.Kind == cert.KindWinners && e.Number > kept.from.Log.Height && !kept.lists[e.Digest]:
 			return fmt.Sprintf("the winners of block %d", e.Number)
 		case e.Kind == cert.KindCheckpoint && e.Number > kept.from.Ended && !kept.entries[e]:
@@ -198,7 +198,7 @@ func (r *referee) mayBeDecided(shard int, digest record.Digest) bool {
 	return r.blocks[digest] != nil
 }
 
-// An endorsement is a record that an operator has endorsed, early or as a winner.
+// An endorsement is a record that an operator has endorsed, on the fast path or as a winner.
 type endorsement struct {
 	*record.Record
 	epoch uint64

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/budget"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -163,7 +163,7 @@ func TestAWindowOverdrawsNoHonestLane(t *testing.T) {
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		seat := w.at(0)
-		w.until(func() bool { return seat.node.Stats().Phase == fold.Drawing })
+		w.until(func() bool { return seat.node.Stats().Phase == executor.Drawing })
 		w.repeat(10*time.Second, 25*ms, func() {
 			e := w.seal(w.bulky(w.coin(0), nil))
 			seat.turn(0, func() { seat.node.Submit(new(entrant), []seal.Envelope{e}, nil) })
@@ -200,8 +200,8 @@ func TestAttackBySpendingTheBudgetsOfHonestSeats(t *testing.T) {
 
 // budgets takes out, one at a time, the rules that bound the ledger's growth and keep a mob from spending it.
 var budgets = []mutation{
-	{"taking bundles from a lane that is overdrawn", lanesGo, theAttack("ByFillingTheLedger"), []string{" && !t.Budget.Overdrawn(m)", ""}},
-	{"forgetting the debts in a restart", "fold/debts.go", theAttack("ByFillingTheLedger"), []string{"return f.term.Budget.Debts()", "return budget.Debts{}"}},
+	{"taking bundles from a lane that is overdrawn", lanesGo, theAttack("ByFillingTheLedger"), []string{" && !sess.Budget.Overdrawn(m)", ""}},
+	{"forgetting the debts in a restart", "executor/debts.go", theAttack("ByFillingTheLedger"), []string{"return ex.session.Budget.Debts()", "return budget.Debts{}"}},
 	{"repairing all that a lane leaves", "budget/budget.go", theAttack("ByLeavingJunkToRepairs"), []string{"case !b.IsScarce(Updates):", "case true:"}},
 	{"owing more repairs than the budget has left", "budget/budget.go", theAttack("ByLeavingABurstToRepairs"), []string{"return min(usual, affordable)", "return usual"}},
 	{"forgetting the claims that wait for a draw", "budget/budget.go", "^TestAWindowOverdrawsNoHonestLane$", []string{"; claimsWait {", "; false {"}},

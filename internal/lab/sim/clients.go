@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/lab/misdeal"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -76,7 +76,7 @@ func (w *world) forge(name string, prev *record.Record) *record.Record {
 	if prev != nil && !prev.Owner.IsNobody() {
 		content.Owner = record.Sole(thief.Public())
 	}
-	return w.referee.meet(must(content.With([]record.Share{{Signature: thief.Sign(content.Message(w.cast.id))}})), false)
+	return w.referee.meet(must(content.With([]record.OwnerSignature{{Signature: thief.Sign(content.Message(w.cast.id))}})), false)
 }
 
 // isClaim reports whether a record must be sealed.
@@ -133,13 +133,13 @@ type client struct {
 	*world
 	record   *record.Record
 	envelope seal.Envelope
-	sponsor  desk.Sponsor   // whose key it proves, if any
-	spoilt   bool           // its envelope is, so it may be refused for good
-	outcome  *record.Record // once it holds a certificate
-	refused  bool           // for good
-	floor    uint64         // the name's newest version that could be certified when its claim was sealed
-	proven   bool           // it has been given the proof of a loss
-	ahead    bool           // it has signed ahead, so it is owed an outcome only once the record before its own has won
+	sponsor  admission.Sponsor // whose key it proves, if any
+	spoilt   bool              // its envelope is, so it may be refused for good
+	outcome  *record.Record    // once it holds a certificate
+	refused  bool              // for good
+	floor    uint64            // the name's newest version that could be certified when its claim was sealed
+	proven   bool              // it has been given the proof of a loss
+	ahead    bool              // it has signed ahead, so it is owed an outcome only once the record before its own has won
 }
 
 func (w *world) newClient(r *record.Record) *client {
@@ -216,7 +216,7 @@ func (w *world) unanswered() string {
 	return ""
 }
 
-// save has a record certified and put into every ledger. It returns the record as the fold has filled it in.
+// save has a record certified and put into every ledger. It returns the record as the executor has filled it in.
 func (w *world) save(r *record.Record) *record.Record {
 	c := w.insist(r)
 	w.await(w.unanswered)
@@ -226,14 +226,14 @@ func (w *world) save(r *record.Record) *record.Record {
 	return c.outcome
 }
 
-// A caller is a client's connection to one machine. It is a desk.Client.
+// A caller is a client's connection to one machine. It is an admission.Client.
 type caller struct {
 	*client
 	at *machine
 }
 
-func (c caller) Source() desk.Source {
-	if c.sponsor != (desk.Sponsor{}) {
+func (c caller) Source() admission.Source {
+	if c.sponsor != (admission.Sponsor{}) {
 		return c.sponsor
 	}
 	return c.client

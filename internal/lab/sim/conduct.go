@@ -89,7 +89,7 @@ func (m *machine) storedList(digest record.Digest) []*record.Record {
 	return nil
 }
 
-func (m *machine) storedEarly(digest record.Digest) bool {
+func (m *machine) storedOnFastPath(digest record.Digest) bool {
 	return m.holds(m.referee.records[digest].Slot()) || slices.ContainsFunc(m.stored(), func(f *signer.Frame) bool {
 		return slices.ContainsFunc(f.Marks, func(mark signer.Mark) bool { return mark.Record.Digest() == digest })
 	})
@@ -127,7 +127,7 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 		r.meetBlock(to.shard, m.Block)
 	case *wire.Bundle:
 		r.meetBundle(m)
-	case *wire.Pulse:
+	case *wire.Heartbeat:
 		for _, h := range m.Headers {
 			to.reminded = to.reminded || to.onDisk != nil && h == to.batches[place{epoch: h.Epoch, number: h.Number}] && h.Compare(to.onDisk) > 0
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/members"
@@ -29,7 +29,7 @@ type belief struct {
 // noteForgery takes a checkpoint that retired keys have made up, or one that follows from that.
 func (r *referee) noteForgery(s *wire.Snapshot) {
 	k := &s.Checkpoint.Checkpoint
-	r.forgeries, r.forgedStates[k.Digest()] = append(r.forgeries, s), must(fold.Restore(k, s.Fold, nil))
+	r.forgeries, r.forgedStates[k.Digest()] = append(r.forgeries, s), must(executor.Restore(k, s.ExecutorState, nil))
 }
 
 func (r *referee) isForged(k *cert.CertifiedCheckpoint) bool {
@@ -91,7 +91,7 @@ func (r *referee) judgeFetch(m *machine, k *cert.Checkpoint) {
 	}
 }
 
-// followForgery notes whether a machine's ledger is at a forged checkpoint, and keeps one that the machine has folded its way to.
+// followForgery notes whether a machine's ledger is at a forged checkpoint, and keeps one that the machine has reached by executing the log.
 func (r *referee) followForgery(m *machine) {
 	k := m.ledger.Checkpoint()
 	if m.deceived && k != nil && !r.isForged(k) && r.adversary.completed[k.Digest()] && r.checkpoints[place{shard: m.shard, number: k.Number}] != k.Digest() {

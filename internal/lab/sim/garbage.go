@@ -160,12 +160,12 @@ func (a *adversary) babble() {
 			e := &entries[i]
 			e.Number, e.Round, e.Digest[0] = absurd(e.Number), absurd(e.Round), e.Digest[0]^byte(a.IntN(2))
 		}
-		early := slices.Clone(m.Early)
-		for i := range early {
-			early[i].Bundle = oneOf(a.world, m.Early...).Bundle
+		fastPath := slices.Clone(m.FastPath)
+		for i := range fastPath {
+			fastPath[i].Bundle = oneOf(a.world, m.FastPath...).Bundle
 		}
 		if a.keys[a.referee.rosters[m.Header.Roster-1].Operators[seat].Key] {
-			message = a.endorse(*m.Header, seat, early, entries...)
+			message = a.endorse(*m.Header, seat, fastPath, entries...)
 		}
 	case *wire.Reports:
 		if len(m.Reports) == 0 {

@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// The referee judges the rules of an opening by the shares that honest operators let out, the decided blocks and the true time. The fold's
+// The referee judges the rules of an opening by the shares that honest operators let out, the decided blocks and the true time. The executor's
 // own gate, which is what could be wrong, has no say.
 
 // A gateLog is what the referee remembers for that.

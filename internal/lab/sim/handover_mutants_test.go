@@ -1,6 +1,6 @@
 package sim
 
-const handoverGo, concludeGo, fileGo = "node/handover.go", "signer/handover.go", "fold/file.go"
+const handoverGo, concludeGo, fileGo = "node/handover.go", "signer/handover.go", "executor/file.go"
 
 // handovers takes out, one at a time, the rules by which a new roster begins only at the true end of the last.
 var handovers = []mutation{
@@ -14,14 +14,14 @@ var handovers = []mutation{
 		"n.signer.StandsIn(e.Roster, e.Number) && ", ""}},
 	{"taking a grant from an end that a retired key may have forged", memoryGo, theAttack("ByGrantingAnOldDiskAtASecondEnd"), []string{
 		" && n.mayTakeGrant()", ""}},
-	{"folding its way to a second end", fileGo, theAttack("ByOtherBlocksForOneWhoSignedTheTrueEnd"), []string{
+	{"executing the log up to a second end", fileGo, theAttack("ByOtherBlocksForOneWhoSignedTheTrueEnd"), []string{
 		"; again && before", "; false && again && before"}},
 	{"endorsing more after the end of its roster", concludeGo, theAttack("ByARivalAfterAHandoverWithNobodysWord"), []string{
-		"e.Kind == cert.KindEarly || e.Kind == cert.KindWinners || ", ""}},
+		"e.Kind == cert.KindFastPath || e.Kind == cert.KindWinners || ", ""}},
 	{"waiting for the word of an outgoing party that has none", handoverGo, "^TestANewcomerNeedsNobodysWordForAnEndThatTheOutgoingKeyHasNotSigned$", []string{
 		"return m.Header.Seat == w.Self", "return true"}},
 	{"taking no end that is given by hand", handoverGo, "^TestANewcomerIsTheNinthOnlyOnTheOutgoingPartysWord$", []string{
 		"n.cfg.IsTrueEnd(k.Digest())", "false"}},
-	{"believing a quorum of a roster that has lost a key", "../../cert/quorum.go", theAttack("ByCompletingAnEarlyCertificateWithLaggards"), []string{
+	{"believing a quorum of a roster that has lost a key", "../../cert/quorum.go", theAttack("ByCompletingAFastPathCertificateWithLaggards"), []string{
 		"verdict == nil && v.hasLostAKey(headers[0].Roster)", "false"}},
 }

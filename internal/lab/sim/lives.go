@@ -35,7 +35,7 @@ func (a *adversary) feignRejoin() {
 	in.Seat = seat
 	if a.note("rejoins feigned"); a.chance(0.5) {
 		a.numbers++
-		a.tell(to, seat, &wire.Pulse{Run: a.numbers, Rejoin: a.request(key, in, life)})
+		a.tell(to, seat, &wire.Heartbeat{Run: a.numbers, Rejoin: a.request(key, in, life)})
 	} else {
 		a.tell(to, seat, a.birth(key, in, oneOf(a.world, max(life, 1), life+1, life+2, cert.LastLife, cert.LastLife+1)))
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -19,11 +19,11 @@ import (
 const livesGo, orderLivesGo = "epoch/lives.go", "order/lives.go"
 
 var lives = []mutation{
-	{"draining before what it has marked first is settled", clerkGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{" && c.marks.FirstsSettled(d.firsts)", ""}},
-	{"draining for its endorsements alone", earlyGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"if !ms.names.Settled(ms.unsettled[0]", "if ms.unsettled[0].Early && !ms.names.Settled(ms.unsettled[0]"}},
-	{"forgetting in a restart what it must drain", earlyGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"if m.First {\n\t\t\tms.queueFirst(m)", "if false {\n\t\t\tms.queueFirst(m)"}},
-	{"granting a life on eight drains", livesGo, theAttack("ByRejoiningPastAnEarlyEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
-	{"granting a silent spare too soon", livesGo, theAttack("ByGettingASilentSpareGrantedPastAnEarlyEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
+	{"draining before what it has marked first is settled", clerkGo, theAttack("ByRejoiningPastAFastPathEndorsement"), []string{" && c.marks.FirstsSettled(d.firsts)", ""}},
+	{"draining for its endorsements alone", fastpathGo, theAttack("ByRejoiningPastAFastPathEndorsement"), []string{"if !ms.names.Settled(ms.unsettled[0]", "if ms.unsettled[0].FastPath && !ms.names.Settled(ms.unsettled[0]"}},
+	{"forgetting in a restart what it must drain", fastpathGo, theAttack("ByRejoiningPastAFastPathEndorsement"), []string{"if m.First {\n\t\t\tms.queueFirst(m)", "if false {\n\t\t\tms.queueFirst(m)"}},
+	{"granting a life on eight drains", livesGo, theAttack("ByRejoiningPastAFastPathEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
+	{"granting a silent spare too soon", livesGo, theAttack("ByGettingASilentSpareGrantedPastAFastPathEndorsement"), []string{"last.Drained.Len() >= size.Quorum()", "last.Drained.Len() >= size.Quorum()-1"}},
 	{"granting a life that has not begun", livesGo, theAttack("ByCompletingATallyWithAReceiptOfAnOldLife"), []string{"hasBegun && ", "(true || hasBegun) && "}},
 	{"counting the receipts of an old life", stateGo, theAttack("ByCompletingATallyWithAReceiptOfAnOldLife"), []string{"s.withdrawAll(r.Seat())", ""}},
 	{"taking an earlier grant for this one", livesGo, theSeeds, []string{" && e.Rejoins[seat].Nonce == nonce", ""}},
@@ -34,26 +34,26 @@ var lives = []mutation{
 	{"preparing a block that has outlived it", orderGo, theAttack("ByKeepingAnOldLifeVoting"), []string{" || l.Outlived(b) || l.tip", " || l.tip"}},
 	{"committing a block that has outlived it", orderGo, theAttack("ByKeepingAnOldLifeVoting") + "/shown", []string{"b == nil || l.Outlived(b) ||", "b == nil ||"}},
 	{"committing a block that it has not seen", orderGo, theAttack("ByKeepingAnOldLifeVoting") + "/blind", []string{"b == nil || l.Outlived(b) ||", "b != nil && l.Outlived(b) ||"}},
-	{"folding a block that has outlived it", termGo, theAttack("ByKeepingAnOldLifeVoting") + "/shown", []string{"if t.log.Outlived(b) {", "if false {"}},
+	{"executing a block that has outlived it", sessionGo, theAttack("ByKeepingAnOldLifeVoting") + "/shown", []string{"if sess.log.Outlived(b) {", "if false {"}},
 	{"opening a view with the leave of an old life", orderLivesGo, theAttack("ByOpeningAViewWithAForgottenLeave") + "/old", []string{"h.Life() >= cert.LifeOf(parent.Next[h.Seat]) && ", ""}},
 	{"opening a view below a bare lock", orderLivesGo, theAttack("ByOpeningAViewWithAForgottenLeave") + "/bare", []string{" && !outranks(m.Locked(), highest)", " && highest.Number < 1<<62"}},
 	{"rejoining with no lock", orderGo, "^TestAnOperatorThatHasRejoinedLeavesWithItsCheckpointForALock$", []string{"l.lockOnRejoining()", ""}},
 	{"keeping its request after it has forgotten its votes", forgettingGo, theAttack("ByWipingAnOperatorThatHelpsInItsNewLife"), []string{" || n.hasVoted {", " {"}},
 	{"helping in a life that another machine has asked for", memoryGo, "^TestAnOperatorMakesWayForAnotherProcessWithItsKey$", []string{" || isAnothers)", " || isAnothers && false)"}},
 	{"helping in a life that the log has left", memoryGo, "^TestAnOldDiskDoesNotHelpInALifeThatTheLogHasLeft$", []string{" && cert.LifeOf(p.Heard[w.Self]) <= e.Rejoins[w.Self].Life", ""}},
-	{"lifting the fence for peers that know of a spare", grantGo, theAttack("ByPulsingAnEndedLifeToAKeyThatReturns") + "/knows_of_the_spare", []string{"k.Admit(t.Self, n.signer.Life(), &own) && ", ""}},
-	{"lifting the fence for a peer whose own life has ended", grantGo, theAttack("ByPulsingAnEndedLifeToAKeyThatReturns") + "/has_a_spare", []string{"k.Admit(peer, p.Life, ", "k.Admit(peer, 1000, "}},
+	{"lifting the fence for peers that know of a spare", grantGo, theAttack("ByHeartbeatsOfAnEndedLifeToAKeyThatReturns") + "/knows_of_the_spare", []string{"k.Admit(sess.Self, n.signer.Life(), &own) && ", ""}},
+	{"lifting the fence for a peer whose own life has ended", grantGo, theAttack("ByHeartbeatsOfAnEndedLifeToAKeyThatReturns") + "/has_a_spare", []string{"k.Admit(peer, p.Life, ", "k.Admit(peer, 1000, "}},
 
-	{"giving no receipts again in its new life", termGo, "^TestAnOperatorThatHelpsGivesItsReceiptsAgain$", []string{"undecided < own.Start() &&", "false &&"}},
+	{"giving no receipts again in its new life", sessionGo, "^TestAnOperatorThatHelpsGivesItsReceiptsAgain$", []string{"undecided < own.Start() &&", "false &&"}},
 	{"not sending a bundle to a seat's new life", "lanes/reports.go", "^TestABundleIsSentAgainToASeatThatHasRejoined$", []string{"l.forgetReceipts(r.Seat())", ""}},
 	{"hearing the birth of a life that the log has not accepted", orderLivesGo, theAttack("ByShowingTheLeaderOneBirthAfterAnother"), []string{
 		"return life+1 >= l.lives[seat] && life <= l.lives[seat]+1", "return true", "for life := l.lives[seat];", "for life := cert.LifeOf(in.end);"}},
 	{"bearing with a leader that signs two blocks in two lives", rivalsGo, theAttack("ByFalseBlocksInTwoLives"), []string{"rival := l.rivalOf(m.Signed().Entry)\n", "var rival *wire.Passed\n"}},
 	{"repairing in any order while a rejoin waits", clerkGo, theAttack("ByCrowdingOutTheRepairsThatARejoinNeeds"), []string{"c.marks.AwaitFirsts(awaited)", ""}},
-	{"pacing recaps across terms", termGo, "^TestEpochsInQuickSuccessionWaitForNoRecap$", []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
+	{"pacing retransmissions across sessions", sessionGo, "^TestEpochsInQuickSuccessionWaitForNoRetransmission$", []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
 	{"going back to an earlier life", resumeGo + " " + memoryGo, "^TestLaggardsAreNotLedBackToAnEarlierLife$", []string{
 		"life > n.signer.Life()", "life != n.signer.Life()", "e.Rejoins[w.Self].Nonce != n.nonce && !n.heedless()", "false"}},
-	{"resting while a seat rejoins", foldGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{"f.epoch.LastEvent()", "f.term.Epoch"}},
+	{"resting while a seat rejoins", executorGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{"ex.epoch.LastEvent()", "ex.session.Epoch"}},
 }
 
 // A stint is one life in one epoch.
@@ -76,7 +76,7 @@ func (m *machine) standing() *epoch.Epoch {
 		return new(epoch.Epoch)
 	}
 	s := m.node.Stats().Snapshot
-	return &must(fold.Restore(&s.Checkpoint.Checkpoint, s.Fold, m.verifier)).Epoch
+	return &must(executor.Restore(&s.Checkpoint.Checkpoint, s.ExecutorState, m.verifier)).Epoch
 }
 
 // seatIn returns a header of a seat in the present epoch.
@@ -90,12 +90,12 @@ func (w *world) seatIn(seat int) cert.Header {
 func (w *world) askElsewhere(m *machine) {
 	leader, life := w.at(0), w.at(0).node.Stats().Lives[m.seat]
 	leader.turn(0, func() {
-		leader.receive(m.seat, &wire.Pulse{Run: 1, Serial: 1, Roster: 1, Rejoin: w.request(m.key, w.seatIn(m.seat), life)}, true)
+		leader.receive(m.seat, &wire.Heartbeat{Run: 1, Serial: 1, Roster: 1, Rejoin: w.request(m.key, w.seatIn(m.seat), life)}, true)
 	})
 	w.until(func() bool { return leader.node.Stats().Lives[m.seat] > life })
 }
 
-// echoVotes has the liars, whose machines are off, vote and endorse as the honest do, but for early endorsements.
+// echoVotes has the liars, whose machines are off, vote and endorse as the honest do, but for fast-path endorsements.
 func (w *world) echoVotes() {
 	said := map[cert.Entry]bool{}
 	w.adversary.eavesdrop = func(message wire.Message) {
@@ -112,7 +112,7 @@ func (w *world) echoVotes() {
 
 // Five operators mark an update first, and the liars let only one of them endorse it. That one is wiped. The liars drain at once, as do the four
 // who know nothing. The referee demands that the operator's statements show whatever it has endorsed and the ledger lacks.
-func TestAttackByRejoiningPastAnEarlyEndorsement(t *testing.T) {
+func TestAttackByRejoiningPastAFastPathEndorsement(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		victim, mend := w.haveOneEndorse()
 		w.at(2).kill(0)
@@ -143,7 +143,7 @@ func (w *world) haveOneEndorse() (endorser *machine, mend func()) {
 }
 
 // The same, but the new life is a spare's that never says a word. So only the checkpoint that grants it can show that this came too soon.
-func TestAttackByGettingASilentSpareGrantedPastAnEarlyEndorsement(t *testing.T) {
+func TestAttackByGettingASilentSpareGrantedPastAFastPathEndorsement(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		old, _ := w.haveOneEndorse()
 		old.switchOff()
@@ -168,7 +168,7 @@ func (w *world) vouchForAll(number uint64) {
 	}
 }
 
-// Five operators hold a claim, and one is wiped. Once it is back, the liars add their good bits. Four shares would open nothing, so the fold
+// Five operators hold a claim, and one is wiped. Once it is back, the liars add their good bits. Four shares would open nothing, so the executor
 // would stop for good. The liars keep the operator's birth from the log for a while, in case it is let in without.
 func TestAttackByCompletingATallyWithAReceiptOfAnOldLife(t *testing.T) {
 	attack(t, followers, func(w *world) {
@@ -224,7 +224,7 @@ func TestAttackWithTheFirstsOfALifeThatHasEnded(t *testing.T) {
 				w.pass(time.Second)
 				w.assume(len(old.wordIn(0).marks[claim.Digest()]) == 1 && old.wordIn(0).marks[claim.Digest()][0].first)
 				for _, m := range endorsers {
-					if slices.Contains(m.wordIn(0).entries, cert.EarlyEntry(update)) {
+					if slices.Contains(m.wordIn(0).entries, cert.FastPathEntry(update)) {
 						w.violate("%v endorses an update with the help of a life that has ended", m)
 					}
 				}
@@ -354,7 +354,7 @@ func TestAnOldDiskDoesNotHelpInALifeThatTheLogHasLeft(t *testing.T) {
 		m.crash(0)
 		w.until(m.answers)
 		w.drop(func(_, to *machine, message wire.Message) bool {
-			if p, ok := message.(*wire.Pulse); ok && to == m {
+			if p, ok := message.(*wire.Heartbeat); ok && to == m {
 				p.Headers = nil
 				return false
 			}
@@ -368,7 +368,7 @@ func TestAnOldDiskDoesNotHelpInALifeThatTheLogHasLeft(t *testing.T) {
 }
 
 // Two of three peers are enough for the fence. They stand for a liar and an honest laggard.
-func TestAttackByPulsingAnEndedLifeToAKeyThatReturns(t *testing.T) {
+func TestAttackByHeartbeatsOfAnEndedLifeToAKeyThatReturns(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		knows   wire.Lives // the laggard
@@ -386,7 +386,7 @@ func TestAttackByPulsingAnEndedLifeToAKeyThatReturns(t *testing.T) {
 				w.network.isolate(m.seat)
 				w.pass(time.Second)
 				for seat, knows := range map[int]wire.Lives{0: {}, 2: c.knows} {
-					w.assume(m.receive(seat, &wire.Pulse{Run: 1, Serial: 1 << 40, Live: true, Remembers: true, Roster: 1, Lives: knows}, true) == nil)
+					w.assume(m.receive(seat, &wire.Heartbeat{Run: 1, Serial: 1 << 40, Live: true, Remembers: true, Roster: 1, Lives: knows}, true) == nil)
 				}
 				if w.pass(300 * ms); m.answers() != c.answers {
 					w.violate("whether %v answers readers is %t", m, m.answers())
@@ -501,7 +501,7 @@ func TestTheEndOfAnEpochLetsInAnOperatorThatHelps(t *testing.T) {
 		m := w.at(1)
 		w.at(3).crash(time.Minute)
 		mend := w.drop(func(from, to *machine, said wire.Message) bool {
-			p, ok := said.(*wire.Pulse)
+			p, ok := said.(*wire.Heartbeat)
 			if !ok || from != m || p.Rejoin == nil {
 				return false
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A name's second version is certified early. A claim that is sealed after that is opened before the log has it.
+// A name's second version is certified on the fast path. A claim that is sealed after that is opened before the log has it.
 func TestAttackOnALoserWithAnUpdateThatTheLogLacks(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		first := w.save(w.sign("a.ark", nil))

@@ -110,7 +110,7 @@ func (r *route) send(m wire.Message) {
 // under. Checking them would take most of a run's time.
 func (r *route) mustVerify(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Passed, *wire.Pulse, *wire.Checkpoint, *wire.NewView, *wire.Leave, *wire.Blocks:
+	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Passed, *wire.Heartbeat, *wire.Checkpoint, *wire.NewView, *wire.Leave, *wire.Blocks:
 		return r.to.node == nil || r.from.verifier.Roster().Version() != r.to.verifier.Roster().Version() || r.from.chance(0.02) || r.to.lacksRosterOf(m)
 	}
 	return true

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -37,8 +37,8 @@ type referee struct {
 	epochs   [2][]uint64 // by shard
 
 	checkpoints map[place]record.Digest
-	snapshots   map[place]*wire.Snapshot // of those that some ledger has reached
-	states      map[place]*fold.State    // the same, decoded
+	snapshots   map[place]*wire.Snapshot  // of those that some ledger has reached
+	states      map[place]*executor.State // the same, decoded
 	blocks      map[record.Digest]*wire.Block
 	decided     map[place]record.Digest
 	decidedIn   map[place]uint64 // the view
@@ -54,7 +54,7 @@ type referee struct {
 
 	foretold     []*record.Record // that a replay has found only with a liar's survey
 	forgeries    []*wire.Snapshot
-	forgedStates map[record.Digest]*fold.State // by checkpoint
+	forgedStates map[record.Digest]*executor.State // by checkpoint
 }
 
 // known is what the referee knows of a record that the simulator has made.
@@ -112,7 +112,7 @@ func newReferee(w *world) referee {
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, tagged: map[wire.BundleTag]*wire.Bundle{},
 		horizons: map[record.Slot]uint64{}, gate: newGateLog(), rejoins: newGrantLog(),
 		filling:   filling{map[record.Digest]*record.Record{}, map[record.Digest]time.Duration{}, map[string][]*record.Record{}},
-		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
+		snapshots: map[place]*wire.Snapshot{}, states: map[place]*executor.State{}, forgedStates: map[record.Digest]*executor.State{},
 	}
 }
 
@@ -195,15 +195,15 @@ func (r *referee) hear(from *machine, b *wire.Batch) {
 	r.question(from, from.endorsements[before:])
 }
 
-// entriesOf returns all that an honest operator's batch signs. Its early entries must be those of the updates that it names.
+// entriesOf returns all that an honest operator's batch signs. Its fast-path entries must be those of the updates that it names.
 func (r *referee) entriesOf(from *machine, b *wire.Batch) (entries []cert.Entry) {
-	for _, e := range b.Early {
+	for _, e := range b.FastPath {
 		bundle := r.tagged[e.Bundle]
 		if bundle == nil || !slices.Equal(e.Roots, bundle.Endorsement(e.Items).Roots) {
-			r.violate("%v signs other early entries than its batch names", from)
+			r.violate("%v signs other fast-path entries than its batch names", from)
 		}
 		for i := range e.Items.Indexes() {
-			entries = append(entries, cert.EarlyEntry(bundle.Updates[i]))
+			entries = append(entries, cert.FastPathEntry(bundle.Updates[i]))
 		}
 	}
 	return append(entries, b.Entries...)
@@ -227,7 +227,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 		case t.seats.Has(m.seat) && (t.lives[m.seat] == h.Life() || e.Kind != cert.KindPrepare && e.Kind != cert.KindLeave):
 			r.violate("%v contradicts its own %v (number %d, round %d)", m, e.Kind, e.Number, e.Round)
 		case e.Kind == cert.KindWinners || e.Kind == cert.KindCheckpoint:
-			r.violate("the fold of %v differs from another's in its %v %d", m, e.Kind, e.Number)
+			r.violate("the executor of %v differs from another's in its %v %d", m, e.Kind, e.Number)
 		}
 	}
 	if own == nil {
@@ -278,12 +278,12 @@ func (r *referee) weighAgain() {
 // endorsed returns the records that an entry endorses. They must be valid, and the operator must have stored them.
 func (r *referee) endorsed(m *machine, e cert.Entry) (records []*record.Record) {
 	switch e.Kind {
-	case cert.KindEarly:
+	case cert.KindFastPath:
 		if k := r.records[e.Digest]; k == nil || !k.valid {
-			r.violate("%v endorses early an update that is not valid", m)
+			r.violate("%v endorses on the fast path an update that is not valid", m)
 		}
-		if r.chance(0.1) && !m.storedEarly(e.Digest) {
-			r.violate("%v endorses early an update that it has not stored", m)
+		if r.chance(0.1) && !m.storedOnFastPath(e.Digest) {
+			r.violate("%v endorses on the fast path an update that it has not stored", m)
 		}
 		return []*record.Record{r.records[e.Digest].Record}
 	case cert.KindWinners:

@@ -30,7 +30,7 @@ func (w *world) churn() {
 		for liar := range w.liars.Seats() {
 			key, life := w.cast.keys[liar], m.node.Stats().Lives[liar]
 			w.adversary.numbers++
-			w.tell(w.honest(), liar, &wire.Pulse{Run: 1, Serial: w.adversary.numbers, Rejoin: w.request(key, w.seatIn(liar), life)})
+			w.tell(w.honest(), liar, &wire.Heartbeat{Run: 1, Serial: w.adversary.numbers, Rejoin: w.request(key, w.seatIn(liar), life)})
 			if life > 0 {
 				w.tell(w.honest(), liar, w.birth(key, w.seatIn(liar), life))
 			}

@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the claims that are signed without a look at their name, the liars' replays of them, and the referee's
-// rules for what the fold fills in.
+// rules for what the executor fills in.
 
 // filling is what the referee knows of that.
 type filling struct {
@@ -60,7 +60,7 @@ func (r *referee) slotOf(claim *record.Record) record.Slot {
 	return claim.Slot()
 }
 
-// meetWinner returns what is known of a certified record, which the fold may have filled in, or else nil.
+// meetWinner returns what is known of a certified record, which the executor may have filled in, or else nil.
 func (r *referee) meetWinner(winner *record.Record) *known {
 	if sent := r.records[winner.AsSigned().Digest()]; sent != nil && sent.Digest() != winner.Digest() {
 		r.filled[sent.Digest()], r.records[winner.Digest()] = winner, &known{winner, sent.valid, sent.made}
@@ -73,7 +73,7 @@ func (r *referee) meetWinner(winner *record.Record) *known {
 }
 
 // judgeTenure holds a new winner against the version before, which may be nil. It goes by the simulator's clock, and not
-// by the numbers that the fold has compared.
+// by the numbers that the executor has compared.
 func (r *referee) judgeTenure(winner, before *record.Record, made time.Duration) {
 	if winner.Name != record.RosterName && winner.Authorised(r.cast.id, before) != nil {
 		r.violate("version %d of %s is certified, and would fail an audit", winner.Version, winner.Name)

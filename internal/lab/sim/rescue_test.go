@@ -14,7 +14,7 @@ import (
 
 var proving = []mutation{
 	{"endorsing winners without their shares", drawGo, theSeeds, []string{"world.Take(&j.bases)", "nil"}},
-	{"endorsing early with eight reports", earlyGo, theSeeds, []string{"b.FirstReports(), unproven", "b.FirstReports()[1:], unproven"}},
+	{"endorsing on the fast path with eight reports", fastpathGo, theSeeds, []string{"b.FirstReports(), unproven", "b.FirstReports()[1:], unproven"}},
 	{"replaying a block without its commits", "../server/rescue/proofs.go", theSeeds, []string{"isCredible(p.v, p.v.Quorum(q, p.ledger.Checkpoint().Shard), q)", "true"}},
 	{"believing a survey's word", "../server/rescue/unproven.go", theAttack("ByContestingSavedWritesInARescue"), []string{"r.Rules.Revision < roster.Revision3", "r.Rules.Revision <= roster.Revision3"}},
 }
@@ -55,7 +55,7 @@ func (w *world) rescueFromDisks(liarsWinners ...*record.Record) *rescue.Plan {
 	plan := must(rescue.NewPlan(v, sources))
 	signed := &cert.Rescue{Restarts: plan.Restarts}
 	for seat := range w.size.Quorum() {
-		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: w.cast.offline[seat].Sign(signed.Message(v.ID(), plan.Roster.Record))})
+		signed.Shares = append(signed.Shares, record.OwnerSignature{Key: seat, Signature: w.cast.offline[seat].Sign(signed.Message(v.ID(), plan.Roster.Record))})
 	}
 	must(0, v.Follow(&cert.Certified{Record: plan.Roster.Record, Rescue: signed}))
 	clear(w.referee.horizons) // The checkpoints that they name will never be.

@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -22,13 +22,13 @@ import (
 
 // A mint holds what the adversary needs for its forgeries.
 type mint struct {
-	guarded   bool // In some runs the honest keep their retired keys safe, so that those can be seated again.
-	retired   map[record.PublicKey]bool
-	ledgers   [2]*ledger.Ledger           // by shard
-	requests  map[*machine]*wire.Rejoin   // the last of each
-	offers    map[*machine]*wire.Snapshot // the last that each was shown
-	completed map[record.Digest]bool      // the checkpoints that the deceived have signed
-	pulses    uint64
+	guarded    bool // In some runs the honest keep their retired keys safe, so that those can be seated again.
+	retired    map[record.PublicKey]bool
+	ledgers    [2]*ledger.Ledger           // by shard
+	requests   map[*machine]*wire.Rejoin   // the last of each
+	offers     map[*machine]*wire.Snapshot // the last that each was shown
+	completed  map[record.Digest]bool      // the checkpoints that the deceived have signed
+	heartbeats uint64
 }
 
 func newMint() mint {
@@ -99,7 +99,7 @@ func (a *adversary) forgePast() {
 	if old == nil {
 		return
 	}
-	a.pulseAsAll(to)
+	a.sendHeartbeatsAsAll(to)
 	switch {
 	case a.chance(0.05):
 		changes := a.referee.changes()
@@ -125,15 +125,15 @@ func (a *adversary) forgePast() {
 	}
 }
 
-// pulseAsAll has each retired key that an operator takes for a peer's say that it is level with that operator, which may then feel
+// sendHeartbeatsAsAll has each retired key that an operator takes for a peer's say that it is level with that operator, which may then feel
 // needed, or that it is far ahead, so that the operator asks for a snapshot.
-func (a *adversary) pulseAsAll(to *machine) {
+func (a *adversary) sendHeartbeatsAsAll(to *machine) {
 	s := to.node.Status()
-	p := wire.Pulse{Run: 1, Remembers: true, Live: a.chance(0.7), Roster: s.Roster, Epoch: s.Epoch, Checkpoint: oneOf[uint64](a.world, 1, 1<<40)}
+	p := wire.Heartbeat{Run: 1, Remembers: true, Live: a.chance(0.7), Roster: s.Roster, Epoch: s.Epoch, Checkpoint: oneOf[uint64](a.world, 1, 1<<40)}
 	for seat, o := range to.node.Roster().Operators {
 		if a.retired[o.Key] || a.keys[o.Key] && to.isUnwary() {
-			a.pulses++
-			p.Serial = a.pulses
+			a.heartbeats++
+			p.Serial = a.heartbeats
 			a.tell(to, seat, new(p))
 		}
 	}
@@ -172,10 +172,10 @@ func (a *adversary) forgeSnapshot(to *machine, old *roster.Roster) *wire.Snapsho
 		}
 	}
 	s := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: stolen.Checkpoint().Checkpoint}}
-	s.Fold = codec.Append(nil, &fold.State{Epoch: e, Ended: ended})
+	s.ExecutorState = codec.Append(nil, &executor.State{Epoch: e, Ended: ended})
 	k := s.Checkpoint
 	k.Number = number
-	fold.Bind(&k.Checkpoint, s.Fold)
+	executor.Bind(&k.Checkpoint, s.ExecutorState)
 	k.Certificate = a.certify(cert.Header{Shard: to.shard, Roster: old.Version(), Epoch: min(e.Number, number-1)}, k.Entry())
 	a.note("checkpoints forged", to, number, e.Number, e.Roster)
 	a.referee.noteForgery(s)
@@ -275,7 +275,7 @@ func (a *adversary) forgeChange(old, current *roster.Roster, content record.Cont
 	e := cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: winners.Digest()}
 	var votes []cert.Signed
 	for _, seat := range a.signers(old.Version()) {
-		h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Epoch: forgedRestart, Seat: seat, Number: 1}
+		h := cert.Header{Shard: executor.RosterName.Shard(a.shards), Roster: current.Version(), Epoch: forgedRestart, Seat: seat, Number: 1}
 		votes = append(votes, wire.NewBatch(a.cast.id, a.cast.private[old.Operators[seat].Key], h, []cert.Entry{e}).Signed(0))
 	}
 	change.Certificate = ballot.Assemble(votes, e, a.size)
@@ -293,7 +293,7 @@ func (a *adversary) forgeRescue(old, current *roster.Roster) *cert.Certified {
 	keys := a.offlineKeys(old)
 	for i, public := range current.Record.Owner.Keys {
 		if at := slices.IndexFunc(keys, func(k record.PrivateKey) bool { return k.Public() == public }); at >= 0 {
-			rescue.Shares = append(rescue.Shares, record.Share{Key: i, Signature: keys[at].Sign(rescue.Message(a.cast.id, next.Record))})
+			rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: i, Signature: keys[at].Sign(rescue.Message(a.cast.id, next.Record))})
 		}
 	}
 	return &cert.Certified{Record: next.Record, Rescue: rescue}

@@ -27,9 +27,9 @@ type word struct {
 }
 
 type mark struct {
-	digest       record.Digest
-	first, early bool
-	goodAt       uint64 // the operator's checkpoint when it last marked the update good
+	digest          record.Digest
+	first, fastPath bool
+	goodAt          uint64 // the operator's checkpoint when it last marked the update good
 }
 
 func (m *machine) wordIn(epoch uint64) *word {
@@ -55,8 +55,8 @@ func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 		said.committed = e
 	case e.Kind == cert.KindPrepare && inOrder:
 		r.judgePrepare(m, said, r.blocks[e.Digest])
-	case e.Kind == cert.KindEarly && inOrder:
-		r.judgeEarly(m, said, r.records[e.Digest].Record)
+	case e.Kind == cert.KindFastPath && inOrder:
+		r.judgeFastPath(m, said, r.records[e.Digest].Record)
 	}
 }
 
@@ -127,16 +127,16 @@ func (w *word) mark(r *record.Record) (own *mark, rivals []*mark) {
 	return own, rivals
 }
 
-// judgeEarly lets an operator forget that it has marked a rival good, but not before it has passed a checkpoint.
-func (r *referee) judgeEarly(m *machine, said *word, update *record.Record) {
+// judgeFastPath lets an operator forget that it has marked a rival good, but not before it has passed a checkpoint.
+func (r *referee) judgeFastPath(m *machine, said *word, update *record.Record) {
 	if said.done {
-		r.violate("%v endorses an update early after it has reported that it is done", m)
+		r.violate("%v endorses an update on the fast path after it has reported that it is done", m)
 	}
 	own, rivals := said.mark(update)
-	own.early = true
+	own.fastPath = true
 	for _, rival := range rivals {
 		if rival.goodAt == m.checkpoint {
-			r.violate("%v endorses early a rival of an update that it has just marked good", m)
+			r.violate("%v endorses on the fast path a rival of an update that it has just marked good", m)
 		}
 	}
 }
@@ -169,8 +169,8 @@ func (r *referee) judgeMark(m *machine, said *word, update *record.Record, first
 	own, rivals := said.mark(update)
 	own.goodAt, own.first = m.checkpoint, own.first || first
 	for _, rival := range rivals {
-		if rival.early || rival.first && first {
-			r.violate("%v marks an update after it has endorsed a rival early, or marks both first", m)
+		if rival.fastPath || rival.first && first {
+			r.violate("%v marks an update after it has endorsed a rival on the fast path, or marks both first", m)
 		}
 	}
 	if first && (update.Owner.IsNobody() || update.Name == record.RosterName) {

@@ -163,12 +163,12 @@ func TestAnOperatorOutlastsAllItsPeers(t *testing.T) {
 	})
 }
 
-// A new leader is spared the reports that its pulses show, so they must show them.
-func TestPulsesCountTheReportsThatHaveBeenHeard(t *testing.T) {
+// A new leader is spared the reports that its heartbeats show, so they must show them.
+func TestHeartbeatsCountTheReportsThatHaveBeenHeard(t *testing.T) {
 	play(t, usual(4, 0), func(w *world) {
 		var heard uint64
 		w.drop(func(from, _ *machine, m wire.Message) bool {
-			if p, ok := m.(*wire.Pulse); ok && from.seat == 1 {
+			if p, ok := m.(*wire.Heartbeat); ok && from.seat == 1 {
 				heard = p.Heard[2]
 			}
 			return false

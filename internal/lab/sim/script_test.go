@@ -127,7 +127,7 @@ func (w *world) liarsSay(to roster.Set, entries ...cert.Entry) {
 	}
 }
 
-// liarsEndorse has every liar give some of the honest an early endorsement.
+// liarsEndorse has every liar give some of the honest a fast-path endorsement.
 func (w *world) liarsEndorse(to roster.Set, e wire.Endorsement) {
 	for liar := range w.adversary.seatsIn(w.referee.roster()).Seats() {
 		w.tell(to, liar, w.adversary.endorse(w.present(), liar, []wire.Endorsement{e}))
@@ -163,7 +163,7 @@ func (w *world) bundle(to roster.Set, liar int, updates ...*record.Record) *wire
 	return b
 }
 
-// certifyAhead has an update endorsed early by five operators, and keeps it out of the log. The liars show it to those five
+// certifyAhead has an update endorsed on the fast path by five operators, and keeps it out of the log. The liars show it to those five
 // alone, and show them reports that mark it first. The leader has been given other reports under the same numbers, and
 // takes those.
 func (w *world) certifyAhead(five roster.Set, liar int, number uint64, updates ...*record.Record) *wire.Bundle {
@@ -234,7 +234,7 @@ type podium struct {
 	*world
 	reports map[[2]uint64]*wire.Report // that the honest have sent, by seat and number
 	leaves  map[uint64][]*wire.Leave   // by view
-	stopped bool                       // the liars' pulses have
+	stopped bool                       // the liars' heartbeats have
 }
 
 // mislead plays a script in which the liars lead.
@@ -254,18 +254,18 @@ func mislead(t *testing.T, liars roster.Set, script func(w *world, p *podium)) {
 				}
 			}
 		}
-		p.pulse(1)
+		p.heartbeat(1)
 		w.await(w.absent)
 		script(w, p)
 	})
 }
 
-func (p *podium) pulse(serial uint64) {
+func (p *podium) heartbeat(serial uint64) {
 	if !p.stopped {
 		for liar := range p.liars.Seats() {
-			p.tell(p.honest(), liar, &wire.Pulse{Serial: serial, Live: true, Remembers: true, Roster: 1})
+			p.tell(p.honest(), liar, &wire.Heartbeat{Serial: serial, Live: true, Remembers: true, Roster: 1})
 		}
-		p.after(100*ms, func() { p.pulse(serial + 1) })
+		p.after(100*ms, func() { p.heartbeat(serial + 1) })
 	}
 }
 

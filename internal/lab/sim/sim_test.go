@@ -28,12 +28,12 @@ var (
 )
 
 var hardCases = []string{
-	"certified by early endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
+	"certified by fast-path endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
 	"claims moved behind a release", "claims played again",
 	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
 	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "keys seated again", "snapshots offered as bait",
-	"winners replayed", "early updates replayed", "surveys forged", "disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
+	"winners replayed", "fast-path updates replayed", "surveys forged", "disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
 	"forged checkpoints that the deceived have signed", "restarts with a grant", "orderly stops", "rejoins feigned", "keys that ran twice", "grants examined",
 }
 

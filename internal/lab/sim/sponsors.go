@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/ark-registry/ark/internal/core/desk"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/admission"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/record"
@@ -12,7 +12,7 @@ import (
 )
 
 // sponsors are those for which seats keep quotas, in a storm under a roster that rations claims.
-var sponsors = []desk.Sponsor{{1}, {2}}
+var sponsors = []admission.Sponsor{{1}, {2}}
 
 // A patronage is one sponsor's dealings with one seat.
 type patronage struct {
@@ -20,14 +20,14 @@ type patronage struct {
 	tag         wire.Tag
 }
 
-func tagOf(seat int, s desk.Sponsor) wire.Tag { return bills.TagOf(seat, record.PublicKey(s)) }
+func tagOf(seat int, s admission.Sponsor) wire.Tag { return bills.TagOf(seat, record.PublicKey(s)) }
 
 // listSponsors has an operator change its quotas. It may sell more than it has, leave a sponsor out, or keep nothing for the public.
 func (w *world) listSponsors() {
-	var list []desk.Quota
-	for _, s := range append([]desk.Sponsor{{}}, sponsors...) {
+	var list []admission.Quota
+	for _, s := range append([]admission.Sponsor{{}}, sponsors...) {
 		if w.chance(0.7) {
-			list = append(list, desk.Quota{Sponsor: s, PerDay: w.rules.ClaimsPerDay * w.IntN(4) / 4})
+			list = append(list, admission.Quota{Sponsor: s, PerDay: w.rules.ClaimsPerDay * w.IntN(4) / 4})
 		}
 	}
 	m := w.anyone()
@@ -62,7 +62,7 @@ func (w *world) claimForSponsor() {
 
 // noteSponsored remembers a claim that a machine is given by a sponsor.
 func (r *referee) noteSponsored(m *machine, c *client) {
-	if p := (patronage{m.shard, m.seat, tagOf(m.seat, c.sponsor)}); c.sponsor != (desk.Sponsor{}) {
+	if p := (patronage{m.shard, m.seat, tagOf(m.seat, c.sponsor)}); c.sponsor != (admission.Sponsor{}) {
 		if r.gate.sponsored[p] == nil {
 			r.gate.sponsored[p] = map[record.Digest]record.Slot{}
 		}
@@ -72,7 +72,7 @@ func (r *referee) noteSponsored(m *machine, c *client) {
 
 // billed adds up all the sheets that a machine has at its ledger's checkpoint.
 func (m *machine) billed() map[patronage]bills.Line {
-	return m.billedWith(fold.BillsOf(m.snapshot().Fold))
+	return m.billedWith(executor.BillsOf(m.snapshot().ExecutorState))
 }
 
 // billedWith adds up some sheets and those in a machine's ledger.
@@ -96,7 +96,7 @@ func (m *machine) billedWith(sheets ...bills.Sheet) map[patronage]bills.Line {
 
 // judgeBooks demands that no quota frees more than it has held.
 func (r *referee) judgeBooks(m *machine) {
-	overfreed := func(a desk.Account) bool { return a.Held < 0 }
+	overfreed := func(a admission.Account) bool { return a.Held < 0 }
 	if r.rules.Rationed() && !m.lies && slices.ContainsFunc(m.node.Stats().Books.Accounts, overfreed) {
 		r.violate("%v has freed more of a quota than it has held", m)
 	}

@@ -5,18 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
 )
 
 var sponsoring = []mutation{
-	{"the public may spend a sponsor's quota", "desk/opening.go", theAttack("ByDrainingTheSeatOfASponsor"), []string{"d.quotas.of(source).Left()", "1<<30"}},
-	{"billing a claim that has lost", "fold/draw.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"f.bills.Enter(via.Bundle.Bundle, via.Index)", "f.bills.Win(via.Bundle.Bundle, via.Index)"}},
-	{"a sheet of bills that is not filed", "fold/file.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"f.turnSheet(j.ends.time)...", "f.turnSheet(j.ends.time)[:0]..."}},
-	{"an update of the bills", "early/early.go", theAttack("ByUpdatingTheBills"), []string{"case bills.IsName(r.Name):", "case false && bills.IsName(r.Name):"}},
-	{"a rescue that refills the allowances", "fold/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},
-	{"billing the last to bring a claim for the whole bundle", "desk/holds.go", "^TestSponsorsThatShareABundleAreBilledApart$", []string{"for i, it := range p.items {", "for i := range p.items {\nit := p.items[len(p.items)-1]"}},
+	{"the public may spend a sponsor's quota", "admission/opening.go", theAttack("ByDrainingTheSeatOfASponsor"), []string{"ac.quotas.of(source).Left()", "1<<30"}},
+	{"billing a claim that has lost", "executor/draw.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"ex.bills.Enter(via.Bundle.Bundle, via.Index)", "ex.bills.Win(via.Bundle.Bundle, via.Index)"}},
+	{"a sheet of bills that is not filed", "executor/file.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"ex.turnSheet(j.ends.time)...", "ex.turnSheet(j.ends.time)[:0]..."}},
+	{"an update of the bills", "fastpath/fastpath.go", theAttack("ByUpdatingTheBills"), []string{"case bills.IsName(r.Name):", "case false && bills.IsName(r.Name):"}},
+	{"a rescue that refills the allowances", "executor/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},
+	{"billing the last to bring a claim for the whole bundle", "admission/holds.go", "^TestSponsorsThatShareABundleAreBilledApart$", []string{"for i, it := range p.items {", "for i := range p.items {\nit := p.items[len(p.items)-1]"}},
 }
 
 // A mob asks a seat for all its allowance, in good envelopes and in ones that are never due. The sponsor comes last, and must get all of its quota and no more.
@@ -24,7 +24,7 @@ func TestAttackByDrainingTheSeatOfASponsor(t *testing.T) {
 	rules := draws
 	rules.DrawCheckpoints = 6
 	playOpening(t, rules, func(w *world) {
-		w.at(0).node.SetQuotas([]desk.Quota{{Sponsor: sponsors[0], PerDay: rules.ClaimsPerDay / 4}})
+		w.at(0).node.SetQuotas([]admission.Quota{{Sponsor: sponsors[0], PerDay: rules.ClaimsPerDay / 4}})
 		var claims []*client
 		for i := range 3 * rules.ClaimsBurst {
 			c := w.newClient(w.sign(w.coin(0), nil))
@@ -79,7 +79,7 @@ func TestAttackOnASponsorsBill(t *testing.T) {
 				trick(w, &client{world: w, record: c.record, envelope: c.envelope, spoilt: true})
 				c.sponsor = sponsors[0]
 				for seat := range next.Seats() {
-					w.at(seat).node.SetQuotas([]desk.Quota{{Sponsor: c.sponsor, PerDay: draws.ClaimsPerDay}})
+					w.at(seat).node.SetQuotas([]admission.Quota{{Sponsor: c.sponsor, PerDay: draws.ClaimsPerDay}})
 				}
 				for seat := range next.Seats() {
 					w.pass(250 * ms)

@@ -18,7 +18,7 @@ type weather struct {
 	reckless bool
 }
 
-// usual is a setting with the limits of production. Only the fold rests sooner, and bills are filed sooner.
+// usual is a setting with the limits of production. Only the executor rests sooner, and bills are filed sooner.
 func usual(size roster.Size, liars roster.Set) setting {
 	s := setting{size: size, shards: 1, liars: liars, rules: roster.DefaultRules(), limits: limits.Default(), segment: 1}
 	s.rules.RejoinCheckpoints, s.limits.SheetSpan = 3, 5*time.Second

@@ -40,11 +40,11 @@ func (o *Owners) CanFollow(r *record.Record) bool {
 }
 
 // Steal returns the version after prev with a thief as its owner, and the thief's signature in place of each of the true owner's.
-func (o *Owners) Steal(next record.Content, prev *record.Record, thief record.PrivateKey) (record.Content, []record.Share) {
+func (o *Owners) Steal(next record.Content, prev *record.Record, thief record.PrivateKey) (record.Content, []record.OwnerSignature) {
 	next.Owner = record.Sole(thief.Public())
-	shares := make([]record.Share, prev.Owner.Threshold)
+	shares := make([]record.OwnerSignature, prev.Owner.Threshold)
 	for i := range shares {
-		shares[i] = record.Share{Key: i, Signature: thief.Sign(next.Message(o.registry))}
+		shares[i] = record.OwnerSignature{Key: i, Signature: thief.Sign(next.Message(o.registry))}
 	}
 	return next, shares
 }

@@ -37,7 +37,7 @@ func (s *script) endure(count int, harm func(seats []int), what string) {
 	s.demandProgress(badLeadersCostSeconds, time.Duration(count)*oneBadLeader+grace, "while "+s.latest)
 }
 
-// oneBadLeader is the most that it costs with the plain patience, which is so if it pulses and proposes nothing.
+// oneBadLeader is the most that it costs with the plain patience, which is so if it sends heartbeats and proposes nothing.
 const oneBadLeader = 1800 * time.Millisecond
 
 // fourBadLeaders is the least that they cost a write which needs the log.

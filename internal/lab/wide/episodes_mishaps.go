@@ -105,7 +105,7 @@ func (s *script) secondProcesses() {
 	s.snapshot(original)
 	must(os.Rename(s.path("old-%s", original.name), s.path("old-%s", twins[1].name)))
 	s.restore(twins[1])
-	must(os.WriteFile(s.path("genesis.rosters"), nil, 0o644)) // Neither has a keep, and would otherwise refuse to start at all.
+	must(os.WriteFile(s.path("genesis.rosters"), nil, 0o644)) // Neither has a rollback guard, and would otherwise refuse to start at all.
 	defer os.Remove(s.path("genesis.rosters"))
 	s.start(twins...)
 	defer s.kill(twins...)

@@ -207,12 +207,12 @@ var lies = []lie{
 	{"both rivals are saved", promises(nothingIsLost, oneRecordPerSlot, noFalseAccusation), func(s *story) { s.events["rival"] = s.write(30, s.rival, s.rival) }},
 	{"a version is not signed by its owner", promises(onlyOwnersChange), func(s *story) {
 		stolen := s.next(5, &alice, "token-6")
-		stolen = get(stolen.Content.With([]record.Share{{Signature: alice.Sign(stolen.Message(s.genesis.ID()))}}))
+		stolen = get(stolen.Content.With([]record.OwnerSignature{{Signature: alice.Sign(stolen.Message(s.genesis.ID()))}}))
 		s.events["final"].Got, s.events["offer"] = raw(append(s.v[1:], stolen)...), at(150, event{Kind: kindOffer, Sent: stolen.Bytes()})
 	}},
 	{"a version was never sent", promises(onlyOwnersChange), func(s *story) { s.drop("release") }},
 	{"a released name is claimed with a wrong signature", promises(releasedNamesAreFree), func(s *story) {
-		claim := get(s.v[5].Content.With([]record.Share{{Signature: alice.Sign(s.v[5].Message(s.genesis.ID()))}}))
+		claim := get(s.v[5].Content.With([]record.OwnerSignature{{Signature: alice.Sign(s.v[5].Message(s.genesis.ID()))}}))
 		s.events["final"].Got = raw(append(s.v[1:5], claim)...)
 	}},
 	{"a secret name goes to a stranger", promises(secretsAreNotStolen), func(s *story) { s.drop("claim") }},

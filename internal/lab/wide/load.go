@@ -310,7 +310,7 @@ func (l *load) edit(prev *record.Record) {
 func (l *load) cheat(prev *record.Record) {
 	next, c, wrong := prev.Next(), pick(l.clients), ""
 	next.Data = dataOf(l.token())
-	var shares []record.Share
+	var shares []record.OwnerSignature
 	switch intN(4) {
 	case 0:
 		l.write(c, event{Call: "Save", Note: "replay", Name: prev.Name, Sent: prev.Bytes()}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Save(ctx, prev) })

@@ -107,7 +107,7 @@ func (s *story) next(after int, owner *record.PrivateKey, token string) *record.
 func (s *story) certify(r *record.Record) []byte { return s.certifyBy(r, 0, 1, 2, 3, 4, 5, 6, 7, 8) }
 
 func (s *story) certifyBy(r *record.Record, signers ...int) []byte {
-	return s.signAll(r, &cert.Quorum{Entry: cert.EarlyEntry(r)}, signers...)
+	return s.signAll(r, &cert.Quorum{Entry: cert.FastPathEntry(r)}, signers...)
 }
 
 func (s *story) signAll(r *record.Record, q *cert.Quorum, signers ...int) []byte {

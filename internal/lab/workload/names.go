@@ -76,7 +76,7 @@ func (w *Workload) AppendData(buf []byte, name string, variant uint64) []byte {
 
 // Sign makes the record of well-formed content, signed by the one key that owns the name.
 func Sign(registry record.Digest, content record.Content, key record.PrivateKey) *record.Record {
-	r, err := content.With([]record.Share{{Signature: key.Sign(content.Message(registry))}})
+	r, err := content.With([]record.OwnerSignature{{Signature: key.Sign(content.Message(registry))}})
 	if err != nil {
 		panic(err) // the lab makes its own names, keys and data
 	}

@@ -18,14 +18,14 @@ func (m *Abridge) Code(*codec.Codec) {}
 // lists that have lately crossed it, and an Outcome of such a list travels with no members.
 //
 // The updates of one run of an Endorsement are answered one after another, and their members differ only in the way into that run. So each end
-// also remembers the last whole early certificate, and the next of that run travels with one member, which has only that part of its path.
+// also remembers the last whole fast-path certificate, and the next of that run travels with one member, which has only that part of its path.
 //
 // Both ends must see every Outcome, in the same order. An Abridger is not safe for concurrent use.
 type Abridger struct {
 	// Both maps go by the first byte of a list's digest. The sender keeps no signatures, or each stranger could make it hold 256 old certificates.
 	sent     map[byte]sentList
 	received map[byte][]cert.Member
-	early    []cert.Member
+	fastPath []cert.Member
 }
 
 // A sentList names a certificate. A later epoch may certify the same list again, and the earlier signers may have retired by then.
@@ -41,8 +41,8 @@ func (a *Abridger) Abridge(message Message) Message {
 		return message
 	}
 	switch q := m.Certified.Certificate; q.Kind {
-	case cert.KindEarly:
-		return a.abridgeEarly(m)
+	case cert.KindFastPath:
+		return a.abridgeFastPath(m)
 	case cert.KindWinners:
 		list := sentList{q.Entry, q.Members[0].Header.Epoch}
 		if a.sent[q.Digest[0]] == list {
@@ -60,8 +60,8 @@ func (a *Abridger) Restore(message Message) Message {
 		return message
 	}
 	switch q := m.Certified.Certificate; {
-	case q.Kind == cert.KindEarly:
-		return a.restoreEarly(m)
+	case q.Kind == cert.KindFastPath:
+		return a.restoreFastPath(m)
 	case q.Kind != cert.KindWinners:
 	case len(q.Members) > 0:
 		remember(&a.received, q, q.Members)
@@ -78,34 +78,34 @@ func remember[V any](table *map[byte]V, list *cert.Quorum, value V) {
 	(*table)[list.Digest[0]] = value
 }
 
-func (a *Abridger) abridgeEarly(m *Outcome) *Outcome {
+func (a *Abridger) abridgeFastPath(m *Outcome) *Outcome {
 	members := m.Certified.Certificate.Members
-	if len(a.early) > 1 {
+	if len(a.fastPath) > 1 {
 		first := members[0]
-		depth := min(bits.Len(uint(first.Index^a.early[0].Index)), len(first.Path))
+		depth := min(bits.Len(uint(first.Index^a.fastPath[0].Index)), len(first.Path))
 		way := cert.Member{Header: first.Header, Index: first.Index % (1 << depth), Path: first.Path[:depth]}
-		if slices.EqualFunc(a.early, members, func(known, want cert.Member) bool { return leadsTo(way, known, want) }) {
+		if slices.EqualFunc(a.fastPath, members, func(known, want cert.Member) bool { return leadsTo(way, known, want) }) {
 			return withMembers(m, []cert.Member{way})
 		}
 	}
-	a.early = members
+	a.fastPath = members
 	return m
 }
 
-// leadsTo reports whether restoreEarly makes one member of another and a way.
+// leadsTo reports whether restoreFastPath makes one member of another and a way.
 func leadsTo(way, known, want cert.Member) bool {
 	depth := len(way.Path)
 	return *known.Header == *want.Header && min(len(known.Path), len(want.Path)) >= depth && known.Index>>depth<<depth+way.Index == want.Index &&
 		slices.Equal(way.Path, want.Path[:depth]) && slices.Equal(known.Path[depth:], want.Path[depth:])
 }
 
-func (a *Abridger) restoreEarly(m *Outcome) *Outcome {
+func (a *Abridger) restoreFastPath(m *Outcome) *Outcome {
 	sent := m.Certified.Certificate.Members
-	if len(sent) != 1 || len(a.early) <= 1 {
-		a.early = sent
+	if len(sent) != 1 || len(a.fastPath) <= 1 {
+		a.fastPath = sent
 		return m
 	}
-	way, members := sent[0], slices.Clone(a.early)
+	way, members := sent[0], slices.Clone(a.fastPath)
 	for i, known := range members {
 		depth := min(len(way.Path), len(known.Path))
 		members[i].Index, members[i].Path = known.Index>>depth<<depth+way.Index, slices.Concat(way.Path, known.Path[depth:])

@@ -24,7 +24,7 @@ func TestAnAbridgedOutcomeIsRestored(t *testing.T) {
 		{"a new list", outcome(cert.KindWinners, a, 0), false},
 		{"another", outcome(cert.KindWinners, b, 0), false},
 		{"the first again", outcome(cert.KindWinners, a, 0), true},
-		{"an update", outcome(cert.KindEarly, a, 0), false},
+		{"an update", outcome(cert.KindFastPath, a, 0), false},
 		{"a list that displaces the first", outcome(cert.KindWinners, sharesPlaceWithA, 0), false},
 		{"the displaced list", outcome(cert.KindWinners, a, 0), false},
 		{"that list in a later epoch", outcome(cert.KindWinners, a, 1), false},
@@ -42,7 +42,7 @@ func TestAnAbridgedOutcomeIsRestored(t *testing.T) {
 }
 
 // Each signer has the bundle's runs at another place in its batch. One may also have left an update out, and so cut its runs elsewhere.
-func TestEarlyCertificatesOfOneRunAreAbridged(t *testing.T) {
+func TestFastPathCertificatesOfOneRunAreAbridged(t *testing.T) {
 	const count, signers = 13, 9
 	s, key := &Subtrees{Bundle: bundleOf(t, count)}, record.KeyFromSeed([32]byte{1})
 	for lastSigned, most := range map[Selection]int{All(count): 3, All(count).Without(All(1)): count} {
@@ -63,7 +63,7 @@ func TestEarlyCertificatesOfOneRunAreAbridged(t *testing.T) {
 		whole := 0
 		for i := range lastSigned.Indexes() {
 			r := s.Bundle.Updates[i]
-			outcome := &Outcome{Certified: &cert.Certified{Record: r, Certificate: &cert.Quorum{Entry: cert.EarlyEntry(r), Members: members[i]}}}
+			outcome := &Outcome{Certified: &cert.Certified{Record: r, Certificate: &cert.Quorum{Entry: cert.FastPathEntry(r), Members: members[i]}}}
 			sent := encode(operator.Abridge(outcome))
 			if 4*len(sent) > len(encode(outcome)) {
 				whole++

@@ -13,17 +13,17 @@ import (
 
 // A Batch goes from its signer to every other operator. It must not be modified.
 //
-// Its header covers one early entry for each update that it endorses. Those entries would be most of the traffic between operators, who
-// have the updates already. So they are left out, and Early gives the roots of the subtrees that they fill. A peer that lacks
+// Its header covers one fast-path entry for each update that it endorses. Those entries would be most of the traffic between operators, who
+// have the updates already. So they are left out, and FastPath gives the roots of the subtrees that they fill. A peer that lacks
 // an update can therefore still verify the batch, and a withheld bundle holds up no vote.
 type Batch struct {
-	Header  *cert.Header
-	Entries []cert.Entry // all but those that Early stands for. They are the last leaves of the tree
-	Early   []Endorsement
+	Header   *cert.Header
+	Entries  []cert.Entry // all but those that FastPath stands for. They are the last leaves of the tree
+	FastPath []Endorsement
 
 	build  sync.Once
 	levels []level
-	starts [][]int // the index of each run's first entry, as Early lists their roots
+	starts [][]int // the index of each run's first entry, as FastPath lists their roots
 }
 
 // A level is the part of one level of a batch's tree that lies in no run's subtree. The longest runs come first, so that is its right end.
@@ -33,8 +33,8 @@ type level struct {
 }
 
 // NewBatch completes a header with the count and root of all the entries, and signs it for the Scope of its roster.
-func NewBatch(scope record.Digest, key record.PrivateKey, header cert.Header, entries []cert.Entry, early ...Endorsement) *Batch {
-	b := &Batch{Header: &header, Entries: entries, Early: early}
+func NewBatch(scope record.Digest, key record.PrivateKey, header cert.Header, entries []cert.Entry, fastPath ...Endorsement) *Batch {
+	b := &Batch{Header: &header, Entries: entries, FastPath: fastPath}
 	header.Count, header.Root = b.summit()
 	header.Signature = key.Sign(header.Message(scope))
 	return b
@@ -42,7 +42,7 @@ func NewBatch(scope record.Digest, key record.PrivateKey, header cert.Header, en
 
 func (b *Batch) Code(c *codec.Codec) {
 	b.CodeEntries(c)
-	b.CodeEarly(c)
+	b.CodeFastPath(c)
 }
 
 // CodeEntries is the layout of the header and the entries, which is that of a cert.Batch.
@@ -51,9 +51,9 @@ func (b *Batch) CodeEntries(c *codec.Codec) {
 	codec.List(c, &b.Entries, cert.MaxEntries, (*cert.Entry).Code)
 }
 
-// CodeEarly is the layout of the rest.
-func (b *Batch) CodeEarly(c *codec.Codec) {
-	codec.List(c, &b.Early, cert.MaxEntries, (*Endorsement).Code)
+// CodeFastPath is the layout of the rest.
+func (b *Batch) CodeFastPath(c *codec.Codec) {
+	codec.List(c, &b.FastPath, cert.MaxEntries, (*Endorsement).Code)
 }
 
 // Verify checks that the header is signed, and covers exactly these entries and endorsements.
@@ -73,15 +73,15 @@ func (b *Batch) summit() (count int, root record.Digest) {
 // buildTree puts the longest runs first. Each then begins at a multiple of its length, and so is a whole subtree.
 func (b *Batch) buildTree() {
 	count := len(b.Entries)
-	b.starts = make([][]int, len(b.Early))
-	for i, e := range b.Early {
+	b.starts = make([][]int, len(b.FastPath))
+	for i, e := range b.FastPath {
 		b.starts[i], count = make([]int, 0, len(e.Roots)), count+e.Items.Len()
 	}
 	b.levels = make([]level, 1+bits.Len(uint(max(count, 1)-1)))
 	for height, placed := len(b.levels)-1, 0; height >= 0; height-- {
 		l := &b.levels[height]
 		l.first = placed >> height
-		for i, e := range b.Early {
+		for i, e := range b.FastPath {
 			if e.Items.Len()>>height&1 == 1 {
 				l.nodes, b.starts[i] = append(l.nodes, e.Roots[len(b.starts[i])]), append(b.starts[i], placed)
 				placed += 1 << height
@@ -114,10 +114,10 @@ func (b *Batch) member(leaf, height int) cert.Member {
 	return m
 }
 
-// Runs extracts those of one of Early, in a form that does not need the batch.
+// Runs extracts those of one of FastPath, in a form that does not need the batch.
 func (b *Batch) Runs(index int) (runs []SignedRun) {
 	b.build.Do(b.buildTree)
-	for items := range b.Early[index].Items.runs() {
+	for items := range b.FastPath[index].Items.runs() {
 		runs = append(runs, SignedRun{items, b.member(b.starts[index][len(runs)], bits.TrailingZeros(uint(items.Len())))})
 	}
 	return runs

@@ -24,7 +24,7 @@ type BundleTag struct {
 // Tag returns the key's short form.
 func (k BundleKey) Tag() BundleTag { return BundleTag{k.Seat, k.Count, [8]byte(k.ID[:])} }
 
-// An Endorsement stands in a Batch for the early entries of some updates of one bundle.
+// An Endorsement stands in a Batch for the fast-path entries of some updates of one bundle.
 //
 // The entries are cut, in the bundle's order, into runs whose lengths are descending powers of two: 13 make runs of 8, 4 and 1.
 // Each run is a subtree of the batch's tree, and is the same in the batches of all who endorse the same items.
@@ -101,7 +101,7 @@ func (s *Subtrees) of(run Selection) merkle.Tree {
 func (b *Bundle) subtree(run Selection) merkle.Tree {
 	leaves := make([]record.Digest, 0, run.Len())
 	for i := range run.Indexes() {
-		entry := cert.EarlyEntry(b.Updates[i])
+		entry := cert.FastPathEntry(b.Updates[i])
 		leaves = append(leaves, entry.Hash())
 	}
 	return merkle.New(leaves)
@@ -115,7 +115,7 @@ func (b *Bundle) hashUsualRuns() {
 	}
 }
 
-// Endorsement returns what stands for the early entries of some of the bundle's updates. It must not be modified.
+// Endorsement returns what stands for the fast-path entries of some of the bundle's updates. It must not be modified.
 func (s *Subtrees) Endorsement(items Selection) Endorsement {
 	if items == s.last.Items && s.last.Roots != nil {
 		return s.last
@@ -128,7 +128,7 @@ func (s *Subtrees) Endorsement(items Selection) Endorsement {
 	return e
 }
 
-// Member returns the proof that a run's signer has said the early entry of one of its items.
+// Member returns the proof that a run's signer has said the fast-path entry of one of its items.
 func (s *Subtrees) Member(run SignedRun, item int) cert.Member {
 	index := run.Items.Len() - run.Items.Without(All(item)).Len()
 	return cert.Member{Header: run.above.Header, Index: run.above.Index + index, Path: slices.Concat(s.of(run.Items).Path(index), run.above.Path)}

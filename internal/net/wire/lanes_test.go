@@ -21,7 +21,7 @@ func TestABundleHoldsOneKindOfItem(t *testing.T) {
 	}
 }
 
-// Receipts name a bundle by its key alone, so two bundles with one key would make operators fold different things.
+// Receipts name a bundle by its key alone, so two bundles with one key would make operators execute different things.
 func TestBundlesThatDifferHaveDifferentKeys(t *testing.T) {
 	update := filled[History]().Records[0]
 	seen := map[record.Digest]int{}
@@ -111,7 +111,7 @@ func TestCommonCounts(t *testing.T) {
 
 func TestAWriteCostsItsLengthOrItsSignatures(t *testing.T) {
 	update := func(data, signatures int) *record.Record {
-		content, shares := filled[History]().Records[0].Next(), make([]record.Share, signatures)
+		content, shares := filled[History]().Records[0].Next(), make([]record.OwnerSignature, signatures)
 		content.Data = make([]byte, data)
 		for i := range shares {
 			shares[i].Key = i

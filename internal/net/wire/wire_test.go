@@ -87,12 +87,12 @@ func samples() (messages []Message) {
 	}
 	brief := filled[Answer]()
 	brief.Brief, brief.Checkpoint = true, nil
-	updates, early := &Bundle{Updates: filled[History]().Records}, filled[Outcome]()
-	certificate := early.Certified.Certificate
-	certificate.Entry, certificate.Place = cert.EarlyEntry(early.Certified.Record), nil
+	updates, fastPath := &Bundle{Updates: filled[History]().Records}, filled[Outcome]()
+	certificate := fastPath.Certified.Certificate
+	certificate.Entry, certificate.Place = cert.FastPathEntry(fastPath.Certified.Record), nil
 	small := &Answer{Answer: cert.Answer{Checkpoint: filled[cert.CertifiedCheckpoint]()}, Packed: filled[packed.Answer](), Age: 1}
 	small.Packed.Statements[0].Same, small.Packed.Statements[1] = false, packed.Statement{Seat: 3, Same: true}
-	return append(messages, small, brief, updates, early, &Copy{}, &Leave{Member: certificate.Members[0]})
+	return append(messages, small, brief, updates, fastPath, &Copy{}, &Leave{Member: certificate.Members[0]})
 }
 
 func encode(m Message) []byte {

@@ -43,7 +43,7 @@ func auditBadName(t *testing.T, unicode string, owner, signer record.PrivateKey)
 	g.Must(g.Follow(&cert.Certified{Record: change, Checkpoint: k, Path: items[0].Path}))
 
 	content := record.Content{Name: "xn--a.ark", Version: 1, Owner: record.Sole(owner.Public())}
-	claim, err := content.With([]record.Share{{Signature: signer.Sign(content.Message(g.ID()))}})
+	claim, err := content.With([]record.OwnerSignature{{Signature: signer.Sign(content.Message(g.ID()))}})
 	g.Must(err)
 	g.Commit(l, claim)
 	_, err = Directory(t.Context(), fs, g.Verifier, nil, nil)

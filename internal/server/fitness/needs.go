@@ -11,9 +11,10 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Needs is what one shard asks of one operator while both roads are full, of whichever writes are worst for each part. The rates are for one second.
+// Needs is what one shard asks of one operator while both shared rates are used up, of whichever writes are worst for each part. The rates
+// are for one second.
 type Needs struct {
-	// Claims and Updates are how many of the smallest the roads carry. A larger write takes the place of several.
+	// Claims and Updates are how many of the smallest the shared rates carry. A larger write takes the place of several.
 	Claims, Updates float64
 
 	Fsync     time.Duration
@@ -50,7 +51,7 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 		claimCopies, updateCopies = 3, 5
 		// indexBytes is what a saved write adds to that, in its row and by the rewriting of the tree's images. An envelope's shares take up more of its cost.
 		indexBytes = 720
-		// rushLength is for how long the disk must have room for full roads.
+		// rushLength is for how long the disk must have room for writes at the full shared rates.
 		rushLength = 10 * time.Minute
 		// A process holds 20 bytes for each name. In a rush the system must also cache the images, with 80.
 		nameMemory = 100

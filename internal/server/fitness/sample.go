@@ -13,7 +13,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// sampleWrites is how many of the smallest are worked on at a time, which is how many the fold verifies together.
+// sampleWrites is how many of the smallest are worked on at a time, which is how many the executor verifies together.
 const sampleWrites = 128
 
 // A sample is a registry that exists only here, with writes for the operator in seat 0 to work on.
@@ -137,7 +137,7 @@ func (s *sample) newOpener() *seal.Opener {
 	return opener
 }
 
-// open does what the lanes and the fold do with some envelopes. With doubt, their first shares do not fit together, so that the operator
+// open does what the lanes and the executor do with some envelopes. With doubt, their first shares do not fit together, so that the operator
 // gives every peer the path of its own, and checks theirs.
 func (s *sample) open(opener *seal.Opener, envelopes []dealt, doubt bool) (r result) {
 	slips, openings, columns := make([]seal.Envelope, len(envelopes)), make([]seal.Opening, len(envelopes)), make([][]byte, len(s.openers))
@@ -189,7 +189,7 @@ func (r result) judged(errs []error) result {
 	return r
 }
 
-// take verifies the claims one by one, as the fold does those of a lane whose forgeries keep coming.
+// take verifies the claims one by one, as the executor does those of a lane whose forgeries keep coming.
 func (s *sample) take(envelopes []dealt) result {
 	r := s.open(s.newOpener(), envelopes, false)
 	return r.judged(s.curves.Checker(true).Claims(s.registry, r.claims))

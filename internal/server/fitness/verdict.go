@@ -84,7 +84,7 @@ func (m *Measurements) judgeProcessor(needs Needs) Finding {
 func (m *Measurements) judgeLoop(needs Needs) Finding {
 	share := m.Processor.loopShareFor(needs)
 	f := judge("speed of one core", true, share <= 1, fmt.Sprintf("about %.0f%% busy", 100*share), "at most 100%",
-		"One goroutine decides all of a shard's writes, and with both roads full it may not keep up. More cores do not help: use faster ones, or ask for lower rates.")
+		"One goroutine decides all of a shard's writes, and with claims and updates both at their highest rates it may not keep up. More cores do not help: use faster ones, or ask for lower rates.")
 	if f.Verdict == Short {
 		f.Verdict = Warning
 	}

@@ -89,7 +89,7 @@ func TestAMobCannotSpendAllThatTheOperatorsAllowAMirror(t *testing.T) {
 	})
 }
 
-func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
+func TestSourcesBehindOneMirrorTakeTurnsAtAdmission(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		limits, rules := admit.Default(), roster.DefaultRules()
 		rules.ClaimBytes = 50 * seal.SignatureCost // fifty claims a second

@@ -42,7 +42,7 @@ func TestAForgedRosterIsAForgeryWhateverRosterItsCertificateNames(t *testing.T) 
 	first := anyRoster(t)
 	content, _ := first.Amend(first.Rules)
 	unsigned, _ := content.With(nil)
-	certificate := &cert.Quorum{Entry: cert.EarlyEntry(unsigned)}
+	certificate := &cert.Quorum{Entry: cert.FastPathEntry(unsigned)}
 	for seat := range first.Size().Quorum() {
 		batch := cert.NewBatch(record.Digest{}, record.GenerateKey(), cert.Header{Roster: 99, Seat: seat}, []cert.Entry{certificate.Entry})
 		certificate.Members = append(certificate.Members, batch.Signed(0).Member)

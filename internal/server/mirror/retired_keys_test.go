@@ -124,7 +124,7 @@ func TestAMirrorOnAForgedBranchStopsOnceItHearsAnHonestOperator(t *testing.T) {
 			present = must(present.Rescue(c.Verifier().Roster().Operators))
 			rescue := &cert.Rescue{Restarts: make([]cert.Restart, 1)}
 			for key := range present.Size().Quorum() {
-				rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
+				rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
 			}
 			branch = append(branch, &cert.Certified{Record: present.Record, Rescue: rescue})
 		}

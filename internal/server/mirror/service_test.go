@@ -229,7 +229,7 @@ func TestAChainOfRostersThatIsTooLongForOneMessageIsServedInParts(t *testing.T) 
 		present := g.Roster()
 		change, err := present.Record.Next().Sign(g.ID(), present.Record, g.OfflineKeys[:3]...)
 		g.Must(err)
-		q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+		q := &cert.Quorum{Entry: cert.FastPathEntry(change)}
 		for seat, key := range g.Keys[:3] {
 			header := cert.Header{Roster: present.Version(), Seat: seat, Number: 1}
 			q.Members = append(q.Members, cert.NewBatch(g.Scope(present), key, header, []cert.Entry{q.Entry}).Signed(0).Member)

@@ -493,7 +493,7 @@ func TestAMirrorComparesItsChangesOfRosterWithItsUpstreams(t *testing.T) {
 			present = must(present.Rescue(present.Operators))
 			rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 << 50}}}}
 			for key := range first.Size().Quorum() {
-				rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: s.cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
+				rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: key, Signature: s.cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
 			}
 			branch = append(branch, &cert.Certified{Record: present.Record, Rescue: rescue})
 		}

@@ -187,11 +187,11 @@ func TestClaimsThatARescueDropsFromADrawArePaidForOnce(t *testing.T) {
 func TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad(t *testing.T) {
 	kill := func(m *market) {
 		synctest.Wait()
-		keep := m.Keep(0, 0).(*faultfs.Memory)
-		files := keep.Contents()
+		guard := m.Guard(0, 0).(*faultfs.Memory)
+		files := guard.Contents()
 		m.Stop(0)
 		for name, contents := range files { // A process that is killed stores nothing more.
-			keep.Put(name, contents)
+			guard.Put(name, contents)
 		}
 	}
 	for name, fault := range map[string]func(*market){
@@ -221,7 +221,7 @@ func (m *market) hourly(operator int, first time.Time, hours int) (won []uint64)
 	m.t.Helper()
 	for i := range hours {
 		from := first.Add(time.Duration(i) * time.Hour)
-		s := must(sponsors.ReadStatement(m.Keep(operator, 0), sponsors.Query{From: from, To: from.Add(time.Hour), Listed: *m.list.Load()}))
+		s := must(sponsors.ReadStatement(m.Guard(operator, 0), sponsors.Query{From: from, To: from.Add(time.Hour), Listed: *m.list.Load()}))
 		if won = append(won, 0); len(s.Lines) == 1 && s.Lines[0].Name == "acme" {
 			won[i] = s.Lines[0].Won
 		}
@@ -238,7 +238,7 @@ func TestEveryOperatorHasEachHoursBillThoughTheSeatHasLostBothDirectories(t *tes
 		time.Sleep(30 * time.Second)
 		m.expect(&acme, 4, 4, "in the second hour")
 		m.Wipe(0)
-		m.LoseKeeps(0)
+		m.LoseGuards(0)
 		m.Restart(0)
 		if err := m.AwaitLive(lasting(t, time.Minute)); err != nil {
 			t.Fatal(err)
@@ -251,8 +251,8 @@ func TestEveryOperatorHasEachHoursBillThoughTheSeatHasLostBothDirectories(t *tes
 		}
 
 		m.Stop(1)
-		m.Keep(1, 0).(*faultfs.Memory).Put("bills-000000", "rot")
-		if _, err := sponsors.ReadStatement(m.Keep(1, 0), sponsors.Query{To: time.Now()}); !errors.Is(err, sponsors.ErrIncomplete) {
+		m.Guard(1, 0).(*faultfs.Memory).Put("bills-000000", "rot")
+		if _, err := sponsors.ReadStatement(m.Guard(1, 0), sponsors.Query{To: time.Now()}); !errors.Is(err, sponsors.ErrIncomplete) {
 			t.Errorf("a statement from a damaged copy gets %v", err)
 		}
 		m.Restart(1)

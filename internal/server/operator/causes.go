@@ -10,7 +10,7 @@ import (
 type Causes struct {
 	Views      map[string]uint64 // that ended, by the ground of this operator's last complaint in each
 	Complaints map[string]uint64
-	Writes     map[string]uint64 // that the desk refused as overloaded
+	Writes     map[string]uint64 // that the admission controller refused as overloaded
 	Lookups    map[string]uint64 // names that were refused
 }
 

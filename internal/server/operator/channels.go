@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -17,7 +17,7 @@ import (
 // the operator that dialled it.
 type channelPlan struct {
 	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection, so package
-	// braid spreads a bundle of claims over many, and can do without any one. Votes must keep their order, and have one.
+	// fec spreads a bundle of claims over many, and can do without any one. Votes must keep their order, and have one.
 	connections int
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
@@ -51,10 +51,10 @@ var channelPlans = [wire.Channels]channelPlan{
 }
 
 const (
-	// peerMessageBytes has room for the largest state of the fold.
+	// peerMessageBytes has room for the largest state of the executor.
 	peerMessageBytes = wire.MaxSnapshot
 	// largestColumn is the size of one operator's shares at the end of a full window. They are one message, however narrow the lanes are.
-	largestColumn = fold.MostWaiting * seal.ShareSize
+	largestColumn = executor.MostWaiting * seal.ShareSize
 	// newsMessageBytes bounds a message that comes back on a connection on which this operator speaks.
 	newsMessageBytes = 16 * mib
 	// budgetSeconds is how many seconds' worth of its budgets a peer can save up. That covers what a link holds after a stall.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -44,7 +44,7 @@ func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
 	bundles.remove(bundles.conns[0]) // It is down, so the others must carry its share.
 	count := 2 * len(bundles.conns)
 	for range count {
-		for _, m := range []wire.Message{&wire.Pulse{}, &wire.Bundle{}} {
+		for _, m := range []wire.Message{&wire.Heartbeat{}, &wire.Bundle{}} {
 			env{o}.Send(roster.Set(0).With(1).With(2), m) // Seat 2 has no connection at all.
 		}
 	}
@@ -115,10 +115,10 @@ func TestVotesAndUpdatesDoNotWaitBehindBlocksAndClaims(t *testing.T) {
 	}
 }
 
-// A connection ends if a message is sent while too much waits, and spares follow a column at once. Each recap would then end it again.
+// A connection ends if a message is sent while too much waits, and spares follow a column at once. Each retransmission would then end it again.
 func TestTheSharesOfAFullWindowFitTheirQueueUnderTheNarrowestLanes(t *testing.T) {
-	const column = fold.MostWaiting * seal.ShareSize
+	const column = executor.MostWaiting * seal.ShareSize
 	if room := channelPlans[wire.Unsealing].queue.under(roster.Rules{}); room < 2*column {
-		t.Errorf("%d bytes may wait, and a column and its recap have %d each", room, column)
+		t.Errorf("%d bytes may wait, and a column and its retransmission have %d each", room, column)
 	}
 }

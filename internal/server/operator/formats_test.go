@@ -61,7 +61,7 @@ func TestServerRefusesNewerFilesAndLeavesThemAlone(t *testing.T) {
 	refuses(asOperator, "evidence")
 }
 
-// A build that speaks protocol version 2 would call its peers liars for their scoped signatures, and would leave the keep to go out of date.
+// A build that speaks protocol version 2 would call its peers liars for their scoped signatures, and would leave the rollback guard to go out of date.
 // It reads the file of evidence at every start, in version 2.
 func TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -77,7 +77,7 @@ func TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne(t *testing.T)
 // A damaged file of rosters shows that there has been a change, and stops the operator. So there must be no such file before the first.
 func TestAnOperatorOfTheFirstRosterStartsThoughItsSmallFilesAreDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := inproc.StartSimulated(t, inproc.Options{Keeps: true})
+		c := inproc.StartSimulated(t, inproc.Options{Guards: true})
 		c.Stop(0)
 		for name := range c.Disks[0][0].Contents() {
 			if name == "rosters" || name == "evidence" {

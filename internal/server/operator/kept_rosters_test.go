@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -24,7 +24,7 @@ import (
 // A forgery is a ledger that retired keys have certified, and the state that goes with it.
 type forgery struct {
 	*ledger.Ledger
-	fold []byte
+	executorState []byte
 }
 
 // A forgersConn is a liar's. While there is a forgery, the liar says nothing but that, and nothing of any change of roster.
@@ -37,10 +37,10 @@ func (c forgersConn) Send(m wire.Message) {
 	f := c.forged.Load()
 	if f == nil {
 		c.Conn.Send(m)
-	} else if p, ok := m.(*wire.Pulse); ok {
-		c.Conn.Send(&wire.Pulse{Run: p.Run, Serial: p.Serial, Remembers: true, Roster: 1, Checkpoint: f.Checkpoint().Number + 1})
+	} else if p, ok := m.(*wire.Heartbeat); ok {
+		c.Conn.Send(&wire.Heartbeat{Run: p.Run, Serial: p.Serial, Remembers: true, Roster: 1, Checkpoint: f.Checkpoint().Number + 1})
 		c.Conn.Send(&wire.Checkpoint{Certified: f.Checkpoint()})
-		c.Conn.Send(&wire.Snapshot{Checkpoint: f.Checkpoint(), Fold: f.fold})
+		c.Conn.Send(&wire.Snapshot{Checkpoint: f.Checkpoint(), ExecutorState: f.executorState})
 	}
 }
 
@@ -58,7 +58,7 @@ func TestAnOperatorThatLosesItsDiskStillKnowsWhichKeysAreRetired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const victim = 3
 		var offered atomic.Pointer[forgery]
-		c := inproc.StartSimulated(t, inproc.Options{Keeps: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		c := inproc.StartSimulated(t, inproc.Options{Guards: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			if s.Seat != 0 {
 				return nil
 			}
@@ -101,11 +101,11 @@ func forge(genesis *roster.Genesis, keys []record.PrivateKey, name string) *forg
 	const number = 1_000_000
 	id, thief := genesis.ID(), record.GenerateKey()
 	f := &forgery{
-		Ledger: must(ledger.Open(faultfs.NewMemory(), cert.NewVerifier(genesis), 0)),
-		fold:   codec.Append(nil, &fold.State{Epoch: epoch.Epoch{Number: number, Roster: 1}, Ended: number}),
+		Ledger:        must(ledger.Open(faultfs.NewMemory(), cert.NewVerifier(genesis), 0)),
+		executorState: codec.Append(nil, &executor.State{Epoch: epoch.Epoch{Number: number, Roster: 1}, Ended: number}),
 	}
 	u := must(f.Prepare([]*record.Record{must(record.Content{Name: name, Version: 1, Owner: record.Sole(thief.Public())}.Sign(id, nil, thief))}))
-	u.Checkpoint.Number, u.Checkpoint.Fold = number, fold.Hash(f.fold)
+	u.Checkpoint.Number, u.Checkpoint.Fold = number, executor.Hash(f.executorState)
 	q := &cert.Quorum{Entry: u.Checkpoint.Entry()}
 	for seat, key := range keys {
 		q.Members = append(q.Members, cert.NewBatch(id, key, cert.Header{Roster: 1, Seat: seat, Number: 1}, []cert.Entry{q.Entry}).Signed(0).Member)

@@ -18,7 +18,7 @@ func TestAnOperatorTakesTheLargestStateFromAPeer(t *testing.T) {
 		conn := must(transport.Dialer{Registry: c.Genesis.ID(), Key: &c.Keys[3], TCP: c.DialFrom(1)}.Dial(t.Context(), o.Addrs[0], 0, o.Key))
 		defer conn.Close()
 
-		conn.Send(&wire.Snapshot{Checkpoint: new(cert.CertifiedCheckpoint), Fold: make([]byte, wire.MaxState)})
+		conn.Send(&wire.Snapshot{Checkpoint: new(cert.CertifiedCheckpoint), ExecutorState: make([]byte, wire.MaxState)})
 		conn.Send(&wire.GetStatus{}) // It is answered once all that came before has been read.
 		if _, err := conn.Recv(); err != nil {
 			t.Fatal("the connection has ended:", err)

@@ -50,7 +50,7 @@ func TestAnOperatorIsToldOfMoreChangesThanAStrangerMaySendAtOnce(t *testing.T) {
 		certify := func(content record.Content) {
 			present := v.Roster()
 			change := must(content.Sign(v.ID(), present.Record, offlineKeys[:3]...))
-			q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+			q := &cert.Quorum{Entry: cert.FastPathEntry(change)}
 			for seat, key := range keys[:3] {
 				batch := cert.NewBatch(v.Scope(present), key, cert.Header{Roster: present.Version(), Seat: seat}, []cert.Entry{q.Entry})
 				q.Members = append(q.Members, batch.Signed(0).Member)

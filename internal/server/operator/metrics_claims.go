@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ark-registry/ark/internal/core/budget"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -76,12 +76,12 @@ func (out sink) writes(stats *node.Stats) {
 		}
 	}
 	for why, count := range refused {
-		out.counter("refusals_total", "Writes that the desk refused, by the reason that it gave.", count, prometheus.Labels{"why": why})
+		out.counter("refusals_total", "Writes that the admission controller refused, by the reason that it gave.", count, prometheus.Labels{"why": why})
 	}
 }
 
 // clocks is given this machine's own, in milliseconds, as it was when the others were noted.
-func (out sink) clocks(clocks fold.Clocks, own int64) {
+func (out sink) clocks(clocks executor.Clocks, own int64) {
 	if clocks.Time == 0 {
 		return
 	}
@@ -106,10 +106,10 @@ func (c claimsCollector) budgets(out sink, stats *node.Stats) {
 
 func (c claimsCollector) opening(out sink, stats *node.Stats) {
 	snapshot := c.o.snapshot.Load()
-	if snapshot.status.Lanes == nil { // Between terms the phase is not known.
+	if snapshot.status.Lanes == nil { // Between sessions the phase is not known.
 		return
 	}
-	for phase := range fold.Paused + 1 {
+	for phase := range executor.Paused + 1 {
 		out.gauge("phase", "1 for what becomes of claims now.", float64(flag(phase == snapshot.stats.Phase)), prometheus.Labels{"phase": phase.String()})
 	}
 	if rules := c.o.verifier.Roster().Rules; rules.Rationed() {
@@ -123,7 +123,7 @@ func (c claimsCollector) opening(out sink, stats *node.Stats) {
 func (c claimsCollector) sponsors(out sink, stats *node.Stats) {
 	p := &c.o.sponsors
 	out.gauge("sponsors_list_rejected", "1 while the file of sponsors cannot be used, and an earlier list is in force.", float64(flag(p.rejected.Load())), nil)
-	out.gauge("sponsors_use_unstored", "1 while the sponsors' quotas or bills cannot be written to the keep.", float64(flag(p.unstored.Load())), nil)
+	out.gauge("sponsors_use_unstored", "1 while the sponsors' quotas or bills cannot be written to the rollback guard.", float64(flag(p.unstored.Load())), nil)
 	shown := map[string]bool{}
 	for i, a := range stats.Books.Accounts {
 		name, connections := p.describe(a.Sponsor)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/server/front"
@@ -77,7 +77,7 @@ func sendAll(letters []letter) {
 
 // A viaOutbox is a client as the node is shown it. Only the loop may call its Send.
 type viaOutbox struct {
-	desk.Client
+	admission.Client
 	operator *Operator
 }
 

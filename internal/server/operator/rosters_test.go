@@ -117,7 +117,7 @@ func TestOperatorsThatRestartDuringAChangeStillHearTheOutgoingKey(t *testing.T) 
 	c.check(err)
 	change, err := content.Sign(c.Genesis.ID(), first.Record, c.signers...)
 	c.check(err)
-	q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+	q := &cert.Quorum{Entry: cert.FastPathEntry(change)}
 	for seat := range 3 {
 		batch := cert.NewBatch(c.Genesis.ID(), c.Keys[seat], cert.Header{Roster: 1, Seat: seat}, []cert.Entry{q.Entry})
 		q.Members = append(q.Members, batch.Signed(0).Member)

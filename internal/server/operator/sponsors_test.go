@@ -47,7 +47,7 @@ func newMarketUnder(t *testing.T, rules roster.Rules, limits admit.Limits, list 
 		return sponsors.List{}, errors.New("a slip of the pen")
 	}
 	m.Cluster = inproc.StartSimulated(t, inproc.Options{
-		Mirrors: 1, Certified: true, Relays: true, Keeps: true, Rules: &rules, Limits: &limits,
+		Mirrors: 1, Certified: true, Relays: true, Guards: true, Rules: &rules, Limits: &limits,
 		Sponsors: map[int]func() (sponsors.List, error){0: read, 1: nobody, 2: nobody, 3: nobody},
 	})
 	time.Sleep(2 * time.Second) // for the relay to connect
@@ -87,7 +87,7 @@ func (m *market) expectStatement(want map[string]uint64) {
 	m.t.Helper()
 	time.Sleep(2 * time.Second) // for a checkpoint
 	m.Stop(0)
-	statement, err := sponsors.ReadStatement(m.Keep(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})
+	statement, err := sponsors.ReadStatement(m.Guard(0, 0), sponsors.Query{To: time.Now().Add(time.Hour), Seat: sponsors.OwnSeat})
 	billed := map[string]uint64{}
 	for _, line := range statement.Lines {
 		billed[line.Name] = line.Won

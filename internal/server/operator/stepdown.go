@@ -24,6 +24,6 @@ func (o *Operator) StepDown() {
 const (
 	// stepDownWithin covers a change of leader across the world, with a lost packet at each step.
 	stepDownWithin = 2 * time.Second
-	// lastWords is time enough for the operator's last pulses and votes to be handed to the kernel.
+	// lastWords is time enough for the operator's last heartbeats and votes to be handed to the kernel.
 	lastWords = 50 * time.Millisecond
 )

@@ -1,26 +1,26 @@
 package operator
 
 import (
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
-// A submission is one message of a client's writes, on its way to the desk.
+// A submission is one message of a client's writes, on its way to the admission controller.
 type submission struct {
 	*wire.Submit
-	from desk.Client
+	from admission.Client
 
 	// These are set by submit.
 	screened int // how many of its envelopes have passed at a glance
-	client   desk.Client
+	client   admission.Client
 	hashed   []*seal.Hashed
 	updates  []*record.Record
 }
 
-// submit refuses what can be refused at a glance, and returns the event that gives the rest to the desk, if there is any.
+// submit refuses what can be refused at a glance, and returns the event that gives the rest to the admission controller, if there is any.
 func (o *Operator) submit(source *admit.Source, all ...submission) (event func()) {
 	var envelopes []seal.Envelope
 	shard, writes := o.shard(), 0
@@ -55,11 +55,11 @@ func (o *Operator) submit(source *admit.Source, all ...submission) (event func()
 	}
 }
 
-// clientOf returns a submission's client as the desk is to see it.
-func (o *Operator) clientOf(s *submission) desk.Client {
-	client := desk.Client(viaOutbox{s.from, o})
+// clientOf returns a submission's client as the admission controller is to see it.
+func (o *Operator) clientOf(s *submission) admission.Client {
+	client := admission.Client(viaOutbox{s.from, o})
 	if s.Hedge {
-		client = desk.Hedging{Client: client}
+		client = admission.Hedging{Client: client}
 	}
-	return desk.Waiter{Client: client, Manner: desk.Manner{Holders: s.Holders, Patient: s.Patient, Overdue: s.Overdue}}
+	return admission.Waiter{Client: client, Manner: admission.Manner{Holders: s.Holders, Patient: s.Patient, Overdue: s.Overdue}}
 }

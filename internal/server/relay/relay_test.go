@@ -160,7 +160,7 @@ func TestASourceIsFinedForWhatTheOperatorFindsForged(t *testing.T) {
 
 func TestWhoIsFinedForARefusalThatComesAfterHangingUp(t *testing.T) {
 	claim, _ := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(record.GenerateKey().Public())}.With(nil)
-	update, _ := claim.Next().With(make([]record.Share, 1))
+	update, _ := claim.Next().With(make([]record.OwnerSignature, 1))
 	for who, test := range map[string]struct {
 		writes *wire.Submit
 		fined  bool
@@ -189,7 +189,7 @@ func TestWhoIsFinedForARefusalThatComesAfterHangingUp(t *testing.T) {
 	}
 }
 
-func TestASourceThatTheDeskHasBarredIsRefusedHereForThatLong(t *testing.T) {
+func TestASourceThatAdmissionHasBarredIsRefusedHereForThatLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, operator := connected(t)
 		mob, other := &end{}, &end{}

@@ -142,7 +142,7 @@ func TestTheLedgerCanBeSuppliedAfterTheStart(t *testing.T) {
 	}
 }
 
-// An operator that waits for pages has written nothing to its log, but its keep knows that it has started, and lets it apply the
+// An operator that waits for pages has written nothing to its log, but its rollback guard knows that it has started, and lets it apply the
 // plan no more once it is halted.
 func TestSupplyingTheLedgerNeverHaltsTheOperatorAgain(t *testing.T) {
 	p, fs := newSignedPlan(), halted()

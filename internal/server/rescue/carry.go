@@ -24,7 +24,7 @@ const (
 	// marked and endorsed are the word of a log that has no proofs.
 	marked
 	endorsed
-	// first means that nine have marked it first. No rival was then certified early in that epoch, but the fold may have taken one.
+	// first means that nine have marked it first. No rival was then certified on the fast path in that epoch, but the executor may have taken one.
 	first
 	settled // It has a certificate, or has won in the log.
 )

@@ -24,7 +24,7 @@ type frozenSale struct {
 	user          *client.Client
 	seller, buyer record.PrivateKey
 	sale, rival   *record.Record
-	stakes        []*record.Record // the seller's and the buyer's
+	thawTokens    []*record.Record // the seller's and the buyer's
 }
 
 // certify returns a certificate from before the rescue.
@@ -52,9 +52,9 @@ func freezeASale(t *testing.T) *frozenSale {
 	slot := frozen.Slot(f.sale.Slot(), claim.Digest())
 	restart := []*record.Record{claim, must(this.Marker(id, frozen.Some)), must(this.Marker(id, slot))}
 	for number, holder := range []record.PrivateKey{f.seller, f.buyer} {
-		marker := must(this.Marker(id, frozen.Stake(slot, number)))
-		f.stakes = append(f.stakes, give(marker, holder, notary))
-		restart = append(restart, marker, f.stakes[number])
+		marker := must(this.Marker(id, frozen.ThawToken(slot, number)))
+		f.thawTokens = append(f.thawTokens, give(marker, holder, notary))
+		restart = append(restart, marker, f.thawTokens[number])
 	}
 	f.RescueFrom(func(_ int, s *rescue.Survey) {
 		for _, r := range restart {
@@ -100,17 +100,17 @@ func TestASlotThatAnOlderRescueFrozeTakesOnlyTheRecordOfItsCertificate(t *testin
 	})
 }
 
-func TestItThawsOnceEveryStakeIsReleased(t *testing.T) {
+func TestItThawsOnceEveryThawTokenIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := freezeASale(t)
-		release := func(stake *record.Record, holder record.PrivateKey) {
-			next := stake.Next()
+		release := func(thawToken *record.Record, holder record.PrivateKey) {
+			next := thawToken.Next()
 			next.Give(record.Owner{})
-			must(f.user.Save(t.Context(), must(next.Sign(f.Genesis.ID(), stake, holder))))
+			must(f.user.Save(t.Context(), must(next.Sign(f.Genesis.ID(), thawToken, holder))))
 		}
-		release(f.stakes[0], f.seller)
+		release(f.thawTokens[0], f.seller)
 		f.wantFrozen(t)
-		release(f.stakes[1], f.buyer)
+		release(f.thawTokens[1], f.buyer)
 		time.Sleep(5 * time.Second)
 		must(f.user.Save(t.Context(), f.rival))
 	})

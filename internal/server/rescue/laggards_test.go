@@ -92,7 +92,7 @@ func TestWhatRetiredKeysCouldHaveBroughtAboutSettlesNoSlot(t *testing.T) {
 	}
 }
 
-// The fold trusts an update that nine have marked good, and misled operators may not have checked it against the true record.
+// The executor trusts an update that nine have marked good, and misled operators may not have checked it against the true record.
 func TestAForgedLogTakesNoNameFromItsOwner(t *testing.T) {
 	s, thief := newScene(), record.GenerateKey()
 	own := s.claim(2)

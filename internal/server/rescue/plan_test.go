@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -32,7 +32,7 @@ type scene struct {
 	keys, offline []record.PrivateKey
 	owners        map[record.Digest]record.PrivateKey // by claim
 	tip           *wire.Block                         // of the log, since the last checkpoint that the scene has made
-	state         fold.State                          // at that checkpoint
+	state         executor.State                      // at that checkpoint
 }
 
 func newScene() *scene { return newSceneUnder(roster.DefaultRules()) }
@@ -81,7 +81,7 @@ func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
 	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Epoch: max(s.state.Epoch.Number, s.v.LastRestart(0)), Seat: seat}, []cert.Entry{e})
 }
 
-// certified returns r with the fold's certificate.
+// certified returns r with the executor's certificate.
 func (s *scene) certified(r *record.Record, seats []int) *cert.Certified {
 	list := cert.NewWinners([]*record.Record{r})
 	q := s.quorum(cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: list.Digest()}, seats)
@@ -107,8 +107,8 @@ func (s *scene) ledgerOf(r *record.Record, seats []int) (disk.FS, *cert.Certifie
 	l := must(ledger.Open(fs, s.v, 0))
 	defer l.Close()
 	update := must(l.Prepare([]*record.Record{r}))
-	s.tip, s.state = nil, fold.State{Epoch: epoch.Epoch{Number: s.state.Epoch.Number, Roster: max(s.state.Epoch.Roster, s.v.Roster().Version())}, Ended: 1}
-	fold.Bind(&update.Checkpoint, codec.Append(nil, &s.state))
+	s.tip, s.state = nil, executor.State{Epoch: epoch.Epoch{Number: s.state.Epoch.Number, Roster: max(s.state.Epoch.Roster, s.v.Roster().Version())}, Ended: 1}
+	executor.Bind(&update.Checkpoint, codec.Append(nil, &s.state))
 	must(0, l.Commit(update, s.quorum(update.Checkpoint.Entry(), seats)))
 	return fs, l.Checkpoint()
 }
@@ -229,7 +229,7 @@ func TestChangesOfRosterDoNotTakeAPlanBack(t *testing.T) {
 func (s *scene) sign(p *rescue.Plan) {
 	signed := &cert.Rescue{Restarts: p.Restarts}
 	for seat, key := range s.offline[:9] {
-		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: key.Sign(signed.Message(s.v.ID(), p.Roster.Record))})
+		signed.Shares = append(signed.Shares, record.OwnerSignature{Key: seat, Signature: key.Sign(signed.Message(s.v.ID(), p.Roster.Record))})
 	}
 	must(0, s.v.Follow(&cert.Certified{Record: p.Roster.Record, Rescue: signed}))
 }
@@ -260,6 +260,6 @@ func (s *scene) apply() *rescue.Plan {
 	for seat := range s.Surveys {
 		s.Surveys[seat] = &rescue.Survey{Changes: s.v.Changes(0)}
 	}
-	s.Certificates, s.tip, s.state = nil, nil, fold.State{}
+	s.Certificates, s.tip, s.state = nil, nil, executor.State{}
 	return p
 }

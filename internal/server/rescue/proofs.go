@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -52,7 +52,7 @@ func newPool(v *cert.Verifier, l *ledger.Ledger, surveys []*Survey, core *limits
 		}
 		for _, state := range s.States {
 			if len(state) > 0 {
-				p.states[fold.Hash(state)] = state
+				p.states[executor.Hash(state)] = state
 			}
 		}
 	}
@@ -86,9 +86,9 @@ func (p *pool) starts() (within *wire.Snapshot, beyond []*wire.Snapshot) {
 		switch state, known := p.states[k.Fold]; {
 		case !known:
 		case compareAge(p.v, k, base) > 0:
-			beyond = append(beyond, &wire.Snapshot{Checkpoint: k, Fold: state})
+			beyond = append(beyond, &wire.Snapshot{Checkpoint: k, ExecutorState: state})
 		case k.Checkpoint == base.Checkpoint || k.Number < base.Number && p.ledger.Holds(&k.Checkpoint):
-			within = &wire.Snapshot{Checkpoint: k, Fold: state}
+			within = &wire.Snapshot{Checkpoint: k, ExecutorState: state}
 		}
 	}
 	return within, beyond
@@ -113,7 +113,7 @@ func (d decision) agreesUpTo(other decision) (count int) {
 
 // decided returns the blocks that are proven to follow a state. With a retired key, the liars and operators whom they have misled
 // can decide other blocks. It then returns ErrRivals, with the blocks on which all agree.
-func (p *pool) decided(from *fold.State) ([]*wire.Block, error) {
+func (p *pool) decided(from *executor.State) ([]*wire.Block, error) {
 	var all []decision
 	for _, s := range p.surveys {
 		newestFirst := func(a, b *cert.Quorum) int { return cmp.Compare(b.Number, a.Number) }
@@ -148,7 +148,7 @@ func (p *pool) decided(from *fold.State) ([]*wire.Block, error) {
 }
 
 // commitsIn reports whether a quorum decides a block in the epoch of a state.
-func (p *pool) commitsIn(from *fold.State, q *cert.Quorum) bool {
+func (p *pool) commitsIn(from *executor.State, q *cert.Quorum) bool {
 	if q.Kind != cert.KindCommit || len(q.Members) == 0 {
 		return false
 	}
@@ -165,7 +165,7 @@ func (p *pool) isPast(h *cert.Header) bool {
 }
 
 // chain returns the blocks that lead from a state to a tip, or none if one of them is missing.
-func (p *pool) chain(from *fold.State, tip record.Digest) (blocks []*wire.Block) {
+func (p *pool) chain(from *executor.State, tip record.Digest) (blocks []*wire.Block) {
 	for b := p.blocks[tip]; b != nil && b.Height > from.Log.Height; b = p.blocks[tip] {
 		blocks, tip = append(blocks, b), b.Parent
 	}
@@ -176,32 +176,32 @@ func (p *pool) chain(from *fold.State, tip record.Digest) (blocks []*wire.Block)
 	return blocks
 }
 
-// addLog adds to c all that has won in the log, and returns the fold that has got furthest.
+// addLog adds to c all that has won in the log, and returns the executor that has got furthest.
 //
 // If the plan has been told to give up a checkpoint beyond the base, the log may go on from there. The records that c has by then must
 // stand in for that one's ledger.
-func (p *pool) addLog(c *candidates, despite Doubts) (*fold.Fold, error) {
+func (p *pool) addLog(c *candidates, despite Doubts) (*executor.Executor, error) {
 	within, beyond := p.starts()
-	folded, err := p.replay(within, nil, c, despite.Rivals)
+	executed, err := p.replay(within, nil, c, despite.Rivals)
 	for _, later := range beyond {
 		if err != nil || !despite.NewerCheckpoint {
 			break
 		}
-		if _, reached := folded.Epoch(); reached > later.Checkpoint.Number || reached == later.Checkpoint.Number && !folded.Over() {
+		if _, reached := executed.Epoch(); reached > later.Checkpoint.Number || reached == later.Checkpoint.Number && !executed.Over() {
 			continue
 		}
 		var known *choice
 		if known, err = c.choose(); err == nil {
-			folded, err = p.replay(later, known.carried, c, despite.Rivals)
+			executed, err = p.replay(later, known.carried, c, despite.Rivals)
 		}
 	}
-	return folded, err
+	return executed, err
 }
 
-// replay adds to c the winners of the log after a certified state, and returns the fold that found them. known are the records
+// replay adds to c the winners of the log after a certified state, and returns the executor that found them. known are the records
 // between the ledger and that state.
-func (p *pool) replay(from *wire.Snapshot, known []*record.Record, c *candidates, despiteRivals bool) (*fold.Fold, error) {
-	state, err := fold.Restore(&from.Checkpoint.Checkpoint, from.Fold, p.v)
+func (p *pool) replay(from *wire.Snapshot, known []*record.Record, c *candidates, despiteRivals bool) (*executor.Executor, error) {
+	state, err := executor.Restore(&from.Checkpoint.Checkpoint, from.ExecutorState, p.v)
 	if err != nil {
 		return nil, err
 	}
@@ -215,18 +215,18 @@ func (p *pool) replay(from *wire.Snapshot, known []*record.Record, c *candidates
 		c.passedOver = append(c.passedOver, fmt.Sprintf(
 			"the log of roster %d, which begins after checkpoint %d: that change was certified, and no source has its certificate", next, state.Ended))
 	}
-	replay := fold.Replay{
+	replay := executor.Replay{
 		Verifier: p.v, Limits: p.limits, Ledger: p.ledger, Known: known,
 		From: from, Blocks: blocks, Bundles: p.bundles, Bases: p.bases,
 	}
-	folded, winners, err := replay.Run()
+	executed, winners, err := replay.Run()
 	for _, r := range winners {
 		c.add(r, standing{roster: state.Epoch.Roster, kind: settled}, "the log")
 	}
-	return folded, err
+	return executed, err
 }
 
-// mostFirsts bounds the reports of one seat that count for one bundle, from each survey. An honest operator stores one in each term.
+// mostFirsts bounds the reports of one seat that count for one bundle, from each survey. An honest operator stores one in each session.
 const mostFirsts = 16
 
 // addFirsts adds to c the updates that nine operators have marked first in one bundle, and lets it know the versions before them.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -101,7 +101,7 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			s.win(own[0], quorum, 0)
 			s.lie(rival)
 		}},
-		{"its early update too", 2, 0, func(s *scene, own records, rival *record.Record) {
+		{"its fast-path update too", 2, 0, func(s *scene, own records, rival *record.Record) {
 			s.win(own[0], quorum, 0)
 			s.markFirst(own[1], quorum, 0)
 			s.lie(rival, s.otherUpdate(own[0]))
@@ -137,7 +137,7 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			s.state.Epoch.Number++
 			s.markFirst(own[1], quorum, 0)
 		}},
-		{"the version before an early update, against that one's rival", 3, 0, func(s *scene, own records, _ *record.Record) {
+		{"the version before a fast-path update, against that one's rival", 3, 0, func(s *scene, own records, _ *record.Record) {
 			s.win(own[0], quorum, 0)
 			s.markFirst(s.otherUpdate(own[0]), quorum, 9)
 			s.markFirst(own[2], quorum, 0)
@@ -202,7 +202,7 @@ func TestTheLogIsReplayedThroughACheckpointWhoseStateNobodyHas(t *testing.T) {
 		tick.Reports = append(tick.Reports, r)
 	}
 	mirrors, _ := s.ledgerOf(own[0], quorum)
-	s.Ledgers, s.tip, s.state = append(s.Ledgers, mirrors), tick, fold.State{}
+	s.Ledgers, s.tip, s.state = append(s.Ledgers, mirrors), tick, executor.State{}
 	s.Surveys[0].Proofs.Blocks = append(s.Surveys[0].Proofs.Blocks, tick)
 	s.win(own[1], quorum, 0)
 	if p := must(s.plan()); p.Restarts[0].From != 1 || !carries(p, own[1]) {

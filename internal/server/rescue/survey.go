@@ -37,7 +37,7 @@ type Survey struct {
 	Checkpoint *cert.CertifiedCheckpoint
 	// Logged is the newest checkpoint in the log, or nil. The proofs go on from there, even if the ledger is lost.
 	Logged *cert.CertifiedCheckpoint
-	// States are those of the fold in the log. Each counts only with a checkpoint that has its hash.
+	// States are those of the executor in the log. Each counts only with a checkpoint that has its hash.
 	States       [][]byte
 	Proofs       signer.Proofs
 	Certificates []*cert.Certified
@@ -99,8 +99,8 @@ func (s *Survey) AddFrames(v *cert.Verifier, frames []*signer.Frame) {
 		p.Bases = append(p.Bases, more.Bases...)
 		p.Reports = append(p.Reports, more.Reports...)
 		p.Before = append(p.Before, more.Before...)
-		for _, m := range f.Marks { // The version before an early update may have come only after the endorsement.
-			if !m.Early {
+		for _, m := range f.Marks { // The version before a fast-path update may have come only after the endorsement.
+			if !m.FastPath {
 				p.Before = append(p.Before, m.Record)
 			}
 		}

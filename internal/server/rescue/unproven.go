@@ -25,10 +25,10 @@ func mayLackProofs(v *cert.Verifier, version uint64) bool {
 }
 
 // addWords notes the records in some frames that may lack proofs, oldest first. In each slot the operator stands by the winner of its
-// fold, or else by what it has last endorsed early. It stands by nothing from before the roster of its checkpoint, since retired keys may
+// executor, or else by what it has last endorsed on the fast path. It stands by nothing from before the roster of its checkpoint, since retired keys may
 // have misled it then.
 func (s *Survey) addWords(v *cert.Verifier, frames []*signer.Frame) {
-	won, early := map[record.Slot]*record.Record{}, map[record.Slot]*record.Record{}
+	won, fastPath := map[record.Slot]*record.Record{}, map[record.Slot]*record.Record{}
 	for _, f := range frames {
 		if !mayLackProofs(v, f.Roster) || s.Checkpoint != nil && f.Roster < trust.RosterOf(v, s.Checkpoint) {
 			continue
@@ -37,15 +37,15 @@ func (s *Survey) addWords(v *cert.Verifier, frames []*signer.Frame) {
 			won[r.Slot()] = r
 		}
 		for _, m := range f.Marks {
-			if m.Early {
-				early[m.Record.Slot()] = m.Record
+			if m.FastPath {
+				fastPath[m.Record.Slot()] = m.Record
 			} else {
 				s.Marked = append(s.Marked, m.Record)
 			}
 		}
 	}
-	maps.Copy(early, won)
-	s.Endorsed = slices.SortedFunc(maps.Values(early), bySlot)
+	maps.Copy(fastPath, won)
+	s.Endorsed = slices.SortedFunc(maps.Values(fastPath), bySlot)
 }
 
 func bySlot(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) }

@@ -32,7 +32,7 @@ func TestALogWithoutProofsLosesNothing(t *testing.T) {
 	own := s.claim(3)
 	s.Surveys[0] = s.haltWith(faultfs.NewMemory(), &signer.Frame{
 		Standing: signer.Standing{Roster: 1}, Winners: [][]*record.Record{own[:1]},
-		Marks: []signer.Mark{{Record: own[1], Early: true}, {Record: own[2], First: true}},
+		Marks: []signer.Mark{{Record: own[1], FastPath: true}, {Record: own[2], First: true}},
 	})
 	if p := must(s.plan()); !carries(p, own[2]) || p.Accounts[0].Unproven != 3 {
 		t.Errorf("%+v", p.Accounts[0])

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -17,7 +17,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The bills are in the ledger and in the fold's state, which only a running operator can read. So it keeps a copy for
+// The bills are in the ledger and in the executor's state, which only a running operator can read. So it keeps a copy for
 // statements, and makes again whatever is missing of that.
 
 var headFormat = disk.Format{Kind: "bills", Version: 1, Dispensable: true}
@@ -66,7 +66,7 @@ type Source struct {
 
 // CopyBills brings the copy up to a snapshot, unless the ledger has gone on from that. The next call then does.
 func (k *Keeper) CopyBills(from Source) error {
-	if k.copied == nil { // A head from the start tells a keep that is behind from one of an earlier release.
+	if k.copied == nil { // A head from the start tells a rollback guard that is behind from one of an earlier release.
 		first := &head{seat: from.Seat}
 		found, err := headFormat.Read(k.dir, new(head))
 		if errors.Is(err, disk.ErrDamaged) || err == nil && !found {
@@ -85,7 +85,7 @@ func (k *Keeper) CopyBills(from Source) error {
 	if err != nil || at.Digest() != from.Snapshot.Checkpoint.Digest() {
 		return unlessNotReady(err)
 	}
-	next := &head{from.Seat, at.Time, items[0].Version(), fold.BillsOf(from.Snapshot.Fold)}
+	next := &head{from.Seat, at.Time, items[0].Version(), executor.BillsOf(from.Snapshot.ExecutorState)}
 	if err := k.copyVolumes(from.Ledger, name, k.copied.versions, next.versions); err != nil {
 		return unlessNotReady(err)
 	}

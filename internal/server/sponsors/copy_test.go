@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
@@ -15,8 +15,8 @@ import (
 
 // The ledger has a sheet for each of 600 hours, which is more than two volumes, and the copy follows in uneven steps.
 func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
-	g, keep, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
-	l, k := g.Open(faultfs.NewMemory()), NewKeeper(keep, Saved{})
+	g, guard, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
+	l, k := g.Open(faultfs.NewMemory()), NewKeeper(guard, Saved{})
 	var sheets []*record.Record
 	var newest cert.Leaf
 	for hour := range uint64(600) {
@@ -30,8 +30,8 @@ func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
 	for _, wanted := range []uint64{1, 255, 256, 257, 600} {
 		must(0, k.copyVolumes(l, record.HashName(name), copied, wanted))
 		copied = wanted
-		must(0, headFormat.Write(keep, &head{versions: copied}))
-		s := must(ReadStatement(keep, Query{To: midnight.Add(1000 * time.Hour)}))
+		must(0, headFormat.Write(guard, &head{versions: copied}))
+		s := must(ReadStatement(guard, Query{To: midnight.Add(1000 * time.Hour)}))
 		if want := (Line{Name: Public, Won: copied, Units: copied * (copied - 1) / 2}); s.Lines[0] != want {
 			t.Errorf("%d sheets come to %+v", copied, s.Lines)
 		}
@@ -39,27 +39,27 @@ func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
 }
 
 func TestAKeeperMakesUpForAWriteThatFailed(t *testing.T) {
-	g, keep, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
-	l, k := g.Open(faultfs.NewMemory()), NewKeeper(keep, Saved{})
+	g, guard, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
+	l, k := g.Open(faultfs.NewMemory()), NewKeeper(guard, Saved{})
 	sheet := bills.Sheet{Begins: uint64(midnight.Unix())}
 	sheet.Seats[0] = []bills.Line{{Won: 3}}
 	g.Commit(l, must(sheet.Records(g.Verifier.ID(), name, cert.Leaf{}))...)
 	list := List{Sponsors: []Sponsor{acme}}
 	store := func() (quotas, volumes error) {
-		return k.StoreQuotas(list, desk.Books{Filled: 99}), k.copyVolumes(l, record.HashName(name), 0, 1)
+		return k.StoreQuotas(list, admission.Books{Filled: 99}), k.copyVolumes(l, record.HashName(name), 0, 1)
 	}
 
-	keep.SetCapacity(1)
+	guard.SetCapacity(1)
 	if quotas, volumes := store(); quotas == nil || volumes == nil {
 		t.Fatalf("on a full disk, the quotas get %v and the bills %v", quotas, volumes)
 	}
-	keep.SetCapacity(1 << 20)
+	guard.SetCapacity(1 << 20)
 	must(0, errors.Join(store()))
-	must(0, headFormat.Write(keep, &head{versions: 1}))
-	if s := must(ReadStatement(keep, thatDay)); len(s.Lines) != 1 || s.Lines[0].Won != 3 {
+	must(0, headFormat.Write(guard, &head{versions: 1}))
+	if s := must(ReadStatement(guard, thatDay)); len(s.Lines) != 1 || s.Lines[0].Won != 3 {
 		t.Errorf("the statement has %+v", s.Lines)
 	}
-	if saved := must(Load(keep)); saved == nil || !saved.List.Equal(list) || saved.Books.Filled != 99 {
+	if saved := must(Load(guard)); saved == nil || !saved.List.Equal(list) || saved.Books.Filled != 99 {
 		t.Errorf("the quotas have come back as %+v", saved)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
@@ -83,7 +83,7 @@ func (f *quotasFile) Code(c *codec.Codec) {
 	f.Names = map[record.PublicKey]string{}
 	f.List.nameIn(f.Names)
 	c.Uint64(&f.Books.Filled)
-	codec.List(c, &f.Books.Accounts, math.MaxInt32, func(a *desk.Account, c *codec.Codec) {
+	codec.List(c, &f.Books.Accounts, math.MaxInt32, func(a *admission.Account, c *codec.Codec) {
 		c.Fixed(a.Sponsor[:])
 		c.Uint64(&a.Owed)
 		a.Size = math.MaxInt32 // It was not stored, and the bucket must not seem to grow.
@@ -137,7 +137,7 @@ func (t *tab) code(c *codec.Codec) {
 }
 
 // undrawn returns the claims that the seat had paid for, and would have billed at the end of their draw. Their bundles
-// have no tags, so the fold does not count them.
+// have no tags, so the executor does not count them.
 func (f *quotasFile) undrawn() (lines []Line) {
 	seen := map[[8]byte]bool{}
 	for _, t := range f.tabs { // Those that are billed come first.

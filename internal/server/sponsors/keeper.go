@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
@@ -16,7 +16,7 @@ var savedFormat = disk.Format{Kind: "sponsors", Version: 1, Dispensable: true}
 // Saved is what an operator knows of its sponsors from one run to the next.
 type Saved struct {
 	List  List // that was last in force
-	Books desk.Books
+	Books admission.Books
 	// Names has the last name of each key that was ever listed, since a sponsor is billed after it has been dropped.
 	Names map[record.PublicKey]string
 }
@@ -26,7 +26,7 @@ func (s *Saved) Code(c *codec.Codec) {
 	s.List.code(c)
 	c.Uint64(&s.Books.Filled)
 	c.Uint64(&s.Books.Rescue)
-	codec.List(c, &s.Books.Accounts, math.MaxInt32, func(a *desk.Account, c *codec.Codec) {
+	codec.List(c, &s.Books.Accounts, math.MaxInt32, func(a *admission.Account, c *codec.Codec) {
 		c.Fixed(a.Sponsor[:])
 		c.Int(&a.PerDay)
 		c.Int(&a.Size)
@@ -73,9 +73,9 @@ func NewKeeper(dir disk.FS, loaded Saved) *Keeper {
 }
 
 // StoreQuotas writes nothing if nothing has changed. After an error, the next call makes up for it.
-func (k *Keeper) StoreQuotas(list List, books desk.Books) error {
+func (k *Keeper) StoreQuotas(list List, books admission.Books) error {
 	list.nameIn(k.names)
-	books.Accounts = slices.DeleteFunc(slices.Clone(books.Accounts), func(a desk.Account) bool { return a.Size == 0 })
+	books.Accounts = slices.DeleteFunc(slices.Clone(books.Accounts), func(a admission.Account) bool { return a.Size == 0 })
 	now := &Saved{list, books, k.names}
 	if k.saved != nil && !differs(k.saved, now) {
 		return nil
@@ -90,7 +90,7 @@ func (k *Keeper) StoreQuotas(list List, books desk.Books) error {
 // differs reports whether more has happened to the quotas than that time has filled them, which a restart works out
 // again.
 func differs(was, now *Saved) bool {
-	onlyFilled := func(was, now desk.Account) bool {
+	onlyFilled := func(was, now admission.Account) bool {
 		return was.Sponsor == now.Sponsor && was.Size == now.Size && was.PerDay == now.PerDay &&
 			was.Units == now.Units && was.Recent == now.Recent && was.Owed >= now.Owed
 	}

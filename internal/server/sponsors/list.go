@@ -1,12 +1,12 @@
 // Package sponsors has whom an operator gives its seat's allowance to, stores their quotas, and makes statements.
-// The fold does the counting, in package bills. See docs/sponsors.md and journal/sponsors.md.
+// The executor does the counting, in package bills. See docs/sponsors.md and journal/sponsors.md.
 package sponsors
 
 import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/codec"
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -37,13 +37,13 @@ func (l List) Equal(other List) bool {
 	return l.Capped == other.Capped && l.PublicPerDay == other.PublicPerDay && slices.Equal(l.Sponsors, other.Sponsors)
 }
 
-// Quotas returns the list as the desk takes it.
-func (l List) Quotas() (quotas []desk.Quota) {
+// Quotas returns the list as the admission controller takes it.
+func (l List) Quotas() (quotas []admission.Quota) {
 	for _, s := range l.Sponsors {
-		quotas = append(quotas, desk.Quota{Sponsor: desk.Sponsor(s.Key), PerDay: s.ClaimsPerDay})
+		quotas = append(quotas, admission.Quota{Sponsor: admission.Sponsor(s.Key), PerDay: s.ClaimsPerDay})
 	}
 	if l.Capped {
-		quotas = append(quotas, desk.Quota{PerDay: l.PublicPerDay})
+		quotas = append(quotas, admission.Quota{PerDay: l.PublicPerDay})
 	}
 	return quotas
 }

@@ -15,14 +15,14 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// OwnSeat stands for the seat of the operator whose keep is read.
+// OwnSeat stands for the seat of the operator whose rollback guard is read.
 const OwnSeat = -1
 
 // A Query says which statement is wanted.
 type Query struct {
 	From, To time.Time // It covers the hours that begin at or after From, and before To.
 	Seat     int
-	Listed   List // names sponsors that the keep may not know
+	Listed   List // names sponsors that the rollback guard may not know
 }
 
 // A Line is what one sponsor has used. The key is zero for the public, and for a sponsor of which only the tag is
@@ -56,10 +56,10 @@ func (t totals) add(l Line) {
 	t[party] = Line{l.Name, l.Key, sum.Won + l.Won, sum.Units + l.Units, sum.Earlier + l.Earlier}
 }
 
-// ErrIncomplete means that a keep's copy of the bills has a hole.
+// ErrIncomplete means that a rollback guard's copy of the bills has a hole.
 var ErrIncomplete = errors.New("the copy of the bills is damaged; restart the operator, which makes it again")
 
-// ReadStatement reads one from a keep, to which its operator may be writing.
+// ReadStatement reads one from a rollback guard, to which its operator may be writing.
 func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
 	sums := totals{}
 	var h head

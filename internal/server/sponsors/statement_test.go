@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
@@ -27,8 +27,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// keepOf returns a copy of a keep in testdata, and its path.
-func keepOf(t *testing.T, name string) (disk.FS, string) {
+// guardOf returns a copy of a rollback guard in testdata, and its path.
+func guardOf(t *testing.T, name string) (disk.FS, string) {
 	path := t.TempDir()
 	must(0, os.CopyFS(path, os.DirFS(filepath.Join("testdata", name))))
 	dir := must(disk.OpenDir(path))
@@ -41,7 +41,7 @@ func keepOf(t *testing.T, name string) (disk.FS, string) {
 // paid for.
 func TestTheBooksOfEarlierReleasesStayWhole(t *testing.T) {
 	for name, claims := range map[string]uint64{"quotas-1": 3, "quotas-2": 6} {
-		dir, _ := keepOf(t, name)
+		dir, _ := guardOf(t, name)
 		for _, when := range []string{"before the upgrade", "after it"} {
 			s := must(ReadStatement(dir, thatDay))
 			if want := (Line{Name: acme.Name, Key: acme.Key, Earlier: claims, Units: 2 * claims}); !slices.Equal(s.Lines, []Line{want}) {
@@ -64,7 +64,7 @@ func TestTheBooksOfEarlierReleasesStayWhole(t *testing.T) {
 }
 
 func TestAStatementNamesTheDaysThatAreDamaged(t *testing.T) {
-	dir, path := keepOf(t, "quotas-1")
+	dir, path := guardOf(t, "quotas-1")
 	must(0, os.WriteFile(filepath.Join(path, "use-2030-02-01"), []byte("rot"), 0o600))
 	if s := must(ReadStatement(dir, thatDay)); len(s.Lines) > 0 || !slices.Equal(s.Damaged, []string{"use-2030-02-01"}) {
 		t.Errorf("the statement is %+v", s)
@@ -74,10 +74,10 @@ func TestAStatementNamesTheDaysThatAreDamaged(t *testing.T) {
 func TestAKeepThatLacksBillsDoesNotPassForOneWithoutUse(t *testing.T) {
 	dir := faultfs.NewMemory()
 	if s := must(ReadStatement(dir, thatDay)); !s.Behind {
-		t.Error("an empty keep is not behind")
+		t.Error("an empty rollback guard is not behind")
 	}
 	k := NewKeeper(dir, Saved{})
-	must(0, errors.Join(k.CopyBills(Source{}), k.StoreQuotas(List{}, desk.Books{})))
+	must(0, errors.Join(k.CopyBills(Source{}), k.StoreQuotas(List{}, admission.Books{})))
 	if s := must(ReadStatement(dir, thatDay)); !s.Behind {
 		t.Error("an operator that has had no checkpoint is not behind")
 	}
@@ -88,9 +88,9 @@ func TestAKeepThatLacksBillsDoesNotPassForOneWithoutUse(t *testing.T) {
 }
 
 func TestASponsorThatIsDroppedKeepsItsName(t *testing.T) {
-	dir, _ := keepOf(t, "quotas-1")
-	must(0, NewKeeper(dir, *must(Load(dir))).StoreQuotas(List{}, desk.Books{}))
+	dir, _ := guardOf(t, "quotas-1")
+	must(0, NewKeeper(dir, *must(Load(dir))).StoreQuotas(List{}, admission.Books{}))
 	if saved := must(Load(dir)); len(saved.List.Sponsors) > 0 || saved.Names[acme.Key] != acme.Name {
-		t.Errorf("the keep has %+v", saved)
+		t.Errorf("the rollback guard has %+v", saved)
 	}
 }

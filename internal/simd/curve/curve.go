@@ -1,6 +1,6 @@
 // Package curve checks eight Ed25519 signatures at once, and makes eight X25519 exchanges at once, with AVX-512 IFMA.
 //
-// It is this project's own cryptography, which no outsider has reviewed, and operators whose verdicts on one signature differed would fold
+// It is this project's own cryptography, which no outsider has reviewed, and operators whose verdicts on one signature differed would pick
 // different winners. So only an operator that is told to uses it, and nothing that a verifier or a client imports may import it.
 // Three things stand behind it: proof_test.go checks the assembly for every input, the other tests compare it with the libraries, and SelfTest
 // does so again on the machine that is about to use it. journal/headroom.md has what it gains.

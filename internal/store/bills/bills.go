@@ -1,7 +1,7 @@
 // Package bills counts what each seat's sponsors have entered and won, and keeps those counts in the ledger.
 //
-// The fold does the counting, so it is the same at every operator, and no seat has to remember anything. The open hour
-// is a Sheet in the fold's state. When the agreed hour turns, that becomes the next versions of one name, which nobody
+// The executor does the counting, so it is the same at every operator, and no seat has to remember anything. The open hour
+// is a Sheet in the executor's state. When the agreed hour turns, that becomes the next versions of one name, which nobody
 // can claim or update. So whoever has the ledger has every bill. See docs/sponsors.md and journal/sponsors.md.
 package bills
 
@@ -87,7 +87,7 @@ func (s *Sheet) line(seat int, tag wire.Tag) *Line {
 	return &(*lines)[at]
 }
 
-// Code is the layout in the fold's state.
+// Code is the layout in the executor's state.
 func (s *Sheet) Code(c *codec.Codec) {
 	c.Uint64(&s.Begins)
 	for seat := range s.Seats {

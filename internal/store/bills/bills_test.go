@@ -39,7 +39,7 @@ func TestABundleWithoutTagsLeavesTheSheetEmpty(t *testing.T) {
 	b := &wire.Bundle{Priced: true, Envelopes: []seal.Envelope{make([]byte, 1000)}}
 	s.Enter(b, 0)
 	if s.Win(b, 0); !s.IsEmpty() {
-		t.Error("an upgraded operator would fold its last blocks into another state than it has signed")
+		t.Error("an upgraded operator would turn its last blocks into another state than it has signed")
 	}
 }
 

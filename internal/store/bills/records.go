@@ -36,7 +36,7 @@ func (s *Sheet) Records(registry record.Digest, name string, newest cert.Leaf) (
 	for _, data := range s.parts() {
 		version++
 		content := record.Content{Name: name, Version: version, Prev: prev, Owner: owner, Data: data}
-		r, err := content.With([]record.Share{{Signature: notary.Sign(content.Message(registry))}})
+		r, err := content.With([]record.OwnerSignature{{Signature: notary.Sign(content.Message(registry))}})
 		if err != nil {
 			return nil, err
 		}

@@ -9,12 +9,12 @@ import (
 // NoteHalt must follow a halt of the data directory, so that the key runs from no other.
 //
 // A directory without a log may stand in for a volume that is only absent. That one must not become an old copy, since the halt may be
-// called off. So the keep holds the halt for it, until it returns or another run begins. So does the memory, since the keep may be on that volume.
+// called off. So the guard holds the halt for it, until it returns or another run begins. So does the memory, since the guard may be on that volume.
 func (d *Dir) NoteHalt() error {
 	if d.Verdict() == Current {
 		return d.Begin() // No copy from before the halt may pass for this directory.
 	}
-	return errors.Join(members.Halt(d.Keep, members.HaltNote{}), d.rememberHalt(true))
+	return errors.Join(members.Halt(d.Guard, members.HaltNote{}), d.rememberHalt(true))
 }
 
 func (d *Dir) rememberHalt(halted bool) error {
@@ -32,7 +32,7 @@ func (d *Dir) settleHalt() error {
 	case Copied:
 		halted = members.CheckNotHalted(d.Dir)
 	case Current:
-		if halted = members.CheckNotHalted(d.Keep); d.records.memo.halted || d.records.hasNews() {
+		if halted = members.CheckNotHalted(d.Guard); d.records.memo.halted || d.records.hasNews() {
 			halted = members.ErrHalted
 		}
 	}
@@ -50,8 +50,8 @@ func (d *Dir) forgetHalt() error {
 	if err := d.heedNotice(); err != nil {
 		return err
 	}
-	if err := members.CheckNotHalted(d.Keep); !errors.Is(err, members.ErrHalted) {
+	if err := members.CheckNotHalted(d.Guard); !errors.Is(err, members.ErrHalted) {
 		return err
 	}
-	return members.Release(d.Keep)
+	return members.Release(d.Guard)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// failAt has a step fail as it replaces a file of the keep.
+// failAt has a step fail as it replaces a file of the guard.
 func (m *machine) failAt(file string, step func(*Dir) error) {
-	obstacle := filepath.Join(m.Keep, file+".new")
+	obstacle := filepath.Join(m.Guard, file+".new")
 	m.check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
 	if m.do(step) == nil {
 		m.t.Fatal("the step does not write", file)
@@ -35,7 +35,7 @@ func TestAnInterruptedStartOfOneKeyLeavesTheOtherItsLog(t *testing.T) {
 	old, next := newMachine(t), newMachine(t)
 	old.run(3)
 	time.Sleep(20 * time.Millisecond) // Files that are made within one tick of the kernel's clock have one birth.
-	next.Keep, next.key = old.Keep, record.GenerateKey().Public()
+	next.Guard, next.key = old.Guard, record.GenerateKey().Public()
 	withOneFrameOn(next, (*Dir).Prepare, (*Dir).Declare)
 	next.failAt("paused", (*Dir).Begin)
 	next.wantFrames(1)
@@ -44,13 +44,13 @@ func TestAnInterruptedStartOfOneKeyLeavesTheOtherItsLog(t *testing.T) {
 	next.wantFrames(1)
 }
 
-// haltUnmounted halts a stopped key while the volume with its directory and its keep is absent.
+// haltUnmounted halts a stopped key while the volume with its directory and its guard is absent.
 func haltUnmounted(t *testing.T) *machine {
 	m := provenMachine(t)
 	m.stop()
 	m.Notice = filepath.Join(t.TempDir(), "0.toml.halted")
 	standIn := *m
-	standIn.Data, standIn.Keep = t.TempDir(), t.TempDir()
+	standIn.Data, standIn.Guard = t.TempDir(), t.TempDir()
 	m.check(standIn.do((*Dir).NoteHalt))
 	m.check(standIn.do((*Dir).PostNotice))
 	return m
@@ -85,7 +85,7 @@ func TestAVolumeThatWasAbsentWithItsKeepIsHaltedAfterABootToo(t *testing.T) {
 func TestANoticeHaltsNoDirectoryThatIsBegunAfterIt(t *testing.T) {
 	m := haltUnmounted(t)
 	m.boot()
-	m.Data, m.Keep = t.TempDir(), t.TempDir()
+	m.Data, m.Guard = t.TempDir(), t.TempDir()
 	if m.run(1); m.isHalted() {
 		t.Error("the directory that has replaced a lost one is halted")
 	}
@@ -124,7 +124,7 @@ func TestTwoKeysThatShareAKeepRunAndHaltInAnyOrder(t *testing.T) {
 		old, next := newMachine(t), newMachine(t)
 		old.run(3)
 		time.Sleep(20 * time.Millisecond) // Files that are made within one tick of the kernel's clock have one birth.
-		next.Keep, next.key = old.Keep, record.GenerateKey().Public()
+		next.Guard, next.key = old.Guard, record.GenerateKey().Public()
 		withOneFrameOn(next, (*Dir).Prepare, (*Dir).Declare)
 		for step := range steps {
 			choice := order >> (2 * step)

@@ -17,7 +17,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The keep can show that a directory is old, but never that it is not, since one snapshot may have taken both back. A note in the
+// The guard can show that a directory is old, but never that it is not, since one snapshot may have taken both back. A note in the
 // machine's memory can: no snapshot of a disk holds it, and it is gone once the machine has booted. So a process that has merely been
 // killed finds its log intact, and one on a machine that may have been restored does not.
 //
@@ -189,7 +189,7 @@ func (p Paths) forgetMemos(key record.PublicKey, but string) {
 	}
 }
 
-// checkAlone returns disk.ErrInUse if a process has any note of the key's open, but for one. The keep's lock cannot show that of a process
+// checkAlone returns disk.ErrInUse if a process has any note of the key's open, but for one. The guard's lock cannot show that of a process
 // with another keep.
 func (p Paths) checkAlone(key record.PublicKey, but string) error {
 	for _, f := range p.memoFiles() {

@@ -59,10 +59,10 @@ func (m *machine) want(trust Trust, granted bool) {
 
 // snapshot returns a function that takes both directories back to the present, and leaves no sign of that in either.
 func (m *machine) snapshot() (restore func()) {
-	data, keep := m.backUp(m.Data), m.backUp(m.Keep)
+	data, guard := m.backUp(m.Data), m.backUp(m.Guard)
 	return func() {
 		m.rewind(m.Data, data)
-		m.rewind(m.Keep, keep)
+		m.rewind(m.Guard, guard)
 		var s stamp
 		_, err := readFile(m.Data, stampFormat, &s)
 		s.born = birth(filepath.Join(m.Data, stampFormat.Kind))
@@ -75,16 +75,16 @@ func (m *machine) memoPath() string { return m.memoFiles()[0].path }
 
 func TestWhatLeavesAProvenLogIntact(t *testing.T) {
 	for name, event := range map[string]func(*machine){
-		"a restart":   (*machine).stop,
-		"a lost keep": func(m *machine) { m.stop(); m.check(os.RemoveAll(m.Keep)) },
+		"a restart":    (*machine).stop,
+		"a lost guard": func(m *machine) { m.stop(); m.check(os.RemoveAll(m.Guard)) },
 		"a kill between a frame and its note": func(m *machine) {
 			notes := m.backUp(filepath.Dir(m.Memory))
 			m.write(1)
 			m.stop()
 			m.check(os.WriteFile(m.memoPath(), notes[filepath.Base(m.memoPath())], 0o644))
 		},
-		"kills between the note and the stamp": func(m *machine) { m.stop(); m.failToStart(filepath.Join(m.Data, "stamp.new")) },
-		"kills between the stamp and the keep": func(m *machine) { m.stop(); m.failToStart(filepath.Join(m.Keep, "progress.new")) },
+		"kills between the note and the stamp":  func(m *machine) { m.stop(); m.failToStart(filepath.Join(m.Data, "stamp.new")) },
+		"kills between the stamp and the guard": func(m *machine) { m.stop(); m.failToStart(filepath.Join(m.Guard, "progress.new")) },
 		"another user's notes": func(m *machine) {
 			m.stop()
 			forged := m.Memory + "-" + keyInName(m.key) + "-99-"
@@ -187,7 +187,7 @@ func TestTheMemoryShowsALastFrameThatHasGoneBlank(t *testing.T) {
 	log := files["wal-0000000000000000"]
 	clear(log[len(log)-512:])
 	m.rewind(m.Data, files)
-	m.check(os.RemoveAll(m.Keep))
+	m.check(os.RemoveAll(m.Guard))
 	m.wantFrames(0)
 	m.want(Doubted, false)
 }
@@ -238,7 +238,7 @@ func TestANewKeyTakesOverAnIntactLogButNotItsGrant(t *testing.T) {
 func TestTheMemoryKnowsThatAKeyHasRun(t *testing.T) {
 	m := provenMachine(t)
 	m.stop()
-	m.check(errors.Join(os.RemoveAll(m.Data), os.RemoveAll(m.Keep)))
+	m.check(errors.Join(os.RemoveAll(m.Data), os.RemoveAll(m.Guard)))
 	if err := m.do((*Dir).Prepare); !errors.Is(err, ErrHasRun) {
 		t.Errorf("a key that has run passes for unused: %v", err)
 	}
@@ -324,7 +324,7 @@ func TestRootFindsTheNoteOfAUserWhoHasHadTheKey(t *testing.T) {
 		m.check(m.dir.NoteProven(&aGrant))
 		m.stop()
 		note := strings.TrimSuffix(m.memoPath(), m.seal(os.Geteuid())) + m.seal(operator)
-		m.check(errors.Join(os.Rename(m.memoPath(), note), os.RemoveAll(m.Data), os.RemoveAll(m.Keep)))
+		m.check(errors.Join(os.Rename(m.memoPath(), note), os.RemoveAll(m.Data), os.RemoveAll(m.Guard)))
 		if os.Chown(note, owner, owner) != nil {
 			t.Skip("only root can give a file to another user")
 		}
@@ -334,7 +334,7 @@ func TestRootFindsTheNoteOfAUserWhoHasHadTheKey(t *testing.T) {
 	}
 }
 
-func TestAKeyDoesNotRunTwiceOnAMachineWithTwoKeeps(t *testing.T) {
+func TestAKeyDoesNotRunTwiceOnAMachineWithTwoGuards(t *testing.T) {
 	first, second := newMachineWithMemory(t), newMachine(t)
 	second.Memory = first.Memory
 	second.open()
@@ -407,7 +407,7 @@ func TestTheMemoryKnowsThatAKeyHasRunAfterAMoveIn(t *testing.T) {
 func TestAMoveOutThatFailsLeavesNothingToSpeakForTheLog(t *testing.T) {
 	m := provenMachine(t)
 	m.stop()
-	obstacle := filepath.Join(m.Keep, "keys.new")
+	obstacle := filepath.Join(m.Guard, "keys.new")
 	m.check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
 	if m.do((*Dir).MoveOut) == nil {
 		t.Fatal("the move has succeeded")

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// move takes steps such as "out A, in B". A is this place, and B is another with the same keep.
+// move takes steps such as "out A, in B". A is this place, and B is another with the same guard.
 func (m *machine) move(steps string) {
 	a, b := m, *m
 	b.Data = m.t.TempDir()
@@ -96,7 +96,7 @@ func TestACopyThatWasCutShortExcusesNoShorterLog(t *testing.T) {
 		old.check(old.do((*Dir).MoveOut))
 		m := moveInCutShort(t, old.backUp(old.Data), cut)
 		m.rewind(m.Data, shorter)
-		// The keep must show it, since not every file system shows that files are copies.
+		// The guard must show it, since not every file system shows that files are copies.
 		if found, err := Inspect(m.Paths, m.key); err != nil || found.Verdict() != Copied || strings.Contains(found.Restored, "cop") {
 			t.Errorf("%+v, %v", found, err)
 		}

@@ -11,11 +11,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// beforeAHandover returns two operators with one keep. The second has a new key, and a directory that has only been prepared. The first has
+// beforeAHandover returns two operators with one guard. The second has a new key, and a directory that has only been prepared. The first has
 // been started since.
 func beforeAHandover(t *testing.T) (outgoing, incoming *machine) {
 	outgoing, incoming = newMachine(t), newMachine(t)
-	incoming.Keep, incoming.key = outgoing.Keep, record.GenerateKey().Public()
+	incoming.Guard, incoming.key = outgoing.Guard, record.GenerateKey().Public()
 	outgoing.run(3)
 	incoming.check(incoming.open().Prepare())
 	log, _, err := wal.Open(incoming.dir)
@@ -60,9 +60,9 @@ func TestPreparingADirectoryExcusesNoRestore(t *testing.T) {
 			return m
 		},
 		"a snapshot from before a start by a build that ignores the note": func(_, m *machine) *machine {
-			old, note := m.backUp(m.Data), m.backUp(m.Keep)["prepared"]
+			old, note := m.backUp(m.Data), m.backUp(m.Guard)["prepared"]
 			m.run(1)
-			m.check(os.WriteFile(filepath.Join(m.Keep, "prepared"), note, 0o600))
+			m.check(os.WriteFile(filepath.Join(m.Guard, "prepared"), note, 0o600))
 			m.rewind(m.Data, old)
 			return m
 		},
@@ -103,7 +103,7 @@ func TestACopyOfAPreparedDirectoryIsRestoredBesideAnotherKeyToo(t *testing.T) {
 	incoming.wantFrames(0)
 }
 
-func TestTwoKeysOfAHandoverMayTakeTurnsOnOneKeep(t *testing.T) {
+func TestTwoKeysOfAHandoverMayTakeTurnsOnOneGuard(t *testing.T) {
 	outgoing, incoming := beforeAHandover(t)
 	for range 2 {
 		incoming.wantFrames(1)

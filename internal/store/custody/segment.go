@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/wal"
 )
 
-// Open opens a file of the data directory. Whenever a segment of the log is synced, the keep is told.
+// Open opens a file of the data directory. Whenever a segment of the log is synced, the guard is told.
 func (d *Dir) Open(name string) (disk.File, error) {
 	first, ok := wal.Segment(name)
 	if !ok || d.progress == nil {
@@ -34,7 +34,7 @@ func (d *Dir) forgetLogIfGone() error {
 	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), forget(d.Dir, openingFormat))
 }
 
-// note tells the keep and the memory how far the log has got.
+// note tells the guard and the memory how far the log has got.
 func (d *Dir) note(reached position) error {
 	note, err := progressFormat.Encode(&progress{d.records.stamp.run, reached})
 	if err == nil {
@@ -50,7 +50,7 @@ type segment struct {
 	openingNoted bool
 }
 
-// Sync returns only once the keep's note is durable too. A power cut can blank a frame that had been synced, and without the note
+// Sync returns only once the guard's note is durable too. A power cut can blank a frame that had been synced, and without the note
 // that would pass for a write which nobody was told of.
 func (s *segment) Sync() error {
 	if err := s.File.Sync(); err != nil {

@@ -10,17 +10,17 @@ import (
 	"github.com/ark-registry/ark/internal/store/wal"
 )
 
-// The keep's note is written in place, and a power cut may leave its sector half new and half old.
-func TestATornNoteInTheKeepCostsNoFrame(t *testing.T) {
+// The guard's note is written in place, and a power cut may leave its sector half new and half old.
+func TestATornNoteInTheGuardCostsNoFrame(t *testing.T) {
 	m := newMachine(t)
 	m.start()
 	m.write(2)
-	before := m.backUp(m.Keep)["progress"]
+	before := m.backUp(m.Guard)["progress"]
 	m.write(1)
 	m.stop()
-	after := m.backUp(m.Keep)["progress"]
+	after := m.backUp(m.Guard)["progress"]
 	for tear := range after {
-		m.check(os.WriteFile(filepath.Join(m.Keep, "progress"), slices.Concat(after[:tear], before[tear:]), 0o600))
+		m.check(os.WriteFile(filepath.Join(m.Guard, "progress"), slices.Concat(after[:tear], before[tear:]), 0o600))
 		if found, err := Inspect(m.Paths, m.key); err != nil || found.Verdict() != Current {
 			t.Fatalf("with a tear at byte %d: %+v, %v", tear, found, err)
 		}
@@ -32,7 +32,7 @@ func TestATornSectorOfTheLogHidesNoEarlierFrame(t *testing.T) {
 	m := newMachine(t)
 	m.start()
 	m.write(2)
-	keep := m.backUp(m.Keep)
+	guard := m.backUp(m.Guard)
 	m.write(1)
 	m.stop()
 	whole, err := os.ReadFile(m.firstSegment())
@@ -41,7 +41,7 @@ func TestATornSectorOfTheLogHidesNoEarlierFrame(t *testing.T) {
 		torn := slices.Clone(whole)
 		clear(torn[len(torn)-512+tear:])
 		m.check(os.WriteFile(m.firstSegment(), torn, 0o600))
-		m.rewind(m.Keep, keep)
+		m.rewind(m.Guard, guard)
 		err := m.do(func(d *Dir) error {
 			log, frames, err := wal.Open(d)
 			if err != nil {

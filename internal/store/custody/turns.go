@@ -6,10 +6,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Around a handover two keys may take turns on one keep, each with a directory of its own. The keep notes the progress of only one
+// Around a handover two keys may take turns on one guard, each with a directory of its own. The guard notes the progress of only one
 // directory, and each start would make the other look like an old copy. So the note that a start displaces is kept for that other's return.
 
-var pausedFormat = disk.Format{Kind: "paused", Version: 1} // in the keep
+var pausedFormat = disk.Format{Kind: "paused", Version: 1} // in the guard
 
 // A pause is the progress of the directory that has given way, and the key that it gave way to.
 type pause struct {
@@ -32,21 +32,21 @@ func (r *records) resume(key record.PublicKey) {
 	}
 }
 
-// startWasCutShort reports whether this directory has been stamped for a later run than the keep's note, which is of another's log.
+// startWasCutShort reports whether this directory has been stamped for a later run than the guard's note, which is of another's log.
 func (r *records) startWasCutShort() bool {
 	return r.stamp.run > r.progress.run && !r.stamp.moving && r.progress.born != 0 && r.progress.born != r.segments[r.progress.segment].born
 }
 
-// notePause must come before the keep's progress is replaced. Any other key's start ends a pause, since it may be the key that gave way,
+// notePause must come before the guard's progress is replaced. Any other key's start ends a pause, since it may be the key that gave way,
 // whose directory then lacks what it signs.
 func (d *Dir) notePause() error {
 	r := d.records
 	switch {
 	case r.displaced.run != 0 && d.Verdict() == Current:
 		r.paused = pause{r.displaced, d.key}
-		return pausedFormat.Write(d.Keep, &r.paused)
+		return pausedFormat.Write(d.Guard, &r.paused)
 	case r.paused.run != 0 && r.paused.to != d.key:
-		return forget(d.Keep, pausedFormat)
+		return forget(d.Guard, pausedFormat)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Debts say how far each seat's allowance is from full. A restart has no state of the fold, so a marker carries them over.
+// Debts say how far each seat's allowance is from full. A restart has no state of the executor, so a marker carries them over.
 type Debts [roster.MaxSeats]uint64
 
 // Times are the agreed time, in milliseconds, and that at which the allowances were last filled, in seconds. A marker carries them over too, so

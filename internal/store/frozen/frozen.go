@@ -14,7 +14,7 @@ import (
 // Before operators stored proofs, liars could contest a saved write in a rescue. The plan then froze its slot, and only the owner's
 // certificate shows which record was saved there. No plan freezes anything now, but to thaw those slots would hand them to the quickest
 // thief. So operators still take no record in one until they are shown its certificate, or until each possible owner has released the
-// marker that it was given, which is called a stake.
+// marker that it was given, which is called a thaw token.
 
 // Some is in a restart that has frozen anything. Without it, no write has to be looked up.
 const Some Key = "some"
@@ -27,15 +27,15 @@ func Slot(slot record.Slot, prev record.Digest) Key {
 // single returns the key that freezes one record.
 func single(r *record.Record) Key { return Key("record " + r.Digest().String()) }
 
-// Stake returns the key of one of the stakes in a Slot. They are numbered from 0.
-func Stake(slot Key, number int) Key { return Key(fmt.Sprintf("stake %d %s", number, slot)) }
+// ThawToken returns the key of one of the thaw tokens in a Slot. They are numbered from 0.
+func ThawToken(slot Key, number int) Key { return Key(fmt.Sprintf("stake %d %s", number, slot)) }
 
-// belated returns what stands for a Slot in the stakes that a later rescue gave, if the one that froze it gave none. The first is the
+// belated returns what stands for a Slot in the thaw tokens that a later rescue gave, if the one that froze it gave none. The first is the
 // owner's, and the rest are the seats'. The slot thaws once the owner and a quorum have released theirs.
 func belated(slot Key) Key { return "belated " + slot }
 
-// stakeGiven is the version at which a stake has its holder. Any next version gives the stake up, since only the holder can sign one.
-const stakeGiven = 2
+// thawTokenGiven is the version at which a thaw token has its holder. Any next version gives the thaw token up, since only the holder can sign one.
+const thawTokenGiven = 2
 
 // A Set is what the rescues that a ledger has been through have frozen there. The zero Set has nothing.
 type Set struct {
@@ -66,31 +66,31 @@ func (s Set) version(r Rescue, key Key) uint64 {
 	return s.newest(record.HashName(r.Name(key))).Slot.Version
 }
 
-// holds reports whether a rescue has frozen a slot, and those with a stake in it have not all given it up.
+// holds reports whether a rescue has frozen a slot, and those with a thaw token in it have not all given it up.
 func (s Set) holds(r Rescue, slot Key) bool {
 	if s.version(r, slot) == 0 {
 		return false
 	}
-	if s.hasStakes(r, slot) {
-		return len(s.keptStakes(r, slot)) > 0
+	if s.hasThawTokens(r, slot) {
+		return len(s.keptThawTokens(r, slot)) > 0
 	}
 	for _, later := range slices.Backward(s.rescues) {
-		if later.Version > r.Version && s.hasStakes(later, belated(slot)) {
-			kept := s.keptStakes(later, belated(slot))
+		if later.Version > r.Version && s.hasThawTokens(later, belated(slot)) {
+			kept := s.keptThawTokens(later, belated(slot))
 			return slices.Contains(kept, 0) || len(kept) > int(s.size)-s.size.Quorum()
 		}
 	}
 	return true
 }
 
-func (s Set) hasStakes(r Rescue, slot Key) bool { return s.version(r, Stake(slot, 0)) > 0 }
+func (s Set) hasThawTokens(r Rescue, slot Key) bool { return s.version(r, ThawToken(slot, 0)) > 0 }
 
-// keptStakes returns the numbers of those that have not been released.
-func (s Set) keptStakes(r Rescue, slot Key) (numbers []int) {
+// keptThawTokens returns the numbers of those that have not been released.
+func (s Set) keptThawTokens(r Rescue, slot Key) (numbers []int) {
 	for number := 0; ; number++ {
-		if version := s.version(r, Stake(slot, number)); version == 0 {
+		if version := s.version(r, ThawToken(slot, number)); version == 0 {
 			return numbers
-		} else if version <= stakeGiven {
+		} else if version <= thawTokenGiven {
 			numbers = append(numbers, number)
 		}
 	}
@@ -98,7 +98,7 @@ func (s Set) keptStakes(r Rescue, slot Key) (numbers []int) {
 
 // Since returns the version of the first rescue that keeps a record frozen, or 0 if none does.
 func (s Set) Since(r *record.Record) uint64 {
-	if r.Version == stakeGiven && IsMarker(r.Name) { // Anyone can sign as the notary, and only a rescue may give a marker away.
+	if r.Version == thawTokenGiven && IsMarker(r.Name) { // Anyone can sign as the notary, and only a rescue may give a marker away.
 		return s.last
 	}
 	for _, rescue := range s.rescues {

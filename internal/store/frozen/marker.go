@@ -48,7 +48,7 @@ func (r Rescue) Marker(registry record.Digest, key Key) (*record.Record, error) 
 
 func (r Rescue) markerWith(registry record.Digest, key Key, data []byte) (*record.Record, error) {
 	content := record.Content{Name: r.Name(key), Version: 1, Owner: record.Sole(notary.Public()), Data: data}
-	return content.With([]record.Share{{Signature: notary.Sign(content.Message(registry))}})
+	return content.With([]record.OwnerSignature{{Signature: notary.Sign(content.Message(registry))}})
 }
 
 // IsMarker reports whether a name has the form of a marker's.

@@ -17,7 +17,7 @@ import (
 func claimByItsOwnKey(i int) *record.Record {
 	key := sha256.Sum256(fmt.Append(nil, i))
 	name := sha256.Sum256(key[:])
-	return must(record.Content{Name: fmt.Sprintf("%x.ark", name[:6]), Version: 1, Owner: record.Sole(key)}.With([]record.Share{{}}))
+	return must(record.Content{Name: fmt.Sprintf("%x.ark", name[:6]), Version: 1, Owner: record.Sole(key)}.With([]record.OwnerSignature{{}}))
 }
 
 func reportSize(b *testing.B, dir string) {

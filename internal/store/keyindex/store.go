@@ -168,7 +168,7 @@ func (b *batch) add(r, prev *record.Record) {
 	signer := r.Signer(prev)
 	for _, key := range r.Owner.Keys {
 		seat, isNew := slices.Index(signer.Keys, key), !slices.Contains(before, key)
-		signed := slices.ContainsFunc(r.Shares, func(share record.Share) bool { return share.Key == seat })
+		signed := slices.ContainsFunc(r.Shares, func(share record.OwnerSignature) bool { return share.Key == seat })
 		if signed || isNew {
 			_ = b.Set(b.entry(!signed, key, r.Name), nil, nil)
 		}

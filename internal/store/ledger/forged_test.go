@@ -54,7 +54,7 @@ var retirements = map[string]func(*ledgertest.Registry, *ledger.Ledger) *cert.Ce
 		u.Checkpoint.Number = 100
 		rescue := &cert.Rescue{Restarts: []cert.Restart{{From: base.Number, Kept: base.Pages, Checkpoint: u.Checkpoint}}}
 		for seat, key := range g.OfflineKeys[:g.Size().Quorum()] {
-			rescue.Shares = append(rescue.Shares, record.Share{Key: seat, Signature: key.Sign(rescue.Message(g.ID(), next.Record))})
+			rescue.Shares = append(rescue.Shares, record.OwnerSignature{Key: seat, Signature: key.Sign(rescue.Message(g.ID(), next.Record))})
 		}
 		g.Must(errors.Join(l.Commit(u, nil), g.Follow(&cert.Certified{Record: next.Record, Rescue: rescue})))
 		return l.Checkpoint()

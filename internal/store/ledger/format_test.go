@@ -97,7 +97,7 @@ func FuzzVerify(f *testing.F) {
 // FuzzPage checks that the quick way to read a page agrees with record.Parse, and that places lead back to their rows.
 func FuzzPage(f *testing.F) {
 	owner := record.Sole(record.KeyFromSeed([32]byte{}).Public())
-	r, _ := record.Content{Name: "a.ark", Version: 300, Owner: owner}.With([]record.Share{{}})
+	r, _ := record.Content{Name: "a.ark", Version: 300, Owner: owner}.With([]record.OwnerSignature{{}})
 	f.Add(row{77, r.Bytes()}.appendTo(row{0, r.Bytes()}.appendTo(nil)))
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		entries, _ := (&log{eachRow: eachRow}).appendEntries(nil, rows, 0, &noTree)

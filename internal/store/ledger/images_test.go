@@ -549,7 +549,7 @@ func TestMilestonesAreReadFromTheImageAndChecked(t *testing.T) {
 	m := newImaged(t)
 	l, versions := m.open(m.disk), m.newest[:1:1]
 	for len(versions) < 70*256 {
-		versions = append(versions, sure(versions[len(versions)-1].Next().With([]record.Share{{}})))
+		versions = append(versions, sure(versions[len(versions)-1].Next().With([]record.OwnerSignature{{}})))
 	}
 	for some := range slices.Chunk(versions[1:], 6000) {
 		m.Commit(l, some...)

@@ -64,7 +64,7 @@ func (l *Ledger) record(name record.NameHash) (*record.Record, place, error) {
 
 func (l *Ledger) read(now *state, e *tree.Entry) (*record.Record, error) {
 	r, err := now.hot.read(l.log, e)
-	if errors.Is(err, ErrNoHistory) { // To say ErrNotReady would let the fold take the name for one that has no record.
+	if errors.Is(err, ErrNoHistory) { // To say ErrNotReady would let the executor take the name for one that has no record.
 		err = fmt.Errorf("%w: its base has lost a live record, and will be fetched again at the next start", ErrCorrupt)
 	}
 	if err != nil {

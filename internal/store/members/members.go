@@ -73,7 +73,7 @@ func SaveEvidence(fs disk.FS, cases []*cert.Evidence) error {
 	return evidenceFormat.Write(fs, (*caseList)(&cases))
 }
 
-// BarEarlierBuilds durably puts the file of evidence into the version that builds without a keep refuse, and keeps all its cases.
+// BarEarlierBuilds durably puts the file of evidence into the version that builds without a rollback guard refuse, and keeps all its cases.
 func BarEarlierBuilds(fs disk.FS) error {
 	var cases caseList
 	if err := evidenceFormat.ReadOrSetAside(fs, &cases); err != nil {

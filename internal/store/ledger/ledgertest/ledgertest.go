@@ -81,7 +81,7 @@ func (g *Registry) Claims(first, end, dataBytes int) (records []*record.Record) 
 // Unsigned is like Claims, and much quicker: the signatures are zero.
 func (g *Registry) Unsigned(first, end, dataBytes int) (records []*record.Record) {
 	for i := first; i < end; i++ {
-		r, err := claim(i, dataBytes).With([]record.Share{{}})
+		r, err := claim(i, dataBytes).With([]record.OwnerSignature{{}})
 		g.Must(err)
 		records = append(records, r)
 	}

@@ -1,0 +1,42 @@
+package admission
+
+import (
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// Liars can certify an update with only five honest operators. The other four then cannot check the name's next version, and a repair waits for
+// the log, which may stand still. So if a client's update has had no outcome from this seat's own bundle, the seat bundles the version before it
+// too. That costs the lane a fixed multiple of what the client has brought. See journal/bugs/next-version-in-a-standstill.md.
+
+// chainTries is two: one bundle has the version before certified at all the honest, and only in the next can they mark the update first.
+const chainTries = 2
+
+// mayLackItsPrev reports whether some peers may lack the record that a client's update follows, and the seat has a try left for that.
+func (ac *Controller) mayLackItsPrev(it *item) bool {
+	r := it.update
+	return r != nil && len(it.tickets) > 0 && it.chained < chainTries && ac.parts.Marks.Endorsed(r.Prev) &&
+		!ac.decided(record.Slot{Name: r.Slot().Name, Version: r.Version - 1})
+}
+
+// hastenPrev spends one of those tries. At the first, the repair of that record ceases to wait for the log.
+func (ac *Controller) hastenPrev(it *item) {
+	it.chained++
+	ac.showPrev(it.update)
+	if prev := ac.find(it.update.Prev); it.chained == 1 && prev != nil && prev.repair {
+		ac.wake(prev)
+		prev.via, prev.carriers = lanes.Item{}, nil
+	}
+}
+
+// showPrev sends all peers the certificate of the version before an update. Those that have missed several versions, as in a pause, could not
+// check that one in a bundle. Each certificate costs a peer nine signatures, so they leave no faster than bundles.
+func (ac *Controller) showPrev(r *record.Record) {
+	sess := ac.parts.Session
+	c := ac.parts.Marks.Certificate(record.Slot{Name: r.Slot().Name, Version: r.Version - 1})
+	if c != nil && sess.Now >= ac.showing.Next(sess.Patience) {
+		ac.showing.Spend(sess.Now, sess.BundleEvery)
+		sess.Send(sess.Live, &wire.Outcome{Slot: c.Record.Slot(), Certified: c})
+	}
+}

@@ -1,0 +1,120 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/executor"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/notifier"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A hedge is what a seat knows of the others that hold the same claim for a draw.
+//
+// A client hands such a claim to five seats, one after another, and each seat that bundles it pays. A liar can show them all a bundle that is
+// never due. If they gave up on that together, each would pay. So each counts its wait from when the client came, which the liar does not
+// choose, and the later ones find the first one's bundle stored by then. See journal/bugs/lured-and-paid-again.md.
+type hedge struct {
+	asked     time.Duration // when the first client brought the claim, or else the first sponsor
+	sponsored bool
+}
+
+func (it *item) hedged() *hedge {
+	if it.hedge == nil {
+		it.hedge = new(hedge)
+	}
+	return it.hedge
+}
+
+// noteAsking starts the wait. A sponsor starts it again, since a liar can pose as a client of the public at every seat at once.
+func (ac *Controller) noteAsking(it *item, t *ticket) {
+	if !ac.drawing(it) {
+		return
+	}
+	if h, bySponsor := it.hedged(), sponsored(t.client.Source(), lanes.Claims); h.asked == 0 || bySponsor && !h.sponsored {
+		h.asked, h.sponsored = ac.world.Now, bySponsor
+	}
+}
+
+func (it *item) noteCarrier(at lanes.Item) {
+	sameSeat := func(older lanes.Item) bool { return older.Bundle.Seat == at.Bundle.Seat }
+	it.carriers = append(slices.DeleteFunc(it.carriers, sameSeat), at)
+}
+
+// leavesToOthers reports whether a claim for a draw is to wait a little longer for the bundles that have it. However many of those liars
+// send, the wait ends BackupAfter from when the client came, or Patience later if nine have been heard to mark the claim good.
+func (ac *Controller) leavesToOthers(it *item) bool {
+	if !ac.drawing(it) || it.hedge == nil {
+		return false
+	}
+	first := ac.find(it.envelope.Identity()) // That is another item if this one is a twin.
+	if first == nil || first.bundles == 0 {
+		return false
+	}
+	if first.entered {
+		for _, t := range world.Take(&it.tickets) {
+			ac.attach(t, first.digest, it.envelope, nil)
+		}
+		return true
+	}
+	wait := ac.world.BackupAfter
+	if slices.ContainsFunc(first.carriers, func(at lanes.Item) bool { return at.Bundle.Assured.Has(at.Index) }) {
+		wait += ac.world.Patience
+	}
+	return ac.world.Now < it.hedge.asked+wait
+}
+
+// echoes are the outcomes of a draw's claims that another seat has bundled, and has most likely answered. They are four in five of a window's,
+// and if they left at once an update's outcome would wait behind them. They are made before they wait, since the executor soon forgets its
+// certificates, and the ledger's proofs are larger and state no lot.
+type echoes struct {
+	waiting []echo // oldest first
+	pace    world.Pace
+}
+
+type echo struct {
+	to      Client
+	outcome *wire.Outcome
+	roster  *roster.Roster // under which it was made
+}
+
+// echoSpeed is how many echoes leave in the time that a small claim takes of a lane. A window's shares have just filled the link, so
+// strangers are down to the least that they may draw of it, and the echoes must fit in that.
+const echoSpeed = 4
+
+// echoesAtOnce is how many leave together.
+const echoesAtOnce = 512
+
+// deliver sends a ticket's outcome, or queues it if it is an echo.
+func (ac *Controller) deliver(t *ticket, m *wire.Outcome) {
+	if m.Bundled || t.isCopy || t.item == nil || t.item.hedge == nil || t.item.hedge.asked == 0 || len(ac.echoes.waiting) >= executor.MostWaiting/2 {
+		t.client.Send(m)
+	} else {
+		ac.echoes.waiting = append(ac.echoes.waiting, echo{t.client, m, ac.world.Verifier.Roster()})
+	}
+}
+
+func (ac *Controller) sendEchoes() {
+	for e := &ac.echoes; len(e.waiting) > 0 && ac.world.Reached(e.pace.Next(0)); {
+		some := e.waiting[:min(len(e.waiting), echoesAtOnce)]
+		for _, one := range some {
+			ac.sendEcho(one)
+		}
+		clear(some)
+		e.waiting = e.waiting[len(some):]
+		e.pace.Spend(ac.world.Now, world.TimeFor(len(some)*seal.SignatureCost/echoSpeed, ac.rules().ClaimBytes))
+	}
+}
+
+// sendEcho sends an outcome that has waited. If the roster has changed meanwhile, the client might refuse it, so it is made again.
+func (ac *Controller) sendEcho(e echo) {
+	if e.roster == ac.world.Verifier.Roster() {
+		e.to.Send(e.outcome)
+	} else {
+		ac.ask(ac.open(&ticket{client: e.to}), notifier.Request{Slot: e.outcome.Slot})
+	}
+}

@@ -1,0 +1,105 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/roster"
+)
+
+// letdowns is what a seat remembers of its peers' lanes of one class.
+//
+// A liar can show a bundle only to the seats that its clients will ask next, and each such write then waits for a round
+// of receipts. A new client cannot know that, but the seats see it happen again and again. So a seat does not wait for
+// a lane that has lately let its clients down. See journal/five-at-once.md.
+type letdowns struct {
+	// owed is the cost of clients' writes that each lane must get through, before it is waited for again.
+	owed [roster.MaxSeats]int
+	// wasted is the cost that the seat has bundled needlessly for want of waiting, less its allowance for that. A mob can
+	// make an honest lane fail, by handing it spoilt envelopes. So while this is above 0, every lane is waited for.
+	wasted int
+}
+
+// owing returns the seats whose lanes have yet to make amends.
+func (l *letdowns) owing() (seats roster.Set) {
+	for seat, owed := range l.owed {
+		if owed > 0 && l.wasted <= 0 {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+const (
+	// amends is how many writes a lane must get through for each that it has not.
+	amends = 10
+	// mostOwed is in the lane's time, so that an honest seat soon lives a mishap down.
+	mostOwed = 5 * time.Second
+	// One in wasteShare of the writes that a seat bundles may be needless, which makes 1.2 bundles for each write.
+	wasteShare = 6
+	// benefitOfDoubt is how much longer a lane is given before it is blamed, than before its writes are backed up.
+	benefitOfDoubt = 100 * time.Millisecond
+)
+
+// shuns reports whether a bundle that has just come is not to be waited for. A backup with a price costs allowance.
+func (ac *Controller) shuns(b *lanes.Bundle) bool {
+	l := &ac.letdowns[b.Class()]
+	return l.owed[b.Seat] > 0 && l.wasted <= 0 && !b.Priced && ac.parts.Lanes.Queue() <= ac.world.QueueAim
+}
+
+// isShunned reports whether shuns held for a bundle when it came.
+func (ac *Controller) isShunned(b *lanes.Bundle) bool {
+	c := ac.cargoes[b]
+	return c != nil && c.shunned
+}
+
+// expect notes that a client of this seat's waits for a write in a bundle.
+func (ac *Controller) expect(at lanes.Item) {
+	c := ac.cargoes[at.Bundle]
+	if c == nil || c.Seat == ac.world.Self || c.judged {
+		return
+	}
+	if c.expected.Len() == 0 {
+		ac.onTrial = append(ac.onTrial, c)
+	}
+	c.expected.Add(at.Index)
+}
+
+// judgeLanes goes through the bundles that have had their time. A lane gets no credit for writes that another had
+// brought first, since a liar could copy any number of those.
+func (ac *Controller) judgeLanes() {
+	ac.onTrial = slices.DeleteFunc(ac.onTrial, func(c *cargo) bool {
+		class, grace := c.Class(), benefitOfDoubt
+		if class == lanes.Updates { // Those need one more message, which liars can keep back although they give receipts.
+			grace += ac.world.FetchAfter / 2
+		}
+		if ac.mayBeQueued(c.Bundle) || ac.awaitsReceiptsFor(c.Bundle, grace) {
+			return false
+		}
+		through := c.Assured.With(c.Due)
+		if class == lanes.Updates {
+			through = ac.parts.Marks.CertifiedIn(c.Bundle)
+		}
+		late := c.expected.Without(through)
+		failed := late.Len()
+		if ac.parts.Lanes.Queue() > ac.world.QueueAim { // Honest bundles then overtake each other, and backups would add to the queue.
+			failed = 0
+		}
+		each := c.Cost() / c.Len()
+		l, carried := &ac.letdowns[class], each*c.expected.Without(late).Without(c.copied).Len()
+		owed := l.owed[c.Seat] + amends*each*failed - carried
+		l.owed[c.Seat], c.judged = min(max(owed, 0), ac.capacity(class, mostOwed)), true
+		if c.shunned {
+			l.wasted += carried
+		}
+		return true
+	})
+}
+
+// allowWaste takes the cost of a bundle that this seat has sent.
+func (ac *Controller) allowWaste(class lanes.Class, cost int) {
+	l := &ac.letdowns[class]
+	l.wasted = max(l.wasted-cost/wasteShare, -world.AmountIn(time.Second, class.Rate(ac.rules()))/wasteShare)
+}

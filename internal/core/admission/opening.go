@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"github.com/ark-registry/ark/internal/core/executor"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+// barred returns why the rules of an opening keep this seat from bundling a source's envelope, if they do. A bundle that the lane could not pay for
+// would never be due, so the controller counts what it has packed or sent as spent already.
+func (ac *Controller) barred(source Source, e *seal.Hashed) (_ wire.Reason, barred bool) {
+	switch p := ac.parts; {
+	case p == nil || e == nil || !p.Session.Roster.Rules.Rationed():
+	case p.Executor.Phase() == executor.Closed:
+		return wire.Closed, true
+	case min(ac.Allowance(), ac.quotas.of(source).Left()) < wire.PriceOf(e.Envelope):
+		return wire.NoAllowance, true
+	}
+	return 0, false
+}
+
+// Allowance returns how many more claims this seat could take now, if the roster rations them.
+func (ac *Controller) Allowance() int {
+	if ac.parts == nil {
+		return 0
+	}
+	return max(ac.parts.Executor.Allowance(ac.world.Self)-ac.parts.Lanes.Unpaid()-ac.packedPrice, 0)
+}
+
+// Entered notes that the due envelopes of a bundle wait for the end of a window. They need no more looking after.
+func (ac *Controller) Entered(b *lanes.Bundle) {
+	if b.Bundle == nil || !b.Waits {
+		return
+	}
+	c := ac.cargoes[b]
+	c.entered, ac.hasEntries = b.Due, true
+	for i := range b.Due.Without(c.glimpsed).Indexes() {
+		at := lanes.Item{Bundle: b, Index: i}
+		for _, it := range []*item{ac.items.Get(at.Digest()), ac.twins[at]} {
+			if it != nil {
+				it.entered = true
+			}
+		}
+	}
+}
+
+// park keeps a ticket alive while its envelope waits for a draw, and moves it out of the places, which would otherwise limit the length of a window.
+func (ac *Controller) park(t *ticket) {
+	if t.expires = ac.world.Now + ac.world.RequestLife; t.place.pool == &ac.parked || t.line != nil {
+		return
+	}
+	if place, taken := ac.parked.take(t.client.Source(), 1, executor.MostWaiting); taken {
+		t.place.end()
+		t.place = place
+	}
+}
+
+// drawing reports whether an item is a claim for a draw.
+func (ac *Controller) drawing(it *item) bool {
+	return it.envelope != nil && ac.parts.Executor.InWindow()
+}
+
+// lapse takes a client's write that this seat has bundled in vain, and refuses it. But a window waits for an absent operator only while the
+// log shows a claim that needs one, so a claim for a draw is bundled again for as long as its client waits.
+func (ac *Controller) lapse(it *item) {
+	if ac.drawing(it) {
+		ac.pursue(it)
+	} else {
+		ac.turnAwayAll(it, ac.overload(world.Lapsed, len(it.tickets)))
+	}
+}

@@ -1,0 +1,137 @@
+package admission
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/notifier"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A ticket is a client that waits for an outcome.
+type ticket struct {
+	client  Client
+	place   holding
+	expires time.Duration
+	began   time.Duration // if it has brought a write
+	class   lanes.Class   // of that
+	cost    int           // likewise
+	Manner
+	spot
+
+	digest record.Digest // of its write, or zero if it only watches
+	item   *item
+	peek   *wire.Peek // if it wants the ledger's record, whatever the version
+
+	request *notifier.Request // while the notifier has it: from the start, or once its envelope has been opened
+
+	number int // in the roll
+	inItem int // where it is among the tickets of its item
+	closed bool
+	isCopy bool // another ticket was waiting for the same write, or that was settled already
+}
+
+// without takes a ticket out of a list, in which each has its index at place. Anyone can put tens of thousands of tickets on one
+// item, so searching the list for each would stop the core for seconds.
+func without(list []*ticket, t *ticket, place func(*ticket) *int) []*ticket {
+	last := len(list) - 1
+	*place(list[last]) = *place(t)
+	list[*place(t)] = list[last]
+	return slices.Delete(list, last, last+1)
+}
+
+func (ac *Controller) open(t *ticket) *ticket {
+	t.expires = ac.world.Now + ac.world.RequestLife
+	ac.tickets.add(t)
+	return t
+}
+
+func (ac *Controller) close(t *ticket) {
+	t.closed = true
+	ac.tickets.remove(t)
+	t.place.end()
+	if t.request != nil {
+		ac.notifier.Withdraw(t.request)
+	}
+	if it := t.item; it != nil {
+		ac.wake(it)
+		it.tickets = without(it.tickets, t, func(t *ticket) *int { return &t.inItem })
+		ac.leaveQueue(t)
+		ac.discard(it)
+	}
+}
+
+// turnAway closes a ticket, and tells a client that has written why.
+func (ac *Controller) turnAway(t *ticket, reason wire.Reason) {
+	if !t.digest.IsZero() {
+		ac.refuse(t.client, t.digest, reason)
+	}
+	ac.close(t)
+}
+
+// age turns away the clients that have waited too long. They expire in the order in which they came, so it reads no others.
+func (ac *Controller) age() {
+	if ac.world.Now < ac.nextAge { // Heartbeats wake the node often enough.
+		return
+	}
+	ac.nextAge = ac.world.Now + ac.world.HeartbeatEvery
+	for t := range ac.tickets.all() {
+		if !ac.hasEntries && ac.world.Now < t.expires {
+			return
+		}
+		if t.item != nil && t.item.entered && !t.item.settled {
+			ac.park(t)
+		}
+		switch {
+		case ac.world.Now < t.expires:
+		case t.digest.IsZero():
+			ac.close(t)
+		default:
+			ac.turnAway(t, ac.overload(world.Expired, 1))
+		}
+	}
+}
+
+// Waiting counts the clients' writes and watches that have no outcome yet.
+func (ac *Controller) Waiting() int { return ac.tickets.open }
+
+// A roll has the tickets that are open, oldest first. One that is closed leaves a gap, so that no other has to be read or moved.
+type roll struct {
+	list  []*ticket
+	first int // the number of the ticket that is, or was, at the head of the list
+	open  int
+}
+
+func (r *roll) add(t *ticket) {
+	gaps := 0
+	for gaps < len(r.list) && r.list[gaps] == nil {
+		gaps++
+	}
+	if r.list, r.first = r.list[gaps:], r.first+gaps; len(r.list) > fewGaps+16*r.open {
+		r.list = slices.DeleteFunc(r.list, func(t *ticket) bool { return t == nil })
+		for i, t := range r.list {
+			t.number = r.first + i
+		}
+	}
+	t.number, r.list, r.open = r.first+len(r.list), append(r.list, t), r.open+1
+}
+
+// fewGaps is how many a roll may always have. A parked ticket would otherwise keep all that come after it.
+const fewGaps = 1 << 16
+
+func (r *roll) remove(t *ticket) { r.list[t.number-r.first], r.open = nil, r.open-1 }
+
+// all yields the open tickets. Any may be removed meanwhile, but none added.
+func (r *roll) all() iter.Seq[*ticket] {
+	return func(yield func(*ticket) bool) {
+		for _, t := range r.list {
+			if t != nil && !yield(t) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package executor
+
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// An update has its name looked up about ten times on its way through the core, and in a large ledger each of those would miss the
+// processor's caches, or wait for the disk. So the name's leaf is fetched once, beside the core, and remembered until the update has landed.
+
+// A fetched is what the ledger has for a name.
+type fetched struct {
+	version uint64
+	digest  record.Digest
+	at      uint64 // the ledger's checkpoint when it was fetched
+}
+
+const (
+	// fetchedLife is for how many checkpoints a leaf is remembered. An update lands with the first or the second.
+	fetchedLife = 2
+	// mostFetched bounds the leaves while no checkpoint lands. They then take some 30 MB.
+	mostFetched = 1 << 18
+)
+
+// Prefetch makes Newest and Stored quick for these records' names, and then calls a function in a turn.
+func (ex *Executor) Prefetch(records []*record.Record, then func()) {
+	var leaves []cert.Leaf
+	at := ex.certified
+	ex.session.Background(func() error {
+		leaves = ex.leavesOf(records)
+		return nil
+	}, func() {
+		ex.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })
+		// If a later checkpoint has been forgotten meanwhile, a leaf may be from before it, and nothing would bring that up to date.
+		for i := 0; i < len(records) && ex.forgotten <= at && ex.fetched.Len() < mostFetched; i++ {
+			ex.fetched.Set(records[i].Slot().Name, fetched{leaves[i].Slot.Version, leaves[i].Digest, at})
+		}
+		then()
+	})
+}
+
+// leavesOf returns what the ledger has for the name of each record. That of a nil record means nothing. It is safe for concurrent use.
+func (ex *Executor) leavesOf(records []*record.Record) []cert.Leaf {
+	names := make([]record.NameHash, len(records))
+	for i, r := range records {
+		if r != nil {
+			names[i] = r.Slot().Name
+		}
+	}
+	return ex.session.Ledger.NewestOf(names)
+}
+
+// Stored returns a name's leaf in the ledger, as of the last checkpoint that has landed or the next.
+func (ex *Executor) Stored(name record.NameHash) cert.Leaf {
+	w := ex.newest.Get(name)
+	for ex.isUnfiled(w) {
+		w = w.before
+	}
+	if w != nil {
+		return w.leaf
+	}
+	return ex.fetchedLeaf(name)
+}
+
+// fetchedLeaf is Stored for a name of which no winner that has landed is among the newest.
+func (ex *Executor) fetchedLeaf(name record.NameHash) cert.Leaf {
+	switch leaf, ok := ex.fetched.Lookup(name); {
+	case !ok:
+		return ex.session.Ledger.Newest(name)
+	case leaf.version == 0:
+		return cert.Leaf{}
+	default:
+		return cert.Leaf{Slot: record.Slot{Name: name, Version: leaf.version}, Digest: leaf.digest}
+	}
+}
+
+// Warm makes Newest and Stored quicker, for a moment, for name(0) to name(n-1).
+func (ex *Executor) Warm(n int, name func(i int) record.NameHash) {
+	ex.newest.Warm(n, name)
+	ex.fetched.Warm(n, name)
+}
+
+// refresh takes a leaf of a checkpoint that is being forgotten. Those of one name must come in the order in which they won.
+func (ex *Executor) refresh(landed cert.Leaf) {
+	if leaf, ok := ex.fetched.Lookup(landed.Slot.Name); ok {
+		ex.fetched.Set(landed.Slot.Name, fetched{landed.Slot.Version, landed.Digest, leaf.at})
+	}
+}

@@ -1,0 +1,56 @@
+package executor
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/roster"
+)
+
+// After most clocks have been a day ahead, the agreed time stands still for a day, and no seat would earn a claim. It cannot be put back, or
+// liars beside three wrong clocks could swing it to and fro, and earn a day each time. So under the revised rules the executor counts how far
+// nine clocks have each advanced meanwhile. Five of those are honest. See journal/bugs/clock-jump-stops-all-claims.md.
+
+// A standstill is that count. It stays as its zero value for as long as the agreed time has never been far ahead.
+type standstill struct {
+	stood   uint64                  // milliseconds, in all standstills so far
+	counted [roster.MaxSeats]uint64 // how far each clock that is far behind has been counted in the present one, or 0
+}
+
+// farBehind is how many milliseconds nine clocks must be behind the agreed time, before that counts as wrong.
+const farBehind = 30_000
+
+// countStandstill takes a checkpoint whose time has been struck.
+func (k *Clocks) countStandstill(size roster.Size) {
+	var behind roster.Set
+	advances := make([]uint64, size)
+	for seat, clock := range k.Seats[:size] {
+		if clock != 0 && clock+farBehind < k.Time {
+			behind, advances[seat] = behind.With(seat), clock-min(clock, cmp.Or(k.counted[seat], clock))
+		}
+	}
+	slices.Sort(advances)
+	passed := advances[size.Liars()]
+	k.stood = min(k.stood+passed, codec.MaxUint64)
+	for seat, counted := range k.counted {
+		switch {
+		case !behind.Has(seat) || behind.Len() < size.Quorum():
+			k.counted[seat] = 0
+		case counted == 0:
+			k.counted[seat] = k.Seats[seat]
+		default:
+			k.counted[seat] = min(counted+passed, k.Seats[seat]+farBehind)
+		}
+	}
+}
+
+// elapsed is the time by which allowances fill, in seconds.
+func (k *Clocks) elapsed() uint64 { return (k.Time + k.stood) / 1000 }
+
+func (s *standstill) code(c *codec.Codec) {
+	c.Uint64(&s.stood)
+	for seat := range s.counted {
+		c.Uint64(&s.counted[seat])
+	}
+}

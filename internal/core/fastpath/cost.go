@@ -1,0 +1,19 @@
+package fastpath
+
+import (
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Cost implements lanes.Marker. To ask whether a slot is settled can take a walk of the ledger's tree, so that is done only in a backlog.
+func (ms *Marks) Cost(b *lanes.Bundle) (cost int) {
+	ms.warm(b.Updates, ownMark)
+	for _, r := range b.Updates {
+		if ms.marks.Get(r.Digest()) != nil || !b.Prompt && ms.names.Settled(r.Slot()) {
+			cost += len(r.Bytes())
+		} else {
+			cost += wire.UpdateCost(r)
+		}
+	}
+	return cost
+}
