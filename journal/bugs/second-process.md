@@ -26,3 +26,6 @@ If two run all the same, an operator that finds its seat granted a request which
 The script `keep` has that case. And the guide's "as in the ceremony, but without `init`" started the new machine before the move, so that `rsync` would have written into a running operator's directory. It now says where to stop.
 
 **What is left.** Someone who runs one key twice against the guide, while the first process is cut off or restarting, can still get it convicted. [The threat model](../../docs/security.md#a-key-that-runs-twice) shows that no software can rule that out.
+
+**The test was itself wrong for a time.** It failed in about one run of twelve. Its two processes had one boot id, and the lab vouched for the old one, which says that its key has run nowhere else. So once that one had asked for 4 s in vain, it
+voted in the new one's life, and the key was convicted. That is what a false vouch does, and the test now gives none. The two also outbid each other for lives, once for over two minutes, so the old one's requests are now dropped after 15 s.

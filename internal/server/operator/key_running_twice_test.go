@@ -55,6 +55,23 @@ func (c slowConn) Send(m wire.Message) {
 	c.Conn.Send(m)
 }
 
+// contest is how long the two processes may outbid each other. Each asks for a new life when it sees the other's, which could go on for good.
+const contest = 15 * time.Second
+
+// A yieldingConn is of a process whose requests to rejoin are lost once the contest is over. It is still free to vote.
+type yieldingConn struct {
+	transport.Conn
+	asked *atomic.Pointer[time.Time]
+}
+
+func (c yieldingConn) Send(m wire.Message) {
+	if p, ok := m.(*wire.Heartbeat); ok && c.asked.Load() != nil && time.Since(*c.asked.Load()) >= contest {
+		plain := *p
+		plain.Rejoin, m = nil, &plain
+	}
+	c.Conn.Send(m)
+}
+
 // An operator moves to another machine. It starts there on an empty directory, which is always safe, and points its host name at
 // it, but leaves the old process running. Peers that dial again reach the new one, and the others keep their connections. The new
 // one rejoins. They must not both vote in the life that its request begins, or they contradict each other.
@@ -78,7 +95,7 @@ func TestTwoProcessesWithOneKeyDoNotVoteInOneLife(t *testing.T) {
 				if s.Seat != seat {
 					return nil
 				}
-				return func(conn transport.Conn) transport.Conn { return votingConn{conn, seat, &oldLives} }
+				return func(conn transport.Conn) transport.Conn { return votingConn{yieldingConn{conn, &asked}, seat, &oldLives} }
 			},
 		})
 		writer, listener := c.Client(), c.Listen()
@@ -101,14 +118,13 @@ func TestTwoProcessesWithOneKeyDoNotVoteInOneLife(t *testing.T) {
 		owner := record.Owner{Threshold: 1, Keys: []record.PublicKey{key.Public()}}
 		brief, cancel := context.WithTimeout(ctx, 2*time.Minute)
 		defer cancel()
-		// Each process asks for a new life when it sees the other's, so it is chance that decides how soon the new one votes.
 		hasVoted := func() bool {
 			for range newLives.Range {
 				return true
 			}
 			return false
 		}
-		for i := 0; i < 5 || !hasVoted() || time.Since(*asked.Load()) < 15*time.Second; i++ {
+		for i := 0; i < 5 || !hasVoted() || time.Since(*asked.Load()) < contest; i++ {
 			if _, err := writer.Claim(brief, fmt.Sprintf("name-%d.ark", i), owner, nil, key); err != nil {
 				t.Fatal(err)
 			}
