@@ -10,7 +10,7 @@ import (
 
 func TestThePartiesSeeAndChangeTheDailyBudget(t *testing.T) {
 	u := clitest.NewUserBeforeAmendment(t)
-	draft := u.File("change.json")
+	draft, file := u.File("change.json"), u.File("offline.key")
 	wantSaid(t, u.Want(exit.Usage, "roster", "amend", "--daily-mb", "2000", "--out", draft), "Add --revision 3")
 	for _, wrong := range []string{"0", "-5", "999", "6400000000"} {
 		wantSaid(t, u.Want(exit.Usage, "roster", "amend", "--revision", "3", "--daily-mb", wrong, "--out", draft), "from 1000 to")
@@ -18,8 +18,8 @@ func TestThePartiesSeeAndChangeTheDailyBudget(t *testing.T) {
 	u.Want(exit.OK, "roster", "amend", "--revision", "3", "--daily-mb", "2000", "--out", draft)
 	u.Opened = map[string]record.Signer{}
 	for _, key := range u.Cluster.OfflineKeys[:3] {
-		u.Opened["offline.key"] = key
-		wantSaid(t, u.Want(exit.OK, "roster", "sign", draft, "--yes", "--key", "offline.key"), "2000 MB")
+		u.Opened[file] = key
+		wantSaid(t, u.Want(exit.OK, "roster", "sign", draft, "--yes", "--key", file), "2000 MB")
 	}
 	u.Want(exit.OK, "roster", "submit", draft)
 	wantSaid(t, u.Want(exit.OK, "status"), "each seat may add 2000 MB to a shard's ledger in a day")
