@@ -95,7 +95,9 @@ func TestTwoProcessesWithOneKeyDoNotVoteInOneLife(t *testing.T) {
 				if s.Seat != seat {
 					return nil
 				}
-				return func(conn transport.Conn) transport.Conn { return votingConn{yieldingConn{conn, &asked}, seat, &oldLives} }
+				return func(conn transport.Conn) transport.Conn {
+					return votingConn{yieldingConn{conn, &asked}, seat, &oldLives}
+				}
 			},
 		})
 		writer, listener := c.Client(), c.Listen()
