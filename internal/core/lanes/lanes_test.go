@@ -277,3 +277,19 @@ func TestABundleMayBeOverfullByOneWrite(t *testing.T) {
 		t.Fatalf("%d of the two bundles were taken", len(r.Arrived))
 	}
 }
+
+// A knowingMarker has checked every update already.
+type knowingMarker struct{ Marker }
+
+func (knowingMarker) Cost(b *Bundle) int { return len(b.Updates[0].Bytes()) }
+
+// A slow operator is sent the same updates in several bundles. If each cost it a check of its signatures, it would never catch up.
+func TestAnUpdateThatNeedsNoCheckTakesOnlyItsLength(t *testing.T) {
+	r := newRig(t)
+	r.marker = knowingMarker{}
+	b := &Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: []*record.Record{r.Claim("example")}}}
+	length := len(b.Updates[0].Bytes())
+	if _, took := r.fare(b); b.Cost() <= length || took != world.TimeFor(length, Updates.Total(r.Roster)) {
+		t.Fatalf("an update of %d bytes, which costs %d, takes %v of the shared rate", length, b.Cost(), took)
+	}
+}

@@ -140,7 +140,7 @@ func TestAttackToHoldUpAWipedOperator(t *testing.T) {
 		}
 		flood()
 		w.pass(10 * time.Second)
-		w.assume(w.result.Counts["certified by fast-path endorsement"] >= 100)
+		w.assume(w.result.Counts["certified by early endorsement"] >= 100)
 
 		victim.replaceDisk(faultfs.NewMemory())
 		w.inTime(10*time.Second, "the return", func() { w.await(w.absent) })

@@ -10,7 +10,6 @@ import (
 
 var backlogs = []mutation{
 	{"a laggard that paces what eight have stored", "lanes/fare.go", "^TestUpdatesRecoverFromAPauseBesideSilentLiars$", []string{"b.heard.Len() >= sess.Size.Quorum()-1", "false"}},
-	{"a copy that costs as much as a new update", "lanes/fare.go", "^TestUpdatesRecoverFromAPauseBesideSilentLiars$", []string{"l.marker.Cost(b)", "b.Cost()"}},
 }
 
 // hedge hands an update to one more seat after each pause, as a client does, until it has an outcome.

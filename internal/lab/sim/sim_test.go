@@ -28,7 +28,7 @@ var (
 )
 
 var hardCases = []string{
-	"certified by fast-path endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
+	"certified by early endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
 	"claims moved behind a release", "claims played again",
 	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
