@@ -2,7 +2,7 @@
 
 ## The questions
 
-They were written before the machines were started. One machine offers 5% of the landrush, and there no operator is short of cores. Today's code has never run on separate machines.
+They were written before the machines were started. One machine offers 5% of the landrush, and there no operator is short of cores.
 
 1. **At the full rate beside four determined liars, in which stage does a claim spend its time, typically and in the slowest 1%, and were the machines busy or waiting?**
    That takes 13 operators, the guide's 39 relays, and 39 machines for the load. With fewer of those, the newcomers' packets would be what is measured.
@@ -17,7 +17,7 @@ These were asked before the series that followed it.
 
 5. **Does the collapse end if desks refuse nothing, or if windows never narrow?** Each is tried as a crude patch, before anybody builds it well.
 6. **What does each redesign of the desk, the lanes, the loop and the leader gain at full size?**
-7. **Does the rate grow with the machines, and does latency stay flat, for 1, 4, 16 and 32 shards?** One machine cannot run 416 operators. Each gets 2 cores, and one cluster grows from size to size.
+7. **Does the rate grow with the machines, and does latency stay flat, for 1, 4, 16 and 32 shards?** One machine cannot run 416 operators. Each gets a small machine, and one cluster grows from size to size.
 8. **Do four shards hold 100,000 claims and a million lookups a second beside four liars, through a wipe and a new key?**
 
 ## The setting
@@ -247,3 +247,62 @@ These are of 904cf6b0, on 13 operators and 13 load machines of 8 cores (EPYC fam
 | CometBFT | 0.84, 1.38 | 1.02, 1.67 | 2.03, 7.4 | 5.9, 49, with 37% unresolved | 63% unresolved | 97% unresolved |
 
 CometBFT keeps a p99 of 1.5 s up to 5,000 claims a second. We kept it at 10,000 and at 40,000. The two steps between missed it by the clients of two load machines, whose hosts withheld half of their cores. In the other eleven cities it was at most 1.31 s. CometBFT refuses nothing, so each of its steps inherits the last one's backlog, and that also spoils the p99 at 20,000. Its claims are not sealed.
+
+## With a backlog that waits, and no windows
+
+This answers questions 5 to 8.
+
+**5. Both changes were needed.** The trials were of `bad-leader` cut to 36 s, on 0d63e741. With desks that refused nothing, the median was 3.9 s and the p99 20 to 29 s, since the windows shut for one starved operator. With the windows ignored too, the median was 2.2 s and the p99 3.7 to 6.3 s, and every traced claim had an outcome.
+
+**6. The runs cannot tell the redesigns' gains apart**, since what the hosts withheld differed more than the builds did. Several runs on crowded hosts stopped the log for 20 s or more. These four were on one set of machines, and had all the redesigns.
+
+| `bad-leader`, cut short | Most cores withheld from an honest operator | Median; p99 from 6 to 20 s | From 22 to 34 s |
+|---|--:|---|---|
+| With the brake | 1.7 | 4.1; 22.6 | 3.9; 13.9 |
+| With the brake | 1.35 | 5.2; 20.6 | 2.6; 15.9 |
+| Without it | 2.3 | 2.2; 4.4 | 2.6; 8.8 |
+| Without it | 3.5 | 3.4; 14.9 | It collapsed |
+
+In every run the fold was 1.3 to 3.6 s late for the attack's first 8 s, by the liars' misdealt envelopes, and that brake turned the delay into a backlog. The liars' lanes took 8,000 to 12,000 of the 28,000 to 37,000 items a second. A floor under the brake has not been tried.
+
+The whole workloads then ran on 1f11eed3. [The manual](../docs/performance.md#this-release-on-separate-machines) has their setting and results, and [reports/where-the-time-goes](reports/where-the-time-goes) their summaries. The table is of the best of three runs of `bad-leader`, and of the one of `siege`.
+
+|  | Before the attack, 1 to 8 s | `bad-leader`, 25 to 55 s | `siege`, 25 to 60 s |
+|---|---|---|---|
+| **A claim, ms: median; p99** | **620; 928** | **1,351; 14,970** | **1,935; 3,233** |
+| The limit: median city; farthest | 463; 533 | 763; 871 | 749; 793 |
+| **Its phases, ms: typical; slowest 1%** | |  |  |
+| Until it leaves the client | 6; 247 | 7; 5,100 | 7; 4 |
+| Until it reaches the seat that carries it | 10; 40 | 154; 3,066 | 62; 219 |
+| At that desk | 10; 13 | 35; 67 | 100; 1,283 |
+| Nine receipts | 179; 249 | 338; 423 | 441; 585 |
+| The log | 242; 204 | 461; 530 | 572; 627 |
+| Copies, and five shares | 57; 53 | 92; 136 | 112; 106 |
+| Opening and drawing | 10; 9 | 68; 185 | 140; 88 |
+| Nine endorsements | 92; 92 | 137; 403 | 466; 469 |
+| The reply | 15; 342 | 52; 10,351 | 32; 45 |
+| A loser's lookup | 1; 63 | 14; 295 | 5; 53 |
+| Refusals of it | 0.0; 0.0 | 0.0; 0.0 | 0.2; 0.0 |
+| **A typical block, ms after its first decision: half of the honest operators; 90%; the last** | |  |  |
+| Decided | 19; 34; 49 | 34; 54; 67 | 34; 79; 115 |
+| Five shares in hand | 71; 86; 102 | 119; 140; 154 | 138; 166; 201 |
+| Drawn | 80; 95; 111 | 161; 212; 280 | 216; 351; 569 |
+| Certified | 176; 195; 204 | 389; 425; 446 | 706; 754; 824 |
+| Last to draw | seat 12 in 83%, with 0.1 cores withheld | seat 4 in 33%, with 0.9 cores withheld | seat 11 in 48%, with 2.3 cores withheld |
+| **An honest operator's 8 cores: half; 90%; most** | |  |  |
+| Computing | 1.8; 2.0; 2.1 | 2.7; 2.9; 2.9 | 2.8; 2.8; 2.9 |
+| Sending and receiving: its system calls, the kernel and the tunnel | 2.1; 2.2; 2.2 | 2.4; 2.6; 2.6 | 2.2; 2.3; 2.4 |
+| Waiting for the disk | 0.1; 0.2; 0.2 | 0.1; 0.1; 0.1 | 0.1; 0.1; 0.1 |
+| Withheld by the host | 0.2; 1.3; 2.3 | 0.2; 0.9; 1.0 | 0.6; 1.3; 2.3 |
+| Idle, waiting for peers | 3.5; 3.7; 3.9 | 2.4; 2.6; 2.6 | 2.1; 2.6; 2.6 |
+| Its link, MB/s out | 25; 26; 28 | 47; 70; 71 | 50; 53; 59 |
+| A relay's cores that were not idle | 2.4; 2.9; 3.2 | 2.6; 2.9; 3.0 | 2.4; 2.8; 3.1 |
+| A load machine's | 4.6; 6.5; 7.0 | 4.6; 5.8; 7.4 | 3.6; 4.8; 5.4 |
+
+**A typical claim now spends its time inside the registry, and not waiting outside it.** In `bad-leader` it takes 1.35 s, where the limit is 0.76 to 0.87. The slowest 1% spent 15 s in their own client and on the way back, and one load machine lacked 5 of its 8 cores.
+
+**One starved honest operator still stops the rush.** In the second run, on the same build, seat 4 lacked 4.9 cores, and the log nearly stood still.
+
+**7. The rate grows with the machines**, up to the 96,000 claims a second that were offered to 32 shards. [The manual](../docs/performance.md#many-shards) has the curve.
+
+**8. This has not been run.**
