@@ -10,6 +10,8 @@ import (
 	"testing/fstest"
 )
 
+const pageOfBugs = "docs/known-issues.md"
+
 var (
 	mark = regexp.MustCompile(`knownbug\.Expect\(\w+,\s*"([^"]+)"`)
 	row  = regexp.MustCompile("(?m)^\\| *\\[?`([^`]+)`")
@@ -25,7 +27,7 @@ func TestTheKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 // The test above would also pass if it found nothing on either side.
 func TestRowsAndMarksAreFound(t *testing.T) {
 	project := fstest.MapFS{
-		"README.md":     {Data: []byte("| `d` |\n\n## Known issues\n\n| Bug |\n|---|\n| `b` |\n| [`a`](a.md) |\n\n## Limits\n\n| `c` |\n")},
+		pageOfBugs:      {Data: []byte("Set `d`.\n\n## One\n\n| Bug |\n|---|\n| `b` | `c` |\n\n## Two\n\n| [`a`](a.md) |\n")},
 		"p/one_test.go": {Data: []byte("knownbug." + `Expect(t, "b", "lost")`)},
 		"p/two_test.go": {Data: []byte("knownbug." + `Expect(t, "a", "stale")`)},
 	}
@@ -37,13 +39,11 @@ func TestRowsAndMarksAreFound(t *testing.T) {
 
 // listedBugs returns the names with which the rows of the known issues begin.
 func listedBugs(t *testing.T, project fs.FS) []string {
-	page, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, pageOfBugs)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	return namesIn(section, row)
+	return namesIn(string(page), row)
 }
 
 // expectedBugs returns the names that the project's tests give to Expect.
