@@ -1,7 +1,7 @@
 # A newcomer votes from a base
 
 **The problem.** A wiped operator fetched every version of every name before it voted. At 2,000 writes a second that is 18 TB, or two days, after one year, and all of it lay on the disk that votes need. A vote needs only each name's newest record, and where that record is.
-[A long history](../docs/history.md) says what an administrator sees, and [the protocol](../docs/protocol.md#bases) has the bytes.
+[A long history](../docs/history.md) says what an administrator sees, and [the protocol](../docs/operator-protocol.md#bases) has the bytes.
 
 ## What a base is
 

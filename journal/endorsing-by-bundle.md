@@ -3,7 +3,7 @@
 **The problem.** A count of messages by type showed that an update cost 14.9 kB between operators, and that 10.6 kB of it were early endorsements: an entry of 67 bytes, from each of 13 operators to 12 others.
 A profile showed 44 µs of the core's single thread for each update, of which 16 were walks of the ledger's tree and 10 were counting votes. The goals were 5 kB, and about 10 µs.
 
-**The decision.** What is signed has not changed. A batch leaves its early entries out, and names them by bundle, with the roots of the subtrees that they fill. [The protocol](../docs/protocol.md#fast-path) has the rule.
+**The decision.** What is signed has not changed. A batch leaves its early entries out, and names them by bundle, with the roots of the subtrees that they fill. [The protocol](../docs/operator-protocol.md#fast-path) has the rule.
 The bytes met their goal. The loop came down by half, to twice its goal.
 
 ## The designs

@@ -2,7 +2,7 @@
 
 An operator that may have forgotten something used to ask for the end of the epoch. That was simple, and it stopped everybody: 0.4 to 0.7 s of claims, with updates waiting for the leader. Liars could ask too. Four rounds of cures followed: a ration, seconding to get round the ration, adjourned windows, and bundles that outlast an epoch. Four bugs stayed open, and [one of them](bugs/five-ends-at-once.md) had a proof that no ration could cure it.
 
-The missing fact was *whose* word has ceased to count. A seat now has a **life**, and a rejoin ends only that. [The protocol](../docs/protocol.md#lives) has the rules.
+The missing fact was *whose* word has ceased to count. A seat now has a **life**, and a rejoin ends only that. [The protocol](../docs/operator-protocol.md#lives) has the rules.
 
 ## Why it is safe
 

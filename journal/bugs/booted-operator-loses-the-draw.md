@@ -1,6 +1,6 @@
 # Four liars won a draw's names if one honest machine booted in its window and got no vouch
 
-**It is fixed** under a roster with [the revised rules](../../docs/protocol.md#the-gate). One that release 691265f4 can run still has it, until the parties amend it.
+**It is fixed** under a roster with [the revised rules](../../docs/operator-protocol.md#the-gate). One that release 691265f4 can run still has it, until the parties amend it.
 
 **Found by** a model that read the documents. A tester, a model, then showed it on real processes: the liars won 60 and 58 of 60 names.
 

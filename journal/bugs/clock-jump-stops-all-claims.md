@@ -1,6 +1,6 @@
 # After seven clocks had been a day ahead, allowances did not grow for a day
 
-**It is fixed** under a roster with [the revised rules](../../docs/protocol.md#the-gate).
+**It is fixed** under a roster with [the revised rules](../../docs/operator-protocol.md#the-gate).
 
 **Found by** a tester, a model.
 

@@ -7,7 +7,7 @@
 **The cause.** Operators believed any checkpoint with five signers who were still seated, of whatever roster, and went by its number. And an operator forgot the changes of roster with its disk.
 
 **The fix.** The changes are stored in the operator's [keep](../../docs/operator-files.md#the-rollback-guard), outside its data directory, before they take effect. And the rule of five signers is gone. Operators certify a change only once every shard has taken up the last,
-and so [believe nothing](../../docs/protocol.md#old-rosters) that was signed under a roster older than the last but one. Of that one they believe no more than they need. `Node.reconsider` judges again all that an operator holds when the roster advances, so one that was deceived comes back by itself.
+and so [believe nothing](../../docs/operator-protocol.md#old-rosters) that was signed under a roster older than the last but one. Of that one they believe no more than they need. `Node.reconsider` judges again all that an operator holds when the roster advances, so one that was deceived comes back by itself.
 
 **The tests.** `TestAttackWithRetiredKeysOnOperatorsThatAreUpToDate`, `TestAttackByAForgedEndOfTheLastRoster` and `TestADeceivedOperatorRecoversByItself` in the simulator, with mutations, and `TestAnOperatorThatLosesItsDiskStillKnowsWhichKeysAreRetired` on real operators.
 In the random runs the adversary now keeps every retired key, and forges with them. The first cure alone failed 11 of 600 such runs, and this rule passed 3,000.

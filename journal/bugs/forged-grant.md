@@ -6,7 +6,7 @@
 
 **The cause.** A grant was judged once, by the rosters that were known at that moment.
 
-**The fix.** An operator signs no statement on a checkpoint that is [outdated](../../docs/protocol.md#old-rosters), from the moment that it hears of the changes. If the next state that it fetches lacks its nonce, it is unproven again. [It also keeps the changes](five-seated-signers.md) through a lost disk.
+**The fix.** An operator signs no statement on a checkpoint that is [outdated](../../docs/operator-protocol.md#old-rosters), from the moment that it hears of the changes. If the next state that it fetches lacks its nonce, it is unproven again. [It also keeps the changes](five-seated-signers.md) through a lost disk.
 
 **The tests.** `TestAttackByAGrantThatRetiredKeysHaveForged` and `TestADeceivedOperatorRecoversByItself` in the simulator, with mutations.
 

@@ -6,7 +6,7 @@
 
 **The cause.** A statement needed only that the key be in the newest roster. And nothing ever cleared the state `retired`.
 
-**The fix.** Two changes make an operator's checkpoint [outdated](../../docs/protocol.md#old-rosters), and it signs no statement on such a one. A key that is seated again is unproven, as after a start, and returns by itself.
+**The fix.** Two changes make an operator's checkpoint [outdated](../../docs/operator-protocol.md#old-rosters), and it signs no statement on such a one. A key that is seated again is unproven, as after a start, and returns by itself.
 
 **The tests.** `TestAttackWithAKeyThatIsSeatedAgain` and `TestAnOperatorReturnsWhenItsSeatIsGivenBack` in the simulator, with mutations. The random runs now give seats back too.
 

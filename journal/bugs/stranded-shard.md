@@ -6,7 +6,7 @@
 
 **The cause.** The roster's shard certified changes with no regard to the others.
 
-**The fix.** Its operators follow the other shards' checkpoints, and mark a change good only once every shard has [taken up](../../docs/protocol.md#old-rosters) the last. The desk keeps offering the change while its client waits. `ark` checks first, so as to say why. The simulator's excuse is gone.
+**The fix.** Its operators follow the other shards' checkpoints, and mark a change good only once every shard has [taken up](../../docs/operator-protocol.md#old-rosters) the last. The desk keeps offering the change while its client waits. `ark` checks first, so as to say why. The simulator's excuse is gone.
 
 **The tests.** `TestAChangeWaitsUntilEveryShardHasTakenUpTheLast` in the simulator. A mutation takes the fix out, and must be caught. `TestChangesOfRosterCannotOutrunAShard` is the client's.
 

@@ -1,4 +1,4 @@
-// Section 11 of docs/protocol.md: what a verifier makes of a vector.
+// Section 10 of docs/protocol.md: what a verifier makes of a vector.
 
 import { readFileSync } from 'node:fs';
 

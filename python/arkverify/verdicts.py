@@ -4,7 +4,7 @@ from contextlib import contextmanager
 
 
 class Rejected(Exception):
-    """The verdict is one of section 12's words."""
+    """The verdict is one of section 10's words."""
 
     def __init__(self, verdict, reason):
         super().__init__(f"{verdict}: {reason}")

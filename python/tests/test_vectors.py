@@ -1,4 +1,4 @@
-"""Judges docs/vectors.json as section 12 of the protocol says."""
+"""Judges docs/vectors.json as section 10 of the protocol says."""
 
 import json
 import unittest

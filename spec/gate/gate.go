@@ -1,4 +1,4 @@
-// Package gate models the rules of an opening: see "The gate" in docs/protocol.md.
+// Package gate models the rules of an opening: see "The gate" in docs/operator-protocol.md.
 //
 // The log is taken as agreed, and the liars choose its order: when a claim has its ninth receipt, when a checkpoint ends, how far the
 // agreed time jumps there, and when an epoch is asked to end. There is one lane, and each claim costs 1.

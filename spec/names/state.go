@@ -1,5 +1,5 @@
-// Package names models what becomes of one name: the rules under "Executor", "Fast path" and "Epoch" in section 10 of docs/protocol.md,
-// each in a file of its own. faults.go has what can befall an operator. promises.go has the judge, and the reader's rule of section 6.
+// Package names models what becomes of one name: the rules under "Executor", "Fast path" and "Epoch" in docs/operator-protocol.md,
+// each in a file of its own. faults.go has what can befall an operator. promises.go has the judge, and the reader's rule of docs/protocol.md.
 //
 // There are four operators, so three stand for the protocol's nine. A liar has signed everything, and there is no network: a
 // certificate exists as soon as it could be assembled. The log is taken as agreed, which package order checks.

@@ -1,4 +1,4 @@
-// Package order models the log of internal/core/order, by the rules under "Order" in section 10 of docs/protocol.md.
+// Package order models the log of internal/core/order, by the rules under "Order" in docs/operator-protocol.md.
 //
 // There are three honest operators and a liar, so three stand for the protocol's nine. The liar has signed everything, and there is
 // no network: a quorum exists as soon as two honest operators have voted, and anyone may see it at any later time, or never.

@@ -1,5 +1,5 @@
-// Package shares models the opening of one envelope, of which each operator is sent only its own share: see "Open" in section 10 of
-// docs/protocol.md.
+// Package shares models the opening of one envelope, of which each operator is sent only its own share: see "Open" in
+// docs/operator-protocol.md.
 //
 // The envelope's seat lies, and may deal each operator a good hand and a spoilt one in any order. The liars have given receipts, and send
 // false shares to whom they like. Honest operators restart at any time, and an epoch may end while the bundle is under way.

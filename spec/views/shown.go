@@ -1,4 +1,4 @@
-// Package views models when a view ends, by "Detours", "False blocks" and "Views" in section 10 of docs/protocol.md. None of that
+// Package views models when a view ends, by "Detours", "False blocks" and "Views" in docs/operator-protocol.md. None of that
 // bears on safety, since package order lets any operator move to any later view at any time.
 //
 // shown.go has a lying leader that tries to stay while nothing is decided. falls.go counts complaints.

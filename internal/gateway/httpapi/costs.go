@@ -10,7 +10,7 @@ import (
 )
 
 // What a caller pays, in its source's Requests. One of those stands for some 50 µs of the processor, or 2 KiB on a link.
-// docs/protocol.md#charges holds each price against the most that it can buy.
+// docs/operator-protocol.md#charges holds each price against the most that it can buy.
 const (
 	// requestCost is for any request. Most are a lookup with an ask of its own.
 	requestCost = 10

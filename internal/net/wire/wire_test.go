@@ -126,13 +126,17 @@ func TestEveryFieldTravels(t *testing.T) {
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/protocol.md")
-	if err != nil {
-		t.Fatal(err)
+	var document []byte
+	for _, page := range []string{"docs/protocol.md", "docs/operator-protocol.md"} {
+		text, err := os.ReadFile("../../../" + page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		document = append(document, text...)
 	}
 	for kind, b := range typeByte {
 		if row := fmt.Sprintf("| %d | %s |", b, kind.Elem().Name()); !bytes.Contains(document, []byte(row)) {
-			t.Errorf("docs/protocol.md lacks the row %s", row)
+			t.Errorf("both pages of the protocol lack the row %s", row)
 		}
 	}
 }
