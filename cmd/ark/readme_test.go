@@ -19,17 +19,22 @@ var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 // rehearsalLine is how a document that is about an opening has its registry started.
 var rehearsalLine = regexp.MustCompile("(?m)^    (ark dev --opens-at .*)$")
 
-func TestReadme(t *testing.T)         { runDocument(t, "../../README.md") }
+func TestReadme(t *testing.T)         { runDocument(t, "../../README.md", "../../docs/tour.md") }
 func TestOwnersGuide(t *testing.T)    { runDocument(t, "../../docs/owning.md") }
 func TestBulkGuide(t *testing.T)      { runDocument(t, "../../docs/bulk.md") }
 func TestLaunchGuide(t *testing.T)    { runDocument(t, "../../docs/launch.md") }
 func TestScriptersGuide(t *testing.T) { runDocument(t, "../../docs/libraries.md") }
 
 // runDocument runs a document's commands, and looks for each line shown in what they print. An ellipsis stands for anything.
-func runDocument(t *testing.T, path string) {
-	readme, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
+// A document may go on over several files.
+func runDocument(t *testing.T, paths ...string) {
+	var readme []byte
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		readme = append(readme, text...)
 	}
 	dir := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", dir, "../arklab").CombinedOutput(); err != nil {
