@@ -24,7 +24,10 @@ func (l *load) audit() {
 		l.rec.check(agreement, false, 0, "a client with only the genesis file can read nothing at the end")
 		c = l.observer
 	}
-	newest, histories, complete := l.readHistories(c)
+	histories, complete := l.readHistories(c)
+	for _, h := range histories {
+		l.rec.add(*h)
+	}
 	l.demandStatus("at the end")
 	for _, change := range l.observer.Verifier().Changes(1) {
 		l.rec.add(event{Kind: kindRoster, Proof: get(change.MarshalBinary())})
@@ -35,7 +38,7 @@ func (l *load) audit() {
 	if !complete {
 		return
 	}
-	l.renew(c, newest)
+	l.renew(c, newestOf(histories))
 	for _, name := range l.dynamicNames {
 		l.checkProofs(name)
 	}
@@ -43,16 +46,67 @@ func (l *load) audit() {
 	l.endFeeds(c)
 	out, err := l.ark("audit", "--timeout", "60s").CombinedOutput()
 	l.rec.check(auditPasses, err == nil, 0, "ark audit: %v: %s", err, out)
-	zone := zoneOf(histories)
-	l.compareZone("ark zone", l.exportZone(), zone)
-	l.until(stall, func() bool { return l.transfer() && agrees(l.secondary.tokens, zone) })
-	l.compareZone("the secondary", l.secondary.tokens, zone)
+	l.compareZones(c, histories)
 }
 
-// readHistories records the history of every name, and returns them, with the newest record of each that has one. It gives up at the first
-// name that cannot be read, and the judge finds the rest missing.
-func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[string]*timeline, complete bool) {
-	histories = map[string]*timeline{}
+// compareZones holds the zone file and the secondary against the histories. Whoever has seen a write whose outcome was unknown can submit
+// it at any time, as a liar who replays does. So the histories are read again, and a name may be as it was before or after.
+func (l *load) compareZones(c *caller, histories finals) {
+	exported, later := l.exportZone(), histories
+	before := zoneOf(histories)
+	l.until(stall, func() bool {
+		transferred := l.transfer()
+		if again, complete := l.readHistories(c); complete {
+			later = again
+		}
+		return transferred && len(wrongIn(l.secondary.tokens, before, zoneOf(later))) == 0
+	})
+	for name, h := range later {
+		if had := len(histories[name].Got); len(h.Got) != had {
+			h.AsOf = l.dateOf(c, record.Slot{Name: record.HashName(name), Version: uint64(had + 1)})
+			l.rec.add(*h)
+		}
+	}
+	for whose, zone := range map[string]map[string]string{"ark zone": exported, "the secondary": l.secondary.tokens} {
+		wrong := wrongIn(zone, before, zoneOf(later))
+		for name, token := range before {
+			l.rec.check(trueZone, !wrong[name], 0, "%s has %q for %s, and the history %q", whose, zone[name], name, token)
+		}
+	}
+}
+
+// wrongIn returns the names of which a zone has neither the token from before nor that from after.
+func wrongIn(zone, before, after map[string]string) map[string]bool {
+	wrong := map[string]bool{}
+	for name, token := range before {
+		if zone[name] != token && zone[name] != after[name] {
+			wrong[name] = true
+		}
+	}
+	return wrong
+}
+
+// dateOf returns when a version was put in the ledger, as its page proves, or 0.
+func (l *load) dateOf(c *caller, slot record.Slot) (at time.Duration) {
+	ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
+	defer cancel()
+	l.until(lookupLimit, func() bool {
+		dates, _ := c.VersionDates(ctx, slot, 1)
+		date, known := dates[slot.Version]
+		if known {
+			at = date.Sub(l.rec.Began)
+		}
+		return known
+	})
+	return at
+}
+
+// finals are whole histories, by name.
+type finals map[string]*event
+
+// readHistories reads the history of every name. It gives up at the first that cannot be read, and the judge finds the rest missing.
+func (l *load) readHistories(c *caller) (histories finals, complete bool) {
+	histories = finals{}
 	var mu sync.Mutex
 	readers, ctx := errgroup.WithContext(l.ctx)
 	readers.SetLimit(64)
@@ -60,28 +114,35 @@ func (l *load) readHistories(c *caller) (newest []*record.Record, histories map[
 		readers.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, stall)
 			defer cancel()
-			e := event{Kind: kindFinal, Name: name, Start: l.rec.Now(), Outcome: answered}
+			e := &event{Kind: kindFinal, Name: name, Start: l.rec.Now(), Outcome: answered}
 			var records []*record.Record
 			l.until(stall, func() bool {
 				records, err = c.History(ctx, name)
 				return err == nil || ctx.Err() != nil
 			})
-			if err != nil {
+			if e.End = l.rec.Now(); err != nil {
 				return err
 			}
 			for _, r := range records {
 				e.Got = append(e.Got, r.Bytes())
 			}
-			l.rec.add(e)
 			mu.Lock()
 			defer mu.Unlock()
-			histories[name] = newTimeline(e.Got, nil)
-			newest = append(newest, records[max(0, len(records)-1):]...)
+			histories[name] = e
 			return nil
 		})
 	}
-	complete = readers.Wait() == nil
-	return newest, histories, complete
+	return histories, readers.Wait() == nil
+}
+
+// newestOf returns the newest record of each name that has one.
+func newestOf(histories finals) (newest []*record.Record) {
+	for _, h := range histories {
+		if len(h.Got) > 0 {
+			newest = append(newest, get(record.Parse(h.Got[len(h.Got)-1])))
+		}
+	}
+	return newest
 }
 
 func (l *load) convicted(c *caller) (seats []int) {
@@ -127,8 +188,11 @@ func (l *load) exportZone() map[string]string {
 
 // zoneOf returns the token that a zone must have for each name that has a record. The liars may claim a released name at any time, but
 // their data has no token.
-func zoneOf(histories map[string]*timeline) map[string]string {
-	tokens := map[string]string{}
+func zoneOf(read finals) map[string]string {
+	histories, tokens := map[string]*timeline{}, map[string]string{}
+	for name, e := range read {
+		histories[name] = newTimeline(e.Got, nil)
+	}
 	for name, h := range histories {
 		newest := h.versions[len(h.versions)-1]
 		if newest.Record == nil {
@@ -142,19 +206,4 @@ func zoneOf(histories map[string]*timeline) map[string]string {
 		}
 	}
 	return tokens
-}
-
-func agrees(zone, want map[string]string) bool {
-	for name, token := range want {
-		if zone[name] != token {
-			return false
-		}
-	}
-	return true
-}
-
-func (l *load) compareZone(whose string, zone, want map[string]string) {
-	for name, token := range want {
-		l.rec.check(trueZone, zone[name] == token, 0, "%s has %q for %s, and the history %q", whose, zone[name], name, token)
-	}
 }

@@ -18,6 +18,8 @@ const (
 	grace = 3 * time.Second
 	// staleLag is how far behind a mirror may have been when it lost its disk. Checkpoints are a second apart.
 	staleLag = 5 * time.Second
+	// dateLag is how far the operators' agreed time may be behind the true one.
+	dateLag = time.Second
 	// dnsTimeout is how long a DNS gateway waits for a proof, by default.
 	dnsTimeout = 2 * time.Second
 )
@@ -141,13 +143,14 @@ func (j *judge) oneRecordPerSlot(events []*event) {
 
 // finalHistory checks that the rightful owner signed each step of what the name was at the end. It returns nil if that is not known.
 func (j *judge) finalHistory(events []*event) *timeline {
-	final := slices.IndexFunc(events, func(e *event) bool { return e.Kind == kindFinal })
-	if final < 0 {
+	read := slices.DeleteFunc(slices.Clone(events), func(e *event) bool { return e.Kind != kindFinal })
+	if len(read) == 0 {
 		j.require(nothingIsLost, false, "the history of %s could not be read at the end", events[0].Name)
 		return nil
 	}
+	first, final := read[0], read[len(read)-1]
 	var prev *proof.Record
-	for _, raw := range events[final].Got {
+	for _, raw := range final.Got {
 		r, p := get(proof.ParseRecord(raw)), onlyOwnersChange
 		if prev != nil && prev.Unowned() {
 			p = releasedNamesAreFree
@@ -156,7 +159,19 @@ func (j *judge) finalHistory(events []*event) *timeline {
 		j.require(p, err == nil, "%s version %d is certified, but %v", r.Name, r.Version, err)
 		prev = r
 	}
-	return newTimeline(events[final].Got, events)
+	h := newTimeline(final.Got, events)
+	if h.audited = len(first.Got); final != first {
+		j.savedSince(h, first, final)
+	}
+	return h
+}
+
+// savedSince checks that what a second reading adds to a history was saved after the first began, which would otherwise have been stale.
+func (j *judge) savedSince(h *timeline, first, second *event) {
+	seen := h.newestBefore(first.Start)
+	j.require(nothingIsLost, seen.version <= h.audited, "%v has %d versions, but version %d was shown by %v", first, h.audited, seen.version, seen.event)
+	j.require(wholeHistories, len(second.Got) > h.audited && second.AsOf >= first.Start-dateLag,
+		"%v has %d versions, and a later one %d, of which the next is dated %.1f s", first, h.audited, len(second.Got), second.AsOf.Seconds())
 }
 
 // onlyWhatWasSent checks that each version of a name that was ours is one that we sent, and that no change is there twice.
@@ -178,16 +193,17 @@ func (j *judge) onlyWhatWasSent(h *timeline) {
 // wholeFeed checks that a feed has brought an unbroken run of a name's versions, which ends with the last and has every one that was
 // sent after the feed began. A liar may have added to the name since its history was read.
 func (j *judge) wholeFeed(h *timeline, feed *event) {
-	first := len(h.versions)
+	versions := h.versions[:min(h.audited+1, len(h.versions))]
+	first := len(versions)
 	if len(feed.Got) > 0 {
 		first = min(first, int(get(record.Parse(feed.Got[0])).Version))
 	}
-	owed, missed := h.versions[first:], h.versions[first-1]
+	owed, missed := versions[first:], versions[first-1]
 	whole := len(feed.Got) >= len(owed) && (first == 1 || feed.Start > 0 && missed.offered <= feed.Start)
 	for i, raw := range feed.Got {
 		whole = whole && int(get(record.Parse(raw)).Version) == first+i && (i >= len(owed) || bytes.Equal(raw, owed[i].Bytes()))
 	}
-	j.require(feedsOmitNothing, whole, "%v has %d records from version %d on, and the history has %d versions", feed, len(feed.Got), first, len(h.versions)-1)
+	j.require(feedsOmitNothing, whole, "%v has %d records from version %d on, and the history has %d versions", feed, len(feed.Got), first, len(versions)-1)
 }
 
 // isNewClaim reports whether a write is a later run of "ark claim". Each run is a new request, so it loses a name that has moved on

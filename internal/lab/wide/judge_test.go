@@ -23,6 +23,8 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 
 		"a reader who has not heard of the new key is answered": betweenKeysFor(1),
 
+		"a write with no outcome lands during the audit": landsDuringAudit(unknown, 201),
+
 		"a claim is run again, and loses": savedAndCalledLost(claimRunAgain),
 
 		"a feed that begins late lacks the earlier versions":         fed(45, 3, 4, 5),
@@ -105,6 +107,14 @@ func calledRefused(way via, call string) func(*story) {
 func aloneOnAnOldDisk(asOf time.Duration) func(*story) {
 	return func(s *story) {
 		s.events["old disks"].Kind, s.events["caught up"].Got, s.events["caught up"].AsOf = kindAlone, raw(s.v[2]), asOf
+	}
+}
+
+// landsDuringAudit has Bob's claim be only in a second reading of the history, with some date.
+func landsDuringAudit(claim outcome, dated int) func(*story) {
+	return func(s *story) {
+		s.events["bob's claim"].Outcome, s.events["final"].Got = claim, raw(s.v[1:5]...)
+		s.events["second reading"] = at(220, event{Kind: kindFinal, Got: raw(s.v[1:]...), Outcome: answered, AsOf: seconds(dated)})
 	}
 }
 
@@ -249,6 +259,10 @@ var lies = []lie{
 	{"a history is old", promises(wholeHistories), func(s *story) { s.events["history"].Earlier, s.events["history"].Got = nil, raw(s.v[1]) }},
 	{"a history lacks a version", promises(wholeHistories), func(s *story) { s.events["history"].Earlier = nil }},
 	{"a history has a rival for a version", promises(wholeHistories), func(s *story) { s.events["history"].Earlier = raw(s.rival) }},
+	{"a final history lacks a write that is dated before it", promises(wholeHistories), landsDuringAudit(unknown, 198)},
+	{"a final history lacks a write that has no date", promises(wholeHistories), landsDuringAudit(unknown, 0)},
+	{"a final history lacks a saved write that a later one has", promises(nothingIsLost), landsDuringAudit(saved, 201)},
+	{"a refused write lands during the audit", promises(trueExitCodes), landsDuringAudit(refused, 201)},
 	{"a transfer empties the zone", promises(trueZone), func(s *story) {
 		s.events["empty"] = at(87, event{Kind: kindStale, Via: viaTransfer, Outcome: answered})
 	}},

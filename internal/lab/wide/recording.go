@@ -49,7 +49,8 @@ type event struct {
 	// Allowance is the most that one seat could pay for in one of the Shards, during a window.
 	Allowance, Shards int `json:",omitempty"`
 
-	// AsOf is when the server of a stale answer says that it was last up to date, if it says.
+	// AsOf is when the server of a stale answer says that it was last up to date, if it says. In a second reading of a final history it is
+	// the date of the first version that was added.
 	AsOf time.Duration `json:",omitempty"`
 
 	Promise promise           `json:",omitempty"` // of a check, or of a window that is about one promise
@@ -73,7 +74,7 @@ const (
 	kindOffer  kind = "offer" // a record that the client has signed by itself, and is about to send
 	kindRead   kind = "read"
 	kindStale  kind = "stale"
-	kindFinal  kind = "final" // a name's whole history, once writing is over
+	kindFinal  kind = "final" // a name's whole history, once writing is over, and again if it has changed during the audit
 	kindFeed   kind = "feed"  // all that one feed of changes has brought of a name. Its start is when the first cursor was taken.
 	kindRoster kind = "roster"
 	kindCheck  kind = "check" // what only the driver can see, with its verdict

@@ -15,6 +15,7 @@ import (
 // A timeline is what one name was at the end of a run, with each event of the run put in its place.
 type timeline struct {
 	versions  []version // by number. The first stands for the name before it was claimed.
+	audited   int       // how many versions the audit's first reading had
 	events    []*event
 	shown     map[*event][]int // the versions that an answer or a certificate may stand for, oldest first
 	sightings []sighting       // by the time of their ends, each of a newer version than the one before
