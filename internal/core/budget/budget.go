@@ -47,15 +47,17 @@ const (
 	// mostForSources bounds the k by which a source rests, so that a moment of great scarcity shuts no address out for months. A mob
 	// with too many addresses for that is held by its names, or by HoldsClaims.
 	mostForSources = 1 << 20
-	// longRest is how many times as long a name must have rested to be updated by a source that is resting. Owners may share their
-	// address with a mob.
+	// longRest lets an owner update a name from a source that is resting, if the name itself has rested for this many
+	// times as long as it must. Owners may share their address with a mob.
 	longRest = 1 << 12
-	// partForFirsts lets four liars leave repairs for a quarter of what a seat has left. That is the share of its lane which repairs get, so
-	// those are bundled before a mob can have spent the rest.
+	// partForFirsts limits the updates that each lane may have marked first to this fraction of what the seat has left,
+	// so four liars can leave repairs for a quarter of it. Repairs get a quarter of the lane, so they are bundled
+	// before a mob can have spent the rest.
 	partForFirsts = 16
 )
 
-// savedPart is the part of a day's bytes that a lane can save up: for claims, enough for nine seats to take 40 million at once.
+// savedPart says what fraction of a day's bytes a lane can save up: a quarter for claims, and a fortieth for updates.
+// The first is enough for nine seats to take 40 million claims at once.
 var savedPart = [Kinds]uint64{Claims: 4, Updates: 40}
 
 // A Budget is one operator's view of all lanes' budgets during a session, and the rations of its own. The zero Budget bounds nothing.
@@ -64,11 +66,11 @@ type Budget struct {
 	daily uint64
 	self  int
 
-	// sent is what this seat has bundled since the last checkpoint, and in the time before that. The executor may not have charged it yet,
-	// and a seat that left it out would overdraw its lane.
+	// sent is what this seat has bundled since the last checkpoint, and between the two before that. The executor may
+	// not have charged it yet, and a seat that left it out would overdraw its lane.
 	sent [2][Kinds]uint64
 
-	// sources are apart for each lane, or a claimant in a landrush would spend its own chance to update.
+	// sources holds the rests of each lane apart, or a claimant in a landrush would use up its own chance to update.
 	sources [Kinds]rests
 }
 
@@ -80,15 +82,17 @@ func New(rules roster.Rules, self int, debts Debts) Budget {
 // Debts returns what the executor's state must hold.
 func (b *Budget) Debts() Debts { return b.debts }
 
-// Charge takes a winner, and the bundle that has brought it. Losers and copies add nothing to the ledger, and so are free.
+// Charge charges a winner to the lane of the bundle that has brought it. Losers and repeats add nothing to the ledger,
+// and so are free.
 func (b *Budget) Charge(via *wire.Bundle, winner *record.Record) {
 	if b.daily > 0 {
 		b.debts.owed[via.Seat][kindOf(via)] += uint64(len(winner.Bytes()) + rowBytes)
 	}
 }
 
-// Checkpoint takes the time of the next checkpoint, in seconds, after all its winners. Claims that still wait for a draw have not been
-// charged, so while there are any, the seat forgets none that it has sent.
+// Checkpoint repays the lanes' debts up to the time of the next checkpoint, in seconds. It is called after all that
+// checkpoint's winners have been charged. Claims that wait for a draw have not been charged yet, so while there are
+// any, the seat keeps counting all the claims that it has sent.
 func (b *Budget) Checkpoint(now uint64, claimsWait bool) {
 	if b.daily > 0 {
 		if b.debts.repay(now, b.daily); claimsWait {
@@ -135,11 +139,12 @@ func (b *Budget) IsScarce(kind Kind) bool { return b.scarcity(kind) > 0 }
 // enough addresses passes the rule. The admission controller's fair queue then shares out what is earned, and sponsors have what is left.
 func (b *Budget) HoldsClaims() bool { return b.scarcity(Claims) > mostForSources }
 
-// grace is how much of a rest is let off. The ledger grows in steps, and a busy source could otherwise write only once in each.
+// grace is how many bytes of growth a rest is shortened by. The ledger grows in steps of one checkpoint, and a busy
+// source could otherwise write only once in each.
 func (b *Budget) grace() float64 { return float64(b.daily / 400) }
 
-// sourcesClock adds what the seat has earned to the ledger's length. A source that is the only writer would otherwise wait for growth
-// that only it could make, and get nothing until the budget was no longer scarce.
+// sourcesClock returns the count of bytes by which sources' rests are measured: the ledger's length, plus what the seat
+// has earned. By the length alone, a source that is the only writer would wait for growth that only it could make.
 func (b *Budget) sourcesClock(ledger int64) float64 {
 	return float64(ledger) + float64(b.debts.repaidAt)*float64(b.daily/secondsInADay)
 }
@@ -151,8 +156,8 @@ type Write struct {
 	Source any // whom it counts against, or nil for a sponsor, whom the seat knows and can drop
 
 	// These two are needed only while the lane IsScarce.
-	Ledger int64 // its length
-	Rested int64 // how much of that has come since the version that an update follows
+	Ledger int64 // the ledger's length
+	Rested int64 // how much it has grown since the version that an update follows
 }
 
 // Admits reports whether the rule lets this seat bundle a write.
@@ -171,7 +176,7 @@ func (b *Budget) Admits(w Write) bool {
 	return float64(w.Rested) >= k*float64(w.Size)-b.grace()
 }
 
-// Spend takes a write that this seat has bundled.
+// Spend counts a write that this seat has bundled against its lane, and starts its source's rest.
 func (b *Budget) Spend(w Write) {
 	if k := min(b.scarcity(w.Kind), mostForSources); k > 0 && w.Source != nil {
 		b.sources[w.Kind].prolong(w.Source, b.sourcesClock(w.Ledger)-b.grace(), k*float64(w.Size))
@@ -179,7 +184,8 @@ func (b *Budget) Spend(w Write) {
 	b.sent[0][w.Kind] += uint64(w.Size + rowBytes)
 }
 
-// A Lane is the source of the updates that this seat repairs because that seat's lane has shown them to it.
+// A Lane stands for a seat as the source of repairs. An update that this seat must repair is charged to the seat whose
+// bundle first brought it.
 type Lane int
 
 // RoomForFirsts returns how much of the usual room a lane has for updates that this operator marks first, and so may have to repair.

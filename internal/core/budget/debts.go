@@ -15,7 +15,7 @@ type Debts struct {
 // IsZero reports whether the debts are as they begin, in which case a state need not have them.
 func (d *Debts) IsZero() bool { return *d == Debts{} }
 
-// Code is the layout in the executor's state.
+// Code reads or writes Debts, as they are laid out in the executor's state.
 func (d *Debts) Code(c *codec.Codec) {
 	c.Uint64(&d.repaidAt)
 	for seat := range d.owed {

@@ -7,7 +7,7 @@ const mostSources = 1 << 17
 
 // rests holds the sources that have lately written while a budget was scarce.
 type rests struct {
-	until map[any]float64 // by Budget.sourcesClock
+	until map[any]float64 // when each source's rest ends, by Budget.sourcesClock
 	swept int             // how many were left when those that had rested were last removed
 }
 

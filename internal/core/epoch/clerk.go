@@ -13,9 +13,9 @@ type Marks interface {
 	// Firsts counts the updates that it has marked first, and FirstsSettled reports whether the oldest so many are settled.
 	Firsts() uint64
 	FirstsSettled(count uint64) bool
-	// AwaitFirsts says for how many the oldest drain is waiting, or 0.
+	// AwaitFirsts says how many of those updates the oldest rejoin is waiting for, or 0.
 	AwaitFirsts(count uint64)
-	// AllSettled reports whether everything that it has endorsed on the fast path is.
+	// AllSettled reports whether every update that the operator has endorsed on the fast path is settled.
 	AllSettled() bool
 }
 
@@ -24,13 +24,14 @@ type Clerk struct {
 	session *world.Session
 	marks   Marks
 
-	// Asking is the nonce of the operator's own request while it votes from its disk. It is not done before the log has that, so
-	// the end of the epoch lets it in.
+	// Asking is the nonce of the operator's own request to rejoin, while it votes from its disk. It does not report
+	// that it is done before the log has that request, so that the end of the epoch grants it.
 	Asking *[16]byte
 
-	rejoins  []*wire.Rejoin // for the next report
-	passedOn wire.Lives     // that the requests which it has dealt with would begin
-	// lives is all that the operator has known. After a restart that may be more than its executor shows.
+	rejoins  []*wire.Rejoin // peers' requests, for the next report
+	passedOn wire.Lives     // for each seat, the life that its last request passed on would begin
+	// lives is the newest life of each seat that the operator has ever known. After a restart that may be later than
+	// its executor shows.
 	lives  wire.Lives
 	drains [roster.MaxSeats]drain
 
@@ -39,14 +40,16 @@ type Clerk struct {
 	done   bool // it has in this session. A report from before may be of a life that the log has left.
 }
 
-// A drain is what an operator owes to one seat's request.
+// A drain is what an operator owes a seat that asks to rejoin: its word that all the updates which it had marked first
+// before the request are settled.
 type drain struct {
 	life   cert.Life
-	firsts uint64 // how many it had marked when its reports began to show that life
+	firsts uint64 // how many updates it had marked first when its reports began to show that life
 	said   bool
 }
 
-// NewClerk returns a Clerk that stands by what the operator has reported, as a checkpoint's epoch and the frames since then show it.
+// NewClerk returns a Clerk that keeps to what the operator has reported before a restart, as shown by a checkpoint's
+// epoch and the frames since then.
 func NewClerk(sess *world.Session, e *Epoch, marks Marks, frames []*signer.Frame) *Clerk {
 	c := &Clerk{session: sess, marks: marks, lives: e.Lives(), closed: e.Done.Has(sess.Self)}
 	for _, f := range frames {
@@ -62,13 +65,13 @@ func NewClerk(sess *world.Session, e *Epoch, marks Marks, frames []*signer.Frame
 // said so in blocks that it has yet to execute again.
 func (c *Clerk) Done() bool { return c.closed }
 
-// Lives returns the newest of each seat that the operator has known, given how its executor stands.
+// Lives returns the newest life of each seat that the operator has ever known, including those in e.
 func (c *Clerk) Lives(e *Epoch) wire.Lives {
 	c.lives.Raise(new(e.Lives()))
 	return c.lives
 }
 
-// Rejoin takes a peer's request.
+// Rejoin checks a peer's request to rejoin, and queues it for this operator's next report.
 func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
 	sess := c.session
 	if r.Seat == from && c.passedOn[from] <= r.Life && e.Admits(r, checkpoints, sess.Size) {

@@ -13,9 +13,9 @@ import (
 // had no lives: a rejoin ended the epoch, after a wait that grew with the seat's earlier ones. This file keeps those rules, which hold until
 // the log's first report that is not Legacy. They must not change.
 
-// Legacy is the part of an Epoch that those rules keep.
+// Legacy is the part of an Epoch that only the rules of protocols 3 and 4 use.
 type Legacy struct {
-	HasLives bool // they hold no longer
+	HasLives bool // those rules no longer hold
 	Due      bool // a request has waited for as long as it must, so the epoch is to end
 	Rations  [roster.MaxSeats]Ration
 }
@@ -32,7 +32,7 @@ const (
 	quietDay      = uint64(24 * time.Hour / time.Millisecond)
 )
 
-// CodeRations is the layout after the clocks in the executor's state.
+// CodeRations reads or writes the part of an Epoch that follows the clocks in the executor's state.
 func (e *Epoch) CodeRations(c *codec.Codec) {
 	c.Bool(&e.Due)
 	for seat := range e.Rations {
@@ -90,7 +90,8 @@ func (e *Epoch) wait(seat int, now Moment, gap uint64) uint64 {
 	return gap << (max(e.Rations[seat].usedBy(now), rejoinsAtOnce) - rejoinsAtOnce)
 }
 
-// legacyAfter charges the seats for which the epoch has ended, unless they are five.
+// legacyAfter returns the Legacy of the next epoch. Each seat whose rejoin has ended this one uses up a ration, unless
+// five or more were rejoining.
 func (e *Epoch) legacyAfter(now Moment, size roster.Size) Legacy {
 	if e.HasLives || e.Changes(size) || !now.Timed {
 		return Legacy{HasLives: e.HasLives}

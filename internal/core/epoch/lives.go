@@ -21,12 +21,13 @@ import (
 // A Rejoin is a request that has been accepted, with what is kept of the seat's earlier ones.
 type Rejoin struct {
 	Nonce   [16]byte
-	Life    cert.Life  // that it has been given, or 0 if it is from an earlier epoch
+	Life    cert.Life  // the life that it has been given, or 0 if the request is from an earlier epoch
 	Asked   uint64     // the checkpoint that first shows it, or 0 likewise
-	Drained roster.Set // who has reported that, while the seat is rejoining
+	Drained roster.Set // the operators that have drained for it, while the seat is rejoining
 
-	// Granted is the checkpoint that shows the seat's last grant, or 0. GrantedTo is the boot that this request came from, and GrantedLife
-	// its life if it is of this epoch. They outlast the next request, or liars could hide from an operator that a spare has had its key.
+	// Granted is the checkpoint that shows the seat's last grant, or 0. GrantedTo is the boot from which that request
+	// came, and GrantedLife the life that it got, if that is of this epoch. A new request does not reset them, or liars
+	// could hide from an operator that a spare machine has used its key.
 	Granted     uint64
 	GrantedTo   Boot
 	GrantedLife cert.Life
@@ -35,10 +36,10 @@ type Rejoin struct {
 // A Boot names one boot of one machine. A request's nonce begins with it, and the rest is random.
 type Boot [4]byte
 
-// Boot returns the one that the request came from.
+// Boot returns the boot from which the request came.
 func (r *Rejoin) Boot() Boot { return Boot(r.Nonce[:]) }
 
-// CodeLives is the layout at the end of a state that HasLives.
+// CodeLives reads or writes the part of an Epoch that ends the executor's state, once HasLives is set.
 func (e *Epoch) CodeLives(c *codec.Codec) {
 	if c.Reading() {
 		e.HasLives = true
@@ -52,7 +53,7 @@ func (e *Epoch) CodeLives(c *codec.Codec) {
 	}
 }
 
-// Lives returns each seat's newest.
+// Lives returns each seat's newest life.
 func (e *Epoch) Lives() (lives wire.Lives) {
 	for seat := range e.Rejoins {
 		lives[seat] = e.Rejoins[seat].Life
@@ -60,8 +61,9 @@ func (e *Epoch) Lives() (lives wire.Lives) {
 	return lives
 }
 
-// Admits reports whether a request would be accepted after so many checkpoints, if its signature is good. An honest operator learns of
-// its life from a checkpoint, so no seat needs two in one.
+// Admits reports whether a well-signed request to rejoin would be accepted, after so many checkpoints. A seat gets at
+// most one between two checkpoints, which is enough, since an honest operator learns of its new life only from a
+// checkpoint.
 func (e *Epoch) Admits(r *wire.Rejoin, checkpoints uint64, size roster.Size) bool {
 	last := &e.Rejoins[r.Seat]
 	endsLife := r.Epoch == e.Number && r.Life == last.Life && r.Life < cert.LastLife
@@ -73,7 +75,7 @@ func Signed(r *wire.Rejoin, v *cert.Verifier, shard int, current *roster.Roster)
 	return current.Operators[r.Seat].Key.Verify(r.Message(v.ID(), shard), &r.Signature)
 }
 
-// verify is Signed for a request that a report has brought.
+// verify checks the signature of a request that a report has brought, and adds the reporter to Forgers if it is bad.
 func (e *Epoch) verify(r *wire.Rejoin, reporter int, v *cert.Verifier, shard int) bool {
 	if !e.Forgers.Has(reporter) && !Signed(r, v, shard, v.RosterAt(e.Roster)) {
 		e.Forgers = e.Forgers.With(reporter)
@@ -96,7 +98,8 @@ func (e *Epoch) applyLives(r *wire.Report, checkpoints uint64, v *cert.Verifier,
 	}
 }
 
-// Grant follows the reports of each block, and takes the numbers of the seats' next.
+// Grant lets back in each rejoining seat whose new life has begun in the log, and for which nine have drained. It is
+// called after each block, with the number of each seat's next report.
 func (e *Epoch) Grant(next *[roster.MaxSeats]uint64, checkpoints uint64, size roster.Size) {
 	for seat := range e.Rejoining.Seats() {
 		last := &e.Rejoins[seat]
@@ -115,7 +118,8 @@ func (e *Epoch) Grants(seat int, nonce [16]byte) bool {
 // drainedWithin is the number of checkpoints in which nine honest operators drain, unless they have a backlog of repairs.
 const drainedWithin = 3
 
-// Stalled reports whether the log goes on, and yet too few drain for a seat. Liars may be posing as the ninth.
+// Stalled reports whether a seat's rejoin has lacked nine drains for several checkpoints, although the log goes on.
+// Liars may be voting, so that the log has a quorum, and withholding their drains.
 func (e *Epoch) Stalled(seat int, checkpoints uint64, size roster.Size) bool {
 	last := &e.Rejoins[seat]
 	return e.HasLives && e.Rejoining.Has(seat) && last.Drained.Len() < size.Quorum() && checkpoints >= last.Asked+drainedWithin

@@ -15,7 +15,8 @@ import (
 // An operator that has booted or lost its disk gives no receipt until it has rejoined. A window that has waited for it stands still while that
 // rejoin is stalled, outside both bounds, since it takes five faults to stall one for good. See journal/bugs/booted-operator-loses-the-draw.md.
 
-// absences is the part of the gate that decides on that wait. It stays as its zero value under a roster with no draws.
+// absences is the part of the gate that decides how long a window waits for absent operators. It stays as its zero
+// value under a roster with no draws.
 type absences struct {
 	ticked   [roster.MaxSeats]uint64 // the last checkpoint whose end each seat has asked for
 	awaited  [roster.MaxSeats]uint64 // the checkpoints for which windows have waited for each seat, less one for each window that has ended
@@ -25,7 +26,8 @@ type absences struct {
 const (
 	// stuckAfter is the number of checkpoints after which a bundle that still lacks receipts is stuck. They take a second at least.
 	stuckAfter = 3
-	// awayAfter is how far a seat's ticks must be behind for it to be away. The last checkpoint has ended with the first five, so one is usual.
+	// awayAfter is how many checkpoints behind a seat's last tick must be for the seat to count as away. A checkpoint
+	// ends with the first five ticks, so being one behind is usual.
 	awayAfter = 2
 )
 
@@ -37,7 +39,7 @@ func (a *absences) code(c *codec.Codec) {
 	codec.Uint(c, &a.extended, roster.MostExtension)
 }
 
-// endWindow lets each seat earn back a little of the wait that it has used.
+// endWindow lets each seat earn back one checkpoint of the time for which windows have waited for it.
 func (a *absences) endWindow() {
 	a.extended = 0
 	for seat, awaited := range a.awaited {
@@ -45,7 +47,8 @@ func (a *absences) endWindow() {
 	}
 }
 
-// extendWindow has the window count its checkpoints from the present one, if a seat is missed, as far as the two bounds allow.
+// extendWindow starts the window's count of checkpoints again if some claim is stuck for want of a seat, as far as the
+// two bounds allow.
 func (s *State) extendWindow(current *roster.Roster) {
 	size := current.Size()
 	if s.Epoch.Changes(size) { // No lookup is answered until the new roster has taken over.
@@ -74,8 +77,9 @@ func (s *State) extendWindow(current *roster.Roster) {
 // Between two windows, none has been extended.
 func (g *Gate) adjourned() bool { return g.Phase == Paused && g.extended > 0 }
 
-// missed returns the seats whose receipts a stuck claim lacks through their own fault. A liar can keep its bundles from any seat, and make up
-// receipts in any lane. So the seat must have stopped ticking, or be lacking in five lanes' bundles that five operators have each received.
+// missed returns the seats that are to blame for a stuck claim's lack of receipts. A missing receipt alone does not
+// show that, since a liar can keep its bundles from any seat, and make up receipts in any lane. So the seat must have
+// stopped ticking, or its receipt must be missing in five lanes from bundles that five operators have each stored.
 func (s *State) missed(size roster.Size) (missed roster.Set) {
 	var lackingIn [roster.MaxSeats]roster.Set
 	away := s.away(size)

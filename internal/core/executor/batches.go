@@ -15,9 +15,10 @@ import (
 const (
 	// verifiedTogether is about how many claims make one batch. A signature takes a tenth longer in a batch of 128.
 	verifiedTogether = 384
-	// apartFor is for how many blocks a forgery is held against its lane. That is a quarter of a minute in a rush.
+	// apartFor is for how many blocks after a forgery a lane's claims are verified in batches of their own. That is a
+	// quarter of a minute in a rush.
 	apartFor = 1000
-	// singlyFor is for how many of those its claims are verified one by one.
+	// singlyFor is for how many blocks after a forgery a lane's claims are verified one by one.
 	singlyFor = 16
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// BillsOf returns the open sheet of an encoded State.
+// BillsOf returns the sheet of bills that is still open in an encoded State.
 func BillsOf(encoded []byte) bills.Sheet { return peek(encoded).Bills }
 
 func (s *State) takeBills() (open bills.Sheet) {
@@ -17,7 +17,8 @@ func (s *State) takeBills() (open bills.Sheet) {
 	return open
 }
 
-// completedState returns the state at a checkpoint. That was encoded when its last block was decided, before any winner was known.
+// completedState returns the encoded state at a checkpoint, with its bills and debts. Those depend on the winners,
+// which were not known when the checkpoint's last block was decided and the rest was encoded.
 func (k *filing) completedState() []byte {
 	if k.bills.IsEmpty() && k.debts.IsZero() {
 		return k.state
@@ -32,7 +33,8 @@ func (ex *Executor) hourOf(agreedMS uint64) uint64 {
 	return agreedMS / 1000 / span * span
 }
 
-// dateSheet dates the open sheet by the agreed time of a checkpoint, and reports whether it is of another hour.
+// dateSheet gives the open sheet of bills its hour, if it has none. It reports whether a checkpoint with this agreed
+// time falls in another hour, so that the sheet must be closed.
 func (ex *Executor) dateSheet(agreedMS uint64) (isOver bool) {
 	if ex.bills.IsEmpty() {
 		return false
@@ -42,7 +44,8 @@ func (ex *Executor) dateSheet(agreedMS uint64) (isOver bool) {
 	return ex.bills.Begins != hour
 }
 
-// turnSheet returns the winners that put the open sheet into the ledger, if a checkpoint is in another hour.
+// turnSheet closes the open sheet of bills if a checkpoint falls in another hour, and returns the records that put it
+// into the ledger.
 func (ex *Executor) turnSheet(agreedMS uint64) (filed []*winner) {
 	if ex.dateSheet(agreedMS) {
 		for _, r := range ex.closeSheet() {
@@ -62,16 +65,16 @@ func (ex *Executor) closeSheet() []*record.Record {
 	return records
 }
 
-// forgetFiledSheet is for a replay whose recount may have stopped short of the ledger. If the hour has turned since,
-// the ledger has the sheet already.
+// forgetFiledSheet empties a replay's open sheet of bills if the ledger has it already. That happens when the recount
+// has stopped short of the ledger, and the hour has turned since.
 func (ex *Executor) forgetFiledSheet() {
 	if k := ex.session.Ledger.Checkpoint(); k.Number > ex.state.Ended && ex.hourOf(k.Time) != ex.bills.Begins {
 		ex.bills = bills.Sheet{}
 	}
 }
 
-// lastSheets returns the records of all that a replay has counted and the ledger lacks. A restart has no state to hold
-// it.
+// lastSheets returns, as records, all the bills that a replay has counted and the ledger lacks. A rescue starts from an
+// empty state, so they would otherwise be lost.
 func (ex *Executor) lastSheets() (records []*record.Record) {
 	for _, filing := range ex.filings {
 		for _, w := range filing.winners {

@@ -33,9 +33,10 @@ func (k *Clocks) hear(r *wire.Report) {
 	k.Seats[r.Seat()] = r.Clock
 }
 
-// strike sets the time of a checkpoint. That goes back only where the roster changes. With three wrong clocks the liars could
-// otherwise put it far ahead, for good. The clocks that are ahead of it are put back there too, or those that replaced liars have left
-// would add up with the new roster's liars.
+// strike sets the agreed time of a checkpoint, to the median of the seats' clocks. The time never goes back, except
+// where the roster changes. Without that exception, liars beside three wrong clocks could put it far ahead for good.
+// Clocks that are ahead are put back there too, or those that replaced liars have left would add up with the new
+// roster's liars.
 func (k *Clocks) strike(size roster.Size, rosterChanges bool) {
 	median := slices.Sorted(slices.Values(k.Seats[:size]))[(size-1)/2]
 	if !rosterChanges {

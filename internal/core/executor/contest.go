@@ -13,17 +13,18 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A contest is claims of a block, by rank, that stand or fall together: if one could be its name's next version, any could.
+// A contest is a group of a block's claims for one name, in order of rank. They compete for the same version: if one of
+// them could be the name's next, any could.
 type contest struct {
 	subject
 	entries []int // indexes into the job's claims
 	winner  *record.Record
-	won     int            // its index
-	before  *record.Record // the ledger's newest of that name, if it could be a release that they follow
-	place   int            // among the block's winners
-	isNext  bool           // they follow the ledger's leaf
+	won     int            // the winner's index among the job's claims
+	before  *record.Record // the ledger's newest record of that name, if it could be a release that they follow
+	place   int            // its position among the block's winners
+	isNext  bool           // they follow the ledger's newest record
 	isTaken bool           // the slot that they were sent for has a winner already
-	first   [1]int         // has room for the entries of nearly every contest
+	first   [1]int         // backs entries, so that a contest of one claim needs no allocation
 }
 
 // A subject is what the claims of a contest have in common, besides their name.
@@ -43,7 +44,7 @@ func (d *decidedRaces) place(slot record.Slot) *atomic.Pointer[record.Slot] {
 	return &d[int(binary.BigEndian.Uint16(slot.Name[:]))%len(d)]
 }
 
-// add takes a slot that has a winner.
+// add remembers that a slot has a winner.
 func (d *decidedRaces) add(slot record.Slot) {
 	if !d.has(slot) {
 		d.place(slot).Store(new(slot))
@@ -58,12 +59,13 @@ func (d *decidedRaces) has(slot record.Slot) bool {
 // nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
 // that checking signatures, which is most of the executor's work, is spread over all cores.
 func (ex *Executor) nominate(j *job) error {
-	contests, hasTies, err := ex.contests(j) // It reads the ledger, and so must not take a turn.
+	contests, hasTies, err := ex.contests(j) // This may wait for the disk, so it is done outside parallel.InTurn.
 	if err != nil {
 		return err
 	}
-	// The favourites are checked first. Where one fails, each pass checks eight times as many of its rivals as the last. With one at a time a
-	// race of forgeries would take a pass for each, and with all at once one forgery would have a whole race checked.
+	// The best-ranked claims are checked first. Where one is forged, each pass checks eight times as many of its rivals
+	// as the last. One at a time would take a pass for each forgery, and all at once would let one forgery have a whole
+	// race checked.
 	for from := 0; from < len(j.claims); from = 8*from + 1 {
 		ex.verify(j, contests, func(c *contest) []int { return c.entries[min(from, len(c.entries)):min(8*from+1, len(c.entries))] })
 	}
@@ -85,8 +87,9 @@ func (ex *Executor) nominate(j *job) error {
 	return nil
 }
 
-// contests groups a block's claims, and ranks each group by the lot. It leaves out the claims that are known to have
-// lost. How a name's claims are grouped depends on how far the ledger has come, so its groups tie for one place.
+// contests groups a block's claims by name, and ranks each group by the lot. It leaves out the claims that are known to
+// have lost. One name may have several groups, depending on how far the ledger has come. Operators must not differ for
+// that, so those groups tie for one place among the winners.
 func (ex *Executor) contests(j *job) (contests []*contest, hasTies bool, _ error) {
 	if k := ex.session.Ledger.Checkpoint(); k != nil { // In a backlog, several land while a job waits for a core.
 		j.ledgerAt = max(j.ledgerAt, k.Number)

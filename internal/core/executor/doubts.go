@@ -17,13 +17,13 @@ import (
 //
 // A peer that turns out to have lied is not believed again, and a claimant's lane pays for the round. See journal/own-share.md.
 
-// doubts are those of one job.
+// doubts is the state of one job's requests for proofs of shares.
 type doubts struct {
-	doubtful []int              // places among the job's envelopes, in order
-	asked    map[int]roster.Set // by place
+	doubtful []int              // the indexes of the job's envelopes that are in doubt, in order
+	asked    map[int]roster.Set // the peers that have been asked about each of those
 	askAgain time.Duration
 	awaited  [roster.MaxSeats]int // how many paths each peer has been asked for, and has not sent
-	replies  []reply              // that have yet to be tried
+	replies  []reply              // paths that have come, and have yet to be tried
 	without  roster.Set           // the liars whose columns were left out when the openings began
 
 	misdeals   int  // how many envelopes have turned out to be misdealt
@@ -32,8 +32,9 @@ type doubts struct {
 	releasedAt time.Duration
 }
 
-// needsLiars reports whether some envelopes have long had too few shares, although nine operators have sent theirs. They are then put in
-// doubt, so that the shares of a peer that has been caught count again, by their paths. It may have been mended since, while another has stopped.
+// needsLiars reports whether some envelopes have long had too few shares, although nine operators have sent theirs,
+// because the shares of peers that were caught lying are ignored. Such a peer may have been mended since, while another
+// has stopped. So those envelopes are put in doubt, and its shares count again if it proves them.
 func (ex *Executor) needsLiars(j *job) bool {
 	sess := ex.session
 	return j.short && ex.caught != 0 && len(ex.columns[j.height]) >= sess.Size.Quorum() && sess.Reached(j.releasedAt+sess.Patience)
@@ -52,7 +53,7 @@ type reply struct {
 // ahead of the shares of later blocks. So only firstPaths are asked for at once, and more for each envelope that really was misdealt.
 const firstPaths, pathsForAMisdeal = 32, 32
 
-// provenShareBytes is about what one takes in a message.
+// provenShareBytes is about the size of a share with its path, in a message.
 const provenShareBytes = 150
 
 // askForPaths asks for the path of each share that has come of the first envelopes in doubt. The rest wait, since those may show
@@ -66,7 +67,7 @@ func (ex *Executor) askForPaths(j *job) {
 		j.asked, j.askAgain = map[int]roster.Set{}, sess.Now+sess.Patience
 	}
 	most := min(firstPaths+pathsForAMisdeal*j.misdeals, wire.MaxPaths)
-	if j.doubtedAll { // No sample could settle the others.
+	if j.doubtedAll { // These lack shares, so exposing a liar by a sample would not open the rest.
 		most = wire.MaxPaths
 	}
 	for _, c := range ex.columns[j.height] {
@@ -88,7 +89,8 @@ func (ex *Executor) askForPaths(j *job) {
 	}
 }
 
-// WantPaths answers a peer's request, unless that peer has had its share of help.
+// WantPaths sends a peer the proofs of shares that it asks for, unless that peer has used up its share of this
+// operator's upload.
 func (ex *Executor) WantPaths(peer int, m *wire.WantPaths) {
 	if sess := ex.session; m.Epoch == sess.Epoch && sess.MayProve(peer) {
 		paths := ex.pathsFor(m)
@@ -96,7 +98,8 @@ func (ex *Executor) WantPaths(peer int, m *wire.WantPaths) {
 	}
 }
 
-// pathsFor proves only shares that this operator has already sent to all.
+// pathsFor returns the proofs that a request asks for. It covers only shares that this operator has already sent to
+// all, so it cannot leak a claim.
 func (ex *Executor) pathsFor(m *wire.WantPaths) *wire.Paths {
 	paths := &wire.Paths{Epoch: m.Epoch, Height: m.Height}
 	at := slices.IndexFunc(ex.sent, func(s released) bool { return s.Height == m.Height })
@@ -112,7 +115,7 @@ func (ex *Executor) pathsFor(m *wire.WantPaths) *wire.Paths {
 	return paths
 }
 
-// Paths takes a peer's reply.
+// Paths takes a peer's proofs of its shares, if this operator has asked for them.
 func (ex *Executor) Paths(from int, m *wire.Paths) {
 	if j := ex.jobAt(m.Height); m.Epoch == ex.session.Epoch && j != nil && len(m.Shares) > 0 && len(m.Shares) <= j.awaited[from] {
 		j.awaited[from] -= len(m.Shares)

@@ -20,12 +20,12 @@ type names struct {
 	newest      world.Table[record.NameHash, *winner]
 	fetched     world.Table[record.NameHash, fetched]
 	lists       map[listKey]*list
-	uncertified []listKey // that this operator has endorsed, from the oldest that has no certificate
+	uncertified []listKey // the lists that this operator has endorsed, from the oldest that has no certificate
 }
 
 type winner struct {
 	*record.Record
-	leaf   cert.Leaf // of the record, which has usually left the processor's cache when that is needed
+	leaf   cert.Leaf // a copy, since the record has usually left the processor's cache when this is needed
 	before *winner   // the version before, unless that has been forgotten
 	goesIn uint64    // the checkpoint that has it, or will
 	list   *Winners
@@ -41,10 +41,11 @@ type listKey struct{ height, round uint64 }
 // A list has the endorsements of some Winners. Peers that are quicker may endorse those before this operator has drawn the block.
 type list struct {
 	ballot.Box
-	drawn *Winners // or nil
+	drawn *Winners // nil until this operator has drawn the list
 }
 
-// Winners are up to 256 of one block's. They are safe for concurrent use.
+// Winners is a list of up to 256 records that have won their slots in one block. One certificate covers the whole list.
+// It is safe for concurrent use.
 type Winners struct {
 	Slots   []record.Slot
 	records []*record.Record
@@ -58,7 +59,7 @@ func (l *Winners) Record(index int) *record.Record { return l.records[index] }
 // IsCertified reports whether nine have endorsed the list.
 func (l *Winners) IsCertified() bool { return l.quorum.Load() != nil }
 
-// Certificate is for a list that IsCertified.
+// Certificate returns the winner at an index with its certificate. The list must be certified.
 func (l *Winners) Certificate(index int) *cert.Certified {
 	q := *l.quorum.Load()
 	q.Place = l.hashed.Place(index)
@@ -71,7 +72,7 @@ const voteBytes = 1024
 // A Verdict says what has become of a due item.
 type Verdict struct {
 	Item record.Digest // the update's digest, or the envelope's identity
-	Via  lanes.Item    // where it was
+	Via  lanes.Item    // its place in a bundle
 	Slot record.Slot   // zero if the envelope was void
 	// Err is nil if the slot is now settled, whether for this item's record or for another. Otherwise it says why the record
 	// could not win.
@@ -102,11 +103,11 @@ func (ex *Executor) Settled(slot record.Slot) bool {
 // IsFrozen reports whether a rescue has frozen a record, whether or not its slot has been settled since.
 func (ex *Executor) IsFrozen(r *record.Record) bool { return ex.Frozen.Since(r) != 0 }
 
-// bars is IsFrozen for the executor's own verdicts. It counts each thaw token that the log has released, since those must not depend on how
-// far the ledger has come.
+// bars reports whether a frozen record may not win. Unlike IsFrozen, it also counts the thaw tokens that are executed
+// and not yet in the ledger. The executor's verdicts must not depend on how far each operator's ledger has come.
 func (ex *Executor) bars(r *record.Record) bool { return ex.Frozen.After(ex.Newest).Since(r) != 0 }
 
-// Recent returns the newest record of a name, unless that must be read from the ledger.
+// Recent returns the newest record of a name if the executor has it in memory, and otherwise nil.
 func (ex *Executor) Recent(name record.NameHash) *record.Record {
 	if w := ex.newest.Get(name); w != nil {
 		return w.Record
@@ -128,7 +129,7 @@ type drawing struct {
 	begun   bool
 	updates []lanes.Item
 	winners []*winner
-	// How many of those have been endorsed, and how many of the job's claims have had their verdicts.
+	// endorsed counts the winners that have been endorsed, and judged the claims that have had their verdicts.
 	endorsed, judged int
 	notLost          int // how many of its claims have won, or were invalid
 }
@@ -186,7 +187,8 @@ func (ex *Executor) prove(j *job) {
 	ex.signer.ProveDraw(j.height, bundles, world.Take(&j.bases))
 }
 
-// drawUpdates takes the lowest versions first.
+// drawUpdates gives slots to a block's updates. It takes the lowest versions first, so that several versions of one
+// name can win in one block.
 func (ex *Executor) drawUpdates(j *job) {
 	for _, d := range j.due {
 		if len(d.Updates) == 0 {
@@ -216,8 +218,9 @@ func (ex *Executor) movesClaims() bool {
 
 func (ex *Executor) follows(r *record.Record) bool { return isNext(r, ex.Newest(r.Slot().Name)) }
 
-// isStillNext spares the core a walk of the ledger's tree. A rival that has won since the candidate was looked up is among the newest,
-// unless its checkpoint has been forgotten.
+// isStillNext reports whether a candidate surely still follows its name's newest record, without a slow lookup in the
+// ledger's tree. If a rival had won since the candidate was looked up, it would be in ex.newest, unless its checkpoint
+// has been forgotten since.
 func (ex *Executor) isStillNext(j *job, c candidate) bool {
 	return c.isNext && j.ledgerAt >= ex.forgotten && ex.newest.Get(c.leaf.Slot.Name) == nil
 }
@@ -246,7 +249,7 @@ func (ex *Executor) place(j *job, c candidate) *winner {
 	return nil
 }
 
-// newestRecord returns that of a candidate's name, which has been claimed before.
+// newestRecord returns the newest record of a candidate's name, which must have been claimed before.
 func (ex *Executor) newestRecord(c candidate) *record.Record {
 	name := c.leaf.Slot.Name
 	before := cmp.Or(ex.Recent(name), c.before)
@@ -284,7 +287,8 @@ func (ex *Executor) verdict(via lanes.Item, r *record.Record, forged error) Verd
 	return v
 }
 
-// endorse stores a block's winners, and says one entry for each list of them. Only its last list may be short.
+// endorse stores a block's winners, cuts them into lists, and has the signer endorse each list. Every list but the
+// block's last is full.
 func (ex *Executor) endorse(j *job) {
 	height := j.height
 	key := listKey{height, j.firstRound + uint64(j.endorsed/cert.MaxWinners)}
@@ -356,7 +360,8 @@ func (ex *Executor) Certificate(slot record.Slot) *cert.Certified {
 	return found.list.Certificate(found.index)
 }
 
-// isCertified allows for a winner that is in no list yet, as happens between the turns of a large block.
+// isCertified reports whether the winner's list has nine endorsements. Between the turns of a large block, a winner may
+// be in no list yet.
 func (w *winner) isCertified() bool { return w.list != nil && w.list.IsCertified() }
 
 // Certificates returns all that the executor has for records which are not in the ledger, in no order.

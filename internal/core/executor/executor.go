@@ -41,7 +41,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// An Executor is one operator's, for one session.
+// An Executor turns one operator's decided blocks into winners and checkpoints, during one session.
 type Executor struct {
 	// Verdicts gathers what has become of each due item, and Landed the checkpoints that are certified and in the ledger. The node takes
 	// both away.
@@ -51,11 +51,13 @@ type Executor struct {
 	Listed, Certified []*Winners
 	// Misdealt gathers the envelopes whose claimants have cost the operators a round of proofs. The node takes them away too.
 	Misdealt []lanes.Item
-	// Entered gathers the bundles of which more envelopes have begun to wait for a draw, for the node likewise.
+	// Entered gathers the bundles that have had more envelopes enter a draw. The node takes them away too.
 	Entered []*lanes.Bundle
-	// Losers gathers the lists of losses as they are drawn, and Vouched those in which more have been proven, for the node likewise.
+	// Losers gathers the lists of losing claims as they are drawn, and Vouched those lists for which more claims have
+	// nine vouchers. The node takes both away.
 	Losers, Vouched []*Losses
-	// Frozen is what rescues have frozen. No sealed claim wins such a slot. An update is due there only if nine have seen its certificate.
+	// Frozen holds the records that rescues of older releases have frozen. No sealed claim of such a record wins, and
+	// an update becomes due only if nine have seen its certificate.
 	Frozen frozen.Set
 
 	session *world.Session
@@ -66,12 +68,14 @@ type Executor struct {
 	epoch      epoch.Epoch // as of the last block of this epoch that has been applied
 	endedAt    time.Duration
 	ticked     uint64 // the last checkpoint whose end this operator has asked for
-	stateBytes int    // of the last state that was encoded, so that the next need not grow into its buffer
+	stateBytes int    // the length of the last encoded state, which sizes the next one's buffer
 	behind     int    // items that are due, and not yet under a certified checkpoint
 
-	jobs  []*job // that have yet to be drawn, oldest first
-	drawn uint64 // the height of the last that has been
-	// What is held of each peer's for later blocks. The executor cannot go on without shares, so endorsements may not take their room.
+	jobs  []*job // the blocks that have yet to be drawn, oldest first
+	drawn uint64 // the height of the last block that has been drawn
+	// ahead and votesAhead count the bytes of each peer's shares, and of its endorsements, that are held for later
+	// blocks. They are bounded apart, since the executor cannot go on without shares and endorsements must not take
+	// their room.
 	ahead, votesAhead [roster.MaxSeats]int
 
 	bills bills.Sheet // as of the last block that has been drawn
@@ -85,7 +89,7 @@ type Executor struct {
 	files
 }
 
-// A job is a block in which something is due, or that ends a checkpoint.
+// A job is the work on one block in which some write is due, or that ends a checkpoint.
 type job struct {
 	height uint64
 	block  record.Digest
@@ -93,11 +97,11 @@ type job struct {
 	listedIn uint64
 	due      []due
 	items    int
-	weight   int // what they count as, towards Behind
+	weight   int // how much its items count towards the limit Behind
 	ends     *filing
 	timed    bool // the log has had a clock, so this is no block of protocol 3
 
-	ranks  []record.Digest // of its claims, as far as nominate has needed them
+	ranks  []record.Digest // its claims' ranks in the draw, as far as nominate has needed them
 	waited bool            // it ends a window
 
 	opening
@@ -109,7 +113,8 @@ type due struct {
 	items wire.Selection
 }
 
-// weight counts a bundle, when the first of its items are due, as all that it has paid for. A peer that lacks it must fetch it whole.
+// weight returns how much some due items count towards the limit Behind. A bundle's first due items count as the whole
+// bundle, since a peer that lacks it must fetch all of it.
 func (d due) weight() int {
 	if d.Bundle.Bundle == nil || d.Due != d.items {
 		return d.items.Len()
@@ -121,7 +126,7 @@ func (d due) weight() int {
 func New(sess *world.Session, s *signer.Signer, opener *seal.Opener, state *State) *Executor {
 	state.resumeAllowances(sess)
 	sess.Budget = budget.New(sess.Roster.Rules, sess.Self, state.takeDebts())
-	if state.Ended == state.Epoch.Number { // The last epoch could not do this, since not every operator knew the next roster then.
+	if state.Ended == state.Epoch.Number { // The last epoch could not set the gate's phase, since not every operator knew the next roster then.
 		state.turnGate(sess.Roster)
 	}
 	return &Executor{
@@ -145,13 +150,14 @@ func (ex *Executor) Recall(bundles *lanes.Lanes) {
 // Phase says what becomes of claims, as of the last block that has been applied.
 func (ex *Executor) Phase() Phase { return ex.state.Gate.Phase }
 
-// Allowance returns how many claims a seat's lane can pay for, as of the same.
+// Allowance returns how many claims a seat's lane can pay for, as of the last block that has been applied.
 func (ex *Executor) Allowance(seat int) int { return ex.state.Gate.Allowance(seat, ex.session.Roster) }
 
 // Burst returns the most that an allowance can hold in the present phase.
 func (ex *Executor) Burst() int { return ex.state.Gate.burst(ex.session.Roster) }
 
-// Filled returns when the allowances last were, or 0. That is the agreed time in seconds, plus any for which it has stood still.
+// Filled returns when the allowances were last refilled, or 0. That is the agreed time in seconds, plus any for which
+// it has stood still.
 func (ex *Executor) Filled() uint64 { return ex.state.Gate.filled }
 
 // Epoch returns how the epoch stands in the log, and how many checkpoints the log has ended.
@@ -178,7 +184,7 @@ func (ex *Executor) Finished() uint64 {
 		ex.uncertified = ex.uncertified[1:]
 	}
 	finished := ex.state.Log.Height
-	if ex.InWindow() { // The allowances bound what a window takes in, and it must not wait for the last one to be opened.
+	if ex.InWindow() { // A window must not wait for the last one to be opened. The allowances already bound what it takes in.
 		return finished
 	}
 	if len(ex.uncertified) > 0 {
@@ -186,7 +192,8 @@ func (ex *Executor) Finished() uint64 {
 	} else if len(ex.jobs) > 0 {
 		finished = ex.jobs[0].height - 1
 	}
-	// Claims that lose have nothing to endorse, so only checkpoints show that an operator is behind with those.
+	// A block in which every claim loses has nothing to endorse, so only late checkpoints show that an operator is
+	// behind with it.
 	if spare := ex.session.Kept / 2; len(ex.filings) > spare {
 		finished = min(finished, ex.filings[spare].height)
 	}
@@ -233,9 +240,10 @@ func (ex *Executor) Apply(b *wire.Block, bundles Bundles) {
 	}
 }
 
-// Resting reports whether nothing waits for a checkpoint. Whatever is due has a tally until a checkpoint has it. The first
-// checkpoints after a request to rejoin or an epoch's start are not slowed either, since a life or a roster is taken up only by those.
-// Nor are those of a window, or those that could bring the opening time.
+// Resting reports whether the shard is idle, so that checkpoints may be further apart. It is not while any tally is
+// open, since a due write keeps its tally until a checkpoint has it. Nor is it soon after a request to rejoin or the
+// start of an epoch, since those need checkpoints to take effect, nor during a window, nor just before the opening
+// time.
 func (ex *Executor) Resting() bool {
 	untilOpening := time.Duration(min(ex.session.Roster.Rules.OpensAt-int64(ex.state.Clocks.Time/1000), secondsInADay)) * time.Second
 	if ex.Phase() != Open && (ex.Phase() != Closed || untilOpening <= 2*ex.session.RestAfter) {
@@ -247,8 +255,8 @@ func (ex *Executor) Resting() bool {
 // Clocks returns the agreed time, and each seat's clock, as of the last block that has been applied.
 func (ex *Executor) Clocks() Clocks { return ex.state.Clocks }
 
-// NextTick returns the number of the next checkpoint, once, when it is time to ask for its end. Otherwise it returns 0. It waits
-// while the ledger is far behind, so that checkpoints cannot pile up.
+// NextTick returns the number of the next checkpoint when it is time for this operator to ask for that, and only once.
+// Otherwise it returns 0. It waits while the ledger is far behind, so that checkpoints cannot pile up.
 func (ex *Executor) NextTick() uint64 {
 	sess, next, at := ex.session, ex.state.Ended+1, ex.endedAt+ex.session.TickAfter
 	if ex.Resting() {
@@ -261,18 +269,19 @@ func (ex *Executor) NextTick() uint64 {
 	return next
 }
 
-// Overdue reports whether the log has long been unable to end another checkpoint, because the ledger is so far behind it. Nothing
-// lapses or is forgotten meanwhile, so the log must stop. The checkpoints that it has ended can be certified without it.
+// Overdue reports whether the log must be held, because the ledger has long been too far behind for another checkpoint
+// to end. Only checkpoints let tallies and bundles be forgotten, so memory would grow if the log went on. The
+// checkpoints that have ended can be certified without it.
 func (ex *Executor) Overdue() bool {
 	sess := ex.session
 	return ex.state.Ended >= ex.certified+uint64(sess.Kept) && sess.Reached(ex.endedAt+sess.Places)
 }
 
-// drawnAtOnce is the number of items after which a turn draws no more blocks. With their verdicts they take about a millisecond,
-// for which a vote waits.
+// drawnAtOnce bounds the items that one turn of the loop draws. With their verdicts they take about a millisecond, and
+// votes wait meanwhile.
 const drawnAtOnce = 512
 
-// Tick takes each block as far as it can go.
+// Tick opens, draws and files the decided blocks, as far as their bundles and shares have come.
 func (ex *Executor) Tick() {
 	for _, j := range ex.jobs {
 		ex.open(j)
@@ -298,8 +307,8 @@ func (ex *Executor) Vote(v ballot.Vote) {
 	}
 }
 
-// hasRoom reports whether there is room for more of a peer's shares for blocks that have yet to be drawn. If
-// there is not, this operator is far behind, and will have the peer say it again.
+// hasRoom reports whether more of a peer's shares may be held for blocks that have yet to be drawn. If not, this
+// operator is far behind, and asks that peer for a retransmission.
 func (ex *Executor) hasRoom(peer int) bool {
 	if ex.ahead[peer] > ex.session.AheadBytes && peer != ex.session.Self {
 		ex.session.Missed = ex.session.Missed.With(peer)

@@ -20,21 +20,21 @@ import (
 // works it out and signs it, and nine signatures are its certificate.
 type files struct {
 	certified uint64    // the number of the ledger's checkpoint
-	landed    []*filing // whose winners are still among the newest, oldest first
-	forgotten uint64    // the last checkpoint of whose winners any are not
-	gathered  filing    // what has been drawn since the last end
+	landed    []*filing // the checkpoints in the ledger whose winners are still in names.newest, oldest first
+	forgotten uint64    // the last checkpoint whose winners have begun to leave names.newest
+	gathered  filing    // what has been drawn since the last checkpoint ended
 	filings   []*filing
 	ballots   map[uint64]*ballot.Box
-	signed    map[uint64]cert.Entry     // by this operator, in this session or before a restart
-	shown     *cert.CertifiedCheckpoint // the next, if a peer has shown its certificate
+	signed    map[uint64]cert.Entry     // the checkpoints that this operator has signed, in this session or before a restart
+	shown     *cert.CertifiedCheckpoint // the next checkpoint, if a peer has shown its certificate
 }
 
 // A filing is one checkpoint on its way to the ledger.
 type filing struct {
 	number  uint64
 	height  uint64 // of the block that ended it
-	roster  uint64 // that is in force after it
-	time    uint64 // that is agreed for it
+	roster  uint64 // the roster that is in force after it
+	time    uint64 // its agreed time
 	elapsed uint64 // the time by which budgets fill
 	waiting bool   // some claims wait for a later draw
 	state   []byte // It lacks the bills and the debts until the checkpoint is prepared.
@@ -46,15 +46,15 @@ type filing struct {
 	busy    bool
 	records []*record.Record // of the winners, by slot
 	update  *ledger.Update
-	frame   uint64 // that holds the state
+	frame   uint64 // the frame of the write-ahead log that holds the state
 }
 
 // A Landing is a checkpoint that is certified, and in the ledger.
 type Landing struct {
 	Snapshot *wire.Snapshot
 	State    *State
-	Slots    []record.Slot // that it adds
-	Frame    uint64        // that holds the state
+	Slots    []record.Slot // the slots that it adds
+	Frame    uint64        // the frame of the write-ahead log that holds its state
 }
 
 func (ex *Executor) gather(j *job, winners []*winner) {
@@ -83,7 +83,8 @@ func (ex *Executor) countCheckpoint(v ballot.Vote) {
 	}
 }
 
-// Shown takes a verified checkpoint from a peer. Liars may have completed its certificate for that peer alone.
+// Shown takes a verified checkpoint from a peer, in place of nine signatures. This operator may never get nine itself,
+// since liars may have sent theirs to that peer alone.
 func (ex *Executor) Shown(k *cert.CertifiedCheckpoint) {
 	if k.Number == ex.certified+1 {
 		ex.shown = k
@@ -124,8 +125,9 @@ func (ex *Executor) prepare(next *filing) {
 		}
 		return err
 	}, func() {
-		// A damaged machine, or another release, may have made something else of the same blocks, or a retired key may have decided others.
-		// A second signature could give one number two certificates. So the checkpoint stays busy, until the operator resumes from a peer's.
+		// The operator has signed another checkpoint of this number, as it may have on a damaged machine, under another
+		// release, or misled by a retired key. A second signature could give one number two certificates. So it signs
+		// nothing, and is stuck here until it resumes from a peer's checkpoint.
 		if before, again := ex.signed[next.number]; again && before != next.update.Checkpoint.Entry() {
 			sess.Log.Error("this operator has signed another checkpoint of this number, and waits for the certified one", "checkpoint", next.number)
 			return
@@ -183,7 +185,8 @@ func (ex *Executor) commit(next *filing, certificate *cert.Quorum) {
 	})
 }
 
-// land forgets what the ledger now has, but for the winners.
+// land forgets what the executor held for a checkpoint that is now in the ledger. Its winners stay a while: see
+// forgetLanded.
 func (ex *Executor) land(done *filing) {
 	ex.filings[0], ex.filings, ex.shown = nil, ex.filings[1:], nil
 	ex.certified, ex.behind = done.number, ex.behind-done.items
@@ -213,13 +216,15 @@ func (ex *Executor) land(done *filing) {
 // isUnfiled reports whether there is a winner, and the ledger lacks it.
 func (ex *Executor) isUnfiled(w *winner) bool { return w != nil && w.goesIn > ex.certified }
 
-// forgottenAtOnce is how many winners a turn forgets. All of a checkpoint's would keep a vote waiting for 10 ms.
+// forgottenAtOnce bounds the winners that one turn of the loop forgets. Forgetting a whole checkpoint's would keep a
+// vote waiting for 10 ms.
 const forgottenAtOnce = 2048
 
-// forgetLanded takes some winners that have landed out of the newest.
+// forgetLanded drops from memory some of the winners that are now in the ledger.
 //
-// A block that was opened before they landed would then have each of its claims looked up in the ledger again, in the core's turns. That
-// happens in a backlog, and would make it worse. So a few checkpoints are kept for such blocks.
+// It keeps a few checkpoints' worth for blocks that were opened before those reached the ledger. Each claim of such a
+// block would otherwise have to be looked up in the ledger again, on the loop. That happens in a backlog, and would
+// make it worse.
 func (ex *Executor) forgetLanded() {
 	if len(ex.landed) == 0 {
 		return

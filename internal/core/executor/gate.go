@@ -19,7 +19,7 @@ const (
 	Closed
 	// Drawing has the due envelopes wait, sealed, for the end of a window. The epoch cannot close meanwhile, since they would be paid for and lost.
 	Drawing
-	// Paused is between two windows, or in one that is adjourned, while the epoch closes. Receipts for envelopes are ignored.
+	// Paused is the time between two windows while the epoch closes. Receipts for envelopes are ignored.
 	Paused
 )
 
@@ -29,16 +29,16 @@ func (p Phase) String() string { return [...]string{"open", "closed", "drawing",
 // Under a roster with no such rules nothing has a price, and the gate stays as its zero value.
 type Gate struct {
 	Phase   Phase
-	Began   uint64 // the checkpoint at which the window did, or last began again
+	Began   uint64 // the checkpoint at which the window began, moved on if it is extended
 	Waiting []Due  // empty unless the window is open or adjourned
 
 	// owed is how far each lane's allowance is from full, in claims times the seconds of a day, so that it fills by whole numbers.
 	owed   [roster.MaxSeats]uint64
-	filled uint64 // when they last did, by Clocks.elapsed
+	filled uint64 // when the allowances were last refilled, by Clocks.elapsed
 
 	absences
 
-	holders map[wire.BundleKey]roster.Set // of what is waiting
+	holders map[wire.BundleKey]roster.Set // the operators that have stored each waiting bundle
 }
 
 const (
@@ -62,7 +62,8 @@ func (g *Gate) code(c *codec.Codec) {
 	g.absences.code(c)
 }
 
-// used reports whether the gate holds anything that a restart must find. It can before any report has had a clock.
+// used reports whether the gate differs from its zero value, and so must be encoded in the state. It may do so even
+// before any report has had a clock.
 func (g *Gate) used() bool {
 	return g.Phase != Open || g.owed != [roster.MaxSeats]uint64{} || g.absences != absences{}
 }
@@ -86,7 +87,8 @@ func (g *Gate) burst(current *roster.Roster) int {
 	return min(current.Rules.ClaimsBurst, MostWaiting/int(current.Size()))
 }
 
-// fill adds to each allowance what the time since it last did has earned. The time may go back, and is 0 until it is known.
+// fill refills each allowance for the time that has passed since the last call. The time may go back, and is 0 until it
+// is known.
 func (g *Gate) fill(now uint64, rules roster.Opening) {
 	if !rules.Rationed() {
 		g.owed, g.filled = [roster.MaxSeats]uint64{}, 0
@@ -102,14 +104,15 @@ func (g *Gate) fill(now uint64, rules roster.Opening) {
 	g.filled = now
 }
 
-// hear notes the tick of a decided report, for as long as a window may have to ask who is away.
+// hear records each seat's last tick, by which a window tells which seats are away.
 func (g *Gate) hear(r *wire.Report) {
 	if r.Tick != 0 && g.Phase != Open {
 		g.ticked[r.Seat()] = r.Tick
 	}
 }
 
-// pass takes a receipt through the gate to its tally. A bundle is paid for when the first of its items would be due. If it cannot be, none ever is.
+// pass counts a receipt in its bundle's tally, if the gate's phase lets it. A lane pays for a priced bundle when the
+// first of its items would be due. If it cannot pay, no item of that bundle is ever due.
 func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most int) (_ Due, some bool) {
 	g, key := &s.Gate, r.Bundle
 	if key.Price == 0 {
@@ -137,7 +140,8 @@ func (s *State) pass(voter int, r *wire.Receipt, current *roster.Roster, most in
 	return d, true
 }
 
-// turnGate sets the phase that follows a checkpoint. If a window ends there, it returns what has waited for that.
+// turnGate sets the phase that follows a checkpoint. If a window ends there, it returns the envelopes that have waited
+// for the draw.
 func (s *State) turnGate(current *roster.Roster) (waited []Due) {
 	g, rules, now := &s.Gate, current.Rules.Opening, int64(s.Clocks.Time/1000)
 	if g.adjourned() {
@@ -171,8 +175,8 @@ func (s *State) beginWindow() { s.Gate.Phase, s.Gate.Began, s.Epoch.Held = Drawi
 // InWindow reports whether claims are being gathered for a draw, as of the last block that has been applied.
 func (ex *Executor) InWindow() bool { return ex.Phase() == Drawing || ex.state.Gate.adjourned() }
 
-// A change of roster is taken while a window has this many checkpoints left. The least is what it takes to be certified and reported, and the
-// span covers the time after which a seat bundles it again.
+// A change of roster is taken only while a window has this many checkpoints left. The least is the time that a change
+// takes to be certified and reported. The span is long enough for a seat to bundle the change again within it.
 const leastLeftForChange, mostLeftForChange = 3, 5
 
 // PutsOffChanges reports whether a change of roster is to wait until the window is nearly over. No lookup or update is answered from when one

@@ -8,7 +8,7 @@ import (
 // An update has its name looked up about ten times on its way through the core, and in a large ledger each of those would miss the
 // processor's caches, or wait for the disk. So the name's leaf is fetched once, beside the core, and remembered until the update has landed.
 
-// A fetched is what the ledger has for a name.
+// A fetched is a name's leaf in the ledger, kept in memory.
 type fetched struct {
 	version uint64
 	digest  record.Digest
@@ -16,13 +16,14 @@ type fetched struct {
 }
 
 const (
-	// fetchedLife is for how many checkpoints a leaf is remembered. An update lands with the first or the second.
+	// fetchedLife is for how many checkpoints a leaf is kept in memory. An update reaches the ledger within that many.
 	fetchedLife = 2
 	// mostFetched bounds the leaves while no checkpoint lands. They then take some 30 MB.
 	mostFetched = 1 << 18
 )
 
-// Prefetch makes Newest and Stored quick for these records' names, and then calls a function in a turn.
+// Prefetch reads these records' names from the ledger in the background, so that Newest and Stored are quick for them.
+// It then calls then on the loop.
 func (ex *Executor) Prefetch(records []*record.Record, then func()) {
 	var leaves []cert.Leaf
 	at := ex.certified
@@ -31,7 +32,8 @@ func (ex *Executor) Prefetch(records []*record.Record, then func()) {
 		return nil
 	}, func() {
 		ex.Warm(len(records), func(i int) record.NameHash { return records[i].Slot().Name })
-		// If a later checkpoint has been forgotten meanwhile, a leaf may be from before it, and nothing would bring that up to date.
+		// If a later checkpoint's winners have been forgotten meanwhile, a leaf that was read may be stale, and nothing
+		// would correct it. So none is kept.
 		for i := 0; i < len(records) && ex.forgotten <= at && ex.fetched.Len() < mostFetched; i++ {
 			ex.fetched.Set(records[i].Slot().Name, fetched{leaves[i].Slot.Version, leaves[i].Digest, at})
 		}
@@ -39,7 +41,8 @@ func (ex *Executor) Prefetch(records []*record.Record, then func()) {
 	})
 }
 
-// leavesOf returns what the ledger has for the name of each record. That of a nil record means nothing. It is safe for concurrent use.
+// leavesOf returns the ledger's leaf for the name of each record. The result for a nil record is meaningless. It is
+// safe for concurrent use.
 func (ex *Executor) leavesOf(records []*record.Record) []cert.Leaf {
 	names := make([]record.NameHash, len(records))
 	for i, r := range records {
@@ -62,7 +65,7 @@ func (ex *Executor) Stored(name record.NameHash) cert.Leaf {
 	return ex.fetchedLeaf(name)
 }
 
-// fetchedLeaf is Stored for a name of which no winner that has landed is among the newest.
+// fetchedLeaf is Stored for a name that has no winner in memory which has already reached the ledger.
 func (ex *Executor) fetchedLeaf(name record.NameHash) cert.Leaf {
 	switch leaf, ok := ex.fetched.Lookup(name); {
 	case !ok:
@@ -74,13 +77,15 @@ func (ex *Executor) fetchedLeaf(name record.NameHash) cert.Leaf {
 	}
 }
 
-// Warm makes Newest and Stored quicker, for a moment, for name(0) to name(n-1).
+// Warm prefetches the table entries of name(0) to name(n-1), so that calls of Newest and Stored which follow at once
+// are quick.
 func (ex *Executor) Warm(n int, name func(i int) record.NameHash) {
 	ex.newest.Warm(n, name)
 	ex.fetched.Warm(n, name)
 }
 
-// refresh takes a leaf of a checkpoint that is being forgotten. Those of one name must come in the order in which they won.
+// refresh updates a leaf that is kept in memory, with a winner that is about to be forgotten. The winners of one name
+// must come in the order in which they won.
 func (ex *Executor) refresh(landed cert.Leaf) {
 	if leaf, ok := ex.fetched.Lookup(landed.Slot.Name); ok {
 		ex.fetched.Set(landed.Slot.Name, fetched{landed.Slot.Version, landed.Digest, leaf.at})

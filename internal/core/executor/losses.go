@@ -11,16 +11,18 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// losses holds the operators' word on the names that claims have lost. It spares each loser a lookup, and a loser for
-// whom it is missing makes one. So none of it is stored, and operators need not agree on it.
+// losses holds the operators' signed word that the record to which a claim has lost is its name's newest. That spares
+// the loser a lookup. A loser who does not get it simply makes one, so none of it is stored, and operators need not
+// agree on it.
 type losses struct {
 	lossLists map[listKey]*Losses
 	// lossesAhead counts each seat's entries for blocks that had yet to be drawn, since the last checkpoint.
 	lossesAhead [roster.MaxSeats]int
 }
 
-// Losses are up to 32 of one block's losers. Peers that are quicker may vouch before this operator has drawn it.
-// Once it has, the exported field and methods are safe for concurrent use.
+// Losses is a list of up to 32 losing claims of one block, with the operators that vouch for it. Quicker peers may
+// vouch before this operator has drawn the block. Once it has, the exported field and methods are safe for concurrent
+// use.
 type Losses struct {
 	Envelopes []record.Digest
 	key       listKey
@@ -30,7 +32,7 @@ type Losses struct {
 	since  uint64 // the checkpoint at which it was first heard of
 	voters roster.Set
 	vouching
-	shown atomic.Pointer[vouching] // a copy of that, or nil until the operator has vouched
+	shown atomic.Pointer[vouching] // a copy for other goroutines, or nil until this operator has vouched
 }
 
 // A vouching is what the operators have said of a list of losses.
@@ -45,9 +47,11 @@ type vouching struct {
 	quorum int
 }
 
-// vouchForLosses lists the claims of a block that has just been drawn, if their names have other records.
+// vouchForLosses lists the claims of a block that has just been drawn whose names have gone to other records, and has
+// this operator vouch for those.
 func (ex *Executor) vouchForLosses(j *job) {
-	// A draw's losers would be hundreds of thousands at once, and have waited for much longer than a lookup takes.
+	// The losers of a draw's window get no list. They would be hundreds of thousands at once, and have already waited
+	// for much longer than a lookup takes.
 	if j.waited {
 		return
 	}
@@ -74,7 +78,7 @@ func (ex *Executor) vouchForLosses(j *job) {
 	}
 }
 
-// vouch says this operator's entry for each of some lists.
+// vouch has the signer sign this operator's entry for each of some lists of losses.
 func (ex *Executor) vouch(lists []*Losses) {
 	sess, known, words := ex.session, ex.certified, make([]vouching, len(lists))
 	sess.Background(func() error {
@@ -132,7 +136,8 @@ func (l *Losses) isProven() bool {
 	return len(l.Envelopes) > 0 && uint64(l.proven) == 1<<len(l.Envelopes)-1
 }
 
-// vouched returns a bit for each envelope that a vote vouches for, and for each place beyond those.
+// vouched returns a bit for each envelope of the list that a vote vouches for. The bits beyond the list's end are set
+// too.
 func (v *vouching) vouched(vote *cert.Signed) uint32 {
 	if vote.Digest != v.own.Digest {
 		return 0

@@ -21,12 +21,13 @@ import (
 type shares struct {
 	columns map[uint64][]column // by the height of their block
 	sent    []released          // oldest first
-	caught  roster.Set          // the peers that have sent a false share
-	// caughtSoFar is the same, for the background. In a backlog many jobs wait for a core with a column that is meanwhile found to be false.
+	caught  roster.Set          // the peers that have been caught sending a false share
+	// caughtSoFar is a copy of caught that background work may read. In a backlog many jobs wait for a core, and their
+	// columns may be found false meanwhile.
 	caughtSoFar atomic.Uint32
 }
 
-// released is this operator's column for one block, with the envelopes that it is of.
+// released holds the shares that this operator has sent for one block, with the envelopes that they belong to.
 type released struct {
 	*wire.Shares
 	envelopes []seal.Envelope
@@ -43,24 +44,25 @@ func (c column) size() int { return 64 + len(c.shares) }
 
 func (c column) share(envelope int) seal.Share { return seal.Share(c.shares[envelope*seal.ShareSize:]) }
 
-// An opening is how far a job has got with its envelopes. While its stage is working, only the background may touch the rest.
+// An opening is how far a job has got with decrypting its envelopes. While its stage is working, only the background
+// may touch its other fields.
 type opening struct {
 	stage      stage
 	held       int    // how many of the job's bundles are known to have come
-	tried      int    // how many of the block's columns have been offered
-	unsealedAt uint64 // the checkpoint that had landed when that was last done
+	tried      int    // how many of the block's columns have been tried
+	unsealedAt uint64 // the ledger's checkpoint at the last try
 
-	doubts // which only the loop touches
+	doubts // touched only by the loop
 
 	envelopes  []lanes.Item // The next three lists are in the same order.
 	openings   []seal.Opening
 	claims     []*record.Record // nil for one that is void
 	dockets    []docket
 	candidates []candidate
-	ledgerAt   uint64 // a checkpoint that the ledger had reached before they were looked up
-	bases      []byte // of the envelopes, until they are in the log
+	ledgerAt   uint64 // a checkpoint that the ledger had reached before the candidates' names were looked up
+	bases      []byte // the shares that opened each envelope, until they are in the write-ahead log
 	lot        cert.Lot
-	firstRound uint64 // of its lists of winners, which states the lot
+	firstRound uint64 // the round of its first list of winners, which encodes the lot
 }
 
 type stage uint8
@@ -74,13 +76,13 @@ const (
 
 // A candidate is the well-signed claim that ranks first among those that follow the same record.
 type candidate struct {
-	*winner                // that it would be
+	*winner                // what it becomes if it wins
 	before  *record.Record // the ledger's newest of that name, when the claim was opened
 	entry   int            // its index among the job's envelopes
-	isNext  bool           // it followed the ledger's leaf then
+	isNext  bool           // it followed the ledger's newest record when the claim was opened
 }
 
-// Shares takes a peer's column.
+// Shares takes a peer's shares of the envelopes of one block.
 func (ex *Executor) Shares(from int, m *wire.Shares) {
 	c := column{from, m.Column}
 	sameSeat := func(other column) bool { return other.seat == from }
@@ -92,8 +94,9 @@ func (ex *Executor) Shares(from int, m *wire.Shares) {
 	}
 }
 
-// isDue reports whether a column could be one that a decided block needs. Those always have room, since they are smaller than the
-// envelopes, which must be held anyway. What is held for later blocks is not freed until the earlier have been drawn.
+// isDue reports whether a peer's shares could be those of a decided block that is waiting for them. Such shares are
+// always taken, since they are smaller than the envelopes, which are held anyway. Refusing them could stall the
+// executor for good: the room that later blocks' shares take is freed only after the earlier blocks are drawn.
 func (ex *Executor) isDue(m *wire.Shares) bool {
 	j := ex.jobAt(m.Height)
 	return j != nil && len(m.Column) <= j.items*seal.ShareSize
@@ -106,8 +109,8 @@ func (ex *Executor) jobAt(height uint64) *job {
 	return nil
 }
 
-// spend frees the room of a drawn block's columns. The next checkpoint may be thousands of blocks away, and if the room were freed
-// only then, each of those would need a retransmission of its own.
+// spend drops the shares of a block that has been drawn, which frees their room. If that waited for the next
+// checkpoint, which may be thousands of blocks away, each of those blocks would need a retransmission of its own.
 func (ex *Executor) spend(height uint64) {
 	for _, c := range ex.columns[height] {
 		ex.ahead[c.seat] -= c.size()
@@ -176,7 +179,8 @@ func (ex *Executor) release(j *job) {
 	})
 }
 
-// believes reports whether a column for a block whose shares this operator has released could be an honest peer's.
+// believes reports whether a peer's column is worth trying: the peer has not been caught lying, and the column has one
+// share for each of the block's envelopes.
 func (ex *Executor) believes(j *job, c column) bool { return !ex.caught.Has(c.seat) && j.fits(c) }
 
 func (j *job) fits(c column) bool { return len(c.shares) == len(j.envelopes)*seal.ShareSize }
@@ -216,12 +220,12 @@ func (ex *Executor) unseal(j *job, columns []column) {
 
 // findings are what some shares have shown of a block's envelopes.
 type findings struct {
-	complete bool  // each has enough
-	short    bool  // some have too few to be tried
-	doubtful []int // the places of those that are in doubt
+	complete bool  // every envelope has enough shares
+	short    bool  // some envelopes have too few shares to be tried
+	doubtful []int // the indexes of the envelopes that are in doubt
 	liars    roster.Set
 	misdealt []lanes.Item
-	misdeals int // how many there are, even before the block is complete
+	misdeals int // how many envelopes are misdealt, even before the block is complete
 }
 
 func (ex *Executor) offer(j *job, columns []column, replies []reply, doubtAll bool) (found findings) {
@@ -273,7 +277,8 @@ func (ex *Executor) read(j *job) {
 	}
 }
 
-// judge finds out who has cheated. A claimant counts only once every envelope has enough shares, so that no lane is fined twice.
+// judge records who has cheated: peers that sent false shares, and lanes that brought misdealt envelopes. A lane is
+// listed only once every envelope has enough shares, so that it is not fined twice.
 func (found *findings) judge(j *job, columns []column) {
 	for i := range j.openings {
 		if j.openings[i].Misdealt() {

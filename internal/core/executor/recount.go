@@ -9,12 +9,13 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A recount brings the bills of a replay's state up to its ledger, if that is ahead. Those blocks cannot be drawn again,
-// since their names are taken by now. So the ledger says which of their claims have won.
+// A recount counts the bills of blocks that a replay's ledger already has, but its state does not. Those blocks cannot
+// be drawn again, since their names are taken by now. So it asks the ledger which of their claims have won.
 type recount struct {
-	firstPage uint64 // that the state has not counted
+	firstPage uint64 // the ledger's first page that the state has not counted
 	counted   map[record.Slot]bool
-	// stopped is set at a block that cannot be opened. A later repeat of one of its claims would pass for the winner.
+	// stopped is set at a block that cannot be opened. Counting must end there, or a later repeat of one of that
+	// block's claims would be billed as the winner.
 	stopped bool
 }
 

@@ -16,8 +16,9 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A Replay executes decided blocks again, for a rescue, with no peers and no key. Its bundles and bases may be a liar's. A false one is
-// as good as none, and the replay stops before the first block that it cannot open. So all that it finds has truly won.
+// A Replay executes decided blocks again, for a rescue, with no peers and no key. The bundles and shares that it is
+// given may come from liars. It ignores false ones, and stops before the first block that it cannot open. So every
+// winner that it finds has truly won.
 type Replay struct {
 	Verifier *cert.Verifier
 	Limits   limits.Limits
@@ -28,7 +29,7 @@ type Replay struct {
 	From    *wire.Snapshot // whose checkpoint has been verified
 	Blocks  []*wire.Block  // that were decided after it, oldest first
 	Bundles map[wire.BundleKey]*wire.Bundle
-	Bases   map[uint64][][]byte // by height
+	Bases   map[uint64][][]byte // the shares that open each block's envelopes, by height
 }
 
 // Need implements Bundles.
@@ -90,8 +91,8 @@ func (r *Replay) begin() (*Executor, error) {
 // isFiled reports whether the ledger has the winners of the next block. It can be ahead of every state that is left.
 func (r *Replay) isFiled(ex *Executor) bool { return ex.state.Ended < r.Ledger.Checkpoint().Number }
 
-// open returns the openings of each block's envelopes, up to the end of the epoch or the first block that lacks a bundle or a basis.
-// It leaves f with the bills at the ledger's checkpoint.
+// open decrypts the envelopes of each block, up to the end of the epoch or the first block that lacks a bundle or its
+// shares. It leaves ex with the bills as of the ledger's checkpoint.
 func (r *Replay) open(ex *Executor) (byBlock [][]seal.Opening) {
 	again := recount{firstPage: r.From.Checkpoint.Pages, counted: map[record.Slot]bool{}}
 	for _, b := range r.Blocks {
@@ -115,7 +116,7 @@ func (r *Replay) open(ex *Executor) (byBlock [][]seal.Opening) {
 	return byBlock
 }
 
-// settle opens a job's envelopes with the first bases that are true.
+// settle opens a job's envelopes with the first set of stored shares that fits them.
 func (r *Replay) settle(ex *Executor, j *job) (openings []seal.Opening, ok bool) {
 	if slices.ContainsFunc(j.due, func(d due) bool { return d.Bundle.Bundle == nil }) {
 		return nil, false
@@ -149,7 +150,8 @@ func (j *job) sealed() (envelopes []lanes.Item) {
 	return envelopes
 }
 
-// redraw does at once all that the turns of a running operator do with a job that has its shares.
+// redraw checks and draws a job whose envelopes are open, all at once. A running operator spreads the same work over
+// many turns.
 func (ex *Executor) redraw(j *job, openings []seal.Opening) error {
 	if len(openings) > 0 {
 		if !ex.session.JudgesClaims() {

@@ -12,7 +12,8 @@ import (
 // liars beside three wrong clocks could swing it to and fro, and earn a day each time. So under the revised rules the executor counts how far
 // nine clocks have each advanced meanwhile. Five of those are honest. See journal/bugs/clock-jump-stops-all-claims.md.
 
-// A standstill is that count. It stays as its zero value for as long as the agreed time has never been far ahead.
+// A standstill counts how far the clocks have advanced while the agreed time was stuck ahead of them. It stays as its
+// zero value for as long as that has never happened.
 type standstill struct {
 	stood   uint64                  // milliseconds, in all standstills so far
 	counted [roster.MaxSeats]uint64 // how far each clock that is far behind has been counted in the present one, or 0
@@ -21,7 +22,7 @@ type standstill struct {
 // farBehind is how many milliseconds nine clocks must be behind the agreed time, before that counts as wrong.
 const farBehind = 30_000
 
-// countStandstill takes a checkpoint whose time has been struck.
+// countStandstill updates the standstill at a checkpoint, once its agreed time has been set.
 func (k *Clocks) countStandstill(size roster.Size) {
 	var behind roster.Set
 	advances := make([]uint64, size)

@@ -26,11 +26,12 @@ type State struct {
 	Ended  uint64 // the number of the last checkpoint that the log has ended
 	Clocks Clocks
 	Gate   Gate
-	// These two alone depend on the winners. So an Executor takes them out, and puts them back into the state of each checkpoint.
+	// These two fields alone depend on who wins. So a running Executor keeps them apart, and puts them back into the
+	// state of each checkpoint.
 	Bills bills.Sheet
 	Debts budget.Debts
 
-	ticks   roster.Set // for the next
+	ticks   roster.Set // the seats that have asked for the next checkpoint
 	tallies []*tally   // oldest first
 	byKey   map[wire.BundleKey]*tally
 	cast    [roster.MaxSeats][roster.MaxSeats][]*tally // by voter and lane: the tallies that count its receipts, oldest first
@@ -39,10 +40,10 @@ type State struct {
 // A tally counts the receipts for one bundle.
 type tally struct {
 	key   wire.BundleKey
-	began uint64 // after this checkpoint
+	began uint64 // the last checkpoint that had ended when it began
 
-	// A tally is finished once no receipt could change anything. It stays for a little while, or the last receipts would begin
-	// another, and their makers would have to keep the bundle until that had lapsed.
+	// A tally is finished once no receipt could change anything. It is kept for a little while longer. Otherwise the
+	// last receipts would begin a new tally, and their givers would have to keep the bundle until that had lapsed.
 	finished bool
 	voters   []int
 	goods    []wire.Selection // in the same order
@@ -72,7 +73,7 @@ func (t *tally) code(c *codec.Codec) {
 	t.due.CodeFor(c, t.key.Count)
 }
 
-// Code is the layout at a checkpoint.
+// Code reads or writes a State, as it is at a checkpoint.
 func (s *State) Code(c *codec.Codec) {
 	s.Epoch.Code(c)
 	s.Log.Code(c)
@@ -101,8 +102,8 @@ func (s *State) Code(c *codec.Codec) {
 	}
 }
 
-// Hash returns what a checkpoint's Fold is, for an encoded State. No bytes stand for the empty state of a shard that has just
-// been started or rescued, and have the zero hash.
+// Hash returns the hash of an encoded State, which a checkpoint carries in its field Fold. No bytes stand for the empty
+// state of a shard that has just been started or rescued, and have the zero hash.
 func Hash(encoded []byte) (hash record.Digest) {
 	if len(encoded) > 0 {
 		h := sha256.New()
@@ -113,7 +114,7 @@ func Hash(encoded []byte) (hash record.Digest) {
 	return hash
 }
 
-// Bind makes a checkpoint state the hash and the time of an encoded State.
+// Bind sets a checkpoint's Fold and Time from an encoded State.
 func Bind(k *cert.Checkpoint, encoded []byte) {
 	k.Fold, k.Time = Hash(encoded), TimeOf(encoded)
 }
@@ -263,7 +264,8 @@ func (s *State) count(voter int, r *wire.Receipt, size roster.Size, most int) (_
 	}
 	t.voters, t.goods = append(t.voters, voter), append(t.goods, r.Good)
 
-	// A voter with too many receipts in one lane loses its own oldest. So it cannot fill the state, or crowd out anyone else's.
+	// A liar could fill the state with receipts for bundles that do not exist. So a voter may have only so many open
+	// receipts in each lane, and beyond that loses its own oldest. Nobody else's are affected.
 	cast := &s.cast[voter][t.key.Seat]
 	if *cast = append(*cast, t); len(*cast) > most {
 		if oldest := (*cast)[0]; oldest.withdraw(voter) && len(oldest.voters) == 0 {
@@ -290,8 +292,9 @@ func (t *tally) withdraw(voter int) bool {
 	return at >= 0
 }
 
-// withdrawAll is for a voter that begins a new life. It may have lost the shares and the marks that its receipts stood for. A tally
-// stays though it is left empty, since it shows what has been due and paid for.
+// withdrawAll takes a voter's receipts out of all open tallies when it begins a new life, since it may have lost the
+// shares and the marks that they stood for. A tally stays even if it is left empty, since it shows what has been due
+// and paid for.
 func (s *State) withdrawAll(voter int) {
 	for _, tallies := range s.cast[voter] {
 		for _, t := range tallies {

@@ -6,7 +6,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A docket is what the verdict on a claim needs. It is made beside the core, so that a turn seldom has to read the claim or the ledger.
+// A docket holds what is needed for the verdict on one claim. It is filled in the background, so that the loop seldom
+// has to read the claim or the ledger.
 type docket struct {
 	slot   record.Slot // zero if the envelope is void
 	lost   bool        // its slot was known to have a winner, in the ledger or among the decided races

@@ -53,8 +53,9 @@ type Marks struct {
 	// Certified gathers the updates that have been. The node takes both away.
 	Repairs   []Repair
 	Certified []*Certified
-	// TakenUp is the newest roster that every shard is known to have taken up. The node keeps it up to date. A change of any later
-	// roster is put off, since a shard that two changes had outrun would have no checkpoint that its operators could believe.
+	// TakenUp is the newest roster under which every shard is known to have certified a checkpoint. The node keeps it
+	// up to date. A change from any later roster is put off: a shard that fell two changes behind would have no
+	// checkpoint that its operators could believe.
 	TakenUp uint64
 	// MidWindow is set by the node while a draw puts every change of roster off.
 	MidWindow bool
@@ -64,20 +65,21 @@ type Marks struct {
 	names   Names
 
 	marks     world.Table[record.Digest, *mark]
-	all       []*mark                             // the same, oldest first
+	all       []*mark                             // the marks of that table, oldest first
 	rivals    world.Table[record.Digest, *rivals] // by the record that they follow
-	certified world.Table[record.NameHash, *mark] // the newest of each name
+	certified world.Table[record.NameHash, *mark] // the newest certified mark of each name
 	tallies   map[wire.BundleTag]*tally
 	thawed    map[record.Digest]bool // the frozen records whose certificates the operator has seen
-	firsts    [roster.MaxSeats]int   // the cost of those that each lane brought, until they are in the ledger
-	apart     [roster.MaxSeats]int   // what is left of apartFor
+	firsts    [roster.MaxSeats]int   // for each lane, the cost of its updates that are marked first and not yet in the ledger
+	apart     [roster.MaxSeats]int   // for how many more bundles each lane's signatures are checked one by one: see apartFor
 
-	unsettled []*mark // the first ones, in the order in which they became so, but for some that are settled
-	turns     uint64  // how many have
-	awaited   uint64  // and how many of those a rejoin waits for
+	unsettled []*mark // the marks that are first, in the order in which they became so; some may be settled
+	turns     uint64  // how many marks have ever become first
+	awaited   uint64  // how many of those a rejoin waits for
 }
 
-// A Repair is an update, and where this operator gave a receipt for it. After a restart, that is not known.
+// A Repair is an update that this operator must see into the log. Item is where it gave a receipt for it, which is not
+// known after a restart.
 type Repair struct {
 	Record *record.Record
 	Item   lanes.Item
@@ -85,16 +87,16 @@ type Repair struct {
 
 type mark struct {
 	signer.Mark
-	rivals *rivals // which it is one of, or nil once it is forgotten
+	rivals *rivals // the set that it belongs to, or nil once it is forgotten
 	lane   int
-	turn   uint64 // of a First one, from 1
-	frame  uint64 // that holds the mark
-	proof  uint64 // the oldest frame with a part of the proof of an FastPath one
+	turn   uint64 // its place in the order of first marks, from 1
+	frame  uint64 // the frame of the write-ahead log that holds the mark
+	proof  uint64 // the oldest frame with a part of its proof, if it is endorsed on the fast path
 	// before is the version before, if that had a mark when this one was made.
 	before *record.Record
 
-	tally  *tally // in which it has got nine endorsements, if any
-	index  int    // in that one's bundle
+	tally  *tally // the tally in which it has got nine endorsements, if any
+	index  int    // its index in that tally's bundle
 	quorum *cert.Quorum
 }
 
@@ -105,14 +107,15 @@ type rivals struct {
 	first *lanes.Bundle
 }
 
-// awaitLog reports whether the operator has marked one of the rivals first, and the log has yet to take that receipt. To mark another good
-// would stop it from endorsing the first. If some had done so and the rest could not, nobody could read the name until the log moved. A good
-// mark is of use only to the log, so it can wait for that. See journal/bugs/rivals-in-a-standstill.md.
+// awaitLog reports whether the operator must hold back its good mark from any other of these rivals, because it has
+// marked one first and the log has yet to take that receipt. Marking a rival good would forbid it to endorse the first.
+// If some operators had endorsed and the rest could not, nobody could read the name until the log moved. A good mark is
+// of use only to the log, so it loses nothing by waiting. See journal/bugs/rivals-in-a-standstill.md.
 func (rs *rivals) awaitLog() bool {
 	return rs != nil && rs.first != nil && rs.first.ReceiptDecided == 0
 }
 
-// New returns the marks that these frames hold.
+// New returns the operator's marks as it stored them in these frames, less those whose slots are settled.
 func New(sess *world.Session, s *signer.Signer, names Names, frames []*signer.Frame) *Marks {
 	ms := &Marks{
 		session: sess, signer: s, names: names,
@@ -144,7 +147,7 @@ func New(sess *world.Session, s *signer.Signer, names Names, frames []*signer.Fr
 	return ms
 }
 
-// good returns the mark of an update, and whether it had to be made.
+// good marks an update good in memory. It returns the mark, and whether that is new.
 func (ms *Marks) good(r *record.Record, lane int) (m *mark, fresh bool) {
 	if m = ms.marks.Get(r.Digest()); m != nil {
 		return m, false
@@ -168,7 +171,7 @@ func (ms *Marks) store(m *mark) {
 	m.frame, note.Marks = note.Serial, append(note.Marks, m.Mark)
 }
 
-// Mark implements lanes.Marker, by the first two rows of the table.
+// Mark implements lanes.Marker. It marks a bundle's updates good and first, by the table in the package's comment.
 func (ms *Marks) Mark(b *lanes.Bundle, then func(good, first wire.Selection)) {
 	ms.Arrived(b)
 	ms.checkFrom(b.Seat, b.Updates, func(errs []error) {
@@ -190,7 +193,8 @@ func (ms *Marks) Mark(b *lanes.Bundle, then func(good, first wire.Selection)) {
 			if m.First {
 				first.Add(i)
 			}
-			// Nobody repairs an update that is merely good, so liars can keep its mark alive. That must not keep an old frame too.
+			// Nobody repairs an update that is merely good, so liars can keep its mark alive for ever. Storing it again
+			// each time lets the old frame be deleted.
 			if fresh || !m.First {
 				ms.store(m)
 			}
@@ -214,11 +218,11 @@ func (ms *Marks) mayMarkGood(r *record.Record) bool {
 	return !ms.names.Settled(r.Slot()) && (others == nil || others.fastPath == nil || others.fastPath.Record.Digest() == r.Digest())
 }
 
-// mayMarkFirst is for an update that has been marked good.
+// mayMarkFirst reports whether an update that has been marked good may also be marked first.
 //
-// A release waits for the executor, or a claim of the name could be opened before it, and so be shown to all and lose. A lane with
-// too many firsts that have not settled gets no more, since each must be repaired. It still gets good marks, or the repairs
-// could not pass.
+// A release is never marked first. If it were certified ahead of the log, a new claim of the name could be opened
+// before the executor had the release, and so be shown to all and lose. A lane with too many unsettled firsts gets no
+// more, since each must be repaired. It still gets good marks, or the repairs could not pass.
 func (ms *Marks) mayMarkFirst(m *mark, lane int) bool {
 	sess, r := ms.session, m.Record
 	room := world.AmountIn(time.Duration(sess.UpdateGrace)*sess.Patience, sess.Roster.Rules.UpdateBytes)
@@ -232,10 +236,11 @@ func (ms *Marks) mayMarkFirst(m *mark, lane int) bool {
 
 func (m *mark) isCertified() bool { return m != nil && (m.tally != nil || m.quorum != nil) }
 
-// Endorse takes the updates of a bundle that nine have marked first there, by the last row of the table.
+// Endorse endorses the updates of a bundle that nine have marked first there, as far as the table in the package's
+// comment allows.
 //
-// Endorsements are counted by bundle, and liars may have shown an update to only some operators in a bundle of their own. So an
-// update that has been endorsed is endorsed again for each other bundle in which it has nine firsts.
+// Endorsements are counted by bundle, and liars may have shown an update to only some operators in a bundle of their
+// own. So an update that has been endorsed is endorsed again for each other bundle in which it has nine firsts.
 func (ms *Marks) Endorse(b *lanes.Bundle, items wire.Selection) {
 	var endorsed wire.Selection
 	t, fresh := ms.tallyOf(b), make([]*record.Record, 0, items.Len())
@@ -261,8 +266,9 @@ func (ms *Marks) Endorse(b *lanes.Bundle, items wire.Selection) {
 	}
 }
 
-// prove stores what shows that some updates of a bundle may be endorsed on the fast path. A rescue needs the versions before them too. It finds
-// those that are settled or endorsed on the fast path by their own proofs.
+// prove stores the proof that these updates of a bundle could be endorsed on the fast path, for a rescue. A rescue
+// needs the versions before them too, so those are stored as well, unless they are settled or endorsed and so have
+// proofs of their own.
 func (ms *Marks) prove(b *lanes.Bundle, updates []*record.Record) {
 	if len(updates) == 0 {
 		return
@@ -319,7 +325,7 @@ func (ms *Marks) queueFirst(m *mark) {
 // Firsts counts the updates that the operator has marked first, in this session or in the frames from which that began.
 func (ms *Marks) Firsts() uint64 { return ms.turns }
 
-// FirstsSettled reports whether the oldest so many of those are settled.
+// FirstsSettled reports whether the oldest count updates that the operator has marked first are all settled.
 func (ms *Marks) FirstsSettled(count uint64) bool {
 	for len(ms.unsettled) > 0 && ms.unsettled[0].turn <= count {
 		if !ms.names.Settled(ms.unsettled[0].Record.Slot()) {
@@ -330,7 +336,7 @@ func (ms *Marks) FirstsSettled(count uint64) bool {
 	return true
 }
 
-// AwaitFirsts notes that a rejoin waits for the oldest so many.
+// AwaitFirsts notes that a rejoin waits for the oldest count first marks to be settled.
 func (ms *Marks) AwaitFirsts(count uint64) { ms.awaited = count }
 
 // ComesAfterARejoin reports whether a rejoin is waiting, and an update was marked first too late to hold that up.
@@ -352,8 +358,9 @@ func (ms *Marks) AllSettled() bool {
 	return true
 }
 
-// Land forgets the marks of the slots that have reached the ledger. It also forgets any that is merely good, unless the log may
-// still count it, as it may those that are promised. It returns the first frame that must be kept.
+// Land forgets the marks of the slots that have reached the ledger. It also forgets marks that are merely good, except
+// the promised ones, whose receipts the log may still count. It returns the first frame of the write-ahead log that
+// must be kept.
 func (ms *Marks) Land(promised iter.Seq[record.Digest]) (floor uint64) {
 	counted := map[record.Digest]bool{}
 	if slices.ContainsFunc(ms.all, func(m *mark) bool { return !(m.First || m.FastPath) }) { // There is seldom any.
@@ -403,10 +410,12 @@ func (ms *Marks) checkFrom(lane int, updates []*record.Record, then func([]error
 	ms.names.Prefetch(updates, func() { ms.check(lane, updates, then) })
 }
 
-// apartFor is for how many of a lane's bundles after a forgery no batch is tried. One that fails has cost half as much again.
+// apartFor is for how many bundles after a forged signature a lane's signatures are checked one by one. A batch check
+// that fails adds half to the cost, and a liar could make each one fail.
 const apartFor = 16
 
-// fewUpdates are checked where they are. To hand them to a thread of lower priority, and back, would cost as much as two signatures.
+// fewUpdates is the most updates that are verified on the spot. Handing them to a thread of lower priority, and back,
+// would cost as much as two signatures.
 const fewUpdates = 4
 
 func (ms *Marks) check(lane int, updates []*record.Record, then func([]error)) {
@@ -465,7 +474,8 @@ func (ms *Marks) check(lane int, updates []*record.Record, then func([]error)) {
 // Thaw notes that the operator has seen a frozen record's certificate from before the rescue.
 func (ms *Marks) Thaw(r *record.Record) { ms.thawed[r.Digest()] = true }
 
-// checkFrozen checks no signature of the owner's, since an honest signer of the certificate has.
+// checkFrozen checks an update that a rescue has frozen. It is taken only if the operator has seen its certificate. The
+// owner's signatures need no check, since an honest signer of that certificate has checked them.
 func (ms *Marks) checkFrozen(r *record.Record) error {
 	switch newest := ms.names.Newest(r.Slot().Name); {
 	case !ms.thawed[r.Digest()]:

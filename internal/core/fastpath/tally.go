@@ -14,19 +14,20 @@ import (
 // nine have endorsed, so one that has a rival holds up no other.
 type tally struct {
 	proofs
-	marks    []*mark                         // by item, as far as the operator has marked them in this bundle
-	endorsed [roster.MaxSeats]wire.Selection // by each seat
+	marks    []*mark                         // by index in the bundle; nil where the operator has not marked the update there
+	endorsed [roster.MaxSeats]wire.Selection // the items that each seat has endorsed
 	offered  [roster.MaxSeats]int            // how many items each seat has had this operator check
 	complete wire.Selection                  // the items that nine have endorsed
-	handed   wire.Selection                  // those of them whose marks know that
+	handed   wire.Selection                  // the complete items whose marks have been told so
 }
 
 func (ms *Marks) newTally(b *lanes.Bundle) *tally {
 	return &tally{proofs: proofs{Subtrees: wire.Subtrees{Bundle: b.Bundle}, size: ms.session.Size}, marks: make([]*mark, b.Len())}
 }
 
-// mostOffers is how many times over a seat may have a bundle's items checked. A few bytes can name hundreds of items, and so cost
-// hundreds of hashes. An honest operator names an item again only after a restart.
+// mostOffers bounds the endorsements that one seat can have checked for a bundle, as a multiple of the bundle's items.
+// A few bytes can name hundreds of items, and so cost hundreds of hashes. An honest operator names an item again only
+// after a restart.
 const mostOffers = 3
 
 // Arrived begins to count the endorsements of a bundle that has come, unless that has begun.
@@ -39,7 +40,8 @@ func (ms *Marks) Arrived(b *lanes.Bundle) {
 // Dropped stops counting for a bundle that the log is done with.
 func (ms *Marks) Dropped(b *lanes.Bundle) { delete(ms.tallies, b.Key().Tag()) }
 
-// tallyOf returns that of a bundle of updates. It is an empty one if the bundle has been dropped, or its seat has made another with the same tag.
+// tallyOf returns the tally of a bundle of updates. It returns a new, empty one if the bundle has been dropped, or if
+// its seat has made another bundle with the same tag.
 func (ms *Marks) tallyOf(b *lanes.Bundle) *tally {
 	if t := ms.tallies[b.Key().Tag()]; t != nil && t.Bundle.Key() == b.Key() {
 		return t
@@ -122,7 +124,8 @@ func (ms *Marks) Adopt(c *cert.Certified) {
 	}
 }
 
-// certificate is for a mark that isCertified. Most operators are never asked for a given certificate, so it is put together only here.
+// certificate returns the certificate of a mark that isCertified. Most operators are never asked for a given
+// certificate, so it is built on first use.
 func (m *mark) certificate() *cert.Certified {
 	if m.quorum == nil {
 		m.quorum = m.tally.quorumOf(m.index)

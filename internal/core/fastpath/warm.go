@@ -5,10 +5,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An update comes by in five turns, with long pauses between them, and each of its lookups would then wait for memory. So a turn first
-// fetches the places of a whole bundle together. Nothing here changes a result.
+// This file only prefetches memory, and changes no result. An update is looked at in five turns of the loop, with long
+// pauses between them, so each of its lookups would miss the cache. A turn therefore first prefetches the table entries
+// of a whole bundle together.
 
-// lookups are some of those that an update calls for.
+// lookups is a set of the tables to prefetch from.
 type lookups uint8
 
 const (
@@ -39,7 +40,8 @@ func (ms *Marks) warm(updates []*record.Record, wanted lookups) {
 	}
 }
 
-// warmer is for a pass over more marks than the cache holds. What it returns must be called for each, in order.
+// warmer prefetches for a pass over more marks than the cache holds. The function that it returns must be called once
+// before each mark, in order.
 func (ms *Marks) warmer(marks []*mark, wanted lookups) func() {
 	updates, at := make([]*record.Record, len(marks)), 0
 	for i, m := range marks {

@@ -7,7 +7,8 @@ import (
 
 // This file has the ways in which a running operator finds out that it has forgotten something. memory.go has how it gets back in.
 
-// loseMemory is for an operator that has found out that its key has said more than its disk holds.
+// loseMemory stops the operator from voting, because it has found out that its key has signed more than its disk holds.
+// It must then rejoin.
 func (n *Node) loseMemory(why string) {
 	n.world.Log.Warn(why + "; it will rejoin once it has caught up")
 	if n.session != nil { // The state at its checkpoint has been used up, and its executor may be about to change the ledger.
@@ -40,9 +41,9 @@ func (n *Node) hearOwnHeader(h *cert.Header) {
 	}
 }
 
-// hearOwnCase takes verified evidence. A case against the operator in its present life shows that it has forgotten something, unless it
-// remembers both batches: a retired key has then shown it two logs. One from an earlier life must not count, or liars could use it again
-// and again.
+// hearOwnCase checks whether verified evidence against this operator shows that it has lost its memory. It does if it
+// is of the present life, unless the operator remembers both batches: a retired key has then shown it two logs.
+// Evidence from an earlier life must not count, or liars could use it again and again.
 func (n *Node) hearOwnCase(e *cert.Evidence) {
 	if e.Entries && !n.signer.Forgot(e.A.Header) && !n.signer.Forgot(e.B.Header) {
 		return

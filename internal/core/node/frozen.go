@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Thaw takes a record that was saved before a rescue. If that has frozen it, the operator submits it, and treats it as an owner's update
-// for the rest of the session. It does so even with a claim, whose name has long been out.
+// Thaw takes the certificate of a record that was saved before a rescue. If the rescue has frozen that record, the
+// operator submits it again, as if it were an owner's update. Even a claim goes unsealed, since its name has long been
+// public.
 func (n *Node) Thaw(p frozen.Proof) {
 	if sess := n.session; n.world.Begin() && sess != nil && !sess.executor.Settled(p.Record.Slot()) && sess.executor.Frozen.Thaws(p) {
 		sess.marks.Thaw(p.Record)

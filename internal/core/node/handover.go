@@ -22,19 +22,20 @@ import (
 //
 // Four honest staying operators have signed the true end, so at most eight staying seats are ever at another.
 
-// A handover is the end of a roster that the operator has signed, with the seats that have shown its certificate.
+// A handover is the last checkpoint of a roster, which the operator has signed, with the seats that have shown its
+// certificate.
 type handover struct {
 	trust.End
 	holders roster.Set
 }
 
-// An arrival is a newcomer's wait at the end of the roster before its own.
+// An arrival is the state of a new key's wait to join, at the last checkpoint of the roster before its own.
 type arrival struct {
 	shortSince time.Duration // since when it has had eight peers there and no ninth, or 0
 	told       bool          // its log has asked for the true end
 }
 
-// noteHandover takes a frame that is durable.
+// noteHandover checks whether a frame that has become durable signs the last checkpoint of a roster, and records that.
 func (n *Node) noteHandover(f *signer.Frame) {
 	h := &n.handover
 	if f.Snapshot != nil && !f.Lost && executor.RosterOf(f.Snapshot) == f.Roster+1 && executor.Hash(f.Snapshot) != h.State {
@@ -57,22 +58,26 @@ func (n *Node) noteHandover(f *signer.Frame) {
 	}
 }
 
-// handsOver reports whether the operator's state is where a roster takes over, so that only the one before vouches for it.
+// handsOver reports whether the operator stands at the checkpoint where a new roster takes over. Only the old roster
+// has signed that one.
 func (n *Node) handsOver() bool {
 	k := n.snapshot.Checkpoint
 	return k.Certificate != nil && trust.SignedUnder(k) < n.state.Epoch.Roster
 }
 
-// forgetOutgoingPeer is for a state that the operator has just reached. If a roster takes over there, its last heartbeats may be the outgoing key's.
+// forgetOutgoingPeer is called when the operator reaches a new state. If a roster takes over there, it forgets the
+// peers' last heartbeats, since one of those may be the outgoing key's.
 func (n *Node) forgetOutgoingPeer() {
 	if n.handsOver() {
 		n.peers.ForgetHeartbeats()
 	}
 }
 
-// peersHaveGathered reports whether the operator may say its first word under a roster. It could not take back what it said on the ledger
-// of a second end. But only seven peers can stand at such an end, and a true epoch gets nowhere with fewer than eight. Once a peer is two
-// checkpoints further, five honest operators have one from which this operator can begin without asking.
+// peersHaveGathered reports whether the operator may sign its first batch under a new roster. A retired key could have
+// forged a second end of the old roster, and what the operator signed on that ledger could not be taken back. So it
+// waits for eight peers at the same checkpoint: only seven can stand at a forged end, and a true epoch needs eight
+// anyway. The wait ends too once a peer is two checkpoints further, since five honest operators then have a checkpoint
+// from which this one can begin.
 func (n *Node) peersHaveGathered() bool {
 	if !n.handsOver() || n.signer.Batches > 0 {
 		return true
@@ -89,7 +94,7 @@ func (n *Node) peersHaveGathered() bool {
 	if n.arrival.shortSince == 0 {
 		n.arrival.shortSince = w.Now
 	}
-	// The digest stays out of the log, so that nobody answers the question with this operator's own guess.
+	// The digest is not logged, or an administrator might confirm this operator's own guess by copying it.
 	if w.Now >= n.arrival.shortSince+w.ResumeAfter && !n.arrival.told {
 		n.arrival.told = true
 		w.Log.Warn("this new operator cannot begin, since too few of the others have reached the handover to show that it is the true one. "+
@@ -100,8 +105,8 @@ func (n *Node) peersHaveGathered() bool {
 	return false
 }
 
-// awaitsTrueEnd reports whether the operator is a newcomer for whom the shard has been waiting for some seconds, and which a person
-// can let in with the outgoing party's digest. Until a ninth peer comes, nothing else can.
+// awaitsTrueEnd reports whether the operator is a newcomer that has been stuck for some seconds with eight peers and no
+// ninth. A person can then let it in, with the digest that the outgoing party has logged.
 func (n *Node) awaitsTrueEnd() bool { return n.gathering && n.arrival.told }
 
 func (n *Node) peersAtOwnOutset() int {
@@ -109,8 +114,9 @@ func (n *Node) peersAtOwnOutset() int {
 	return n.peers.Where(func(p *wire.Heartbeat) bool { return p.Outset == outset }).Len()
 }
 
-// isSureOfOutset reports whether an operator that has no session may tell its peers that it stands where its epoch begins. They count on
-// that, so it must have been admitted there: one whose disk is empty or old may have signed another end, and not know it.
+// isSureOfOutset reports whether an operator with no session may tell its peers which checkpoint its epoch begins at. A
+// newcomer relies on that word, so the operator must have been admitted to the epoch. One whose disk is empty or old
+// may have signed another end of the roster, and not know it.
 func (n *Node) isSureOfOutset() bool {
 	if n.state == nil || n.snapshot == nil || !n.handsOver() {
 		return true
@@ -119,14 +125,16 @@ func (n *Node) isSureOfOutset() bool {
 	return n.signer.StandsIn(e.Roster, e.Number) && (n.seatedIn(e.Roster-1) || n.signer.Batches > 0 || n.knowsTrueEnd())
 }
 
-// mayTakeGrant reports whether an unproven operator may rely on the grant in its state. One whose disk may be old may have signed the true
-// end, and a second end could let it in as the ninth. So at a change of key it waits for a checkpoint of the new roster, which has the grant too.
+// mayTakeGrant reports whether an unproven operator may rely on the grant of its rejoin that its state shows. At a
+// change of key it may not, if its disk may be old: it may have signed the true end of the roster, and a forged second
+// end could let it in as the ninth. It then waits for a checkpoint of the new roster, which shows the grant too.
 func (n *Node) mayTakeGrant() bool {
 	return !n.handsOver() || !n.world.Verifier.Retired(n.snapshot.Checkpoint.Certificate) || !n.signer.Lost && n.mayTrustDisk()
 }
 
-// knowsTrueEnd reports whether a newcomer has proof that its checkpoint is the one end of the roster before. A certificate without the
-// outgoing key is nine staying seats' word as well. So a person is needed only if that key has signed, and its party then has the digest.
+// knowsTrueEnd reports whether a newcomer has proof that its checkpoint is the true end of the roster before. A
+// certificate that the outgoing key has not signed is such proof, since nine staying seats have. So a person is needed
+// only if that key has signed, and its party then has the digest to give.
 func (n *Node) knowsTrueEnd() bool {
 	w, k := n.world, n.snapshot.Checkpoint
 	byOutgoingKey := func(m cert.Member) bool { return m.Header.Seat == w.Self }

@@ -6,7 +6,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// An opener lasts as long as its roster does, so that the end of an epoch does not cost a key exchange for each claimant.
+// An opener holds the secrets that this operator shares with claimants. It is kept for as long as the roster is, so
+// that a new session does not cost a key exchange for each claimant.
 type opener struct {
 	*seal.Opener
 	roster *roster.Roster
@@ -22,8 +23,9 @@ func (n *Node) openerFor(current *roster.Roster) *seal.Opener {
 	return n.opener.Load().Opener
 }
 
-// Spoilt reports of each envelope whether the operator knows its own share to be bad. Such an envelope costs its sender nothing, and a bundle
-// would have every operator make a key exchange for it. The exchange for a good one is remembered for its receipt. It is safe for concurrent use.
+// Spoilt reports, for each envelope, whether this operator's own share of it is bad. Such an envelope costs its sender
+// nothing, and if it were bundled every operator would make a key exchange for it. The exchange for a good envelope is
+// remembered for its receipt. It is safe for concurrent use.
 func (n *Node) Spoilt(all []*seal.Hashed) []bool {
 	o, spoilt := n.opener.Load(), make([]bool, len(all))
 	if o == nil || o.roster.Version() != n.world.Verifier.Roster().Version() {
@@ -39,5 +41,5 @@ func (n *Node) Spoilt(all []*seal.Hashed) []bool {
 	return spoilt
 }
 
-// Expect makes SubmitHashed quicker, for a moment, for some envelopes.
+// Expect prefetches what SubmitHashed will look up for some envelopes. It changes nothing.
 func (n *Node) Expect(envelopes []*seal.Hashed) { n.admission.Expect(envelopes) }

@@ -19,28 +19,29 @@ import (
 //   - a seat in that epoch's roster: see rosters.go;
 //   - to know that it remembers all that it has said in its seat's present life: see memory.go.
 type resumption struct {
-	snapshot   *wire.Snapshot  // of the ledger's checkpoint, or nil
-	state      *executor.State // the same, decoded, until a session begins from it
-	frames     []*signer.Frame // as they were found, until then
+	snapshot   *wire.Snapshot  // the ledger's checkpoint with the executor's state, or nil
+	state      *executor.State // that state, decoded, until a session begins from it
+	frames     []*signer.Frame // the write-ahead log as it was read, until a session begins
 	earlier    []*signer.Frame // those of epochs that the signer has left, of which only the bundles that wait for a draw matter
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
 	step       step            // Only stepTo changes it.
 	gathering  bool            // it has entered the first epoch of a roster, and only waits for its peers
-	waitedIn   uint64          // the last epoch of which it has logged that
+	waitedIn   uint64          // the last epoch for which it has logged that it waits
 
-	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
+	leapt, leapFrame uint64 // the checkpoint that it last jumped to, and the frame that holds its state
 	outrun           bool   // that leap was beyond the end of the signer's epoch, and no session has begun since
 
-	newest      *cert.CertifiedCheckpoint // that any peer has shown
+	newest      *cert.CertifiedCheckpoint // the newest checkpoint that any peer has shown
 	behindSince time.Duration             // since when the ledger has stood still, short of that one
 	nextAsk     time.Duration
 
 	offer     *offer
-	waryUntil time.Duration // the pages of the last have not come
+	waryUntil time.Duration // set when an offer's pages have not come: see mayBeHoarded
 }
 
-// An offer is a later checkpoint, whose pages are being fetched. Liars can complete a certificate for themselves alone, and serve
-// none of its pages. So the operator gives up nothing for an offer until it has them.
+// An offer is a later checkpoint that a peer has sent, whose pages are being fetched. Liars can complete a certificate
+// for themselves alone, and serve none of its pages. So the operator gives up nothing for an offer until it has them
+// all.
 type offer struct {
 	*wire.Snapshot
 	state   *executor.State
@@ -85,8 +86,9 @@ func (n *Node) hasState() bool {
 	return n.snapshot != nil && !n.worthless(n.snapshot.Checkpoint)
 }
 
-// earliest returns the first checkpoint from which the operator has all the frames that it needs. It needs none of an epoch that
-// has ended, and in one that retired keys have forged it may have reached any number.
+// earliest returns the oldest checkpoint from which the operator could begin a session, given the frames that it has
+// deleted. That is 0 if its frames are of an outdated roster: it needs none of those, and in an epoch that retired keys
+// have forged it may have reached any number.
 func (n *Node) earliest() uint64 {
 	if trust.RosterIsOutdated(n.world.Verifier, n.signer.Roster) {
 		return 0
@@ -120,9 +122,9 @@ func (n *Node) wantsSnapshot() bool {
 		(n.session == nil || lag > uint64(w.Kept) || n.leftBehind() || w.Reached(n.behindSince+w.ResumeAfter))
 }
 
-// leftBehind reports whether the operator's peers have gone on to a later epoch than its session, and so no longer help with this one.
-// Liars can keep that epoch from certifying anything, so the word of five is enough, once all that they sent before has had time to come.
-// Peers that have restarted from a later checkpoint cannot help it there either.
+// leftBehind reports whether five peers have gone on to a later epoch or checkpoint, and so can no longer help this
+// session. Their word is enough, with no certificate, since liars can keep the later epoch from certifying anything.
+// The operator first allows time for all that they sent before to come.
 func (n *Node) leftBehind() bool {
 	w, k := n.world, n.newest
 	unable := n.peers.Where(func(p *wire.Heartbeat) bool { return n.session.joined(p) && p.Keeps > n.session.executor.Drawn() })
@@ -207,8 +209,9 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	})
 }
 
-// mayBeHoarded reports whether liars may be the only ones with the pages of a checkpoint, when the operator has just given up on one such
-// bait. They can have the next ready. Five honest operators have the checkpoint before.
+// mayBeHoarded reports whether to pass over an offered checkpoint because only liars may have its pages. That is feared
+// just after the pages of another offer have failed to come, since liars can have the next such bait ready. The
+// checkpoint before is safe to fetch, as five honest operators have it.
 func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	w := n.world
 	if w.Now >= n.waryUntil || k.Certificate == nil || k.Pages <= w.Ledger.Held() || n.newest != nil && k.Number < n.newest.Number {
@@ -217,8 +220,9 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	return n.peers.Where(func(p *wire.Heartbeat) bool { return p.Checkpoint > k.Number }).Len() < w.Size.OneHonest()
 }
 
-// leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The
-// state is stored first, so that the ledger is never at a checkpoint from which the operator cannot go on.
+// leap moves the ledger to an offered checkpoint whose pages have all come, unless the operator has got that far
+// meanwhile or no longer believes it. The state is stored first, so that the ledger is never at a checkpoint from which
+// the operator cannot go on.
 func (n *Node) leap(o *offer) {
 	w, k := n.world, o.Checkpoint
 	if k.Number < n.leastAhead() || !n.believes(k) || w.Ledger.Excludes(k) {
@@ -248,8 +252,9 @@ func (n *Node) leap(o *offer) {
 	})
 }
 
-// trimAfterLeap gives up the frames before a leap's, if the operator will say no more in their epoch. A log that has lost its end must
-// not look as if the operator could go on there, so the oldest frame that is kept has to be from after an earlier such leap.
+// trimAfterLeap deletes old frames after a leap into a later epoch, since the operator will say no more in theirs. If
+// the write-ahead log then lost its end, what remained must not look as if the operator could go on in the old epoch.
+// So the oldest frame that is kept is from after an earlier such leap.
 func (n *Node) trimAfterLeap(state *executor.State) {
 	switch s := n.signer; {
 	case s.Lost:
@@ -314,15 +319,15 @@ func (n *Node) join() {
 func (n *Node) helpResume(peer int, p *wire.Heartbeat) {
 	w := n.world
 	known := p.Roster
-	if known == w.Verifier.LastRescue() && (n.session == nil || !n.session.joined(p)) { // It may hold the change of that number which the rescue gave up.
+	if known == w.Verifier.LastRescue() && (n.session == nil || !n.session.joined(p)) { // The peer may hold the change of that version which the rescue gave up.
 		known--
 	}
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		first := wire.FirstRosters(0, changes)
 		w.Help(peer, first, len(first.Changes)*certifiedBytes)
 	}
-	// A peer that seems to be far ahead may have been led there with a retired key. So may one that seems level, and nothing in its heartbeats
-	// would show that, so it is sent the checkpoint now and then.
+	// A peer's numbers do not prove that it is up to date, since a retired key may have led it to a forged checkpoint
+	// that is level or ahead. So it is sent the true one now and then.
 	const everyHeartbeats = 16
 	apart := func(k *cert.CertifiedCheckpoint) bool {
 		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || trust.SignedUnder(k) > 1 && p.Serial%everyHeartbeats == 0

@@ -20,10 +20,11 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A session is the parts of an operator that takes part in an epoch.
+// A session holds the parts of the core while an operator takes part in an epoch.
 //
-// There is one way to begin a session: from the executor's state at the ledger's checkpoint, and the frames that the operator has
-// written in that epoch. So a restart, a leap over checkpoints that were missed, a new life and a new epoch all run the same code.
+// There is one way to begin a session: from the executor's state at the ledger's checkpoint, and the frames that the
+// operator has written in that epoch. So a restart, a leap over checkpoints that were missed, a new life and a new
+// epoch all run the same code.
 type session struct {
 	*world.Session
 	lanes    *lanes.Lanes
@@ -33,33 +34,34 @@ type session struct {
 	clerk    *epoch.Clerk
 
 	said       []said           // oldest first
-	landed     []order.Position // at the checkpoints that are kept, oldest first
+	landed     []order.Position // the log's position at each checkpoint that is kept, oldest first
 	decisions  []decision       // oldest first
 	nextReport time.Duration
 	lost       *lanes.Bundle // see lacksShares
 	signedEnd  bool          // the operator has signed the epoch's last checkpoint in an earlier session
 
-	// A session that begins with a leap may end with another, and never land. So it gives up the frames before floor at once, and has them
-	// deleted when it has signed so many batches. That number is 0 if there is nothing to delete.
+	// These trim the write-ahead log in a session that begins with a leap. Trimming usually waits for a checkpoint, but
+	// such a session may end in another leap before it reaches one. So it gives up the frames before floor at once, and
+	// has them deleted when it has signed trimAt batches. That is 0 if there is nothing to delete.
 	floor, trimAt uint64
 }
 
 // said is one of the operator's own batches, which it keeps for peers that have missed it.
 type said struct {
 	batch    *wire.Batch
-	since    uint64 // the first frame that it rests on
+	since    uint64 // the first frame that holds something which the batch names
 	height   uint64 // of the last block that it may bear on
-	executed uint64 // the same, but for its votes
+	executed uint64 // likewise, but leaving out its votes
 	next     uint64 // one more than the number of its report, or 0
 }
 
-// spent reports whether a batch has no more bearing on the log after a position.
+// spent reports whether the log has passed all that a batch bears on, so that no peer needs it any more.
 func (s *said) spent(at *order.Position) bool {
 	return s.height <= at.Height && s.next <= at.Next[s.batch.Header.Seat]
 }
 
-// weigh works out the batch's height. A vote for a block that can never be decided does not count, or it would be kept until the
-// log had grown as long as the chain that was abandoned.
+// weigh works out the height up to which a batch must be kept. A vote for a block that can never be decided does not
+// count, or the batch would be kept until the log had grown as long as the chain that was abandoned.
 func (s *said) weigh(log *order.Log) {
 	height := s.executed
 	for _, e := range s.batch.Entries {
@@ -132,7 +134,8 @@ func (n *Node) begin(state *executor.State, current *roster.Roster) {
 	}
 }
 
-// epoch returns the number of the one that the operator takes part in or is waiting to, or 0 if it has no state to begin from.
+// epoch returns the number of the epoch that the operator takes part in or is waiting to join, or 0 if it has no state
+// to begin from.
 func (n *Node) epoch() uint64 {
 	switch {
 	case n.session != nil:
@@ -143,7 +146,8 @@ func (n *Node) epoch() uint64 {
 	return 0
 }
 
-// outset returns the digest of the checkpoint at which that epoch began, if the operator's own is that one or the next.
+// outset returns the digest of the checkpoint at which the operator's epoch began, if its ledger is at that checkpoint
+// or the next.
 func (n *Node) outset() (digest record.Digest) {
 	if epoch := n.epoch(); epoch != 0 {
 		switch k := n.snapshot.Checkpoint; k.Number {
@@ -156,8 +160,9 @@ func (n *Node) outset() (digest record.Digest) {
 	return digest
 }
 
-// lacksShares reports whether the operator has lost its disk, and rejoined, within a window that has yet to be drawn. A copy may not have its
-// shares, and if five holders have none the draw can never be opened. So it is still one of the four faults, and must not seem ready.
+// lacksShares reports whether the operator has lost its disk, and rejoined, during a window that has yet to be drawn.
+// Copies of the waiting bundles may not have its shares, and if five holders lack theirs the draw can never be opened.
+// So it is still one of the four faults, and must not report that it is ready.
 func (sess *session) lacksShares() bool {
 	return sess != nil && sess.lost != nil && !sess.lost.Dropped()
 }
@@ -165,7 +170,7 @@ func (sess *session) lacksShares() bool {
 // joined reports whether a heartbeat is from a peer that takes part in the same epoch.
 func (sess *session) joined(p *wire.Heartbeat) bool { return p.Live && p.Epoch == sess.Epoch }
 
-// lives returns the newest of each seat that the operator has known.
+// lives returns the newest life of each seat that the operator has ever known.
 func (sess *session) lives() wire.Lives {
 	standing, _ := sess.executor.Epoch()
 	return sess.clerk.Lives(standing)
@@ -217,8 +222,9 @@ func (n *Node) vote(sess *session) bool {
 	}
 	n.signer.ProveDecision(sess.log.Decision(), sess.log.Decided)
 	for _, b := range world.Take(&sess.log.Decided) {
-		// Verify has not seen the reports of a block that was fetched. Five honest operators have, unless the epoch is forged. So
-		// their headers are not passed on, and one that would fault this operator's memory is verified first.
+		// The reports of a block that was fetched have not passed Verify here. Five honest operators have checked them,
+		// unless the epoch is forged. So their headers are not passed on, and one that suggests that this operator has
+		// lost its memory is verified first.
 		for _, r := range b.Reports {
 			if h := r.Member.Header; n.hasForgotten(h) && inEpoch(sess.Verifier.Header(h)) == nil {
 				n.hearOwnHeader(h)
@@ -231,7 +237,8 @@ func (n *Node) vote(sess *session) bool {
 		}
 		sess.decide(b, n.signer.Life())
 	}
-	// Liars can have a bundle's updates get their ninth firsts at different moments. Those that would leave in one batch are endorsed together.
+	// Liars can make a bundle's updates get their ninth firsts at different moments, each of which would cost an
+	// endorsement. So wait until a batch can leave, and endorse them together.
 	if n.mayWrite() {
 		sess.endorse()
 	}
@@ -352,8 +359,9 @@ func (n *Node) land(sess *session, landing *executor.Landing) {
 	n.admission.Land(landing.Slots)
 }
 
-// floorBeyondEpoch returns the oldest frame that is needed at a checkpoint of a later epoch than the frames are of. That is the one with its state,
-// unless protocol 4 has adjourned a window there. The next session finds out which frames hold those.
+// floorBeyondEpoch returns the oldest frame to keep when a checkpoint begins a new epoch. That is the frame with its
+// state. But if protocol 4 has adjourned a window there, all are kept, until the next session finds out which hold the
+// waiting bundles.
 func floorBeyondEpoch(state *executor.State, frame uint64) uint64 {
 	if len(state.Gate.Waiting) > 0 {
 		return 0
@@ -377,7 +385,8 @@ func (sess *session) giveUp(state *executor.State, frame, horizon uint64) (floor
 	return floor
 }
 
-// followRoster learns of a change that the ledger has. Other operators, and other shards, learn of it from each other too.
+// followRoster gives the verifier any change of roster that has reached the ledger. Other operators, and other shards,
+// also learn of it from each other.
 func (n *Node) followRoster() {
 	w := n.world
 	if w.Ledger.Newest(executor.RosterName).Slot.Version != w.Verifier.Roster().Version()+1 {
@@ -402,7 +411,8 @@ func (sess *session) report(clock func() time.Time) *wire.Report {
 		return nil
 	}
 	sess.lanes.Complete(&r)
-	// A claimant seals for the roster of any recent checkpoint, and liars may be able to keep a replaced roster's epoch going.
+	// An operator that knows of a newer roster reports no clock, so that the old roster's checkpoints stop looking
+	// recent. Otherwise liars who kept the old epoch going could have claimants seal for a replaced key.
 	if sess.Verifier.Roster().Version() == sess.Roster.Version() {
 		r.Clock = uint64(min(max(clock().UnixMilli(), 1), codec.MaxUint64))
 	}
@@ -441,7 +451,8 @@ func (sess *session) hear(b *wire.Batch) {
 	}
 }
 
-// retransmit sends a peer again all of this operator's that matters after the height of that peer's checkpoint.
+// retransmit sends a peer again all that this operator has said which still matters after the height of that peer's
+// checkpoint.
 func (sess *session) retransmit(peer int, settled uint64) {
 	sess.Counters.Retransmissions++
 	sess.log.Retransmit(peer)

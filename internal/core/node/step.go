@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// A step is what a resumption is doing to the operator's ledger and frames. With diskTrust, it is the state of a recovery.
+// A step says what the node is doing to its ledger and frames between sessions. Together with diskTrust, it is the
+// state of a recovery.
 type step uint8
 
 const (
@@ -21,7 +22,7 @@ const (
 
 func (s step) String() string { return [...]string{"resting", "leaping", "stale", "rereading"}[s] }
 
-// nextSteps lists the steps that may follow each.
+// nextSteps lists, for each step, the steps that may follow it.
 var nextSteps = [...][]step{
 	resting:   {leaping, stale},
 	leaping:   {resting, stale},
@@ -35,7 +36,8 @@ func (n *Node) stepTo(next step) {
 		n.world.Fail(fmt.Errorf("%w: a resumption that is %v cannot become %v", ErrInvariant, n.step, next))
 		return
 	}
-	// A mark that the last session has noted and not reported would otherwise be stored beside a rival that the next session marks first.
+	// Write out what the last session has noted, before the frames are read again. Otherwise the next session would not
+	// know of such a mark, and could store a rival's first mark beside it.
 	if n.step = next; next == stale {
 		n.signer.Sync(func() {})
 	}

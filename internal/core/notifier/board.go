@@ -11,17 +11,18 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A board is all that the jobs keep from one to the next.
+// A board holds the waiting requests and recent records, which the notifier's background jobs keep from one job to the
+// next.
 type board struct {
 	ledger   *ledger.Ledger
 	verifier *cert.Verifier
-	patience time.Duration // for the proof of a loss
+	patience time.Duration // how long an outcome is held for the proof of a loss
 
 	now          time.Duration
-	roster       *roster.Roster // when the job began
+	roster       *roster.Roster // the newest roster when the job began
 	waiting      world.Table[record.NameHash, []*Request]
 	paid, unpaid pickup
-	postponed    []*Request // whose proofs were of no use, and must be read again at the next checkpoint
+	postponed    []*Request // requests whose proofs from the ledger were of no use, and must be read again at the next checkpoint
 	recent
 	losses
 	result
@@ -31,7 +32,7 @@ type board struct {
 type result struct {
 	replies    []Reply
 	unproven   []*Request
-	tookProofs bool          // so the next may be read
+	tookProofs bool          // the job has used the last proofs, so the next may be read
 	due        time.Duration // when there must be another job, even if there is no news
 }
 
@@ -44,24 +45,25 @@ type progress struct {
 	begun, proving, putOff, closed bool
 }
 
-// A pickup bounds the requests that one job answers, since the loop sends its replies in one turn. A stranger can have tens of
-// thousands of unpaid ones fall due together, and the end of a window as many paid ones. Neither kind waits behind the other.
+// A pickup bounds how many requests of one kind a job answers, since the loop sends all its replies in one turn. A
+// stranger can have tens of thousands of unpaid requests fall due together, and the end of a window as many paid ones.
+// Each kind has its own pickup, so that neither waits behind the other.
 type pickup struct {
-	shown  int        // in this job
-	putOff []*Request // that found that count too high, oldest first
+	shown  int        // how many this job has answered
+	putOff []*Request // the requests that are left for later jobs, oldest first
 }
 
 // ShownAtOnce is how many paid requests one job answers at most, and how many others.
 const ShownAtOnce = 1024
 
-// warmedAtOnce is few enough to stay in the processor's cache: see world.Table.Warm.
+// warmedAtOnce is how many table entries are prefetched together. It is few enough to stay in the processor's cache.
 const warmedAtOnce = 256
 
 func newBoard(w *world.World) *board {
 	return &board{ledger: w.Ledger, verifier: w.Verifier, patience: w.BackupAfter}
 }
 
-// work is one job.
+// work runs one background job: it carries out the orders that the loop has queued, and returns the replies.
 func (b *board) work(now time.Duration, orders []func()) result {
 	b.now, b.roster, b.result = now, b.verifier.Roster(), result{}
 	b.resume(&b.paid)

@@ -85,7 +85,7 @@ func (b *board) holdsForLoss(r *Request) bool {
 	return b.now < r.heldUntil
 }
 
-// release answers those in a list whose losses have just been proven.
+// release answers the held requests of a list of losers, as far as their losses have just been proven.
 func (b *board) release(list *executor.Losses) {
 	if l := b.lossOf.byList[list]; l != nil {
 		for _, r := range l.held {

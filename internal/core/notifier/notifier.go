@@ -1,10 +1,13 @@
-// Package notifier works out what to tell the clients that wait for an outcome. It serves progress only.
+// Package notifier works out what to tell the clients that wait for an outcome. A mistake here can delay an outcome,
+// but cannot forge one.
 //
-// To find a waiting client, put its certificate together and read the ledger would take a quarter of the operator's loop, and a stranger
-// chooses how much of it there is. So the loop only passes on news, a whole list at a time, and one job after another does the rest beside it.
+// Finding a waiting client, building its certificate and reading the ledger would take a quarter of the operator's
+// loop, and a stranger chooses how much of that work there is. So the loop only passes on news, a whole list at a time,
+// and the rest is done in background jobs, one after another.
 //
-// notifier.go is the side that the loop uses. Only the jobs use the others: board.go has who waits, recent.go the records that have yet
-// to reach the ledger, losses.go the wait for the proof of a loss, and proofs.go the answers that come from the ledger.
+// notifier.go is the side that the loop uses. Only the jobs use the others: board.go has who waits, recent.go the
+// records that have yet to reach the ledger, losses.go the wait for the proof of a loss, and proofs.go the answers that
+// come from the ledger.
 package notifier
 
 import (
@@ -20,7 +23,7 @@ import (
 
 // A Request is a wait for a certified record of a slot, or of a later version. It must not be changed once it has been asked.
 type Request struct {
-	// For is the asker's own, by which it knows the reply.
+	// For is any value of the caller's, by which it recognises the reply.
 	For  any
 	Slot record.Slot
 	Kind Kind
@@ -48,24 +51,25 @@ const (
 	Peek
 )
 
-// A Reply ends a Request. That of a Notice has nothing else, and nor has that of a Peek while the ledger is not ready.
+// A Reply ends a Request. Its own fields are nil for a Notice, and for a Peek while the ledger is not ready.
 type Reply struct {
 	*Request
 	Certified *cert.Certified
 	Loss      *cert.Loss   // if there is proof that a Claim is being shown its name's newest record
 	Answer    *cert.Answer // to a Peek
-	// Roster is one under which clients accept the certificates. After a change they may not, and the request must be made again.
+	// Roster is the roster under which the certificates were checked. If it has changed since, clients may refuse them,
+	// and the request must be made again.
 	Roster *roster.Roster
 }
 
-// A Notifier is one operator's. It outlasts the sessions.
+// A Notifier finds the outcomes for one operator's clients. It lives on from one session to the next.
 type Notifier struct {
 	world *world.World
 	reply func([]Reply)
 
 	board   *board     // only the job that is running may use it
 	orders  []func()   // for the next job, in the order in which they were given
-	asked   []*Request // that follow those
+	asked   []*Request // new requests, which the job takes after the orders
 	due     time.Duration
 	working bool
 
@@ -73,7 +77,7 @@ type Notifier struct {
 	proving  bool
 }
 
-// New returns a Notifier that calls reply in a turn, with no more than a turn has time for.
+// New returns a Notifier that calls reply on the loop, each time with no more replies than one turn has time for.
 func New(w *world.World, reply func([]Reply)) *Notifier {
 	return &Notifier{world: w, reply: reply, board: newBoard(w), due: world.Never}
 }

@@ -38,7 +38,8 @@ func (nf *Notifier) prove() {
 	})
 }
 
-// proven takes what the ledger had for some requests. The checkpoint is nil if it was not ready.
+// proven answers some requests with the proofs that have been read from the ledger. The checkpoint is nil if the ledger
+// was not ready.
 func (b *board) proven(requests []*Request, checkpoint *cert.CertifiedCheckpoint, items []cert.Item) {
 	b.tookProofs = true
 	b.postponed = slices.DeleteFunc(b.postponed, func(r *Request) bool { return r.closed })

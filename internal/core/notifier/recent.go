@@ -31,7 +31,7 @@ type list interface {
 	Certificate(index int) *cert.Certified
 }
 
-// add takes the slots of a list, with their indexes there unless it is all of them.
+// add records the slots of a list of records. If they are only some of that list, indexes gives their places in it.
 func (rs *recent) add(l list, slots []record.Slot, indexes []int) {
 	versions := make([]version, len(slots))
 	rs.versions.Warm(len(slots), func(i int) record.NameHash { return slots[i].Name })
@@ -52,7 +52,8 @@ func (rs *recent) add(l list, slots []record.Slot, indexes []int) {
 	}
 }
 
-// dropLanded takes a checkpoint's slots, in order. What has reached the ledger is for the ledger to prove.
+// dropLanded forgets the records of a checkpoint's slots, which must be in order. From now on their proofs come from
+// the ledger.
 func (rs *recent) dropLanded(slots []record.Slot) {
 	for some := range slices.Chunk(slots, warmedAtOnce) {
 		rs.versions.Warm(len(some), func(i int) record.NameHash { return some[i].Name })
@@ -110,14 +111,15 @@ func (b *board) certificateOf(v *version) *cert.Certified {
 	return c
 }
 
-// A currency tells whether a client will accept a certificate. It will not if the roster has since lost a signer's key, and then waits for
-// the next checkpoint. All the certificates of one list of winners share their members, so it remembers the last that it has found good.
+// A currency checks whether a client will accept a certificate. It will not if the roster has since lost a signer's
+// key, and the request must then wait for the next checkpoint. All the certificates of one list of winners share their
+// members, so the last good one is remembered.
 type currency struct {
 	first  *cert.Member
 	roster *roster.Roster
 }
 
-// holds is true of the nil Quorum, which an import's checkpoint has.
+// holds reports whether a client will accept a quorum. It is true of the nil Quorum, which an import's checkpoint has.
 func (c *currency) holds(v *cert.Verifier, q *cert.Quorum) bool {
 	if q == nil {
 		return true

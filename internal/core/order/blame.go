@@ -9,36 +9,37 @@ import (
 // blame holds what keeps an operator from blaming a leader for slowness that its successor would share. A needless
 // change of view adds to the backlog, and brings the lead nearer to the liars.
 type blame struct {
-	// longestLag and laggedAt are the length and the end of the delay that sets the operator's lag.
+	// longestLag is the delay that now sets the operator's lag, and laggedAt is when that delay ended.
 	longestLag, laggedAt time.Duration
-	// excusedAt is when a report last waited while fewer than nine operators were heard from, or while the votes were
-	// overdue. No leader can get anything decided then, and an honest one runs out of room for blocks. So its time for
-	// the report begins again afterwards.
+	// excusedAt is the last moment at which no leader could have got anything decided: a report was waiting, and either
+	// fewer than nine operators were heard from or the votes were overdue. The leader's time to show reports begins
+	// again from then.
 	excusedAt time.Duration
-	// deafAt is when fewer than five peers were last heard from. The fault may then be this operator's own, so not even
-	// the leader's silence counts.
+	// deafAt is when this operator last heard from fewer than five peers. The fault may then be its own, so it does not
+	// even hold silence against the leader.
 	deafAt time.Duration
 }
 
 // lagsToShow is how many lags a leader is allowed at least to show a report: one to store its block, and one to spare.
 const lagsToShow = 2
 
-// noteLag takes a delay that any leader's blocks would have met too. The bound keeps one stall from giving a lying
-// leader many seconds.
+// noteLag records a delay, such as a slow disk's, that any leader's blocks would have met too. It is capped, so that
+// one stall cannot give a lying leader many seconds.
 func (l *Log) noteLag(took time.Duration) {
 	if took = min(took, l.session.Patience/2); took > l.lag() {
 		l.longestLag, l.laggedAt = took, l.session.Now
 	}
 }
 
-// lag returns the longest of late that this operator's votes have taken to be stored, or that its bundles have been
-// queued. A busy shard is slow by fits, so the last reading alone would say little.
+// lag returns the longest recent delay in storing this operator's votes or in the queues that its bundles meet. The
+// leader is allowed for that. A busy shard is slow by fits, so the last reading alone would say little.
 func (l *Log) lag() time.Duration { return max(l.longestLag-(l.session.Now-l.laggedAt)/lagFades, 0) }
 
-// lagFades is the ratio of the time that passes to what the lag loses.
+// lagFades says how fast the lag is forgotten: it loses one second in this many.
 const lagFades = 8
 
-// noteExcuses is called while a report waits. It counts the operators that have spoken within half of the patience.
+// noteExcuses records whether anything but the leader could be holding the log up: too few operators have spoken within
+// half of the patience, or the votes are overdue. It is called while a report waits.
 func (l *Log) noteExcuses() {
 	sess, since, heard := l.session, l.session.Now-l.Patience()/2, 1
 	for seat := range sess.Size.All().Without(sess.Self).Seats() {
@@ -54,7 +55,8 @@ func (l *Log) noteExcuses() {
 	}
 }
 
-// HeldUp reports whether a report has waited for so long that peers will soon need to hear this operator.
+// HeldUp reports whether a report has waited for so long that peers will soon judge who is silent. The node then sends
+// heartbeats at the full rate.
 func (l *Log) HeldUp() bool {
 	oldest := l.OldestHeard()
 	return oldest != world.Never && l.session.Reached(oldest+l.session.Patience/4)
@@ -79,8 +81,8 @@ func (l *Log) silenceDue(seat int) time.Duration {
 	}
 }
 
-// lastResort returns when the operator complains whatever the excuses, or world.Never. No leader is known to be able to
-// hold up a block that it has shown. But messages may come in bursts for ever, and a bad leader must still be replaced.
+// lastResort returns when the operator complains whatever the excuses, or world.Never. If messages came in bursts for
+// ever, the excuses would never end, and a bad leader must still be replaced.
 func (l *Log) lastResort() time.Duration {
 	waiting := l.oldestOwed()
 	if waiting == world.Never {

@@ -14,19 +14,22 @@ import (
 // grievances holds what an operator needs to tell when a view should end.
 //
 // That takes nine complaints, and an operator that has complained goes on voting. So neither the liars nor a few late
-// packets can depose a good leader. An operator that complains of a view also doubts the next ones, for as long
-// as their leaders have been silent or idle. A run of such leaders then costs one change of view.
+// packets can depose a good leader. An operator that complains of a view also "doubts" the next ones, which is to
+// complain in advance, for as long as their leaders have been silent or idle. A run of such leaders then costs one
+// change of view.
 type grievances struct {
 	heardFrom  [roster.MaxSeats]time.Duration // when each peer last said that it takes part
-	complaints []cert.Signed                  // of the current view and the next four: each seat's latest of each sort
-	// complained and doubted are the first views of which this operator has made no complaint of each sort in this era.
+	complaints []cert.Signed                  // each seat's latest complaint and latest doubt, for the current view and the next four
+	// complained and doubted are the first views for which this operator has made no complaint, and no doubt, in this
+	// era.
 	complained, doubted uint64
-	era                 uint64 // in which complaints now count
+	era                 uint64 // the era in which complaints now count: see Tick
 	falls               int    // how many views had ended of late when the current one began
 }
 
-// doubtful is added to the era in a complaint of a leader that has yet to begin. Such doubts count only with each other.
-// Most honest leaders are far from a few operators, whose doubts would otherwise spare the liars as many real complaints.
+// doubtful is added to the era to mark a complaint as a doubt, which is of a view that has yet to begin. So doubts add
+// up only with other doubts. Most honest leaders are far from a few operators and seem idle to them, and liars could
+// otherwise add those doubts to their own complaints.
 const doubtful = 1 << 40
 
 // mostDoublings is how often the patience and the slack can be doubled.
@@ -35,7 +38,8 @@ const mostDoublings = 3
 // longAgo is before any time, by more than any patience.
 const longAgo = -time.Hour
 
-// recentFalls returns how many views have ended of late. Each minute of the present one takes one back.
+// recentFalls returns how many leaders have lately been deposed. The count drops by one for each minute that the
+// present view has lasted.
 func (l *Log) recentFalls() int { return max(l.falls-int((l.session.Now-l.entered)/time.Minute), 0) }
 
 func (l *Log) mostFalls() int { return mostDoublings * l.session.Size.OneHonest() }
@@ -56,14 +60,14 @@ func (l *Log) HearHeartbeat(peer int, p *wire.Heartbeat) {
 	}
 }
 
-// Excuse notes that a seat is about to be stopped, which may be the operator's own. It counts as if it had long been
-// silent, so a view that it leads ends as soon as nine have said so.
+// Excuse notes that a seat is about to be stopped, which may be the operator's own. The seat then counts as long
+// silent, so the operator complains at once if that seat leads.
 func (l *Log) Excuse(seat int) {
 	l.heardFrom[seat] = longAgo
 }
 
-// watchLeader complains if there is a ground. A complaint counts only in its era. Otherwise any nine hiccups, however
-// far apart, would add up.
+// watchLeader complains of the leader if there is a ground for that. Complaints add up only within one era. Otherwise
+// any nine hiccups, however far apart, would depose a leader.
 func (l *Log) watchLeader(era uint64) {
 	sess := l.session
 	if era != l.era {
@@ -139,8 +143,8 @@ func (l *Log) groundNow() (_ world.Ground, found bool) {
 	return world.Idle, l.openable == world.Never && l.passesOver(l.number)
 }
 
-// passesOver reports whether the operator would rather not wait for a view to be opened. One that has had no clients
-// of late cannot tell who is idle, and goes by the majority.
+// passesOver reports whether the operator would skip a view, because its leader is silent or idle. An operator that has
+// had no clients of late cannot tell who is idle, and goes by the majority's doubts.
 func (l *Log) passesOver(view uint64) bool {
 	sess, leader := l.session, LeaderOf(view, l.firstLeader, l.session.Size)
 	switch {
@@ -173,8 +177,8 @@ func (l *Log) mostAreUnhappy() bool {
 	return l.unhappy.Len() > int(size)/2 && (l.unhappy&^l.idlers()).Len() >= size.OneHonest()
 }
 
-// acquit takes back the last doubling once a view has decided something, and has long kept within the plain slack.
-// The network is quick then, and liars who lead next must not inherit the longest times.
+// acquit undoes the last doubling of the leader's times, once this view has decided a block and has long kept within
+// the undoubled slack. The network is then quick again, and liars who lead next must not inherit the longest times.
 func (l *Log) acquit() {
 	if sess := l.session; l.decided.View == l.number && sess.Now > max(l.lateAt, l.entered)+2*sess.Patience {
 		l.falls = min(l.falls, l.mostFalls()-sess.Size.OneHonest())

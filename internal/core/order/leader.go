@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Lead makes the next block, if this operator leads and it is time. A block holds reports by value, so voting never waits for a
-// bundle. It should be called just before a frame is written, since the block leaves with that frame's batch.
+// Lead proposes the next block, if this operator leads and it is time. A block holds whole reports, so voting never
+// waits for anything to be fetched. Call it just before a frame is written, since the block leaves with that frame's
+// batch.
 func (l *Log) Lead() {
 	sess := l.session
 	if sess.Self != l.Leader() || l.number < l.decided.View {

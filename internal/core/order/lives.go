@@ -17,7 +17,8 @@ import (
 //   - The new life takes the checkpoint's block for its lock. It has no proof of that, so its leave counts only beside one that has a lock as
 //     high. Without this, two operators that had each forgotten the other's birth could open a view below both.
 
-// beginsLaterLife reports whether a report with some number may come in the place of the next.
+// beginsLaterLife reports whether a report's number is the first of a later life than next is in, so that the log may
+// skip to it.
 func beginsLaterLife(number, next uint64) bool {
 	return cert.BeginsLife(number) && number > next && cert.LifeOf(number) <= cert.LastLife
 }
@@ -27,7 +28,9 @@ func (l *Log) Outlived(b *wire.Block) bool {
 	return cert.LifeOf(b.Next[l.session.Self]) > l.signer.Life()
 }
 
-// lockOnRejoining gives a bare lock to an operator that has yet to speak in its life. Later that could change a leave which it has signed.
+// lockOnRejoining gives an operator that begins a new life a bare lock: the checkpoint's block, with no proof. It does
+// so only before the operator has said anything in that life. Later, it could contradict a leave that the operator has
+// signed.
 func (l *Log) lockOnRejoining() {
 	at := cert.Entry{Kind: cert.KindPrepare, Number: l.decided.Height, Round: l.decided.View, Digest: l.decided.Digest}
 	if cert.BeginsLife(l.signer.Batches) && (l.lock == nil || outranks(at, l.lock.Entry)) {
@@ -36,7 +39,8 @@ func (l *Log) lockOnRejoining() {
 	}
 }
 
-// opensAfter reports whether nine of some valid leaves count, given the block that has the highest of their locks.
+// opensAfter reports whether nine of these valid leaves count towards opening a view after parent, which is the block
+// with the highest of their locks. The rules are at the top of this file.
 func (l *Log) opensAfter(leaves []*wire.Leave, parent Position) bool {
 	var left roster.Set
 	highest := highestLock(leaves)
@@ -48,8 +52,9 @@ func (l *Log) opensAfter(leaves []*wire.Leave, parent Position) bool {
 	return left.Len() >= l.session.Size.Quorum()
 }
 
-// Accept takes the lives that the executor has accepted. The operator hears no later ones. A liar could otherwise show the leader one birth
-// after another, so that it never proposed any, and have it blamed for that.
+// Accept records each seat's newest life that the executor has accepted. The operator hears no reports of later lives.
+// A liar could otherwise show the leader one birth after another, so that it never proposed any, and have it blamed for
+// that.
 func (l *Log) Accept(lives wire.Lives) {
 	before := l.lives
 	l.lives = lives
@@ -62,23 +67,24 @@ func (l *Log) Accept(lives wire.Lives) {
 	}
 }
 
-// isNear reports whether a life is the newest of a seat, or next to it. An operator that helps from its disk may be in the one
-// before, and a peer whose executor is ahead may relay the one after.
+// isNear reports whether a life is within one of the seat's newest. An operator that votes from its disk may be in the
+// life before, and a peer whose executor is ahead may relay a report of the life after.
 func (l *Log) isNear(seat int, life cert.Life) bool {
 	return life+1 >= l.lives[seat] && life <= l.lives[seat]+1
 }
 
-// hasRoomFor reports whether a report that is not decided is worth keeping.
+// hasRoomFor reports whether an undecided report's number is near enough to the log's for the operator to keep it. That
+// bounds the memory which a liar can fill.
 func (l *Log) hasRoomFor(r *wire.Report) bool {
 	sess, from, life := l.session, l.undecidedFrom(r.Seat()), cert.LifeOf(r.Number)
 	window := uint64((sess.UpdateGrace + 1) * sess.UndecidedReports) // more than an honest seat ever has undecided
 	return r.Number < from+window || l.isNear(r.Seat(), life) && r.Number < life.Start()+window
 }
 
-// undecidedFrom returns the number of a seat's first report that is not decided, and is not of a life that the operator has ceased to hear.
+// undecidedFrom returns the number of a seat's first undecided report, skipping those of a life that has ended.
 func (l *Log) undecidedFrom(seat int) uint64 { return max(l.decided.Next[seat], l.inboxes[seat].start) }
 
-// turnToNewLife goes on to the newest accepted life of a seat whose birth has come.
+// turnToNewLife starts to hear a seat's newest accepted life, if that life's first report has come.
 func (l *Log) turnToNewLife(seat int) {
 	in := &l.inboxes[seat]
 	for life := l.lives[seat]; life > cert.LifeOf(in.next) && l.isNear(seat, life); life-- {
@@ -88,7 +94,7 @@ func (l *Log) turnToNewLife(seat int) {
 	}
 }
 
-// turnTo gives up the reports before a birth.
+// turnTo drops a seat's reports from before the first report of a new life.
 func (in *inbox) turnTo(birth uint64) {
 	in.start, in.next = birth, birth
 	maps.DeleteFunc(in.reports, func(number uint64, _ *report) bool { return number < birth })

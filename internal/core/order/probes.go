@@ -8,29 +8,30 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// probes times the leader and the peers by some of this operator's own bundles of claims.
+// probes times the leader and the peers by following some of this operator's own bundles of claims.
 //
-// The race has to allow for a lost packet, and for liars who claim to have heard everything. So a lying leader can add
-// its whole slack to every claim. The ninth receipt for a bundle is a finer clock, which liars cannot put back, and can
-// put forward only by helping. An honest leader hears nine at about the same time, and so shows them soon afterwards.
-// Only the operator's own bundles serve, since a liar can choose who gets the others.
+// The race has to allow for a lost packet, and for liars who claim to have heard everything. So a lying leader could
+// add the race's whole slack to every claim. The moment of a bundle's ninth receipt is a finer clock: liars cannot
+// delay it, and can make it sooner only by helping. An honest leader hears nine at about the same time, and shows them
+// in a block soon afterwards. Only the operator's own bundles serve, since a liar can choose who gets its bundles.
 type probes struct {
-	open     []probe // oldest first
+	open     []probe // the probes that are being followed, oldest first
 	probedAt time.Duration
 	// missed holds, for each seat, the share of the latest probes that got their nine receipts without it.
 	missed [roster.MaxSeats]float64
 }
 
-// A probe follows the receipts that find one claim of a bundle good. The nanoseconds of the clock say which, so no peer
-// can tell, and a receipt that is of no use does not pass for help.
+// A probe follows the receipts that find one claim of a bundle good. The claim is picked by the clock's nanoseconds, so
+// no peer can tell which it is. A peer that gives prompt receipts and marks nothing good therefore does not seem
+// helpful.
 type probe struct {
 	key          wire.BundleKey
 	item         int
-	gap          time.Duration // since the probe before
+	gap          time.Duration // the time since the probe before
 	sent         time.Duration
 	stored       roster.Set // who has given a receipt, whatever it says of the claim
 	heard, shown roster.Set
-	ninth        time.Duration // when that receipt was heard, or 0
+	ninth        time.Duration // when the ninth good receipt was heard, or 0
 }
 
 const (
@@ -39,14 +40,15 @@ const (
 	// A leader dallies if it was tardy for more than this share of the time, in a moving average over tardySpan. A leader
 	// that is always tardy gets there in 1.7 s. One stall that the race forgives is not enough.
 	mostTardy, tardySpan = 1.0 / 8, 256 * probeEvery
-	// longestGap is the most time that one probe stands for, so that it takes four to show that.
+	// longestGap is the most time that one probe stands for, so that it takes at least four tardy probes to find that a
+	// leader dallies.
 	longestGap = 10 * probeEvery
 	// A peer is idle if it has missed more than this share, in a moving average over missedSpan. Three probes in a row
 	// change that in a rush, and one does when they are far apart.
 	mostMissed, missedSpan = 1.0 / 2, 4 * probeEvery
 )
 
-// Published takes a bundle of claims that the operator has just sent.
+// Published starts a probe on a bundle of claims that the operator has just sent, unless the last probe is too recent.
 func (l *Log) Published(key wire.BundleKey) {
 	gap := l.session.Now - l.probedAt
 	if gap < probeEvery {
@@ -70,7 +72,8 @@ func (l *Log) probesIn(r *wire.Report, f func(p *probe, good bool)) {
 	}
 }
 
-// noteHeard takes a report that the operator has just heard.
+// noteHeard counts a report that the operator has just heard towards its probes. At a probe's ninth good receipt, it
+// notes which peers were not among the nine.
 func (l *Log) noteHeard(r *wire.Report) {
 	l.probesIn(r, func(p *probe, good bool) {
 		if l.noteStored(p, r.Seat()); !good {
@@ -86,8 +89,9 @@ func (l *Log) noteHeard(r *wire.Report) {
 	})
 }
 
-// noteStored times the ninth receipt of any kind. Beyond the longest round trip that has met queues, half of them each way,
-// and so would anybody's blocks. The ninth good one would not do: for a claim that is spoilt, it comes when a liar likes.
+// noteStored times a probe's ninth receipt, good or not. Whatever that takes beyond the longest round trip was spent in
+// queues, half of it each way, and any leader's blocks would meet those too. The ninth good receipt would not do, since
+// for a spoilt claim it comes when a liar likes.
 func (l *Log) noteStored(p *probe, seat int) {
 	sess := l.session
 	if p.stored.Len() < sess.Size.Quorum() {
@@ -97,7 +101,7 @@ func (l *Log) noteStored(p *probe, seat int) {
 	}
 }
 
-// noteShown takes a block that the operator has just prepared, or seen decided.
+// noteShown counts a block that the operator has just prepared, or seen decided, towards its probes.
 func (l *Log) noteShown(b *wire.Block) {
 	sess := l.session
 	for _, r := range b.Reports {
@@ -112,8 +116,8 @@ func (l *Log) noteShown(b *wire.Block) {
 	l.open = slices.DeleteFunc(l.open, func(p probe) bool { return p.ninth != 0 && p.shown.Len() == sess.Size.Quorum() })
 }
 
-// judgeProbe is called once the leader has shown nine receipts. A new leader is not judged while it may be working off
-// what its predecessor left.
+// judgeProbe records whether the leader was tardy, once it has shown a probe's nine receipts. A new leader is not
+// judged while it may be working off its predecessor's backlog.
 func (l *Log) judgeProbe(p *probe) {
 	sess := l.session
 	switch {
@@ -125,35 +129,38 @@ func (l *Log) judgeProbe(p *probe) {
 	}
 }
 
-// grace returns how long the leader may take before it is tardy. Half of the slack covers the way round by a leader that is
-// not badly placed, and the lags cover the queues on that way.
+// grace returns how long after a probe's ninth receipt the leader may show it. Half of the slack covers the way round
+// by a leader that is not badly placed, and the lags cover the queues on that way.
 func (l *Log) grace() time.Duration { return l.session.Slack<<l.doublings()/2 + lagsToShow*l.lag() }
 
-// A supply is a block that a peer was the first to bring. One is followed at a time.
+// A supply is a block that came from a peer before it came from the leader. The operator follows one at a time.
 //
-// A leader that leaves an operator to its peers is tardy, however quick those are. But to be overtaken is not enough, or
-// a lost packet would count, and so would a liar with a good link who passes on an honest leader's blocks.
+// A leader that leaves an operator to be served by its peers is tardy, however quick those are. But merely being
+// overtaken does not count, or a lost packet would, and so would a liar with a good link who passes on an honest
+// leader's blocks.
 type supply struct {
-	block    *wire.Block // or nil
+	block    *wire.Block // nil while none is being followed
 	came     time.Duration
 	proposed bool // The leader has sent it too.
 }
 
-// noteSupplied takes a block that has just been passed on, and that the operator lacked.
+// noteSupplied starts to follow a block that a peer has passed on and that the operator lacked, unless it is following
+// one already.
 func (l *Log) noteSupplied(b *wire.Block) {
 	if l.supplied.block == nil {
 		l.supplied = supply{b, l.session.Now, l.blocks[b.Digest()] != nil}
 	}
 }
 
-// noteProposed takes a block from the leader itself.
+// noteProposed notes that the leader itself has sent a block, in case that is the one being followed.
 func (l *Log) noteProposed(b *wire.Block) {
 	if s := &l.supplied; s.block != nil && s.block.Digest() == b.Digest() {
 		s.proposed = true
 	}
 }
 
-// judgeSupply finds the leader tardy unless it has sent that block and its prepare within the grace.
+// judgeSupply counts the leader as tardy if a peer has passed on a block, and the leader has not sent that block and
+// its prepare within the grace.
 func (l *Log) judgeSupply() {
 	s := l.supplied
 	if s.block == nil || !l.session.Reached(s.came+l.grace()) {
@@ -166,7 +173,8 @@ func (l *Log) judgeSupply() {
 	l.supplied = supply{}
 }
 
-// blend adds a yes or a no, which stands for some time, to a moving average over a span.
+// blend adds one observation to a moving average over a span of time. The observation is a yes or a no, and is weighted
+// by the time that it stands for.
 func blend(share *float64, stands, span time.Duration, yes bool) {
 	weight := min(float64(stands)/float64(span), 1)
 	if *share *= 1 - weight; yes {

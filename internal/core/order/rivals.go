@@ -15,10 +15,10 @@ import (
 // signed block that a peer passes on. Two signed blocks that cannot lie on one chain convict the leader, and whoever
 // finds them shows both to all. A conviction that only a few knew of would end no view.
 type rivals struct {
-	vouched map[uint64]cert.Signed // the leader's prepare at each height
+	vouched map[uint64]cert.Signed // the leader's signed prepare at each height
 	opened  *wire.Passed           // the opening that the operator has prepared
-	// toldUntil says when each peer may again be shown one of those, for having prepared another block. A liar could
-	// otherwise have every block sent to it. Once would not do, since a peer ignores a height that is decided.
+	// toldUntil says when showRival may next send each peer a block. Without a pause, a liar could have every block
+	// sent to it by preparing false ones. Once only would not do, since a peer ignores a height that is decided.
 	toldUntil [roster.MaxSeats]time.Duration
 	convicted bool
 }
@@ -28,7 +28,7 @@ func (l *Log) isVouched(b *wire.Block) bool {
 	return b != nil && l.vouched[b.Height].Digest == b.Digest()
 }
 
-// noteVouched takes a prepare of the leader's, for a height that is near.
+// noteVouched records the leader's prepare for a height. A second one that differs is evidence against the leader.
 func (l *Log) noteVouched(prepare cert.Signed) {
 	if first, known := l.vouched[prepare.Number]; !known {
 		l.vouched[prepare.Number] = prepare
@@ -37,8 +37,9 @@ func (l *Log) noteVouched(prepare cert.Signed) {
 	}
 }
 
-// showRival sends a peer a signed block that cannot lie on one chain with the one that it has prepared, if there is any.
-// An honest peer has the leader's signature on its own, and so will have two.
+// showRival checks a peer's prepare against the blocks that the leader has signed here. If they cannot lie on one
+// chain, it sends the peer the conflicting block. An honest peer has the leader's signature on its own block too, and
+// so can convict the leader.
 func (l *Log) showRival(peer int, prepare cert.Entry) {
 	sess := l.session
 	if sess.Now < l.toldUntil[peer] || prepare.Number <= l.decided.Height {
@@ -62,9 +63,10 @@ func (l *Log) rivalOf(prepare cert.Entry) *wire.Passed {
 	return nil
 }
 
-// expose convicts the leader if a signed block has a rival here, or is a second opening of the view. Prepares at two
-// heights or in two lives are no evidence in public, so every operator is shown both blocks. An honest leader signs
-// neither, since nobody rejoins in a view that it leads unless it remembers.
+// expose convicts the leader if a signed block that has been passed on conflicts with one here, or is a second opening
+// of the view. Prepares at two heights or in two lives do not count as public evidence, so every operator is sent both
+// blocks instead. An honest leader signs no such pair, since nobody rejoins in a view that it leads unless it remembers
+// its votes.
 func (l *Log) expose(m *wire.Passed) {
 	if l.convicted {
 		return
@@ -80,8 +82,8 @@ func (l *Log) expose(m *wire.Passed) {
 	}
 }
 
-// makeWayFor drops what the leader may have put in the place of a signed block: a prepare with no block, an unsigned
-// block, or an opening that cannot be prepared.
+// makeWayFor clears the height of a signed block that a peer has passed on. A lying leader may have blocked it with a
+// prepare that has no block, an unsigned block, or an opening that cannot be prepared.
 func (l *Log) makeWayFor(m *wire.Passed) {
 	height := m.Block.Height
 	if l.noteVouched(*m.Signed()); !l.isVouched(m.Block) && l.rivalOf(m.Signed().Entry) == nil {

@@ -30,14 +30,14 @@ type peer struct {
 	heartbeat wire.Heartbeat // its last
 	heardAt   time.Duration
 
-	// The counts in this operator's heartbeats to it.
+	// The counts that this operator puts into its heartbeats to that peer.
 	missed, retransmissions uint64
 	retransmissionDue       bool
 	severed                 bool
 	retransmissionPace      world.Pace
 
 	newest *cert.Header
-	recent [256]*cert.Header // by number. That is two seconds' worth, which is longer than a heartbeat takes to come.
+	recent [256]*cert.Header // its latest headers, by number: two seconds' worth, which is longer than a heartbeat takes to come
 }
 
 // New returns the peers of an operator that has stored these headers and this evidence.
@@ -99,8 +99,9 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 	ps.nextHeartbeat, ps.restUntil = 0, 0
 }
 
-// SetSevered holds a peer's retransmissions back while parts of them would be lost. One that has restarted would otherwise use up those that may
-// come close together, and then wait seconds for a whole one.
+// SetSevered holds back a peer's retransmissions while some connection to it is down, since parts of them would be
+// lost. Only a few retransmissions may come close together, so a peer that has restarted would otherwise use those up,
+// and then wait seconds for a whole one.
 func (ps *Peers) SetSevered(seat int, severed bool) { ps.peers[seat].severed = severed }
 
 // Begin notes that a session has begun. Each peer needs a retransmission before it can take part, and that must not wait on account of earlier sessions.
@@ -153,7 +154,8 @@ func (ps *Peers) SendHeartbeats(standing func() wire.Heartbeat, resting bool) {
 	w.Reached(ps.nextHeartbeat)
 }
 
-// Sight takes a verified header of a peer's, from that peer or from anyone else.
+// Sight records a verified header that a peer has signed, whoever has brought it. The newest is shown back to that peer
+// in heartbeats, so that it can tell if its disk has been rolled back.
 func (ps *Peers) Sight(h *cert.Header) {
 	if h.Seat == ps.world.Self || cert.BeginsLife(h.Number) { // That would hide the last batch which the peer has to remember.
 		return

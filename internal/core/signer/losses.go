@@ -2,8 +2,9 @@ package signer
 
 import "github.com/ark-registry/ark/cert"
 
-// Doubts is Statement for a list of losses. It returns a bit for each leaf that the operator cannot vouch for as the
-// newest of its name. None may be older than its name's leaf in the checkpoint known. It is safe for concurrent use.
+// Doubts checks the records to which some claims have lost. It returns a bit for each that the operator cannot vouch
+// for as the newest of its name, by the same rule as Statement. None may be older than its name's leaf in the
+// checkpoint known. It is safe for concurrent use.
 func (s *Signer) Doubts(newest []cert.Leaf, known uint64) (doubts uint32) {
 	const all = 1<<cert.MaxLosses - 1
 	w := &s.Witness

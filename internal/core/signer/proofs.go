@@ -24,23 +24,24 @@ type Proofs struct {
 	Reports []*wire.Report
 	Before  []*record.Record
 
-	// The operator keeps the frames from Since on until a checkpoint has the block at Height, and this frame's fast-path updates.
+	// The operator must keep the frames from Since on, until a checkpoint has the block at Height and this frame's
+	// fast-path updates.
 	Since, Height uint64
 }
 
-// Bases open the envelopes that are due in one block.
+// Bases are the shares that open the envelopes which are due in one block.
 type Bases struct {
 	Height uint64
 	Shares []byte // see seal.Opening.AppendBasis
 }
 
-// Code is the layout on disk.
+// Code reads or writes Bases as they are on disk.
 func (b *Bases) Code(c *codec.Codec) {
 	c.Uint64(&b.Height)
 	c.Bytes(&b.Shares, math.MaxInt32)
 }
 
-// Code is the layout on disk.
+// Code reads or writes Proofs as they are on disk.
 func (p *Proofs) Code(c *codec.Codec) {
 	const unbounded = math.MaxInt32
 	codec.Pointers(c, &p.Commits, unbounded)
@@ -61,7 +62,7 @@ func (f *Frame) RestsOn() uint64 {
 	return f.Proofs.Since
 }
 
-// A part names a block, a bundle or a report.
+// A part identifies one piece of a proof: a block, a bundle or a report.
 type part struct {
 	digest record.Digest // for a report, the start of its batch's signature, since two seats may say the very same
 	index  int           // of a report in its batch
@@ -73,18 +74,20 @@ func reportPart(r *wire.Report) part {
 	return part{record.Digest(r.Member.Header.Signature[:]), r.Member.Index}
 }
 
-// A prover knows what the log already holds of proofs, and for how long it must.
+// A prover tracks which parts of proofs the write-ahead log already holds, so that none is stored twice, and for how
+// long each must be kept.
 type prover struct {
-	stored   map[part]uint64 // the newest frame that has each
+	stored   map[part]uint64 // the newest frame that has each part
 	needed   []need          // oldest first
-	decision *cert.Quorum    // the newest
+	decision *cert.Quorum    // the newest nine commits
 	proven   uint64          // the height of the newest decision that is stored
 }
 
-// Mute returns a signer that must not Write. All that it is given stays in its Note.
+// Mute returns a signer with no key and no disk, for replays. Whatever it is given stays in its Note, and Write must
+// not be called.
 func Mute() *Signer { return &Signer{next: new(Frame), prover: prover{stored: map[part]uint64{}}} }
 
-// A need keeps the frames from one on, until a checkpoint has the block at a height.
+// A need says that the frames from since on must be kept, until a checkpoint has the block at height.
 type need struct{ since, height uint64 }
 
 // index notes the parts that a frame holds besides its Proofs.
@@ -114,7 +117,8 @@ func (p *prover) drop(serial uint64) {
 	maps.DeleteFunc(p.stored, func(_ part, frame uint64) bool { return frame == serial })
 }
 
-// RecallProofs begins a session with what some frames hold. Those of an earlier epoch may have bundles that wait for a draw.
+// RecallProofs tells a new session which parts of proofs these frames already hold. Those of an earlier epoch count
+// too, since they may have bundles that wait for a draw.
 func (s *Signer) RecallProofs(frames []*Frame) {
 	p := &s.prover
 	p.needed, p.decision, p.proven = nil, nil, 0
@@ -138,7 +142,8 @@ func (s *Signer) ProofFloor(height uint64) (floor uint64) {
 	return floor
 }
 
-// proofs returns those of the frame that is being filled, and has them kept until a checkpoint has the block at a height.
+// proofs returns the Proofs of the frame that is being filled, and has them kept until a checkpoint has the block at a
+// height.
 func (s *Signer) proofs(height uint64) *Proofs {
 	if s.next.Proofs == nil {
 		s.next.Proofs = &Proofs{Since: s.next.Serial}
@@ -148,7 +153,8 @@ func (s *Signer) proofs(height uint64) *Proofs {
 	return s.next.Proofs
 }
 
-// addNew appends to a list of p those of some items that no frame holds, and has p rest on the frames that hold the others.
+// addNew adds some parts to a list of the proofs p, unless a frame already holds them. In that case it has p keep that
+// frame alive instead.
 func addNew[T any](s *Signer, p *Proofs, list *[]T, name func(T) part, items ...T) {
 	for _, item := range items {
 		if frame, stored := s.prover.stored[name(item)]; stored {
@@ -159,7 +165,8 @@ func addNew[T any](s *Signer, p *Proofs, list *[]T, name func(T) part, items ...
 	}
 }
 
-// ProveDecision takes nine commits, with the blocks that they have decided. The commits are stored only once a draw needs them.
+// ProveDecision notes nine commits, with the blocks that they have decided, as proof for a rescue. The commits are
+// stored only once a draw needs them.
 func (s *Signer) ProveDecision(commits *cert.Quorum, blocks []*wire.Block) {
 	if len(blocks) == 0 {
 		return
@@ -169,7 +176,8 @@ func (s *Signer) ProveDecision(commits *cert.Quorum, blocks []*wire.Block) {
 	s.prover.decision = commits
 }
 
-// ProveDraw takes what was due in a decided block, before any of its winners is endorsed.
+// ProveDraw stores the bundles and shares that were due in a decided block, as proof for a rescue. It must be called
+// before any of the block's winners is endorsed.
 func (s *Signer) ProveDraw(height uint64, due []*wire.Bundle, bases []byte) {
 	p := s.proofs(height)
 	if commits := s.prover.decision; height > s.prover.proven && commits != nil {

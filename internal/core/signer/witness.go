@@ -26,12 +26,14 @@ type Witness struct {
 	floor    uint64    // a checkpoint that holds everything else that the operator has endorsed
 	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
-	// endorsed is kept by prefix, since that is all that a question tells of a name. It has no pointers, since the collector would
-	// otherwise trace several checkpoints' worth of them. Any further names with the same prefix are among the sharers.
+	// endorsed holds the names that the operator has lately endorsed, by prefix, since that is all that a question
+	// tells of a name. It has no pointers, since the collector would otherwise trace several checkpoints' worth of
+	// them. Any further names with the same prefix are in sharers.
 	endorsed world.Table[cert.Prefix, endorsed]
 	sharers  map[cert.Prefix][]endorsed
 
-	// horizon is the checkpoint, perhaps still to come, that the last first version which the executor has endorsed goes into.
+	// horizon is the checkpoint, perhaps still to come, that will hold every version 1 of a name which the operator has
+	// endorsed.
 	horizon uint64
 	// unplaced is the names whose first versions the operator has endorsed without knowing their checkpoint, as when it has restarted and
 	// has yet to execute them again. It can tell no horizon while there are any.
@@ -77,16 +79,16 @@ func (w *Witness) Open(roster uint64) {
 	w.roster = roster
 }
 
-// HandOver must be told the roster that is in force after a checkpoint, before that checkpoint's signature is sent. The operator
-// then signs no statement under an earlier roster. It may never be shown the change, or the checkpoint's certificate, and the next
-// epoch can certify writes without any of the five honest operators who ended this one.
+// HandOver must be told which roster is in force after a checkpoint, before the operator's signature on that checkpoint
+// is sent. The operator then signs no statement under an earlier roster. Otherwise it could vouch for stale records: it
+// may never be shown the change or the checkpoint's certificate, and the next epoch can certify writes without it.
 func (w *Witness) HandOver(roster uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.handover = max(w.handover, roster)
 }
 
-// TakeBack forgets any handover beyond a roster, which has given way to a rival.
+// TakeBack undoes HandOver for any roster after this one, because this one has given way to a rival.
 func (w *Witness) TakeBack(roster uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -142,7 +144,7 @@ func (w *Witness) note(slot record.Slot) {
 	}
 }
 
-// with yields the names that have a prefix. They may be changed in place.
+// with yields the endorsed names that have a prefix. They may be changed in place.
 func (w *Witness) with(prefix cert.Prefix) iter.Seq[*endorsed] {
 	return func(yield func(*endorsed) bool) {
 		if first := w.endorsed.Place(prefix); first == nil || !yield(first) {
@@ -178,8 +180,8 @@ func (w *Witness) remove(e *endorsed) {
 	}
 }
 
-// Land notes that the operator has reached a checkpoint, which adds these slots. A mirror may lag by as many checkpoints as
-// are remembered, and still be answered relative to its own.
+// Land notes that the operator has reached a checkpoint, which adds these slots. It keeps the slots of the last
+// remembered checkpoints, so that a mirror which lags by so many can still be answered relative to its own.
 func (w *Witness) Land(checkpoint uint64, slots []record.Slot, remembered int) {
 	w.catchUp()
 	w.inSteps(slots, func(slot record.Slot) {
@@ -255,8 +257,9 @@ func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64)
 	return version
 }
 
-// horizonBeyond returns the exception for crowd.Horizon, or 0 if a checkpoint will do. It is never below the last checkpoint that added a
-// record, or a mirror could keep the last writes from a reader of the ledger for as long as no more were made.
+// horizonBeyond returns the checkpoint that a reader of crowd.Horizon must wait for, or 0 if the given one will do. It
+// is never below the last checkpoint that added a record. Otherwise a mirror could hide the last writes from a reader
+// of the ledger, for as long as no more were made.
 func (w *Witness) horizonBeyond(checkpoint uint64) uint64 {
 	if len(w.unplaced) > 0 {
 		return crowd.Unknown

@@ -6,11 +6,13 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Liars can always claim to have missed something, so all that a peer can ask for is paced.
+// Liars can always claim to have missed something, so everything that a peer can ask for is limited in rate. Such
+// replies are called help.
 //
-// HelpBytes suits an honest peer that has much to catch up with, but four liars who drew that all the time would take a quarter of
-// the link in a rush. An honest peer needs retransmissions, snapshots and old blocks only now and then. So in a rush those also come out of a
-// ration, which is slow to fill and can be saved up. If a quorum needs a peer that has used its ration, the rush stops, and so does the rationing.
+// HelpBytes suits an honest peer that has much to catch up with, but four liars who drew that all the time would take a
+// quarter of the link in a rush. An honest peer needs retransmissions, snapshots and old blocks only now and then. So
+// in a rush those also come out of a ration, which is slow to fill and can be saved up. If a quorum needs a peer that
+// has used its ration, the rush stops, and so does the rationing.
 const (
 	rationOneIn = 10 // of HelpBytes
 	rationSaved = 30 * time.Second
@@ -23,7 +25,8 @@ func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.Fe
 // they have a budget of their own, which copies and retransmissions cannot use up.
 func (w *World) MayProve(seat int) bool { return w.Reached(w.proofs[seat].Next(2 * w.FetchAfter)) }
 
-// Prove is Help for those.
+// Prove sends a peer blocks or paths of shares, of about so many bytes, and counts them against the budget that
+// MayProve checks.
 func (w *World) Prove(seat int, m wire.Message, bytes int) {
 	w.proofs[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
 	w.Send(One(seat), m)
@@ -41,7 +44,7 @@ func (w *World) Help(seat int, m wire.Message, bytes int) {
 	w.Send(One(seat), m)
 }
 
-// Charge counts help that leaves by another way.
+// Charge counts bytes against a peer's share of help, when the caller sends them itself.
 func (w *World) Charge(seat, bytes int) {
 	w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
 	w.Ration(seat, bytes)

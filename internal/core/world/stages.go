@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A Stage is a stretch of the way of a vote, or of a bundle, through one operator.
+// A Stage is one timed stretch of the way that a vote, or a bundle, takes through an operator. Each has a metric.
 type Stage int
 
 const (
@@ -56,7 +56,7 @@ type Timing struct {
 	Seconds float64                       // their sum
 }
 
-// Add counts one passage.
+// Add counts one passage through the stage.
 func (t *Timing) Add(took time.Duration) { t.AddMany(took, 1) }
 
 // AddMany counts some that took the same time.

@@ -19,7 +19,8 @@ type Table[K comparable, V any] struct {
 	count int
 }
 
-// tableParts is how many pieces grow by themselves, so that no turn has to move a whole Table.
+// tableParts is how many parts a Table has. Each grows by itself, so that no turn of the loop has to rehash a whole
+// Table.
 const tableParts = 32
 
 // A tablePart has a power of two of cells, or none, and at least half of them are empty. The hashes lie apart from the cells, since most

@@ -53,14 +53,15 @@ type World struct {
 	// Now is when the current turn began.
 	Now      time.Duration
 	Counters Counters
-	// Cause is when the votes or the block that the log was last given were read from their socket, or 0 if it has had a
-	// turn since. The log casts a vote as it takes the message that calls for one.
+	// Cause is for the metrics of votes. It is when the message that the log is now handling was read from its socket,
+	// or 0 if there has been a turn since. A vote that the log casts meanwhile is timed from then.
 	Cause time.Duration
 	// Read is when the message that is being received was read from its socket, or 0 if the Env has not said.
 	Read time.Duration
 	// Rushing is set while the registry finishes claims at a good part of the shared rate.
 	Rushing bool
-	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
+	// Missed gathers the peers whose messages had to be dropped, as when they came too early. They are asked for a
+	// retransmission.
 	Missed roster.Set
 	// Gone holds the peers that have closed every connection to this operator, as a process does that is killed.
 	Gone roster.Set
@@ -71,7 +72,7 @@ type World struct {
 
 	env     Env
 	wake    time.Duration
-	paused  time.Duration // when the last Tick was, if it left work for the next, or 0
+	paused  time.Duration // when the last Tick was, if it left work for the next; otherwise 0
 	help    [roster.MaxSeats]Pace
 	proofs  [roster.MaxSeats]Pace
 	rations [roster.MaxSeats]Pace
@@ -81,9 +82,9 @@ type World struct {
 // Counters say what an operator has done since it started.
 type Counters struct {
 	Batches, Complaints uint64
-	Views, Epochs       uint64 // that began while it took part
-	Resumptions         uint64 // from a checkpoint that it had to fetch
-	Rejoinings          uint64 // after it had lost its memory
+	Views, Epochs       uint64 // how many have begun while it took part
+	Resumptions         uint64 // times that it has jumped to a checkpoint which it had to fetch
+	Rejoinings          uint64 // times that it has rejoined after losing its memory
 	Retransmissions     uint64 `json:"Recaps"` // in which it sent a peer again all that mattered
 
 	// ComplaintsBy counts the complaints by their ground, and ViewsBy the views that ended by that of the operator's last complaint in each.
@@ -96,18 +97,18 @@ type Counters struct {
 	ClaimsWon, ClaimsLost, ClaimsInvalid uint64
 
 	Stages  [Stages]Timing
-	Storing time.Duration // for which a frame was being written, so that nothing else could be said
+	Storing time.Duration // the time spent writing frames, during which nothing else could be sent
 
 	Bundled  uint64 // items that this seat sent in bundles
 	Backups  uint64 // of those, clients' writes that a peer's bundle had failed to get through
 	Repairs  uint64 // of those, updates that it had marked and that had not settled
-	Refused  uint64 // clients' writes
+	Refused  uint64 // clients' writes that it has refused
 	Fetches  uint64 // requests for copies of bundles
 	Overruns uint64 // bundles that were dropped because their lane's queue was full
 	// LaneBytes is the cost of the bundles that it has given receipts for, by their seats.
 	LaneBytes [roster.MaxSeats]uint64
 
-	Due      uint64 // items, counted once for each bundle in which they became so
+	Due      uint64 // items that have become due, counted once for each bundle
 	Doubts   uint64 // blocks in which the first shares of some envelope did not fit
 	Won      uint64 // slots that the executor has settled
 	FastPath uint64 `json:"Early"` // updates for which it has gathered a certificate ahead of the log
@@ -119,7 +120,8 @@ func (w *World) Attach(env Env) {
 	w.Begin()
 }
 
-// Widen takes over the limits that follow the roster's rules. Work in the background may be reading the others.
+// Widen adopts those limits of l that depend on the roster's rules. It leaves the others alone, since work in the
+// background may be reading them.
 func (w *World) Widen(l limits.Limits) {
 	w.Behind, w.HelpBytes, w.AheadBytes = l.Behind, l.HelpBytes, l.AheadBytes
 }
@@ -163,8 +165,9 @@ func (w *World) Wake() (at time.Duration) {
 	return at
 }
 
-// Stint returns how much of a backlog a turn may work off, given the amount that takes about a millisecond. A full loop ticks only
-// every 30 to 100 ms. With a fixed amount for each Tick, it would finish least just when it has most to finish.
+// Stint returns how much of a backlog one turn may work off, given the amount that takes about a millisecond. It grows
+// with the time since the last Tick. A busy loop ticks only every 30 to 100 ms, and with a fixed amount for each Tick
+// it would finish least just when it has most to do.
 func (w *World) Stint(amount int) int {
 	const every, most = 5 * time.Millisecond, 16
 	if w.paused == 0 {
@@ -183,8 +186,8 @@ func (w *World) Send(to roster.Set, m wire.Message) {
 // One returns the set of a single seat.
 func One(seat int) roster.Set { return roster.Set(0).With(seat) }
 
-// Draw picks so many peers out of a set, at random. If they took turns, liars could see to it that whoever needs help
-// always asks one of them.
+// Draw picks count peers out of a set, at random. If peers were asked in a fixed order, liars could see to it that
+// whoever needs help always asks one of them.
 func (w *World) Draw(count int, among roster.Set) (drawn roster.Set) {
 	among = among.Without(w.Self)
 	left := among.Len()
@@ -228,8 +231,9 @@ func (w *World) FetchPages(target *cert.Checkpoint, then func()) {
 	})
 }
 
-// CatchUp is Env.CatchUp, with its error taken as Background takes one. A target that contradicts the ledger, or its own pages, has simply
-// not been reached. Nothing is wrong with the disk, and an operator that stopped would not hear that the signers have retired.
+// CatchUp calls Env.CatchUp, and stops the core on a failure of storage, as Background does. A target that contradicts
+// the ledger, or its own pages, is no such failure, and has simply not been reached. Retired keys may have signed it,
+// and an operator that stopped would never hear that they have retired.
 func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
 	w.env.CatchUp(target, func(err error) {
 		if !ledger.Contradicts(err) {
