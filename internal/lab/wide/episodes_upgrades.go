@@ -12,7 +12,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// upgradeAtOnce gives a registry a life under the older release, and then has all stop and start as this one, as docs/operating.md
+// upgradeAtOnce gives a registry a life under the older release, and then has all stop and start as this one, as CHANGELOG.md
 // says for a new protocol. The Go client cannot talk to the older release, so until then all is done with that release's commands.
 func (s *script) upgradeAtOnce() {
 	s.commands = s.older
