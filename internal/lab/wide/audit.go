@@ -1,6 +1,7 @@
 package wide
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -62,8 +63,8 @@ func (l *load) compareZones(c *caller, histories finals) {
 		return transferred && len(wrongIn(l.secondary.tokens, before, zoneOf(later))) == 0
 	})
 	for name, h := range later {
-		if had := len(histories[name].Got); len(h.Got) != had {
-			h.AsOf = l.dateOf(c, record.Slot{Name: record.HashName(name), Version: uint64(had + 1)})
+		if had := histories[name].Got; !slices.EqualFunc(h.Got, had, bytes.Equal) {
+			h.AsOf = l.dateOf(c, record.Slot{Name: record.HashName(name), Version: uint64(len(had) + 1)})
 			l.rec.add(*h)
 		}
 	}
