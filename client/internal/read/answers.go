@@ -32,12 +32,13 @@ func (r *reads) Refused(s *conn.Server, m *wire.Refusal) {
 	})
 }
 
-// turnedAway leaves the server of an ask alone for a while, and turns to another. That adds no debt, since this one did no work.
+// turnedAway handles a refused ask. It leaves that server alone for a while, and asks another. This does not count
+// against the budget for hedges, since the first server did no work.
 func (r *reads) turnedAway(a *ask, m *wire.Refusal, now time.Time, then *async.Callbacks) {
 	if a.stage == refused {
 		return
 	}
-	// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
+	// A server that was slow to refuse still counts as owing the answer, so it is banned if another can give it.
 	if a.stage = refused; now.Sub(a.sent) < a.to.roundTrip+slack {
 		defer r.forget(a)
 	}
@@ -53,8 +54,8 @@ func (r *reads) Full(s *conn.Server, until time.Time) {
 	r.locked(func(*async.Callbacks) { r.standing(s).refused(until, true) })
 }
 
-// shed fails the queries that more operators have turned away than can be lying. Mirrors do not count, since any number of them may
-// lie, and could then keep one name from being read.
+// shed fails the lookups of an ask that more operators have refused as overloaded than can be lying. Mirrors do not
+// count, since any number of them may lie, and could then keep one name from being read.
 func (r *reads) shed(a *ask, err error, then *async.Callbacks) {
 	if a.to.Seat == conn.NoSeat {
 		return
@@ -70,11 +71,13 @@ func (r *reads) shed(a *ask, err error, then *async.Callbacks) {
 	}
 }
 
-// shedLate fails those of a cohort's queries that an operator has turned away, if more operators than can lie have been overloaded since
-// the cohort began. Each of them rests after a refusal, so to wait until all had refused the very same name would take seconds.
-// It also fails those that only overdue or banned servers have had, which would be turned away as soon as another was asked.
+// shedLate fails a cohort's lookups early during an overload, which is when more operators than can lie have refused
+// some lookup since the cohort began. Each operator is left alone after a refusal, so waiting until five had refused
+// the very same name would take seconds. It fails the lookups that one operator has refused, and those that only
+// overdue or banned servers have had, which the next server would refuse too.
 //
-// An operator behind relays does not count. It keeps little room for clients, which a mob can fill while its relays have plenty.
+// An operator behind relays does not count. It keeps little room for clients, which a mob can fill while its relays
+// have plenty.
 func (r *reads) shedLate(c *cohort, then *async.Callbacks) {
 	var full roster.Set
 	for _, s := range r.Operators {
@@ -123,7 +126,8 @@ func (r *reads) Answered(s *conn.Server, m *wire.Answer) error {
 	return err
 }
 
-// verifyAnswer returns who vouches for each item, and the Top that has learnt their paths.
+// verifyAnswer checks an answer. It returns which seats vouch for each item, and the cache of the tree's top with the
+// items' paths added.
 func (r *reads) verifyAnswer(a *ask, answer *cert.Answer) ([]roster.Set, *cert.Top, error) {
 	ask := &a.Ask.Ask
 	reading, err := r.Verifier.Answer(ask, answer)

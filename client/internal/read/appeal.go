@@ -21,8 +21,8 @@ import (
 // lateAt returns when a read has used half of its time.
 func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }
 
-// overdueAt returns when a lookup is late if it is overdue. The name may be censored, and liars who stand between the reader and the honest
-// can hold up the panel's answers too, so half of the time might not be enough for those.
+// overdueAt returns when a lookup that isOverdue goes to the panel: after a quarter of its time, and not half. Its name
+// may be censored, and liars who stand between the reader and the honest operators can hold up the panel's answers too.
 func overdueAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
 
 // isOverdue reports whether a server has had q for much longer than it usually takes, while other lookups have been answered.
@@ -63,21 +63,21 @@ func (r *reads) panel(liars roster.Set, now time.Time) (ways []*conn.Server) {
 	return ways
 }
 
-// A trial finds out whether a lookup is late because the whole registry is slow. A crowd that then put every late lookup to five operators
-// would make matters worse.
+// A trial finds out whether lookups are late because the whole registry is slow. If so, a crowd that put every late
+// lookup to five operators would make matters worse.
 //
-// It succeeds if any server answers any ask within its limit, since every answer takes a quorum of operators. It also asks the panel for
-// nobody's name, so neither a write nor a server outside the panel can make it fail.
+// It succeeds if any server answers any ask within its limit, since every answer takes a quorum of operators. To make
+// sure that there is such an ask, it asks the panel for a hash that no name has, which no write can hold up.
 type trial struct {
 	query
 	// limit is a quarter of the late lookup's time, so that the trial and the lookup both fit into the half that is left.
 	limit time.Duration
-	// sample is that lookup's query, if its caller still waits. It goes to the panel whatever comes of the trial.
+	// sample is the late lookup's query, if its caller still waits. It goes to the panel whatever comes of the trial.
 	sample *query
 }
 
-// bypass puts late lookups to the panel. It holds a trial once a second while there are any, and while trials succeed it puts them all.
-// Otherwise it puts one a second.
+// bypass sends late lookups to the panel of five operators. It holds a trial once a second while any lookup is late.
+// While trials succeed it sends them all, and otherwise only one a second.
 func (r *reads) bypass(now time.Time) {
 	if now.Sub(r.bypassed) >= raceEvery {
 		r.beginTrial(now)
@@ -162,8 +162,9 @@ func (r *reads) neglected(now time.Time) bool {
 	return false
 }
 
-// appeal asks one of the panel for late queries, unless it still owes them or has only just been asked. The servers that had them
-// before are banned if it answers, so that the next lookups do not go to those first.
+// appeal asks one operator of the panel for the late queries, unless it still owes their answers or has only just been
+// asked. If it answers, the servers that had those queries before are banned, so that the next lookups do not go to
+// them first.
 func (r *reads) appeal(c candidate, late []*query, now time.Time) {
 	justAsked := func(a *ask) bool { return a.to.Server == c.Server && now.Sub(a.sent) < raceEvery }
 	var shared []*query

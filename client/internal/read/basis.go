@@ -10,7 +10,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A basis is what a server may leave out of its answers, because the Client has it already.
+// A basis is what a server may leave out of its answers, because the Client has it already: a checkpoint, and the top
+// of its tree.
 type basis struct {
 	// checkpoint is the newest that the server has shown under the present roster, or nil. Another server's would not do, since servers
 	// reach a checkpoint at different times.
@@ -18,7 +19,7 @@ type basis struct {
 	top        *cert.Top // what answers have shown of that checkpoint's tree
 }
 
-// hold keeps a verified checkpoint, unless the server has shown a later one. top is of its tree.
+// hold keeps a verified checkpoint with the top of its tree, unless the server has shown a later one.
 func (b *basis) hold(k *cert.CertifiedCheckpoint, top *cert.Top) {
 	if b.checkpoint != nil && k.Number <= b.checkpoint.Number {
 		return
@@ -44,8 +45,9 @@ func (r *reads) topFor(a *ask, k *cert.CertifiedCheckpoint) *cert.Top {
 	return cert.NewTop(k.Root)
 }
 
-// likeliest returns the basis that a server is most likely to answer from. One that is asked all the time may lag behind the others, so
-// that is its own. One that is asked only in races has moved on since, and would send a copy of what another has just sent.
+// likeliest guesses the checkpoint from which a server will answer, and returns the Client's basis for it. A server
+// that is asked all the time may lag behind the others, so its own last checkpoint is the best guess. One that is asked
+// only in races has moved on since, and would otherwise send a copy of what another has just sent.
 func (r *reads) likeliest(s *conn.Server, now time.Time) basis {
 	best := r.standing(s).basis
 	if now.Sub(r.standing(s).asked) < raceEvery/2 {
@@ -59,7 +61,8 @@ func (r *reads) likeliest(s *conn.Server, now time.Time) basis {
 	return best
 }
 
-// Rebase takes the checkpoint that an ask's answers will leave out, so that the next asks can name it.
+// Rebase takes a newer checkpoint that a server sends ahead of its answers, and then leaves out of them. Later asks
+// name it, so that it is not sent again.
 func (r *reads) Rebase(s *conn.Server, m *wire.Basis) {
 	a := r.askOf(s, m.ID)
 	if a == nil || a.rebased {

@@ -23,9 +23,9 @@ type Cursor string
 
 // A place is a Cursor's part for one shard.
 type place struct {
-	pages  uint64        // how many have been read
-	root   record.Digest // of those
-	roster uint64        // the version of the one that vouched for them
+	pages  uint64        // how many of the ledger's pages have been read
+	root   record.Digest // the root of those pages
+	roster uint64        // the version of the roster that vouched for them
 	behind bool          // the ledger was known to have more
 }
 

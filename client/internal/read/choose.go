@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	// raceEvery is the time between two races, once a server has proved itself.
+	// raceEvery is the time between two races, once some server has proved itself. In a race, one name is asked of
+	// several servers to compare their speed.
 	raceEvery = time.Second
-	// operatorHandicap keeps lookups off the operators while a mirror does about as well. An answer is a hundred times as large
-	// as the name in a question, and an operator's link is needed for writes. It is well above the 25 ms for which a busy mirror
-	// gathers asks and an idle operator does not.
+	// operatorHandicap is added to an operator's time, to keep lookups off the operators while a mirror does about as
+	// well. An answer is a hundred times as large as the name in a question, and an operator's link is needed for
+	// writes. It is well above the 25 ms for which a busy mirror gathers asks and an idle operator does not.
 	operatorHandicap = 75 * time.Millisecond
 	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
 	seekMirrorEvery = time.Minute
-	// probeEvery is the least time between two checks of who is still there.
+	// probeEvery is the least time between two rounds of pings, which find out which servers are still there.
 	probeEvery = time.Second
 	// promptAnswer is about how long an honest server takes beyond its round trip, to gather statements from across the world.
 	promptAnswer = 200 * time.Millisecond
@@ -83,9 +84,9 @@ func (r *reads) candidates(servers []*conn.Server, now time.Time) (list []candid
 	return list
 }
 
-// sparingFarSeats returns the servers that lookups may go to. While a seat is full, those are all but the seats beyond the five nearest that
-// serve or are full. A Client that writes is connected to every seat. If its lookups went on to each in turn, their bursts would queue
-// on every operator's link, and fewer would be answered in all. See journal/dials.md.
+// sparingFarSeats returns the servers that lookups may go to. While any seat is overloaded, that leaves out the seats
+// beyond the nearest five. A Client that writes is connected to every seat, and if its lookups went on to each in turn,
+// they would queue on every operator's link, and fewer would be answered in all. See journal/dials.md.
 func (r *reads) sparingFarSeats(now time.Time) []*conn.Server {
 	if !slices.ContainsFunc(r.Operators, func(s *conn.Server) bool { return r.standing(s).isFull(now) }) {
 		return r.sources
@@ -120,9 +121,9 @@ func promoteBest(list []candidate) {
 	promote(list, best)
 }
 
-// promoteChallenger moves to the front the candidate that has waited longest to be asked, of those that might replace the favourite.
-// A server's record changes only in races. If the nearest took every race, three slow liars nearby would keep for good any reader whom
-// a farther server had failed once.
+// promoteChallenger moves to the front the candidate that has waited longest to be asked, of those that might replace
+// the favourite. A server's measured speed changes only in races. If the nearest servers took every race, three slow
+// liars nearby would keep for good any reader whom a farther server had failed once.
 func promoteChallenger(list []candidate, favourite candidate, now time.Time) {
 	best := -1
 	for i, c := range list {
@@ -189,7 +190,7 @@ func (r *reads) census(now time.Time) (c census) {
 	return c
 }
 
-// recruit seeks connections to short more servers, unless the census says that there are enough.
+// recruit dials up to short more servers, unless the census says that there are enough.
 func (r *reads) recruit(c census, short int, now time.Time) {
 	if short > 0 && !c.enough {
 		r.Connector.Seek(conn.Reading, c.connected+short)

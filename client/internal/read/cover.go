@@ -11,19 +11,22 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A leaf does not show whether its record is a release, and a server that saw a released name looked up could claim it first. Any version
-// but the first may be a release. So such a name is looked up together with all the others of its branch that may be: its cover.
+// This file hides lookups of released names. A server that saw a released name looked up could claim it first, and a
+// leaf of the tree does not show whether its record is a release: any version but the first may be. So such a name is
+// looked up together with all the others of its branch that might be released. Those names are its "cover".
 
 const (
 	// maxCover is twice the largest usual branch. Anyone can crowd a branch with names, and must not make its lookups endless.
 	maxCover = 512
 	// firstPart is how many names of a cover are looked up first. The largest records take half a second at 256 kbit/s.
 	firstPart = 4
-	// partTime is how much longer than the quickest a part should take. A slower one is hedged, and its copies fill the link.
+	// partTime is how much longer than the quickest part a part of a cover should take. A slower one would be hedged,
+	// and its copies would fill the link.
 	partTime = 250 * time.Millisecond
 )
 
-// cover returns the hashes to look up for one that is among the leaves of a branch, in ascending order. Each of them has the same cover.
+// cover returns the hashes to look up together with one that is among the leaves of a branch, in ascending order. Each
+// of them has the same cover, so the list does not show which is wanted.
 func (ps parts) cover(branch crowd.Branch, hash record.NameHash) []record.NameHash {
 	var rewritten []record.NameHash
 	for _, p := range ps {

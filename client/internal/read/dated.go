@@ -18,7 +18,8 @@ import (
 
 // This file makes proofs from the ledger's pages, for somebody else to check.
 
-// ProveAt finds the version of a canonical name that held at some time, by halving its history.
+// ProveAt returns a proof of which version of a canonical name held at some time. It finds that by a binary search of
+// the name's history.
 func (rd *Reader) ProveAt(ctx context.Context, name string, at time.Time) (*cert.Dated, error) {
 	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*cert.Dated, error) {
 		c, err := rd.calendarOf(ctx, record.HashName(name))
@@ -50,7 +51,8 @@ func (rd *Reader) ProveAt(ctx context.Context, name string, at time.Time) (*cert
 	})
 }
 
-// datedPage returns the page of a version that is filed, and its time, or 0.
+// datedPage returns the ledger's page that holds a version, and that page's time or 0. The checkpoint must have the
+// version.
 func (c calendar) datedPage(ctx context.Context, version uint64) (_ *cert.Page, stamp uint64, _ error) {
 	dated, err := c.prove(ctx, version, 1)
 	if err != nil {
@@ -61,7 +63,8 @@ func (c calendar) datedPage(ctx context.Context, version uint64) (_ *cert.Page, 
 	return page, stamp, err
 }
 
-// pageOf takes a verified reply with one page. Its proof lists the subtrees from left to right, and a path has them from the lowest up.
+// pageOf turns a verified reply with one page into that page with its path. The reply's proof lists the subtrees from
+// left to right, and a path has them from the lowest up.
 func pageOf(k *cert.Checkpoint, number uint64, reply *wire.Pages) *cert.Page {
 	p := &cert.Page{Number: number, Rows: reply.Pages[0]}
 	left, right := reply.Proof[:bits.OnesCount64(number)], reply.Proof[bits.OnesCount64(number):]

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// datesTimeout is short, since those two dates only add to an answer that is complete without them.
+	// datesTimeout bounds Dates. It is short, since the dates only add to an answer that is complete without them.
 	datesTimeout = 4 * time.Second
 	// datedTogether is how many pages a server is asked for at once. It queues no more than 16 for a connection.
 	datedTogether = 8
@@ -29,7 +29,7 @@ type Dates struct {
 	Changed time.Time
 }
 
-// Dates returns the dates of a version and of its claim.
+// Dates returns when a version was saved, and when the claim that it goes back to was.
 func (rd *Reader) Dates(ctx context.Context, of record.Slot) (Dates, error) {
 	ctx, cancel := context.WithTimeout(ctx, datesTimeout)
 	defer cancel()
@@ -147,7 +147,7 @@ func (rd *Reader) calendarOf(ctx context.Context, name record.NameHash) (calenda
 	return c, nil
 }
 
-// prove dates so many versions that are filed, from one downwards.
+// prove returns the dates of count versions that the checkpoint has, from newest downwards.
 func (c calendar) prove(ctx context.Context, newest uint64, count int) ([]datedRecord, error) {
 	return fetchWhole(ctx, c.reads, stalledAfter, func(ctx context.Context, s *conn.Server) ([]datedRecord, error) {
 		m, err := conn.Exchange[*wire.Dates](ctx, s, func(id uint64) wire.Message {

@@ -14,7 +14,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Checkpoint looks nobody's name up only if the shard's proof is getting old, so a crowd of callers costs one lookup in some seconds.
+// Checkpoint returns a recent checkpoint of a shard. It makes a lookup for that only if the last one is getting old, so
+// a crowd of callers costs one lookup in some seconds.
 func (rd *Reader) Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
 	r := rd.reads[shard]
 	atTheBell := !r.IsOpen() && r.UntilBell() < conn.ProofLife // Callers wait for the first checkpoint that shows the opening.
@@ -34,7 +35,7 @@ func (rd *Reader) Checkpoint(ctx context.Context, shard int) (*cert.CertifiedChe
 	})
 }
 
-// LookupBatch is that of forwarding.Forwarder.
+// LookupBatch implements forwarding.Forwarder.
 func (rd *Reader) LookupBatch(ctx context.Context, names []record.NameHash, nonce [16]byte) ([]forwarding.Proof, error) {
 	type outcome struct {
 		*Result
@@ -67,7 +68,7 @@ func (rd *Reader) LookupBatch(ctx context.Context, names []record.NameHash, nonc
 	return proofs, err
 }
 
-// Horizon is that of forwarding.Forwarder.
+// Horizon implements forwarding.Forwarder.
 func (rd *Reader) Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert.Answer, error) {
 	result, err := rd.reads[shard].lookup(ctx, &lookup{hash: crowd.Horizon(shard), nonce: &nonce})
 	if err != nil {
@@ -76,7 +77,7 @@ func (rd *Reader) Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert
 	return result.answer, nil
 }
 
-// Subtrees is that of forwarding.Forwarder.
+// Subtrees implements forwarding.Forwarder.
 func (rd *Reader) Subtrees(ctx context.Context, shard int, asked []crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, []crowd.Subtree, error) {
 	floor = min(max(floor, rd.reads[shard].lately()), codec.MaxUint64) // No message can hold more, and trying to send one would close the connection.
 	ps, err := fetchWhole(ctx, rd.reads[shard], stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) { return subtreesAt(ctx, s, asked, floor) })

@@ -20,17 +20,18 @@ import (
 const (
 	maxSights  = 1024
 	maxClaimed = 1 << 18
-	// sightLife is how long a branch serves a caller that names no checkpoint. A newer one comes about once a second.
+	// sightLife is how long a fetched branch is reused for callers that need no particular checkpoint. A newer
+	// checkpoint comes about once a second.
 	sightLife = time.Second
 )
 
-// sights are the branches of one shard that have lately been fetched, or are being.
+// sights caches the branches of one shard's tree that have lately been fetched, or are being fetched.
 type sights struct {
 	fetching flights
 
 	mu      sync.Mutex
-	roster  *roster.Roster // under which the known were verified
-	depth   int            // of the last that was fetched
+	roster  *roster.Roster // the roster under which the cached branches were verified
+	depth   int            // the depth of the last branch that was fetched
 	known   map[crowd.Branch]*sight
 	claimed map[record.NameHash]bool
 }
@@ -48,7 +49,8 @@ func (s *sight) isSince(number uint64) bool {
 	return !slices.ContainsFunc(s.parts, func(p part) bool { return p.checkpoint.Number < number })
 }
 
-// NoteClaimed spares the next hiding lookup of a name its branch.
+// NoteClaimed remembers that a name has been claimed. It then needs no hiding, so its next private lookup fetches no
+// branch.
 func (rd *Reader) NoteClaimed(hash record.NameHash) {
 	s := &rd.readsOf(hash).sights
 	s.mu.Lock()
@@ -91,7 +93,8 @@ func (r *reads) since(ctx context.Context, hash record.NameHash, k *cert.Certifi
 	})
 }
 
-// share returns a sight of a name's branch that will do, and fetches one only if no other call is fetching it.
+// share returns a name's branch from the cache if that has one which will do. Otherwise it fetches one, or waits for
+// another call that is doing so.
 func (r *reads) share(
 	ctx context.Context, hash record.NameHash, willDo func(*sight) bool, fetch func() (*sight, error),
 ) (*sight, error) {
@@ -122,7 +125,7 @@ func (r *reads) share(
 	}
 }
 
-// flights lets the callers that want one branch at one time share its fetch.
+// flights lets the callers that want the same branch at the same time share one fetch.
 type flights struct{ underWay sync.Map }
 
 type flight struct {

@@ -10,7 +10,8 @@ const (
 	firstPatience = 500 * time.Millisecond
 	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
 	overdueHandicap = 3 * firstPatience
-	// outrunBan and forgersBan are how long a server is banned for each kind of offence.
+	// outrunBan is how long a server is banned for leaving a name unanswered that another has long answered, and
+	// forgersBan how long for an answer that does not verify.
 	outrunBan, forgersBan = 2 * time.Second, 32 * time.Second
 )
 
@@ -32,8 +33,9 @@ const (
 // A health is all that a Client knows of how one server answers lookups. It reads no clock and takes no lock: each method is an event or
 // a question, and is told the time.
 type health struct {
-	// raced averages the time to answer in races only. There the rivals met the same conditions, so a stall of the whole
-	// registry does not count against the one server in use. It is 0 until the server has proved itself.
+	// raced is the server's average time to answer, counting only races. In those its rivals met the same conditions,
+	// so a stall of the whole registry does not count against the one server in use. It is 0 until the server has
+	// proved itself.
 	raced time.Duration
 	// usual averages the time to answer any ask. It is 0 until the server has answered one.
 	usual time.Duration
@@ -42,7 +44,7 @@ type health struct {
 	heard  time.Time // when the latest ask that it has mostly answered was sent
 	probed time.Time // when it was last sent a probe
 
-	isBehind    bool  // it has missed the patience of an ask that was sent after heard
+	isBehind    bool  // an ask that was sent after heard is overdue
 	rest        state // resting or full, until restsUntil
 	restsUntil  time.Time
 	bannedUntil time.Time
@@ -79,7 +81,7 @@ func (h *health) isProven() bool { return h.raced > 0 }
 // other names. A censor gains nothing by this, since it is banned as soon as another server answers for the name.
 func (h *health) hasOvertaken(sent time.Time) bool { return !sent.After(h.heard) }
 
-// handicap is how much farther the server counts as than it is.
+// handicap returns what is added to the server's time when servers are ranked.
 func (h *health) handicap(now time.Time) time.Duration {
 	switch h.stateAt(now) {
 	case overdue:
@@ -98,7 +100,8 @@ func (h *health) patience(roundTrip time.Duration) time.Duration {
 	return roundTrip + firstPatience
 }
 
-// answered notes that most of an ask has been answered. The time that counts is that of most: one quick name must not excuse the rest.
+// answered notes that a server has answered for most of the names of an ask. That moment is what is timed, so that one
+// quick name cannot excuse the rest.
 func (h *health) answered(sent, now time.Time, race bool) {
 	took := now.Sub(sent)
 	if waitedForAWrite := h.usual > 0 && took > h.patience(0) && h.hasOvertaken(sent); waitedForAWrite {

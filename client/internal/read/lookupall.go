@@ -52,7 +52,8 @@ func (rd *Reader) readList(ctx context.Context, names []string, read listReader)
 	return records, errs
 }
 
-// lookupAll keeps only the records that are wanted. The covers of a list may have hundreds of times as many.
+// lookupAll looks up a list of hashes, and keeps only the records that wanted picks. With its covers, a list may be
+// hundreds of times as long as what the caller needs.
 func (rd *Reader) lookupAll(ctx context.Context, names []record.NameHash, patience time.Duration, wanted func(record.NameHash) bool) ([]*record.Record, []error) {
 	records, errs, open := make([]*record.Record, len(names)), make([]error, len(names)), make([]int, len(names))
 	for i := range open {

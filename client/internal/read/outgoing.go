@@ -9,12 +9,13 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// From a change of key until the new roster's first checkpoint, the outgoing roster has signed all that any server
-// has. An outage can begin just then, and certified records must stay readable. But the old key, four liars and four
-// operators whom they have cut off could have certified another ledger. So such a record is shown only as a last
-// resort, never as fresh, and only while five seated operators give it as their newest. One of them is honest, so the
-// attacker would have to keep that one from its peers, and the reader from all others. See
-// journal/bugs/no-read-between-keys.md.
+// This file lets stale reads go on just after a change of key. Until the new roster's first checkpoint, the outgoing
+// roster has signed all that any server has. An outage can begin just then, and certified records must stay readable.
+//
+// But the old key, four liars and four operators whom they have cut off could have certified another ledger. So such a
+// record is shown only as a last resort, never as fresh, and only while five seated operators give it as their newest.
+// One of them is honest, so the attacker would have to keep that one from its peers, and the reader from all others.
+// See journal/bugs/no-read-between-keys.md.
 
 // outgoing gathers the answers that rest on the roster before the newest. It is safe for concurrent use.
 type outgoing struct {
@@ -30,8 +31,8 @@ func newOutgoing(sh *conn.Shard) *outgoing {
 	return &outgoing{verifier: verifier, shownBy: map[record.Digest]roster.Set{}}
 }
 
-// outgoingVerifier returns one that lacks the newest change, unless the new roster is known to have begun. A change
-// that came with the genesis file counts as begun, and a rescue begins with its own checkpoint.
+// outgoingVerifier returns a Verifier that lacks the newest change of roster, or nil if the new roster is known to have
+// begun. A change that came with the genesis file counts as begun, and a rescue begins with its own checkpoint.
 func outgoingVerifier(sh *conn.Shard) *cert.Verifier {
 	v := sh.Verifier
 	changes := v.Changes(0)
@@ -46,7 +47,7 @@ func outgoingVerifier(sh *conn.Shard) *cert.Verifier {
 	return before
 }
 
-// add takes an answer that is in order, but for a retired key.
+// add counts an answer that would verify but for a retired key.
 func (o *outgoing) add(from *conn.Server, r *Result) {
 	v := o.verifier()
 	if r == nil || v == nil || from.Seat == conn.NoSeat || r.authentic(v) != nil {

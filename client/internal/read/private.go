@@ -57,7 +57,7 @@ func (rd *Reader) proveAbsent(ctx context.Context, name string) (*Result, error)
 		return nil, nil
 	}
 	absence, err := conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
-		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for the horizon.
+		// Any checkpoint can show that the name has been claimed, so most lookups need not wait for a fresh one.
 		s, err := r.glance(ctx, hash)
 		if err != nil || s.has(hash) {
 			return nil, err
@@ -185,7 +185,7 @@ func (rd *Reader) lookupClaimed(
 	return records, errs
 }
 
-// seekAll sorts a list, and returns those of its names that have ever been claimed, with their covers.
+// seekAll sorts a list of hashes, and returns those whose names have ever been claimed, with their covers.
 func (r *reads) seekAll(ctx context.Context, list []record.NameHash, patience time.Duration) ([]record.NameHash, error) {
 	brief := ctx
 	if patience > 0 {
@@ -243,8 +243,9 @@ func (r *reads) horizon(ctx context.Context) (*Result, error) {
 	return r.lookup(ctx, &lookup{hash: crowd.Horizon(r.Number)})
 }
 
-// lately returns the number of a checkpoint that honest servers should have, by those that this Client has seen. A liar could otherwise
-// answer with the first, which has no names. Only the horizon would then show that a name is claimed, and in an outage there is none.
+// lately returns the number of a checkpoint that honest servers should have reached, judging by those that this Client
+// has seen. Branches are asked for from there on. A liar could otherwise answer with the first checkpoint, which has no
+// names, and during an outage no fresh lookup could show that up.
 func (r *reads) lately() (number uint64) {
 	const usualLag = 3
 	r.locked(func(*async.Callbacks) {
@@ -274,7 +275,8 @@ func (ps parts) of(hash record.NameHash) *part {
 
 // branches fetches the whole of some branches, as of checkpoints from floor on.
 //
-// It does not know which names are sought. A server could otherwise tell, by holding some parts back, in which of them a name is.
+// It is not told which names are sought, and waits for every part. A server could otherwise find out which part has the
+// name, by holding some back.
 func (r *reads) branches(ctx context.Context, branches []crowd.Branch, floor uint64) (parts, error) {
 	return fetchWhole(ctx, r, time.Duration(max(1, len(branches)))*stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) {
 		return branchesAt(ctx, s, branches, floor)

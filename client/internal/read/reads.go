@@ -25,10 +25,12 @@ const (
 	// slack is the delay that an honest server is forgiven.
 	slack = 100 * time.Millisecond
 
-	// Each name that is asked of a second server (a hedged request) adds one to a debt, and every repaidShare new names pay one
-	// off, as does every repaidEvery that passes. The debt may grow far enough to move the lookups that are usually pending off four
-	// dead servers in turn, but no further, so that a crowd of Clients does not make a slow registry slower. It must not grow with
-	// the lookups that are pending in fact, since those pile up just then. Races may use only the first half of that credit.
+	// These bound the hedges of lookups. Each name that is asked of a second server adds one to a debt. Every
+	// repaidShare new names pay one off, and so does every repaidEvery that passes.
+	//
+	// The debt may grow far enough to move the usual number of pending lookups off four dead servers in turn. It may
+	// grow no further, so that a crowd of Clients does not make a slow registry slower. So the bound follows the rate
+	// of lookups, and not how many are pending, since those pile up just then. Races may use only the first half of it.
 	leastCredit, creditTime  = 32, 2 * time.Second
 	repaidShare, repaidEvery = 10, time.Second
 	// gatherShare is the part of an answer's usual time for which lookups may be gathered into one ask.
@@ -58,7 +60,8 @@ type query struct {
 	answeredBy *ask
 	asked      []*ask
 	refusers   roster.Set // the seats that have said that they are overloaded
-	// queued is set while it is in reads.waiting. If it were there twice, an ask would repeat its name, and its caller could not verify the answer.
+	// queued is set while the query is in reads.waiting. If it were there twice, an ask would repeat its name, and its
+	// caller could not verify the answer.
 	queued bool
 }
 
@@ -103,7 +106,7 @@ const (
 // An ask is a wire.Ask that a server has not answered in full.
 type ask struct {
 	wire.Ask
-	basis    // what its answers may leave out; Known is about that top
+	basis    // what its answers may leave out
 	to       candidate
 	on       transport.Conn
 	queries  []*query // by position; nil once this server has answered
@@ -128,7 +131,7 @@ type reads struct {
 	maxPending int
 	writing    atomic.Int64 // how many writes were under way at their last step
 	loop       pace.Loop
-	supplier   atomic.Pointer[conn.Server] // whom fetchWhole asks first
+	supplier   atomic.Pointer[conn.Server] // the server that fetchWhole asks first
 	sights     sights
 
 	mu              sync.Mutex
@@ -138,11 +141,11 @@ type reads struct {
 	waiting         []*query  // to be asked for, perhaps again
 	cohorts         []*cohort
 	asks            map[uint64]*ask
-	byName          map[record.NameHash]*query // scratch
-	debt            float64                    // in names
+	byName          map[record.NameHash]*query // reused by each call of makeQueries
+	debt            float64                    // hedged names that have yet to be paid off: see leastCredit
 	repaid          time.Time
 	rate            meter         // of queries
-	usual           time.Duration // of the favourite server
+	usual           time.Duration // the favourite server's usual time to answer
 	lastRace        time.Time
 	lastProbe       time.Time
 	lastAnswer      time.Time // from any server

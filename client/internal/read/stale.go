@@ -50,13 +50,15 @@ func (rd *Reader) lookupStale(ctx context.Context, name string) (*Result, error)
 	}), nil
 }
 
-// An answer is old if its server has not known itself to be up to date for oldAfter. The others then have oldGrace to give a better one.
+// A stale answer counts as old if its server has not known itself to be up to date for oldAfter. The other servers are
+// then given oldGrace to send a better one.
 const oldAfter, oldGrace = 10 * time.Second, 3 * time.Second
 
 func (r *Result) recent() bool { return time.Since(r.AsOf) < oldAfter }
 
-// peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
-// Any liar can say that its answer is recent, so the wait for the rest is cut short only when more seats have said so than can lie.
+// peekAll asks every server once for its record of a name, and reports whether any is catching up. It does not stop at
+// the first answer, which may well be from a mirror that is cut off. Any liar can say that its answer is recent, so the
+// wait is cut short only when more seats have said so than can lie.
 func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -10,12 +10,14 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 )
 
-// credit is how many more names may be asked for twice, if only a part of the whole credit is to be used.
+// credit returns how many more names may be hedged now, if only the given part of the whole budget for hedges is to be
+// used.
 func (r *reads) credit(part float64) int {
 	return int(part*float64(leastCredit+r.rate.in(creditTime)) - r.debt)
 }
 
-// hedge has another server asked for all that is open in a, if the debt allows it. Otherwise a name waits for the panel, which needs no credit.
+// hedge asks another server for the names of an ask that are still unanswered, if the budget for hedges allows it.
+// Otherwise they wait for the panel, which needs no budget.
 func (r *reads) hedge(a *ask) {
 	if r.credit(1) > 0 {
 		r.debt += float64(r.backUp(a))
@@ -52,7 +54,8 @@ func (r *reads) supervise(now time.Time) {
 			r.hedge(a)
 		}
 	}
-	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
+	// If a server has stopped, its later asks will not be answered either, so they are hedged without waiting for their
+	// own deadlines.
 	for _, a := range r.asks {
 		if a.stage == awaited && !a.backedUp && (a.to.standing.isBehind || a.to.silent(now, quietLimit)) {
 			r.probe(now)
@@ -61,7 +64,8 @@ func (r *reads) supervise(now time.Time) {
 	}
 }
 
-// probe finds out who else has gone silent. Neighbours tend to fail together, and trying each in turn would take seconds.
+// probe pings the other servers when one has gone silent. Neighbours tend to fail together, and finding that out from
+// each in turn would take seconds.
 func (r *reads) probe(now time.Time) {
 	if now.Sub(r.lastProbe) > probeEvery {
 		r.lastProbe = now
@@ -79,8 +83,9 @@ func (r *reads) probeOne(s *conn.Server, now time.Time) {
 	}
 }
 
-// outrun reports whether a name is still open here that another server answered long ago. That catches the silent, the
-// slow and the censor alike, and spares a server that waits for an undecided write, since the others wait too.
+// outrun reports whether this ask has a name that its server has yet to answer, and that another server answered long
+// ago. That catches the silent, the slow and the censor alike. It spares a server that waits for an undecided write,
+// since the others wait too.
 func (a *ask) outrun(now time.Time) bool {
 	return slices.ContainsFunc(a.queries, func(q *query) bool {
 		if q == nil || q.answeredBy == nil || q.answeredBy.to.Server == a.to.Server {
@@ -92,8 +97,9 @@ func (a *ask) outrun(now time.Time) bool {
 	})
 }
 
-// isNeeded reports whether a name that is open here is still waited for. The server may be the only honest one that was asked for it,
-// so its answer must count however many liars are quicker with other names.
+// isNeeded reports whether some caller still waits for a name that this ask's server has yet to answer. That server may
+// be the only honest one that was asked for it, so the ask must be kept however many liars are quicker with other
+// names.
 func (a *ask) isNeeded() bool {
 	return slices.ContainsFunc(a.queries, func(q *query) bool { return q != nil && q.answeredBy == nil && q.waiting() })
 }
@@ -108,14 +114,14 @@ func (r *reads) neededConns() (conns []transport.Conn) {
 	return conns
 }
 
-// backUp queues what is open in a to be asked of another server, and returns how much that is.
+// backUp queues an ask's unanswered names to be asked of another server, and returns how many they are.
 func (r *reads) backUp(a *ask) (n int) {
 	if a.backedUp {
 		return 0
 	}
 	a.backedUp = true
 	for _, q := range a.queries {
-		// A query that a later ask has taken over is that one's to look after.
+		// Skip a query that has since been sent in a later ask. That ask will hedge it if need be.
 		if q != nil && q.waiting() && !q.queued && q.asked[len(q.asked)-1] == a {
 			r.waiting, q.queued = append(r.waiting, q), true
 			n++
@@ -125,8 +131,8 @@ func (r *reads) backUp(a *ask) (n int) {
 	return n
 }
 
-// turnFrom has other servers asked for all that s owes. Its asks stand, so that it is not put the same names again, and its
-// answers still count if they come first.
+// turnFrom has other servers asked for all the names that s has yet to answer. Its asks stay open, so that it is not
+// sent the same names again, and its answers still count if they come first.
 func (r *reads) turnFrom(s *conn.Server) {
 	for _, a := range r.asks {
 		if a.to.Server == s {
@@ -159,8 +165,9 @@ func (r *reads) Lost(s *conn.Server) {
 	})
 }
 
-// DropHearsay drops the checkpoints, whose signers may have retired, and the refusals, which may have come from those. It lifts the
-// bans too: an honest server may have been outrun by forgers.
+// DropHearsay is called after a change of roster. It drops the checkpoints, whose signers may have retired, and the
+// refusals, which may have come from retired keys. It lifts the bans too, since an honest server may have been outrun
+// by forgers.
 func (r *reads) DropHearsay() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

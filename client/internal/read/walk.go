@@ -79,8 +79,9 @@ type fetch[T any] struct {
 	beganRound time.Time
 	askedPanel time.Time
 
-	// The deniers have shown another record than the one asked for. Each sent a whole page with it, and a gateway's caller can name any
-	// digest. So none of them is asked again, and nobody is once one of them must be honest.
+	// The deniers are the servers that have shown another record than the digest asked for. A gateway's caller can name
+	// any digest, and each denial costs a whole page. So no denier is asked again, and the search ends once they are so
+	// many that one must be honest.
 	deniers      []*conn.Server
 	denyingSeats roster.Set
 }
@@ -119,7 +120,8 @@ func fetchWhole[T any](ctx context.Context, r *reads, patience time.Duration, re
 	if err != nil {
 		return none, err
 	}
-	// An operator that stood in for a mirror which was a moment behind is not kept to, since its link is needed for votes.
+	// If an operator has stood in for a mirror that was a moment behind, go back to the mirror next time. The
+	// operator's link is needed for votes.
 	if f.source.Seat == conn.NoSeat || time.Since(f.walk.began) >= raceEvery {
 		r.supplier.Store(f.source)
 	}
@@ -177,7 +179,8 @@ func (f *fetch[T]) keepQuickest() {
 	}
 }
 
-// askPanel asks the panel, if the walk has appealed to it. Those of it that have had no page to give are asked again once a second.
+// askPanel asks the five operators of the panel, if the walk has turned to them. Those that have had no page to give
+// are asked again once a second.
 func (f *fetch[T]) askPanel(ctx context.Context, now time.Time) {
 	if !f.walk.appealed || now.Sub(f.askedPanel) < raceEvery {
 		return

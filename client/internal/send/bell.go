@@ -14,13 +14,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A seat that has refused an envelope can still use it later, so a claim that had left before the opening could never be called refused.
-// A claim therefore stays here until a certified checkpoint shows that the opening time has come. One seat can prove that. That it has
-// not come takes the word of five, since a liar can show an old checkpoint. See journal/waiting-for-the-bell.md.
+// This file keeps claims back until the registry's opening time, "the bell".
+//
+// A seat that has refused an envelope can still use it later, so a claim that had left before the opening could never
+// be called refused. A claim therefore stays here until a certified checkpoint shows that the opening time has come.
+// One seat can prove that. That it has not come takes the word of five, since a liar can show an old checkpoint. See
+// journal/waiting-for-the-bell.md.
 
 const (
-	// bellGrace is how near the opening must be for a claim to wait for it unasked. The agreed time lags the true one, so a claim that
-	// is made on the stroke would otherwise be refused.
+	// bellGrace is how near the opening time must be for a claim to wait for it, although its caller has not asked to.
+	// The agreed time lags the true one, so a claim that is made on the stroke would otherwise be refused.
 	bellGrace = 3 * time.Second
 	// bellPoll is the least pause between two questions about the time. It is also how long a seat has to answer, before another is asked too.
 	bellPoll = 300 * time.Millisecond
@@ -82,7 +85,8 @@ func (ws *writes) connectedFirst() []*conn.Server {
 	return append(connected, others...)
 }
 
-// hasRung reports whether the shard is open for a write. If that is not known, it has the seats asked, once for all the claims that wait.
+// hasRung reports whether the shard's opening time has come, as far as a write needs that. If it is not known, the
+// seats are asked, once for all the claims that wait.
 func (ws *writes) hasRung(w *write) bool {
 	if !w.isClaim || ws.IsOpen() {
 		return true
@@ -101,7 +105,8 @@ func (ws *writes) listenForBell() {
 	ws.locked(func(*async.Callbacks) { ws.askingTime = false })
 }
 
-// refuseClaims ends all claims. One has left only if a change of roster has closed the registry since.
+// refuseClaims ends every claim under way with a refusal, because the registry is closed. None has left this process,
+// unless a change of roster has closed the registry since.
 func (ws *writes) refuseClaims(refusal *fault.RefusedError) {
 	ws.locked(func(then *async.Callbacks) {
 		for _, w := range slices.Clone(ws.schedule) {
@@ -149,8 +154,9 @@ func (ws *writes) pauseBeforeBell() time.Duration {
 	return min(approach(ws.UntilBell()), byOwnClock) + rand.N(spread+1)
 }
 
-// approach returns how much of the time that is left can safely be slept. A resting registry's newest checkpoint may be 10 s old, but
-// it does not rest in the last seconds. The opening time may be brought forward, so no pause is very long.
+// approach returns how much of the time until the opening can be slept without missing it. An idle registry's newest
+// checkpoint may be 10 s old, but checkpoints are frequent in the last seconds. The opening time may also be brought
+// forward, so no pause is very long.
 func approach(left time.Duration) time.Duration {
 	const restless, longest = 8 * time.Second, 10 * time.Minute
 	if left <= restless {

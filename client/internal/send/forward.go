@@ -16,7 +16,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Forward gives each envelope a connection of its own, as a one-shot claim has, since an outcome names a slot and not an envelope.
+// Forward implements forwarding.Forwarder. It gives each envelope a connection of its own, since an outcome names a
+// slot and not an envelope, and could not otherwise be matched to its caller.
 func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (forwarding.Reply, error) {
 	if uint(shard) >= uint(len(sn.Shards)) || uint(seat) >= uint(sn.Verifier.Size()) {
 		return forwarding.Reply{}, &fault.RefusedError{Reason: fmt.Errorf("there is no seat %d in shard %d", seat, shard)}
@@ -60,7 +61,7 @@ func (sn *Sender) Forward(ctx context.Context, shard, seat int, envelope seal.En
 	}
 }
 
-// NearestSeat is that of forwarding.Forwarder.
+// NearestSeat implements forwarding.Forwarder.
 func (sn *Sender) NearestSeat(shard int) int {
 	nearest, shortest := rand.IntN(int(sn.Verifier.Size())), time.Hour
 	for seat, s := range sn.Shards[shard].Operators {

@@ -12,7 +12,8 @@ import (
 // lasting load the oldest would starve. So the writes whose callers wait stand in a line, and one whose turn has come changes places with the
 // first. No more is sent than without the line. See journal/bugs/oldest-write-starves.md.
 
-// A line holds the patient writes of one kind that have found no room, oldest first. Those that have since found some leave it at its head.
+// A line holds the patient writes of one kind that full seats have refused, oldest first. A write that has since found
+// room is dropped when it reaches the head.
 type line []*write
 
 func (l *line) join(w *write) {
@@ -34,7 +35,8 @@ func (l *line) first() *write {
 
 func (w *write) seeksRoom() bool { return w.patient && !w.ended && w.holders == 0 && w.loss == nil }
 
-// yieldTurn sends an older write in the place of one that is due, if it can, and reports whether it did.
+// yieldTurn is called when a write is due to be sent. If an older write waits in the line, it sends that one instead,
+// and reports true.
 func (ws *writes) yieldTurn(w *write, now time.Time, then *async.Callbacks) bool {
 	waiting := &ws.seatsFor(w).line
 	older := waiting.first()

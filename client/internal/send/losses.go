@@ -20,13 +20,14 @@ type LossWatch struct {
 	claim  *record.Record
 
 	// These are guarded by Sender.watching.
-	write  *write // the last that has carried the claim
+	write  *write // the last write that has carried the claim
 	newest *cert.Certified
 	under  *roster.Roster
 	stop   context.CancelFunc // see Until
 }
 
-// WatchLoss must be called before the claim is delivered. The caller must Close the result.
+// WatchLoss starts to listen for a proof that a claim has lost. It must be called before the claim is delivered, and
+// the caller must Close the result.
 func (sn *Sender) WatchLoss(claim *record.Record) *LossWatch {
 	ws := sn.writesOf(claim.Slot().Name)
 	watch := &LossWatch{writes: ws, claim: claim}
@@ -67,7 +68,8 @@ func (lw *LossWatch) Newest() *cert.Certified {
 	return lw.newest
 }
 
-// followLosses tells the watches of a write that has just begun. Its envelope is younger than they are.
+// followLosses links a write that has just begun to the watches of its claim. Its envelope is newer than they are, so a
+// proof for that envelope is fresh enough for them.
 func (ws *writes) followLosses(w *write) {
 	ws.sender.watching.Lock()
 	defer ws.sender.watching.Unlock()

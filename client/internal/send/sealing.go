@@ -42,17 +42,21 @@ func (ws *writes) outdated(w *write) bool {
 	return w.isClaim && w.sealedFor != ws.Verifier.Roster()
 }
 
-// mayLeave reports whether a write may be handed to a seat. A proof is renewed when half of it is used up, so a Client that keeps on
-// claiming waits only for the first. A hedge needs one too: the seats before may have lost the envelope, and that may be long ago.
+// mayLeave reports whether a write may be handed to a seat. A claim may only while there is proof that the roster which
+// it is sealed for is current, since retired keys could open it. A hedge needs that proof too, as it may be sent long
+// after the first copy. The proof is renewed halfway through its life, so a Client that keeps on claiming waits only
+// for the first.
 //
-// A lookup that has fewer than two servers to go to dials more. So a new Client waits a little for the seats that it needs anyway.
+// The lookup for a proof dials more servers if it has fewer than two. So a new Client first waits a little for the
+// seats that it needs anyway.
 func (ws *writes) mayLeave(w *write, now time.Time, then *async.Callbacks) bool {
 	if !w.isClaim {
 		return true
 	}
 	p := ws.Proof()
-	// A new connection could show the same checkpoint again, so a hedge needs no lookup while that is recent. Otherwise every newcomer
-	// would turn reader three seconds into a stall, and race for the mirrors too.
+	// A hedge needs no new lookup while the checkpoint of the last proof is recent, since a new connection could show
+	// the same one again. Otherwise, three seconds into a stall, every new client would start making lookups and
+	// dialling mirrors too.
 	if w.hasLeft() && p != nil && p.Roster == w.sealedFor && ws.IsRecent(p.Checkpoint) {
 		return true
 	}
@@ -65,7 +69,8 @@ func (ws *writes) mayLeave(w *write, now time.Time, then *async.Callbacks) bool 
 	return left > 0
 }
 
-// proved takes the end of a lookup that was made for a proof. If it was shed, so are the claims that need it and will not wait.
+// proved is called when a lookup for a proof of the roster has ended. If it was refused for overload, so are the claims
+// that need the proof and will not wait.
 func (ws *writes) proved(err error) {
 	now := time.Now()
 	ws.locked(func(then *async.Callbacks) {

@@ -9,9 +9,9 @@ import (
 )
 
 // SeenCheckpoint returns the number of the checkpoint that proves the roster in a name's shard. A claim states that
-// number, and could not leave without the proof, so the wait for it costs nothing.
+// number, and could not be sent without the proof anyway, so waiting for it costs nothing.
 //
-// If there is no proof, a write that has nothing to send goes through the steps that bring one.
+// If there is no proof yet, it runs a blank write, which takes the steps that bring one and sends nothing.
 func (sn *Sender) SeenCheckpoint(ctx context.Context, name string) (uint64, error) {
 	ws := sn.writesOf(record.HashName(name))
 	for {

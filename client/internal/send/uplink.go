@@ -9,22 +9,23 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// An uplink tells how many of a busy Client's writes may still be on its own link. More copies would only add to such a queue. But writes
-// that wait in the registry are no reason to hedge more slowly, and to count those would hold claims up most when liars have made a backlog.
+// An uplink estimates how many of a busy Client's writes are still queued on its own link. Hedges would only add to
+// such a queue, so they are slowed. Writes that wait inside the registry must not count, or claims would be held up
+// most just when liars have made a backlog.
 //
-// So the Client sends a ping behind its writes. A liar can keep its reply back, so as many late seats as can lie are set aside: they are
-// not counted, and are the last to be asked. It does no I/O and reads no clock.
+// So the Client sends a ping behind its writes. A liar can keep its reply back, so the first four seats whose pings are
+// late are set aside: they are not counted, and are the last to be asked. An uplink does no I/O and reads no clock.
 type uplink []outflow // by seat
 
 // An outflow is what has been sent to one seat while the Client was busy.
 type outflow struct {
-	unheard    int           // the writes that no reply to a ping has followed
+	unheard    int           // the writes that were sent after the last ping that has been answered
 	pinged     time.Time     // zero unless a ping is awaited
-	took       time.Duration // by the last ping
+	took       time.Duration // how long the last ping took
 	asideUntil time.Time
 }
 
-// review sets aside the seats whose pings are late, and returns all that are.
+// review sets aside the seats whose pings are late, and returns all the seats that are now set aside.
 func (u uplink) review(now time.Time) (aside roster.Set) {
 	for seat := range u {
 		if now.Before(u[seat].asideUntil) {
@@ -48,7 +49,8 @@ func (u uplink) queue(aside roster.Set, now time.Time) (writes int, lag time.Dur
 	return writes, lag
 }
 
-// lag returns how long the ping has been awaited, or how long the last one took while more are, if that is late.
+// lag returns how long this seat's pings are taking, or 0 unless that is late. That is the age of the ping that is
+// awaited, or the time that the last one took if more writes have been sent since.
 func (o *outflow) lag(now time.Time) time.Duration {
 	if lag := max(o.took, now.Sub(o.pinged)); !o.pinged.IsZero() && lag >= limits.LatePing {
 		return lag

@@ -1,17 +1,19 @@
-// Package budget bounds how fast the ledger grows, which is for ever, although nobody can tell junk from a real write.
+// Package budget bounds how fast the ledger grows. The ledger is kept for ever, and nobody can tell junk from a real
+// write.
 //
-// Each seat may add so many bytes a day, and its lanes can save some of that up for a rush. The executor charges each winner to the lane
-// that brought it, and operators take nothing from a lane that is overdrawn. That bounds liars.
+// Each seat may add so many bytes a day, and its lanes can save some of that up for a rush. The executor charges each
+// winner to the lane that brought it, and operators take nothing from a lane that is overdrawn. That bounds liars.
 //
-// An honest seat must not let a mob spend its day, so it rations the second half of what a lane has saved, by one rule:
+// An honest seat must not let a mob spend its whole day's budget. So once a lane has used half of its savings, the seat
+// rations the rest by one rule, in which to "rest" is to be refused further writes:
 //
 //	After a write, its name and its source rest until the ledger has grown by k times its size.
 //
-// So none of them gets more than a k-th of the growth. The scarcity k rises steeply as the budget runs out, and settles where all that
-// a mob may add is what the seat earns. Nothing that a mob does can take away a name's rest, and k settles no higher than the
-// number of the mob's names, or of its addresses.
+// So no name or source gets more than a k-th of the growth. The scarcity k rises steeply as the budget runs out, and
+// settles where all that a mob may add is what the seat earns. That is no higher than the number of the mob's names or
+// addresses, and nothing that a mob does can restart the rest of another's name.
 //
-// All of it serves progress and disk space only. See journal/junk.md.
+// A mistake here costs time or disk space, and never a right answer. See journal/junk.md.
 package budget
 
 import (
