@@ -174,6 +174,7 @@ These are in the order of their names.
 | [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
 | [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
 | [job-stays-retired-on-a-busy-name](job-stays-retired-on-a-busy-name.md) | After a rescue, a repeated job still exited with 9 if a row's name had over 16 later versions |
+| [job-takes-two-pins-for-one](job-takes-two-pins-for-one.md) | `ark pin --job` said "Saved" and left the old key in force |
 | [joined-files-claim-a-header](joined-files-claim-a-header.md) | A bulk job of two joined Excel files claimed the second file's header as a name |
 | [joined-files-glue-a-header](joined-files-glue-a-header.md) | A bulk job of two joined files claimed the first one's last name with the second one's header attached |
 | [js-bad-name-stays-unknown](js-bad-name-stays-unknown.md) | In JavaScript, a claim of some bad names never had an outcome |

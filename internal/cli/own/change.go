@@ -20,7 +20,9 @@ type change struct {
 	Name  string
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
-	given []byte       // what a file has given, before it was mended into Data
+	// given is whatever else decides the change, besides these fields and the command's arguments: a file's contents before they
+	// were mended, flags, or an editor. If it lacked one, a job would take two changes for one, and call the second saved.
+	given []byte
 
 	revise     func(from *record.Record) ([]byte, error)   // gives the Data of a set that works from the name's data
 	resembles  func(history []*record.Record) bool         // as in owner.Change

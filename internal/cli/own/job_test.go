@@ -3,11 +3,13 @@ package own
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 )
 
 func TestEachCommandOfAJobIsMadeOnceOnAnyMachine(t *testing.T) {
@@ -26,6 +28,32 @@ func TestEachCommandOfAJobIsMadeOnceOnAnyMachine(t *testing.T) {
 	}
 	u.WantVersion(u.Cluster.Client(), uint64(len(script)))
 	u.Want(exit.Usage, "add", "shop", "www A 192.0.2.1", "--job", "") // A script has failed to set its variable.
+}
+
+func TestAJobTellsApartChangesWithTheSameArguments(t *testing.T) {
+	u := clitest.NewLoneUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1", "mail A 192.0.2.2")
+	old, next := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
+	file := u.File("site.crt")
+	steps := []struct{ certificate, editor, command string }{
+		{old.CertPath, "", "pin shop " + file},
+		{next.CertPath, "", "pin shop " + file + " --next"},
+		{next.CertPath, "", "pin shop " + file},
+		{next.CertPath, "", "pin shop " + file + " --host mail"},
+		{next.CertPath, "", "pin shop " + file + " --host mail --port 25"},
+		{next.CertPath, "sed -i s/192.0.2.1/192.0.2.3/", "edit shop"},
+		{next.CertPath, "sed -i s/192.0.2.2/192.0.2.4/", "edit shop"},
+	}
+	for _, home := range []*clitest.User{u, u.Elsewhere()} {
+		for i, step := range steps {
+			writeText(file, string(clitest.Must(os.ReadFile(step.certificate))))
+			t.Setenv("VISUAL", step.editor)
+			said := home.Want(exit.OK, strings.Fields(step.command+" --job nightly")...)
+			if !strings.Contains(said, fmt.Sprintf("Saved: shop.ark version %d.", i+2)) {
+				t.Errorf("%v says:\n%s", step, said)
+			}
+		}
+	}
 }
 
 func TestATokenNamesOneRecordAcrossARescue(t *testing.T) {

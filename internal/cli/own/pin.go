@@ -36,27 +36,27 @@ func (a *App) PinCommand() *cobra.Command {
 To change the key with no outage, pin the new one with --next, give it to the server, and then pin it
 again without --next. An alias, such as www, has the keys of its target unless it has its own.` + redoHelp,
 		Example: "  ark pin example site.crt\n  ark pin example new.crt --next\n  ark pin example mail.crt --host mail --port 25",
-	}, readPins, f.revise)
+	}, f.read, f.revise)
 	cmd.Flags().StringSliceVar(&f.hosts, "host", []string{"@"}, "the server's `hosts` under the name, such as www or '*'")
 	cmd.Flags().Uint16Var(&f.port, "port", 443, "the server's `port`; a wildcard's keys hold for all ports")
 	cmd.Flags().BoolVar(&f.next, "next", false, "keep the keys that are published, and add this one")
 	return cmd
 }
 
-// readPins returns the values of the TLSA records for some files.
-func readPins(paths []string) (pins []string, err error) {
+// read is the lineReader that gives the values of the TLSA records for some files.
+func (f *pinning) read(paths []string) (pins []string, given []byte, err error) {
 	for _, path := range paths {
 		file, err := files.ReadText(path, files.MaxSmall)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		pin, err := dane.Pin(file)
 		if err != nil {
-			return nil, exit.Errorf(exit.Usage, "%s cannot be pinned: %w", path, err)
+			return nil, nil, exit.Errorf(exit.Usage, "%s cannot be pinned: %w", path, err)
 		}
 		pins = append(pins, pin)
 	}
-	return pins, nil
+	return pins, fmt.Appendf(nil, "%q %q %d %t", pins, f.hosts, f.port, f.next), nil
 }
 
 func (f *pinning) revise(name string, data []byte, pins []string) ([]byte, error) {

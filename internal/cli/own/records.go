@@ -88,11 +88,14 @@ func (a *App) recordsCommand(cmd *cobra.Command, revise reviser) *cobra.Command 
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nIf that is part of a record, put that text in quotes: @ TXT 'v=spf1 -all'", err)
 	})
-	return a.revisingCommand(cmd, func(args []string) ([]string, error) { return recordLines(args), nil }, revise)
+	return a.revisingCommand(cmd, func(args []string) ([]string, []byte, error) { return recordLines(args), nil, nil }, revise)
 }
 
-// revisingCommand completes a command that applies revise to the name's data, and to the lines that read makes of its other arguments.
-func (a *App) revisingCommand(cmd *cobra.Command, read func(args []string) ([]string, error), revise reviser) *cobra.Command {
+// A lineReader makes lines of a command's arguments after the name. It also returns change.given.
+type lineReader func(args []string) (lines []string, given []byte, err error)
+
+// revisingCommand completes a command that applies revise to the name's data, and to the lines that read gives.
+func (a *App) revisingCommand(cmd *cobra.Command, read lineReader, revise reviser) *cobra.Command {
 	var f writeFlags
 	f.register(cmd)
 	cmd.Args = cobra.MinimumNArgs(2)
@@ -101,11 +104,11 @@ func (a *App) revisingCommand(cmd *cobra.Command, read func(args []string) ([]st
 		if err != nil {
 			return err
 		}
-		lines, err := read(args[1:])
+		lines, given, err := read(args[1:])
 		if err != nil {
 			return err
 		}
-		ch := change{Verb: set, Name: name, redoable: true, checksServers: true}
+		ch := change{Verb: set, Name: name, given: given, redoable: true, checksServers: true}
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			data, err := revise(name, from.Data, lines)
 			if err != nil {
@@ -160,7 +163,7 @@ func (a *App) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	var emptied bool
 	editor := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
-	ch := change{Verb: set, Name: name, showsData: true, checksServers: true}
+	ch := change{Verb: set, Name: name, given: fmt.Appendf(nil, "%q", editor), showsData: true, checksServers: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		file, err := os.CreateTemp("", home.FileName(name)+".*.zone")
 		if err != nil {
