@@ -2,11 +2,32 @@
 
 The journal says why the registry is built as it is. Each page has one decision: the problem, what was tried, the numbers, and what we got wrong. A page is true of the commits that it names, and [the manual](../README.md#the-manual) says how things stand today.
 
-Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the terms. Then [third-core](third-core.md), [sealing](sealing.md), [fresh-reads](fresh-reads.md) and [restarts](restarts.md) tell the main story, and [missed](missed.md) tells how a design can pass every check and still be wrong.
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the terms.
+
+## The ten decisions that matter most
+
+| | The decision | Because |
+|---|---|---|
+| 1. [third-core](third-core.md) | One log orders receipts, and an owner's update is certified ahead of it. | Only rival claims need an order, and a leader that carries no writes is cheap to replace. |
+| 2. [sealing](sealing.md) | A claim is encrypted, and any five operators open it together. | An operator that could read a claim on arrival could take the name. |
+| 3. [fresh-reads](fresh-reads.md) | Every answer carries nine operators' word that nothing is newer. | A certificate alone cannot show that a name has not changed hands since. |
+| 4. [storage](storage.md) | The ledger is a log of pages, from which all else can be rebuilt. | Every operator has the same pages, so any can be fetched from a peer and checked. |
+| 5. [lives](lives.md) | An operator that may have forgotten a vote begins a new life, and nobody else stops. | A restored disk looks like a good one, and would be a fifth liar. |
+| 6. [retired-keys](retired-keys.md) | Nothing is believed on the word of a key that has left the roster. | Nobody guards an old key, so in time an attacker has them all. |
+| 7. [judging-the-leader](judging-the-leader.md) | A leader is timed against its peers, and not against a fixed timeout. | A lying leader would use all of any timeout on every block. |
+| 8. [five-at-once](five-at-once.md) | A client hands its write to five seats in quick turn, and judges none. | A liar can earn any trust, and spend it when a rush begins. |
+| 9. [request-ids](request-ids.md) | A record carries the id of the request that made it. | After a crash or a timeout, a writer could otherwise only guess whether a write was its own. |
+| 10. [rescue-by-replay](rescue-by-replay.md) | Operators store the proof of all that they endorse. | After five lost disks, one honest disk must outweigh four liars. |
+
+[missed](missed.md) tells how a design can pass every check and still be wrong.
+
+## How to read the rest
+
+The lists below have every page: [decisions](#design-decisions), [bugs](#bugs), [speed](#speed), [checks](#checking), [past runs](#past-runs-and-releases) and [the second core](#the-second-core). A decision that no longer holds is marked **Superseded**, with the page that replaced it.
 
 The authors, readers, attackers and testers on these pages were all language models. "Independent" means that one had not written what it examined.
 
-**There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one.
+**There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one, and is superseded.
 The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Most of the tests that those pages name went with their cores.
 
 **Words have changed.** Older pages use the words on the left, and may name a test or a file as it was then.
@@ -35,19 +56,18 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [prior-art](prior-art.md) | the work that we build on, and where we depart from it |
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
-| [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones |
-| [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness |
+| [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones. It is refined by [signed-blocks](signed-blocks.md) and [the-leaders-own-part](the-leaders-own-part.md) |
+| [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness. **Superseded** by [feeds](feeds.md) and [a-backlog-waits](a-backlog-waits.md) |
 | [the-leaders-own-part](the-leaders-own-part.md) | timing a leader by receipts and not by votes, and passing over idle successors |
 | [signed-blocks](signed-blocks.md) | preparing only what the leader has signed, and blaming it only where a successor would do better |
-| [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue at the desk |
+| [one-schedule](one-schedule.md) | hedging by one schedule with no trust in any seat, and a fair queue for writes. **Superseded** in its times by [five-at-once](five-at-once.md) |
 | [five-at-once](five-at-once.md) | no timers on liars: five seats in turn, lanes that are not waited for, and losers without a lookup |
-| [a-backlog-waits](a-backlog-waits.md) | why a desk keeps ten seconds of claims, and how five seats avoid bundling the same one |
+| [a-backlog-waits](a-backlog-waits.md) | why a seat keeps ten seconds of claims, and how five seats avoid bundling the same one |
 | [feeds](feeds.md) | pacing bundles for each peer, and a brake that liars cannot apply, in place of windows |
 | [flights](flights.md) | keeping a seat's own link from filling, which is not kept |
 | [whole-envelopes](whole-envelopes.md) | keeping a misdealt envelope from delaying every other claim |
-| [own-share](own-share.md) | Each seat gets only its own share of an envelope |
-| [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | An attack on own shares, endorsing by bundle, the horizon and the upgrade |
-| [endorsing-by-bundle](endorsing-by-bundle.md) | early endorsements in a fifteenth of the bytes, with no change to certificates |
+| [own-share](own-share.md) | each seat gets only its own share of an envelope |
+| [endorsing-by-bundle](endorsing-by-bundle.md) | fast-path endorsements in a fifteenth of the bytes, with no change to certificates |
 | [the-loop](the-loop.md) | what an operator's one loop spends on a write, the end of a window, and proposals by reference |
 | [off-the-loop](off-the-loop.md) | halving the loop's time for a claim, what each hostile write costs, and the default rates |
 | [the-way-out](the-way-out.md) | outcomes beside the loop, fewer bytes and packets to mirrors, and votes that waited for a time in which the loop had no core |
@@ -58,19 +78,19 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [window-end](window-end.md) | why updates and lookups waited at the end of a draw's window, and the pacing of its shares and outcomes |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
-| [certified-bills](certified-bills.md) | why the fold counts the names that are won, and keeps each hour in the ledger |
-| [cheap-epochs](cheap-epochs.md) | Bundles outlast the end of an epoch |
+| [certified-bills](certified-bills.md) | why the executor counts the names that are won, and keeps each hour in the ledger |
+| [cheap-epochs](cheap-epochs.md) | bundles that outlast the end of an epoch. **Superseded** by [lives](lives.md) |
 | [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
 | [the-porter](the-porter.md) | clients' connections in a second process with a lower priority: what that gains and costs |
 | [dials](dials.md) | why a crowd's dials grew with the trouble, and why readers keep to five seats in an overload |
-| [votes-under-load](votes-under-load.md) | what the disk, the loop, the scheduler and strangers cost a vote, and a fold that was short of cores beside idle ones |
+| [votes-under-load](votes-under-load.md) | what the disk, the loop, the scheduler and strangers cost a vote, and an executor that was short of cores beside idle ones |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
-| [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the fold begins |
+| [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the executor begins |
 | [batching](batching.md) | one signature and one fsync for many votes |
-| [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
+| [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying. **Superseded** by [one-schedule](one-schedule.md) and [five-at-once](five-at-once.md) |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
-| [split-votes](split-votes.md) † | the panel, which settled races in the first core |
+| [split-votes](split-votes.md) † | the panel, which settled races in the first core. **Superseded** by [rounds](rounds.md), and then by [third-core](third-core.md) |
 
 ### Disks, restarts and rosters
 
@@ -88,11 +108,11 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [whole-lists](whole-lists.md) | a list of a key's names from which no server can leave one out |
 | [dates-in-pages](dates-in-pages.md) | where the time of each version is kept |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
-| [restarts](restarts.md) | a restart that ends no epoch, a leader that hands over, and the wait between rejoins |
+| [restarts](restarts.md) | a restart that ends no epoch, a leader that hands over, and the wait between rejoins. **Superseded** in its wait between rejoins by [lives](lives.md) |
 | [note-in-memory](note-in-memory.md) | telling a restarted process from a restored disk, and when a person must vouch |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
-| [rescue](rescue.md) | restarting after five lost disks, and what that may give up |
-| [frozen-slots](frozen-slots.md) | a rescue that waits for every party, and froze what it could not tell apart |
+| [rescue](rescue.md) | restarting after five lost disks, and what that may give up. **Superseded** in how records are chosen by [rescue-by-replay](rescue-by-replay.md) |
+| [frozen-slots](frozen-slots.md) | a rescue that waits for every party, and froze what it could not tell apart. **Superseded** in its freezing by [rescue-by-replay](rescue-by-replay.md) |
 | [rescue-by-replay](rescue-by-replay.md) | operators store proofs, so that one honest disk outweighs four liars |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
 | [impossible](impossible.md) | the limits that no protocol can remove, with the arguments |
@@ -102,7 +122,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | | |
 |---|---|
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
-| [durable-write](durable-write.md) | one package for a write that survives a crash, and what counts as a repetition |
+| [durable-write](durable-write.md) | one package for a write that survives a crash, and what counts as a repetition. **Superseded** in how it tells requests apart by [request-ids](request-ids.md) |
 | [bulk](bulk.md) | a home of 100,000 names, and resuming a file of writes |
 | [safe-defaults](safe-defaults.md) | defaults in place of warnings, for readers and signers |
 | [mending-records](mending-records.md) | rewriting slips before they are signed, and reading stored data by the letter |
@@ -119,7 +139,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
 | [outside-tools](outside-tools.md) | Terraform, dnscontrol and registrars' billing software |
-| [proofs-for-outsiders](proofs-for-outsiders.md) | Who owned a name on a date, an audit that follows, and transparency witnesses |
+| [proofs-for-outsiders](proofs-for-outsiders.md) | who owned a name on a date, an audit that follows, and transparency witnesses |
 | [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |
 | [hiding-by-default](hiding-by-default.md) | what the Go client shows servers of a free name, and what hiding it costs |
 | [claims-without-a-link](claims-without-a-link.md) | claiming a released name with no look at it, and why such a claim cannot be played again |
@@ -155,7 +175,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [readers-rules](readers-rules.md) | why lookups failed when the log stalled, and which of the reader's rules earn their places |
 | [cost-of-a-lookup](cost-of-a-lookup.md) | what 300,000 lookups a second put on an operator's link: prefixes, upstream mirrors, and readers who strayed |
 | [private-lookups](private-lookups.md) | a fresh proof that a name is free which names nothing, and the feed of changes |
-| [private-by-default](private-by-default.md) | which lookups of the libraries and of HTTP hide a free name unasked, and which cannot |
+| [private-by-default](private-by-default.md) | which lookups of the libraries and of HTTP hide a free name unasked, and which cannot. For the Go client, see [hiding-by-default](hiding-by-default.md) |
 | [libraries](libraries.md) | packages and batches for JavaScript and Python, and the price of a batch over HTTP |
 | [packed-answers](packed-answers.md) | fewer bytes for a lookup, change by change |
 | [one-feed-for-a-city](one-feed-for-a-city.md) | how mirrors find an upstream by themselves |
@@ -171,7 +191,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size: each phase of a claim beside its limit, and what the machines did meanwhile |
 | [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes since 691265f4, timed in turn with that release |
-| [revisions](revisions.md) | how a change of the fold begins for all operators at once |
+| [revisions](revisions.md) | how a change of the executor begins for all operators at once |
 | [junk](junk.md) | how the ledger's growth is bounded, without letting a mob lock owners out |
 | [waiting-for-room](waiting-for-room.md) | why the claims of clients that stay starved beside full seats, and the line in which they wait |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
@@ -188,10 +208,10 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [vectors](vectors.md) | taking each rule out of the verifiers |
 | [second-verifier](second-verifier.md) | a verifier written from the protocol alone, and where it had to guess |
 | [simulator](simulator.md) | the code, under a seeded adversary, and [the same for the second core](simulator-of-the-second-core.md) |
-| [liars](liars.md) | liars that lie in every role |
+| [liars](liars.md) | liars that lie in every role. **Superseded** by [third-liars](third-liars.md) |
 | [third-liars](third-liars.md) | the liars that were written to beat the third core, and what they achieve |
 | [review-of-the-third-core](review-of-the-third-core.md) | an independent attack on the sealing and the core: seven cures, what held, and what is open |
-| [review-of-the-road](review-of-the-road.md) | an independent attack on the shared road, the change of view and the client's restraint: seven cures, what did not work, and what is open |
+| [review-of-the-road](review-of-the-road.md) | an independent attack on the shared rate, the change of view and the client's restraint: seven cures, what did not work, and what is open |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
@@ -199,8 +219,9 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [fault-check-of-the-road](fault-check-of-the-road.md) | the same with relays, rest and overload: two broken promises of progress, and a fault of the lab |
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
+| [attack-on-fewer-bytes](attack-on-fewer-bytes.md) | an attack on own shares, endorsing by bundle, the horizon and the upgrade |
 | [attack-on-restarts-and-the-race](attack-on-restarts-and-the-race.md) | an independent attack on restarts, the upgrade, handovers and the judging of leaders |
-| [attack-on-windows-outlines-and-turns](attack-on-windows-outlines-and-turns.md) | an independent attack on draws, the braid, outlines, the work beside the loop and admission: four cures, and two open bugs |
+| [attack-on-windows-outlines-and-turns](attack-on-windows-outlines-and-turns.md) | an independent attack on draws, error correction, outlines, the work beside the loop and admission: four cures, and two open bugs |
 | [attack-outside-the-core](attack-outside-the-core.md) | an independent attack on readers, mirrors, stores and gateways: lists across a change of roster, EPP's hosts, and one checkpoint for a race |
 | [attack-on-admission-and-sealing](attack-on-admission-and-sealing.md) | an independent attack on sealing at once, admission and the index of keys |
 | [attack-on-sizes-and-restarts](attack-on-sizes-and-restarts.md) | an independent attack on the core: two limits of the links that a draw's window had outgrown |
@@ -223,6 +244,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 
 | | |
 |---|---|
+| [final-runs](final-runs.md) | the last runs of this release on separate machines |
 | [reports/third-core](reports/third-core.md) | this core's runs up to db7e27c, on separate machines and on one |
 | [reports/promises](reports/promises.md) | the counts of the last whole check of protocol 3 |
 | [reports/second-core](reports/second-core.md), [first-design](reports/first-design.md), [comparisons](reports/comparisons.md) | the runs of the earlier cores |
@@ -230,7 +252,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 
 ## The second core
 
-It protected a claim with a head start, settled each race in rounds of its own, and had no leader. [Its last figures](reports/second-core.md) are kept.
+**Superseded** by [third-core](third-core.md), all of it. It protected a claim with a head start, settled each race in rounds of its own, and had no leader. [Its last figures](reports/second-core.md) are kept.
 
 | | |
 |---|---|
