@@ -245,7 +245,8 @@ func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 	})
 }
 
-// It leaves when the second seat is connected, and the two have proven the roster.
+// It leaves when the second seat is connected, and the two have proven the roster. A new client cannot know that its neighbours
+// are honest, so it is ready for five seats, and for no more.
 func TestAOneShotClaimTakesOneRaceAndFiveHandshakes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newFakeSeats(t, 600*ms)
@@ -269,23 +270,45 @@ func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
 				d := newFakeSeats(t, latency)
 				c := d.connected()
 				must(c.Submit(t.Context(), d.claim("first.ark")))
-				time.Sleep(time.Second)
-				d.seen()
-				d.outcomes.Store(0)
-				var all sync.WaitGroup
-				for i := range writes {
-					all.Go(func() { must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i)))) })
-					time.Sleep(50 * ms)
-				}
-				all.Wait()
-				time.Sleep(time.Second)
-				seats := seatsOffered(d.seen())
-				offers, atNearest := len(seats), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
-				if sent := int(d.outcomes.Load()); offers != copies*writes || atNearest != writes || sent != writes {
-					t.Errorf("%d claims had %d offers, %d at the nearest seat, and %d certificates", writes, offers, atNearest, sent)
-				}
+				d.wantCopies(copies, 1, func() int {
+					var all sync.WaitGroup
+					for i := range writes {
+						all.Go(func() { must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i)))) })
+						time.Sleep(50 * ms)
+					}
+					all.Wait()
+					return writes
+				})
 			})
 		})
+	}
+}
+
+// An update is slow sooner than a claim is, after 600 ms. It is too brief for a second request, so each of its seats sends the certificate.
+func TestAnUpdateGoesToTwoSeatsOrFiveAndHasACertificateFromEach(t *testing.T) {
+	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 500 * ms: 2, 1100 * ms: 5, 1900 * ms: 5} {
+		t.Run(latency.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				d := newFakeSeats(t, latency)
+				c := d.connected()
+				d.stream(c, ms, ms)
+				d.wantCopies(copies, copies, func() int { return len(d.stream(c, 50*ms, 10*time.Second)) })
+			})
+		})
+	}
+}
+
+// wantCopies demands that each of the writes which send makes and counts goes to so many seats, the nearest among them, and has so many certificates.
+func (d *fakeSeats) wantCopies(copies, certificates int, send func() (writes int)) {
+	time.Sleep(time.Second)
+	d.seen()
+	d.outcomes.Store(0)
+	writes := send()
+	time.Sleep(time.Second)
+	seats := seatsOffered(d.seen())
+	offers, atNearest := len(seats), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
+	if sent := int(d.outcomes.Load()); offers != copies*writes || atNearest != writes || sent != certificates*writes {
+		d.t.Errorf("%d writes had %d offers, %d at the nearest seat, and %d certificates", writes, offers, atNearest, sent)
 	}
 }
 

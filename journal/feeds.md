@@ -63,5 +63,5 @@ An operator that restarted six times in a rush, and so drew on its ration each t
 - `TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes` fails with `-world 2`. A simulated operator's work there is by the block, so even a trickle keeps it busy.
 - Copies, passed blocks and paths are outside the ration, since an honest operator that liars shun needs them without end, and no holder can tell it from a liar. A peer can draw `HelpBytes` of copies, and as much of the other two. The ledger's pages have a budget of their own.
 - The rushes after a pause are near their limit of 2 s, as they were with windows. Drafts that differed in small ways took 1.5 to 2.7 s.
-- A route that grows 100 ms longer passes for a queue for 40 s. With 300 ms more to one needed operator, that seat was braked, and a fifth of a rush's claims had no answer.
+- [A route that grows longer passes for a queue](bugs/longer-route-passes-for-a-queue.md), for 40 s with each 100 ms.
 - A mob can still make every lane's envelopes whole, by misdealing once at each seat.

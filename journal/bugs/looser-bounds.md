@@ -14,4 +14,4 @@
 
 **What was tried.** With [the cost charged again](../../experiments/progress/looser-bounds.patch), `TestAttackByShunningWithWideLanes` fails. Operators that liars shun depend on those copies.
 
-**The test.** `TestWhatAPeerCanDrawByAskingIsBounded` in internal/core/lanes holds copies to their length. Its earlier form, which was expected to fail, is gone.
+**The test.** `TestWhatAPeerCanDrawByAskingIsBounded` in internal/core/lanes holds copies to their length, in a burst and over ten seconds. Its earlier form, which was expected to fail, is gone.

@@ -140,6 +140,7 @@ func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
 	}
 }
 
+// A copy costs its sender only its length, so that is what counts. If the cost counted, an operator that liars shun would get too few.
 func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
 	r := newRig(t)
 	b := &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, wire.MaxBundle)}
@@ -151,9 +152,27 @@ func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
 		}
 		return len(world.Take(&r.Sent))
 	}
-	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/(wire.MaxBundle*len(b.CopyFor(9).Envelopes[0]))
+	length := wire.MaxBundle * len(b.CopyFor(9).Envelopes[0])
+	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/length
 	if greedy, modest := drawn(9, 1000), drawn(2, 1); greedy > allowed || modest != 1 {
 		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
+	}
+
+	// The peer acknowledges each copy at once, so its feed holds nothing back, and HelpBytes alone does.
+	const span = 10 * time.Second
+	bytes := 0
+	for until := r.Now + span; r.Now < until; r.Pass(ms) {
+		r.Got(9, &wire.Got{Key: b.Key()})
+		r.WantBundle(9, &wire.WantBundle{Key: b.Key()})
+		r.Tick(0)
+		for _, sent := range world.Take(&r.Sent) {
+			if copied, isCopy := sent.Message.(*wire.Copy); isCopy && copied.Bundle != nil {
+				bytes += length
+			}
+		}
+	}
+	if most := world.AmountIn(span+r.FetchAfter, r.HelpBytes) + length; bytes > most || bytes < most*9/10 {
+		t.Errorf("a peer that kept asking drew %d bytes, where %d are allowed", bytes, most)
 	}
 }
 

@@ -10,15 +10,21 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Four liars keep their lanes full.
+// Four liars keep their lanes full. In a rush each may have five claims for every four of the busiest honest seat.
 func TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest(t *testing.T) {
 	const perTurn = 8
+	even, uneven := slices.Repeat([]int{4}, 8), []int{2, 4, 1}
 	for name, c := range map[string]struct {
-		late        bool
-		fifth, want int // in a turn
+		late   bool
+		honest []int // what each seat sends in a turn
+		want   int   // for a liar, in a turn
 	}{
-		"nobody else sends": {false, 0, perTurn}, "a rush": {false, 4, 5},
-		"claims are late": {true, 4, 5}, "claims are late, and nobody else sends": {true, 0, perTurn / 2},
+		"nobody else sends":                      {false, nil, perTurn},
+		"all is well":                            {false, []int{5}, perTurn},
+		"a rush":                                 {false, even, 5},
+		"claims are late":                        {true, even, 5},
+		"claims are late, and few seats send":    {true, uneven, 5},
+		"claims are late, and nobody else sends": {true, nil, perTurn / 2},
 	} {
 		r := newRig(t)
 		r.Roster.Rules.ClaimBytes = perTurn * r.envelope.Cost() * int(time.Second/r.BundleEvery)
@@ -28,7 +34,7 @@ func TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest(t *testing.T) {
 		const warmUp, turns = 300, 100
 		served := 0
 		for turn := range warmUp + turns {
-			for seat, count := range append([]int{0, perTurn, perTurn, perTurn, perTurn}, slices.Repeat([]int{c.fifth}, 8)...) {
+			for seat, count := range append([]int{0, perTurn, perTurn, perTurn, perTurn}, c.honest...) {
 				if count > 0 {
 					r.Receive(seat, &wire.Bundle{Seat: seat, Number: uint64(turn), Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, count)})
 				}

@@ -73,12 +73,22 @@ func TestRushWhileEveryLeadersBlocksAreLate(t *testing.T) {
 	})
 }
 
-// The leader keeps three operators content, and the others get its blocks from those. A liar poses as an operator with a long queue, and
-// another has every block wait for a round of proofs. So claims are as late as liars can make them, and still nothing is queued.
+// The darling joins the others' complaints, so the leader falls, and its three fellows are passed over.
+func TestRushBesideALeaderWithOneDarling(t *testing.T) {
+	rushBesideDarlings(t, setOf(9), 4)
+}
+
+// Too few complain to depose this leader.
 func TestRushBesideALeaderWithThreeDarlings(t *testing.T) {
+	rushBesideDarlings(t, setOf(9, 10, 11), 0)
+}
+
+// rushBesideDarlings has the leader keep some operators content, and the others get its blocks from those. A liar poses as an operator with a long
+// queue, and another has every block wait for a round of proofs. So claims are as late as liars can make them, and still nothing is queued.
+func rushBesideDarlings(t *testing.T, darlings roster.Set, lastView uint64) {
 	race(t, setOf(0, 1, 2, 3), func(_ *rush, from, to *machine, m wire.Message) time.Duration {
 		switch {
-		case is[*wire.Proposal](m) && setOf(9, 10, 11).Has(to.seat):
+		case is[*wire.Proposal](m) && darlings.Has(to.seat):
 			return 60 * ms
 		case is[*wire.Reports](m) && from.seat == 3:
 			return time.Second
@@ -104,7 +114,7 @@ func TestRushBesideALeaderWithThreeDarlings(t *testing.T) {
 		r.rate = landrush
 		r.pass(4 * time.Second)
 		r.mustAnswer(6*time.Second, 2*time.Second)
-		r.assume(r.at(4).status().View == 0)
+		r.assume(r.at(4).status().View == lastView)
 	})
 }
 
@@ -131,6 +141,18 @@ func rushBesideAMoreDistantOperator(t *testing.T, s setting) {
 		r.hinder(200*ms, func(from, to *machine, _ wire.Message) bool { return from.seat == 8 || to.seat == 8 })
 		r.pass(4 * time.Second)
 		r.mustAnswer(6*time.Second, 2200*ms)
+	})
+}
+
+// The route to a needed operator grows 300 ms longer while the rush is under way, after the seats have learnt its distance.
+func TestRushWhileARouteGrowsLonger(t *testing.T) {
+	knownbug.Parallel(t)
+	knownbug.Expect(t, "longer-route-passes-for-a-queue", "of the claims had no answer")
+	playRush(t, followers, func(r *rush) {
+		r.pass(time.Second)
+		r.hinder(150*ms, func(from, to *machine, _ wire.Message) bool { return from.seat == 8 || to.seat == 8 })
+		r.pass(2 * time.Second)
+		r.mustAnswer(6*time.Second, 3*time.Second)
 	})
 }
 
