@@ -1355,3 +1355,38 @@ A model that had written none of it read each test, mutation, fixture and harnes
 | Two mutations each remove two guards | Both are caught. They show that the pair is needed, and not that either guard is |
 | The wide judge takes 402, 403 and the exits 13 and 14 near a rule's window, works out included records, falsifies only a write that was sent once, and allows 30 s only for a stranger's claim | The last two are stricter. The first two follow the documents. An including name's transfers are judged only at the end, which the check's manual says |
 | Nobody's name is not the hash of zeros, and the gang's mob sends valid claims | As strict, and a dearer attack |
+
+## The last 300 commits before protocol 5's release
+
+Models that had not written the changes read them. Hardware: 3 of 32 shared vCPUs.
+
+### Tests that are gone by name
+
+Of 77 names, 47 were only renamed, all in 2e80e5df, which changed no number or comparison in a test. Eleven have successors that are as strict, and twelve tested mechanisms that were deleted. These seven had only weaker successors.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestALongerRouteSoonCountsAsDistance` | Weaker: 100 ms in 41 s, where it was 300 ms in 30 s. It hid [a fault](bugs/longer-route-passes-for-a-queue.md) | Restored, with a rush that shows the harm. Both are expected to fail |
+| `TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor` | It had no successor, and hid nothing | Restored with its five cases about receipts, through real reports. Its two about votes tested a reading that is gone, and `TestRushBesideASlowOperatorThatOnlyTheVotesNeed` has their subject. The case of an unneeded peer no longer sets a time for the votes |
+| `TestRushBesideALeaderWithOneDarling` | Three darlings are another attack, which avoids the change of view. It hid nothing | Restored with its limit of 2 s. It now ends in view 4, where the leader stayed |
+| `TestAWriteGoesToTwoSeatsOrFiveAndHasOneCertificate` | Its writes were updates, and its successor's are claims. For updates two bounds have changed on purpose: five seats after 600 ms in place of 1,250, and a certificate from each seat unless over 64 writes are under way | `TestAnUpdateGoesToTwoSeatsOrFiveAndHasACertificateFromEach` demands the exact counts |
+| `TestAOneShotClaimTakesOneRaceAndTwoHandshakes` | [Changed on purpose](five-at-once.md), so that four silent neighbours cost a new client half a second | Its successor demands exactly five, and the same time of departure |
+| `TestWhileASeatHoldsBackNoLaneGetsMoreThanTheFifthBusiest` | Changed on purpose: a liar gets 5/4 of the fifth busiest lane, but in every rush, and not only while claims are late. The successor's honest seats were all alike, so it could not tell the fifth from the sixth | It demands five for four beside uneven seats too, and has the case of a good day again. It fails with 3/2, and with the sixth busiest |
+| `TestWhatAPeerCanDrawByAskingIsBoundedByItsCost` | [Changed on purpose](bugs/looser-bounds.md): a copy counts by its length. But the successor measured only one burst | A peer that acknowledges at once must draw 90 to 100% of `HelpBytes` for ten seconds |
+
+### Changes in the last 40 commits
+
+| Change | Verdict |
+|---|---|
+| `TestAttackByChargingCopiesToTheSharedRate` has true updates for padding | **It no longer caught its fault**, since the copies were paid for by the time that it sent its update. It hid nothing. It now sends updates all through the fetching, allows each 300 ms in place of 500, and judges a mutation |
+| A unit test replaces the mutation "a copy that costs as much as a new update" | It fails on that mutation. But its marker is a stand-in, so nothing tested the real one's prices. `TestOnlyAnUpdateThatNeedsACheckCostsOne` does |
+| Two mutations of the lanes were dropped, and "sending claims whatever has been finished" has another edit | As strict. Each of the three old edits was made again, and a unit test fails on it |
+| `five-liars.json` has a partition that the liars bridge | As strict. The run shows that the checker can find two certificates, and the protocol must bear any partition. With four liars and the same partition, one run had no violation. With five it had 19 |
+| `TestTwoProcessesWithOneKeyDoNotVoteInOneLife` gives no false vouch, and drops the old process's requests after 15 s | As strict about safety: without the rule that it guards, it fails in 4 runs of 4. It no longer demands that the new process wins the contest, which nothing promises: a key that runs twice counts as faulty |
+| `TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish`, and the least rate of a braked lane | They were eased, and d7408d84 restored what they had lost. A braked lane keeps 1/128 of its rate on purpose, where it kept none |
+| The search for a second end takes other steps | As strict. It only sets the scene, which is still demanded |
+| `TestRushBesideALeaderThatDalliesUntilItFalls` allows 1,650 ms in place of 1,750 | Stricter |
+| The wide check refuses liars in `outage-in-change` | Right. Their votes would end the outage that the episode is about |
+| The RDAP benchmark has 32 connections and waits when it is refused | It is no test of a promise, and now keeps to the documented limits |
+| The wide check lets a write of unknown outcome land during its audit | As strict, but for a stale history that lacks a write which is under a second old and which no client has seen |
+| New arguments, moved helpers and added assertions in other commits | The same tests, or stricter |

@@ -41,9 +41,12 @@ func TestAttackByChargingCopiesToTheSharedRate(t *testing.T) {
 		}
 		w.pass(time.Second)
 		w.liarsReport(w.honest(), vouch(0, saved...))
-		w.pass(500 * ms)
+		for until := w.now + time.Second; w.now < until; {
+			next := w.sign(a.Name, a)
+			w.inTime(300*ms, "an update", func() { w.mustWin(w.insistAt(next, w.honest())) })
+			a = next
+		}
 		w.assume(w.at(7).node.Stats().Fetches > 50)
-		w.inTime(500*ms, "an update", func() { w.mustWin(w.insistAt(w.sign(a.Name, a), w.honest())) })
 	})
 }
 

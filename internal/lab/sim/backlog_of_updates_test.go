@@ -10,6 +10,9 @@ import (
 
 var backlogs = []mutation{
 	{"a laggard that paces what eight have stored", "lanes/fare.go", "^TestUpdatesRecoverFromAPauseBesideSilentLiars$", []string{"b.heard.Len() >= sess.Size.Quorum()-1", "false"}},
+	{"charging copies to the shared rate at once", "lanes/copies.go", theAttack("ByChargingCopiesToTheSharedRate"), []string{
+		"lane.toll = min(lane.toll+l.sharedRateTime(b), l.session.LaneQueue/8)", "lane.toll = 0\n\t\tl.sharedRates[b.Class()].pace.Spend(l.session.Now, l.sharedRateTime(b))",
+	}},
 }
 
 // hedge hands an update to one more seat after each pause, as a client does, until it has an outcome.
