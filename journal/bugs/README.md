@@ -782,4 +782,5 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [mended-peer-disbelieved](mended-peer-disbelieved.md) | One false share barred an operator's shares until the epoch ended |
 | [lanes-full-of-small-bundles](lanes-full-of-small-bundles.md) | An operator that had paused never caught up with a busy seat's updates |
 | [feigned-standstill](feigned-standstill.md) | Beside a slow link, liars can have an honest leader deposed |
+| [old-vouch-in-a-spares-life](old-vouch-in-a-spares-life.md) | An old vouch, or a shared boot, let an operator vote in a spare's life |
 | [two-processes-in-one-life](two-processes-in-one-life.md) | A new directory took up the life of a spare with the same key |

@@ -312,7 +312,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 				return mayVoteFromDisk(data.Trust(), o.Rosters(), setup.PrivateKey.Public(), o.Checkpoint())
 			},
 			Vouched:   data.Vouched,
-			Boot:      custody.Boot(),
+			Boot:      setup.Paths().Boot(),
 			Grant:     (*node.Grant)(data.Grant()),
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },

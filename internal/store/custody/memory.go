@@ -30,8 +30,17 @@ const MemoryVariable = "ARK_RUNTIME_DIR"
 
 func memoryDir() string { return cmp.Or(os.Getenv(MemoryVariable), "/dev/shm") }
 
-// Boot names this boot of the machine. It is zero on a system that keeps no notes.
-func Boot() record.Digest { return bootID() }
+// Boot names the memory that holds the notes, from one boot of the machine to the next. An operator takes a request to rejoin that has
+// this name for its own. Containers share their host's boot and not their notes, so the name also covers the notes' directory.
+// Where no notes are kept, each call gives a new name.
+func (p Paths) Boot() (name record.Digest) {
+	dir := filepath.Dir(p.Memory)
+	if !inMemory(dir) || bootID() == (record.Digest{}) {
+		rand.Read(name[:])
+		return name
+	}
+	return record.Sum(fmt.Append(nil, bootID(), fileID(dir)))
+}
 
 var memoFormat = disk.Format{Kind: "memo", Version: 1}
 
@@ -301,9 +310,15 @@ func (d *Dir) Grant() *Grant {
 }
 
 // NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log stays the last that it wrote.
+//
+// A vouch says that the key has run nowhere else so far. An operator ceases to be proven when that may no longer be so, and it could
+// then vote in a spare's life on an old word. So the vouch ends with the grant.
 func (d *Dir) NoteProven(grant *Grant) error {
 	return d.changeMemo(func(m *memo) {
 		switch {
+		case grant == nil && m.granted == held:
+			m.granted = 0
+			d.vouched.Store(false)
 		case grant == nil:
 			m.granted = 0
 		case grant.Pending:

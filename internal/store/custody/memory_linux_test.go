@@ -278,6 +278,47 @@ func TestAVouchSpeaksForTheRunningOperatorAndItsRestarts(t *testing.T) {
 	m.want(Intact, false)
 }
 
+// An operator that has been vouched for after a power cut may run for months. If a spare then takes its seat, it must not vote in the
+// spare's life on that old word.
+func TestAVouchEndsWithTheGrantThatFollowsIt(t *testing.T) {
+	m := newMachineWithMemory(t)
+	m.start()
+	defer m.stop()
+	ctx, stop := context.WithCancel(t.Context())
+	defer m.takeVouches(ctx)()
+	defer stop()
+	request := &Grant{Roster: aGrant.Roster, Nonce: aGrant.Nonce, Pending: true}
+	for range 2 {
+		m.check(Vouch(ctx, m.Data))
+		for _, step := range []*Grant{request, nil, &aGrant} { // It asks, votes from its disk, and is let in.
+			if m.check(m.dir.NoteProven(step)); !m.dir.Vouched() {
+				t.Fatalf("the vouch has ended at %+v, while the operator may need it", step)
+			}
+		}
+		if m.check(m.dir.NoteProven(nil)); m.dir.Vouched() {
+			t.Fatal("the vouch outlasts the grant")
+		}
+	}
+}
+
+// Two containers on one host have one boot. Each must still take the other's request to rejoin for a stranger's.
+func TestOnlyProcessesThatShareTheirNotesShareABoot(t *testing.T) {
+	one, other := newMachineWithMemory(t), newMachineWithMemory(t)
+	before := one.Boot()
+	one.start()
+	one.stop()
+	if one.Boot() != before {
+		t.Error("a restart looks like a boot")
+	}
+	if other.Boot() == before {
+		t.Error("two places for notes have one boot")
+	}
+	noteless := Paths{Memory: "/no/such/tmpfs/ark"}
+	if first := noteless.Boot(); first == noteless.Boot() {
+		t.Error("two processes that keep no notes have one boot")
+	}
+}
+
 func TestAVouchInASnapshotSpeaksForNothing(t *testing.T) {
 	m := newMachineWithMemory(t)
 	m.start()
