@@ -76,10 +76,11 @@ func FastPathEntry(r *record.Record) Entry {
 	return Entry{Kind: KindFastPath, Name: r.Slot().Name, Number: r.Version, Digest: r.Digest()}
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (e *Entry) Code(c *codec.Codec) { e.code(c, KindLosses) }
 
-// codeAlone is Code for an entry outside its batch. A list of losses is neither a certificate nor evidence.
+// codeAlone is Code for an entry outside its batch, where KindLosses is not allowed. A list of losses is neither a
+// certificate nor evidence.
 func (e *Entry) codeAlone(c *codec.Codec) { e.code(c, KindLeave) }
 
 func (e *Entry) code(c *codec.Codec, last Kind) {
@@ -127,7 +128,7 @@ func (h *Header) signed(c *codec.Codec) {
 	h.Root.Code(c)
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (h *Header) Code(c *codec.Codec) {
 	h.signed(c)
 	c.Fixed(h.Signature[:])
@@ -180,7 +181,7 @@ func (b *Batch) Signed(index int) Signed {
 	return Signed{b.Entries[index], Member{Header: b.Header, Index: index, Path: b.tree.Path(index)}}
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (b *Batch) Code(c *codec.Codec) {
 	codec.Pointer(&b.Header, c)
 	codec.List(c, &b.Entries, MaxEntries, (*Entry).Code)
@@ -193,7 +194,7 @@ type Member struct {
 	Path   []record.Digest
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (m *Member) Code(c *codec.Codec) {
 	codec.Pointer(&m.Header, c)
 	codec.Uint(c, &m.Index, MaxEntries-1)
@@ -211,7 +212,7 @@ type Signed struct {
 	Member
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (s *Signed) Code(c *codec.Codec) {
 	s.Entry.codeAlone(c)
 	s.Member.Code(c)
@@ -241,8 +242,9 @@ func (v *Verifier) headers(headers ...*Header) error {
 	return nil
 }
 
-// hasLostAKey reports whether any key of a roster has left its seat. With the liars, one such key can lead operators that have not heard of
-// that to sign anything under the roster, and their signatures can stand in a quorum without its own.
+// hasLostAKey reports whether any key of a roster has left its seat. Nothing signed under such a roster counts, even
+// without that key's signature. Together with the liars, the key can lead operators that have not heard of the change
+// to sign anything.
 func (v *Verifier) hasLostAKey(version uint64) bool {
 	for seat := range int(v.Size()) {
 		if v.Unseated(&Header{Roster: version, Seat: seat}) {

@@ -16,7 +16,7 @@ import (
 type Checkpoint struct {
 	Shard   int
 	Number  uint64
-	Prev    record.Digest // of the checkpoint before
+	Prev    record.Digest // the digest of the checkpoint before
 	Listed  record.Digest // ListDigest of the slots added since then
 	Names   uint64
 	Root    record.Digest // of the tree of names
@@ -34,7 +34,7 @@ type Checkpoint struct {
 // so the digest, that it had in protocol 3.
 const timedFlag = roster.MaxShards
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (k *Checkpoint) Code(c *codec.Codec) {
 	head, timed := k.Shard, k.Time != 0
 	if timed {
@@ -86,7 +86,7 @@ type CertifiedCheckpoint struct {
 	Certificate *Quorum
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (k *CertifiedCheckpoint) Code(c *codec.Codec) {
 	k.Checkpoint.Code(c)
 	codec.Optional(&k.Certificate, c)
@@ -109,9 +109,11 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 	return nil
 }
 
-// Credible is Checkpoint, but lets retired signers pass while five are still seated. Retired keys and liars could have made up any other
-// by themselves. A credible checkpoint is worth keeping, but honest operators that were cut off may have signed a false one, so it gives way
-// to any of a later roster. It is for a server that decides which pages to keep: no answer to a reader may rest on it.
+// Credible is like Checkpoint, but accepts retired signers as long as five of the signers are still seated. With fewer,
+// retired keys and liars could have made the checkpoint up by themselves.
+//
+// It is only for a server that decides which pages to keep, and no answer to a reader may rest on it. Honest operators
+// that were cut off may have signed a false checkpoint that is credible, so it must give way to any of a later roster.
 func (v *Verifier) Credible(k *CertifiedCheckpoint, shard int) error {
 	err := v.Checkpoint(k, shard)
 	if errors.Is(err, ErrRetired) && k.Certificate != nil && v.seatedSigners(k.Certificate) >= v.Size().OneHonest() {
@@ -148,7 +150,7 @@ const (
 	rescueForm
 )
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (r *Certified) Code(c *codec.Codec) {
 	codec.Pointer(&r.Record, c)
 	codec.Pointers(c, &r.Later, 1<<20)
@@ -201,7 +203,7 @@ func (v *Verifier) Certified(r *Certified) error {
 	if r.Certificate != nil {
 		return v.certificate(r.Certificate, shard, slot, newest.Digest())
 	}
-	verdict := v.Checkpoint(r.Checkpoint, shard) // ErrRetired is reported last, so that it vouches for all the rest
+	verdict := v.Checkpoint(r.Checkpoint, shard) // ErrRetired means that all else is in order, so it is reported last
 	if verdict != nil && !errors.Is(verdict, ErrRetired) {
 		return verdict
 	}

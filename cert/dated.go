@@ -27,7 +27,7 @@ type Page struct {
 	Path   []record.Digest // lowest first
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (d *Dated) Code(c *codec.Codec) {
 	c.String(&d.Name, 255)
 	c.Uint64(&d.At)
@@ -38,7 +38,7 @@ func (d *Dated) Code(c *codec.Codec) {
 	codec.Optional(&d.Next, c)
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (p *Page) Code(c *codec.Codec) {
 	c.Uint64(&p.Number)
 	c.Bytes(&p.Rows, 256<<10)

@@ -7,9 +7,10 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// Evidence shows that an operator said two things where it may say one: two batches under one number, or two entries that
-// contradict each other. An operator that has lost its memory and said so is not accused: both are of one epoch, and prepares
-// and leaves are of one life too. What it has endorsed binds it in every life.
+// Evidence shows that an operator has signed two things where it may sign only one: two batches under one number, or
+// two entries that contradict each other. Both must be of one epoch. Two prepares or two leaves must also be of one
+// life, so an operator that has lost its memory and rejoined is not accused for those. Its endorsements bind it in
+// every life.
 type Evidence struct {
 	A, B Signed
 	// Entries is set if the entries clash. Otherwise the headers do, and A and B hold nothing else.
@@ -19,7 +20,7 @@ type Evidence struct {
 // Seat is the accused.
 func (e *Evidence) Seat() int { return e.A.Header.Seat }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (e *Evidence) Code(c *codec.Codec) {
 	c.Bool(&e.Entries)
 	for _, s := range []*Signed{&e.A, &e.B} {

@@ -112,7 +112,7 @@ func (v *Verifier) File(f *File) error {
 	if err := v.Follow(f.Changes...); err != nil {
 		return retiredIsInvalid(err)
 	}
-	var retired error // reported last, so that it vouches for all the rest
+	var retired error // ErrRetired means that all else is in order, so it is reported last
 	// These records are checked against each other. One from before a rescue is left out, since its slot may lawfully have been
 	// decided again.
 	var records []*Certified
@@ -156,8 +156,9 @@ func (v *Verifier) File(f *File) error {
 	return cmp.Or(v.consistent(records), retired)
 }
 
-// retiredIsInvalid is for a change or a lookup that was already retired by the rosters of its own time, so that it never verified.
-// ErrRetired would tell the caller that all else is in order, although the checks stopped there.
+// retiredIsInvalid turns ErrRetired into an error that says "invalid". It is for a change or a lookup that the rosters
+// of its own time had already retired, so that it never verified. ErrRetired would tell the caller that all else is in
+// order, although the checks stopped there.
 func retiredIsInvalid(err error) error {
 	if errors.Is(err, ErrRetired) {
 		return fmt.Errorf("%w: it was %v", ErrInvalid, err)

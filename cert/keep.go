@@ -2,18 +2,18 @@ package cert
 
 import "fmt"
 
-// Keep has the Verifier call store with all the changes of roster since the genesis, oldest first, whenever it is about to follow
-// more of them. Whoever acted on a change and then forgot it would trust retired keys again, so the change takes effect only once store
-// has returned nil. Calls of store do not overlap, and must not call Follow. A reader that stops at a fork calls it with Heard.
-// Nothing is stored by default, since a Verifier has no disk. Call Keep in a server, so that a crash or a lost ledger does not bring back
-// its trust in retired keys.
+// Keep has the Verifier call store before it follows any further change of roster, with all the changes since the
+// genesis, oldest first. Call it in a server: a program that acted on a change and then forgot it in a crash would
+// trust retired keys again. The change takes effect only once store has returned nil.
+//
+// Calls of store do not overlap, and must not call Follow. A reader that stops at a fork calls store with Heard.
 func (v *Verifier) Keep(store func(changes []*Certified) error) {
 	v.adopting.Lock()
 	defer v.adopting.Unlock()
 	v.store = store
 }
 
-// adopt takes on what a draft of this Verifier has come to know. The caller holds v.adopting.
+// adopt takes over the rosters that a scratch copy of this Verifier has followed. The caller holds v.adopting.
 func (v *Verifier) adopt(draft *Verifier) error {
 	if rival := draft.disputed.Load(); rival != nil { // It stops at once, and stays stopped even if that cannot be stored.
 		v.disputed.Store(rival)

@@ -18,5 +18,5 @@ func (l Life) Start() uint64 { return uint64(l) << lifeShift }
 // BeginsLife reports whether a number is the lowest of a life that a rejoin has begun.
 func BeginsLife(number uint64) bool { return number != 0 && number == LifeOf(number).Start() }
 
-// Life returns the one in which the header was signed.
+// Life returns the life in which the header was signed.
 func (h *Header) Life() Life { return LifeOf(h.Number) }

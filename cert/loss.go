@@ -14,10 +14,11 @@ import (
 // MaxLosses bounds a list of losses. An entry has a bit for each, by which its signer can leave that one out.
 const MaxLosses = 32
 
-// Losses is a list of claims that one block of the log has opened in vain, each with the newest record of its name.
+// Losses is a list of claims that have lost in one block of the log, each with the newest record of its name.
 //
-// A certificate may be of any age, so a claimant who is shown a rival's would have to look the name up. An entry for
-// such a list spares it that. It is an operator's Statement, for which the envelope's identity serves as the nonce.
+// A certificate may be of any age, so a claimant who is shown a rival's would have to look the name up. An operator's
+// entry for such a list spares it that. The entry works as a Statement does, with the envelope's identity for the
+// nonce.
 type Losses struct{ tree merkle.Tree }
 
 // NewLosses hashes a list of 1 to MaxLosses envelopes' identities, with the newest record of the name in each.
@@ -46,7 +47,8 @@ func lossesEntry(height, list uint64, leftOut uint32, digest record.Digest) Entr
 	return Entry{Kind: KindLosses, Number: height, Round: list<<MaxLosses | uint64(leftOut), Digest: digest}
 }
 
-// lossesDigest covers the count, or a path could be read as that of another index, whose bit is not left out.
+// lossesDigest returns the digest of a list of losses. It covers the count, or a path could be read as that of another
+// index, and so get round the bit that leaves its claim out.
 func lossesDigest(count int, root record.Digest) record.Digest {
 	var buf [64]byte
 	return sha256.Sum256(append(binary.AppendUvarint(append(buf[:0], "ark/losses\x00"...), uint64(count)), root[:]...))
@@ -71,7 +73,7 @@ type Voucher struct {
 	Member
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (l *Loss) Code(c *codec.Codec) {
 	const mostLists = 1<<20 - 1
 	c.Uint64(&l.Height)

@@ -29,7 +29,7 @@ func NewLot(block record.Digest, keys []record.Digest) Lot {
 	return Lot(binary.BigEndian.Uint64(h.Sum(nil)) >> (64 - lotBits))
 }
 
-// Round returns that of the first list of winners in a block with this lot.
+// Round returns the round of the first list of winners in a block with this lot.
 func (l Lot) Round() uint64 { return hasLot | uint64(l)<<listBits }
 
 // Rank returns a claim's place in the draw. The valid claim with the lowest wins.
@@ -38,7 +38,7 @@ func (l Lot) Rank(claim *record.Record) record.Digest {
 	return sha256.Sum256(append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), "ark/rank\x00"...), uint64(l)), digest[:]...))
 }
 
-// Lot returns that of the block in which a certificate's record has won, if the certificate states one.
+// Lot returns the lot of the block in which a certificate's record has won, if the certificate states one.
 func (q *Quorum) Lot() (_ Lot, stated bool) {
 	if q == nil || q.Kind != KindWinners || q.Round < hasLot {
 		return 0, false

@@ -29,7 +29,7 @@ func (l *Leaf) Hash() record.Digest {
 	return sha256.Sum256(append(b, l.Digest[:]...))
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (l *Leaf) Code(c *codec.Codec) {
 	l.Slot.Code(c)
 	l.Digest.Code(c)
@@ -42,7 +42,7 @@ type Path struct {
 	End      *Leaf
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (p *Path) Code(c *codec.Codec) {
 	c.Bytes(&p.Siblings, 256*32)
 	codec.Optional(&p.End, c)
@@ -77,7 +77,8 @@ func (p *Path) CheckWith(top *Top, root record.Digest, name record.NameHash) (Le
 	return *p.End, nil
 }
 
-// climb hashes from the end of a path up to a depth. It leaves the children of each fork on the way in forks, by depth, if there is room.
+// climb hashes from the end of a path up to a depth, and returns the hash there. If forks is long enough, it records
+// the two children of each node on the way, by depth.
 func climb(hash record.Digest, siblings []byte, name *record.NameHash, upTo int, forks [][2]record.Digest) record.Digest {
 	for depth := len(siblings)/hashSize - 1; depth >= upTo; depth-- {
 		var children [2]record.Digest

@@ -17,7 +17,7 @@ type Quorum struct {
 	Members []Member // by seat, ascending
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (q *Quorum) Code(c *codec.Codec) {
 	q.Entry.codeAlone(c)
 	if q.Kind == KindWinners {
@@ -58,7 +58,7 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 			return fmt.Errorf("%w: operators %d and %d cannot stand together", ErrInvalid, before.Seat, h.Seat)
 		}
 	}
-	// ErrRetired is reported last, so that it vouches for all the rest.
+	// ErrRetired means that all else is in order, so it is reported last.
 	if verdict == nil && v.hasLostAKey(headers[0].Roster) {
 		return ErrRetired
 	}

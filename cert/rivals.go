@@ -80,10 +80,11 @@ func firm(branch []knownRoster) bool {
 	return len(branch) > 1 || len(branch) == 1 && branch[0].change.Rescue != nil
 }
 
-// accountsFor reports whether a change retires a key that has certified a rival of it. Both follow the roster before.
+// accountsFor reports whether this change could explain how a rival of it came to be certified: it retires a key that
+// has signed the rival's certificate. Both changes follow the roster before.
 //
-// It takes five keys to certify two changes of one version. While the true change is the newest, those are the four liars' and the one
-// that it retires, beside honest operators that have not heard of it. So the true change then accounts for every rival.
+// It takes five lying keys to certify two changes of one version. While the true change is the newest, those can only
+// be the four liars' and the one that it retires. So the true change then accounts for every rival.
 func (l *knownRoster) accountsFor(rival *knownRoster, before *roster.Roster) bool {
 	q := rival.change.Certificate
 	if q == nil {
@@ -94,8 +95,8 @@ func (l *knownRoster) accountsFor(rival *knownRoster, before *roster.Roster) boo
 	})
 }
 
-// weigh deals with some changes of which the first is not the one known for its version. It returns nil if the Verifier has gone
-// over to them, or if they come to the same.
+// weigh chooses between the known chain of rosters and a rival branch, whose first change differs from the one known
+// for its version. It returns nil if the Verifier has gone over to the rival, or if the two come to the same.
 func (v *Verifier) weigh(changes []*Certified) error {
 	chain, version := *v.chain.Load(), changes[0].Record.Version
 	if version <= v.handed {

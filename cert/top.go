@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// sharedLevels are the levels that a Top always keeps, since many names share them.
+	// sharedLevels is how many levels of the tree a Top always keeps, since many names share those.
 	sharedLevels = 12
-	// Below those it keeps paths down to topLevels, for names that are asked for again, until it has deepForks. That is 560 kB at most.
+	// Below sharedLevels, a Top keeps paths down to topLevels, for names that are asked for again, until it has
+	// deepForks nodes. That is 560 kB at most.
 	topLevels, deepForks = 24, 1 << sharedLevels
 )
 

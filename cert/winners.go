@@ -51,7 +51,7 @@ type Place struct {
 	Path         []record.Digest
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (p *Place) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Count, MaxWinners)
 	codec.Uint(c, &p.Index, MaxWinners-1)

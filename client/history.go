@@ -43,8 +43,8 @@ func (c *Client) Certificate(ctx context.Context, name string, version uint64) (
 
 // Dates are the two dates of a version that registries show. Each is zero if it has none.
 type Dates struct {
-	Claimed time.Time // of the claim that the version goes back to, unless hundreds of versions lie between them
-	Changed time.Time // the version's own, unless it is the claim
+	Claimed time.Time // when the claim that the version goes back to was saved, unless hundreds of versions lie between them
+	Changed time.Time // when the version itself was saved, unless it is the claim
 }
 
 // Dates says when a version and its claim were certified, to about a second, by the operators' agreed time. Each date

@@ -36,7 +36,7 @@ type Scan struct {
 	Keys     []record.PublicKey `json:"keys"`
 	MaxGiven int                `json:"max_given"` // the most names to keep that were merely given to those keys
 
-	// Leave these to ScanNames.
+	// These fields are exported only for JSON. Leave them to ScanNames.
 	Cursor    string          `json:"cursor"`
 	Signed    map[string]bool `json:"signed"`
 	Given     map[string]bool `json:"given"`

@@ -52,7 +52,8 @@ func (c *Client) writing(ctx context.Context) *write.Writer {
 	return c.writer.With(o.Repeated, o.BeforeSend)
 }
 
-// promptly returns the context for a lookup that is refused after the usual time, unless the options say otherwise.
+// promptly returns the context for a single lookup. Such a lookup does not wait for a long chain of rosters to arrive,
+// unless the options say so.
 func (c *Client) promptly(ctx context.Context) context.Context {
 	return conn.AwaitingNews(ctx, c.options.and(optionsIn(ctx)).OutlastRosters)
 }

@@ -12,7 +12,8 @@ import (
 var ErrWouldReveal = errors.New("the name has never been claimed, " +
 	"and to prove that to others would show it to the operators: set Config.Reveal")
 
-// isHiddenAndFree reports whether a call must not send a name's hash.
+// isHiddenAndFree reports whether a call must not send a name's hash, because lookups are private and the name has
+// never been claimed.
 func (c *Client) isHiddenAndFree(ctx context.Context, name string) (bool, error) {
 	if !c.hides {
 		return false, nil
@@ -21,7 +22,8 @@ func (c *Client) isHiddenAndFree(ctx context.Context, name string) (bool, error)
 	return !isClaimed && err == nil, err
 }
 
-// refuseFree is isHiddenAndFree for a call that then has no answer.
+// refuseFree returns a refusal with the given reason if isHiddenAndFree holds, for a call that cannot answer without
+// sending the hash.
 func (c *Client) refuseFree(ctx context.Context, name string, reason error) error {
 	isFree, err := c.isHiddenAndFree(ctx, name)
 	if isFree {

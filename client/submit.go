@@ -69,7 +69,8 @@ func (c *Client) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, do
 	c.writer.SubmitAfterAsync(prev, r, deadline, func(o *write.Outcome, err error) { done(outcomeOf(o, err)) })
 }
 
-// Update is Submit. Only a lookup or the record before can show that r is no claim, which would have to be sealed. See SubmitAfter.
+// Update is the same as Submit. It cannot skip Submit's lookup, since r may be a claim of a released name, which must
+// be sealed. SubmitAfter can.
 func (c *Client) Update(ctx context.Context, r *record.Record) (*Outcome, error) {
 	return c.Submit(ctx, r)
 }

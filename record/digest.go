@@ -7,7 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// A Digest is a SHA-256 hash. The zero Digest stands for nothing: no previous record, a nil vote, an empty tree.
+// A Digest is a SHA-256 hash. The zero Digest stands for nothing, such as no previous record or an empty tree.
 type Digest [32]byte
 
 // IsZero reports whether d stands for nothing.
@@ -21,7 +21,7 @@ func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:
 // UnmarshalText reads 64 hexadecimal digits.
 func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (d *Digest) Code(c *codec.Codec) { c.Fixed(d[:]) }
 
 func unhex(dst, text []byte) error {

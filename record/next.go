@@ -23,8 +23,9 @@ func After(name string, prev *Record, format Format) Content {
 	return next
 }
 
-// Next is After in the format of r, except that a claim of a released name is in format 2. No format suits every registry there:
-// one below revision 3 takes only format 1, and any other only format 2. Give After the registry's format to serve both.
+// Next is After in the format of r, except that a claim of a released name is in format 2. No one format suits every
+// registry for such a claim: one below revision 3 takes only format 1, and any other only format 2. To serve both, call
+// After with the registry's format.
 func (r *Record) Next() Content {
 	if r.Released() {
 		return After(r.Name, r, Format2)

@@ -20,7 +20,8 @@ func (t Content) unplaced() Content {
 	return t
 }
 
-// MayFollow reports whether a record, which may be nil, is a release that is older than the claim t allows for.
+// MayFollow reports whether the claim t may be placed after a record, which may be nil. That must be a release, dated
+// below the claim's Since.
 func (t *Content) MayFollow(release *Record) bool {
 	return t.isMovable() && release.Released() && release.ReleasedIn < t.Since
 }
@@ -32,8 +33,8 @@ func (r *Record) PlacedAfter(release *Record) *Record {
 	return placed.encoded()
 }
 
-// Dated returns a release as the operators certify it, for the checkpoint that will list it. Two releases of a name in
-// one checkpoint get different numbers, or the claim between them could follow both.
+// Dated returns a release with the date that operators give it, which is the number of the checkpoint that will list
+// it. Two releases of a name in one checkpoint get different dates, or the claim between them could follow both.
 func (r *Record) Dated(checkpoint uint64) *Record {
 	dated := *r
 	dated.ReleasedIn = max(checkpoint, r.Freed+1)
@@ -49,8 +50,8 @@ func (r *Record) AsSigned() *Record {
 	return signed.encoded()
 }
 
-// SameButForDate reports whether two records are the same, or are one release. That gets a new date if a rescue has lost
-// it, and it is submitted again.
+// SameButForDate reports whether two records are the same, apart from a release's date. A release gets a new date if a
+// rescue has lost it and it is submitted again.
 func (r *Record) SameButForDate(other *Record) bool {
 	return r.digest == other.digest || r.Released() && r.AsSigned().digest == other.AsSigned().digest
 }
@@ -74,8 +75,9 @@ func (t *Content) SameSlot(u *Content) bool {
 	return t.Version == u.Version && t.Prev == u.Prev
 }
 
-// ComesFrom reports whether r is that claim, wherever it was placed, or a later version of its tenure, or the release
-// that ends it. It takes no history to tell, and is false for a claim of format 1.
+// ComesFrom reports whether r goes back to the given claim: it is that claim, wherever it was placed, or a later
+// version of its tenure, or the release that ends that. No history is needed to tell. It is false for a claim of format
+// 1.
 func (r *Record) ComesFrom(claim *Record) bool {
 	tenure := r.Tenure
 	if r.isMovable() {

@@ -45,7 +45,8 @@ func (t *Content) tenureAfter(freed uint64) Tenure {
 	return Tenure(sum[:])
 }
 
-// lastFreed returns the Freed of the version after r, which may be nil.
+// lastFreed returns the date of the name's last release up to r, which the next version must state as its Freed. The
+// record may be nil.
 func (r *Record) lastFreed() uint64 {
 	if r == nil {
 		return 0

@@ -26,7 +26,8 @@ func (r Rules) DailyBytes() uint64 {
 	return uint64(r.DailyMB) * 1e6
 }
 
-// dailyIn returns the Rules.DailyMB that some extensions state. A value that is no number states none, since readers take any.
+// dailyIn returns the Rules.DailyMB that a roster's extensions state. A malformed value counts as none, since readers
+// accept any bytes there.
 func dailyIn(x record.Extensions) (megabytes int) {
 	if codec.Decode(x.Get(dailyTag), codec.Func(func(c *codec.Codec) { c.Int(&megabytes) })) != nil {
 		return 0

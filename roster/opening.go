@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// An Opening is the rules that say when names may be claimed, and how many. Each is absent by default, and each needs the next: a registry
-// that opened with no draw would give its best names to whoever was quickest, and a draw with no allowance to whoever entered most often.
-// None of them bears on updates. See journal/opening.md.
+// An Opening is the rules that say when names may be claimed, and how many. Each is absent by default. An opening time
+// needs draws, or the best names would go to whoever was quickest. Draws need allowances, or those names would go to
+// whoever entered most often. None of the rules bears on updates. See journal/opening.md.
 type Opening struct {
 	// OpensAt is the agreed time, in seconds since 1970, before which no claim is taken.
 	OpensAt int64 `json:"opens_at,omitzero"`

@@ -58,7 +58,8 @@ func (r Rules) TakesClaim(t *record.Content) error {
 // Rosters had no field for the revision before Revision3. They stated Revision2 by this suffix on the version of Unicode.
 const revision2Suffix = "+2"
 
-// spelt returns the rules as a roster and a genesis file have them, with a Revision of 0 where they have no such field.
+// spelt returns the rules in the form that rosters and genesis files store. Below Revision3 that has a Revision of 0,
+// and states Revision2 by revision2Suffix.
 func (r Rules) spelt() Rules {
 	if r.Revision == Revision2 {
 		r.Unicode += revision2Suffix

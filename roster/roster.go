@@ -31,11 +31,9 @@ type Operator struct {
 	SealingKey SealingKey       `json:"sealing_key"` // unwraps this operator's shares of sealed claims
 	OfflineKey record.PublicKey `json:"offline_key"` // signs changes to the roster
 	Addrs      []string         `json:"addrs"`       // host:port, one for each shard
-	// Relays are where clients try first, as host:port. A server there counts as this seat if it shows a warrant from Key.
-	// They keep clients off the operator's link: in one small run each, serving the clients took 116,500 packets and 30.3 MB directly, and
-	// 33,500 packets and 17.9 MB through relays. The effect on latency was not measured (journal/finding-relays.md). A seat has none by
-	// default, since it must first run and certify mirrors. List them before a landrush, and best at the genesis, since adding them takes a
-	// change of roster.
+	// Relays are where clients try first, as host:port. A server there counts as this seat if it shows a warrant from
+	// Key. They keep clients off the operator's own link: see journal/finding-relays.md. List them before a landrush,
+	// and best at the genesis, since adding them takes a change of roster.
 	Relays []string `json:"relays,omitempty"`
 }
 
@@ -63,7 +61,8 @@ type Roster struct {
 	Terms record.Digest
 }
 
-// layout ends before the relays, the rules of an opening or the revision, if the roster has nothing more to say.
+// layout reads or writes a roster's data. The relays, the rules of an opening and the revision were added later, so the
+// data ends before them if they are empty.
 func (r *Roster) layout(c *codec.Codec) {
 	rules := r.Rules.spelt()
 	c.String(&r.Label, 255)

@@ -36,7 +36,7 @@ func (k SealingKey) MarshalText() ([]byte, error) { return record.Digest(k).Mars
 // UnmarshalText reads 64 hexadecimal digits.
 func (k *SealingKey) UnmarshalText(text []byte) error { return (*record.Digest)(k).UnmarshalText(text) }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (k *SealingKey) Code(c *codec.Codec) { c.Fixed(k[:]) }
 
 // checkSealingKeys refuses a key of small order, whose shares anyone could unwrap, and two keys that one secret opens. A key

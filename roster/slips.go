@@ -34,7 +34,8 @@ func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
 	if err := next.Rules.checkAfter(r.Rules); err != nil {
 		return nil, err
 	}
-	// Each seat that is touched may fall silent. One fault can be borne, and mended by the next change.
+	// Each seat whose keys or addresses change may fall silent by a slip. The registry can bear one, and mend it by the
+	// next change.
 	touched := 0
 	for seat, o := range r.Operators {
 		if p := next.Operators[seat]; !sameKeys(o, p) || !slices.Equal(o.Addrs, p.Addrs) {

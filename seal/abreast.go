@@ -15,7 +15,7 @@ import (
 // abreast is how many openings are worked on together. Their hashes fill the lanes of a simd.Hasher, and stay in the processor's cache.
 const abreast = 32
 
-// A bench has the room for that work.
+// A bench is the scratch memory for working on that many openings.
 type bench struct {
 	hasher  simd.Hasher
 	decoder decoder
@@ -33,7 +33,7 @@ func (b *bench) commit(into *record.Digest, e Envelope, seat int, share *Share) 
 	(*committed)(b.hasher.Next(into, len(committed{}))).set(e, seat, share)
 }
 
-// An unwrapping is an envelope for which Opener.mayHaveShare, and where its share goes.
+// An unwrapping is an envelope that passes Opener.mayHaveShare, with the place to put this operator's share.
 type unwrapping struct {
 	envelope Envelope
 	identity *record.Digest

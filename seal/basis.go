@@ -23,7 +23,7 @@ func (p *provenShare) code(c *codec.Codec) {
 	codec.List(c, (*[]record.Digest)(&p.path), deepest, (*record.Digest).Code)
 }
 
-// AppendBasis appends that of an opening which has enough shares.
+// AppendBasis appends the basis of an opening that has enough shares.
 func (g *Opening) AppendBasis(buf []byte) []byte {
 	if g.Misdealt() {
 		return codec.Append(buf, codec.Func(g.codeProven))

@@ -61,7 +61,7 @@ func (e Envelope) wrapped(seat int, size roster.Size) *Share {
 
 func (e Envelope) body(size roster.Size) []byte { return e[e.bodyAt(size):] }
 
-// BodyLength returns that of the record in e, with its padding.
+// BodyLength returns the length of the record in e, with its padding.
 func (e Envelope) BodyLength(size roster.Size) int { return len(e.body(size)) }
 
 // Check reports whether e is an envelope that a claimant may hand to a registry of so many seats.
@@ -100,7 +100,7 @@ func (e Envelope) Roster() uint64 {
 	return binary.BigEndian.Uint64(e) << 16 >> 16
 }
 
-// length returns that of e when it was whole.
+// length returns the length that e had when it was whole.
 func (e Envelope) length() int {
 	if e.hasCommitments() {
 		return len(e)
@@ -120,8 +120,9 @@ func leastLength(claim *record.Record) int {
 	return 0
 }
 
-// id covers all of e but the wrapped shares, and says where e may be opened. The wrapping depends on it. Otherwise a liar
-// could put a claimant's wrapped shares into another envelope or another shard, have that ordered first, and learn the key.
+// id returns the hash that ties an envelope's wrapped shares to its other bytes, its registry and its shard. The
+// wrapping depends on it. Otherwise a liar could put a claimant's wrapped shares into another envelope or another
+// shard, have that ordered first, and learn the key.
 func (e Envelope) id(registry record.Digest, shard int, size roster.Size) record.Digest {
 	if e.form() == flat {
 		return hash(idPurpose, registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))

@@ -21,7 +21,7 @@ import (
 const (
 	// longestName is a label of 63 characters and its suffix. Every claim is padded as if it had such a name.
 	longestName = 63 + len(record.Suffix)
-	// bodyStep divides the length of a body, which blurs the length of the claim's data.
+	// bodyStep is the multiple to which a body is padded, which blurs the length of the claim's data.
 	bodyStep = 32
 )
 

@@ -36,7 +36,7 @@ func (e Envelope) form() int {
 // hasCommitments reports whether e is as its claimant made it.
 func (e Envelope) hasCommitments() bool { return e.form() <= whole }
 
-// seats returns how many e is sealed for. It must not be flat.
+// seats returns the number of seats that e is sealed for. It must not be flat.
 func (e Envelope) seats() roster.Size { return roster.Size(e[1]) }
 
 // bodyAt returns where the body begins, which may be beyond the end if e is malformed.
@@ -50,7 +50,7 @@ func (e Envelope) bodyAt(size roster.Size) int {
 	return rootEnd + ShareSize + (e.form()-bare)*sha256.Size
 }
 
-// commitments appends those of an envelope that has them.
+// commitments appends the commitments of an envelope that has them.
 func (e Envelope) commitments(to []record.Digest, size roster.Size) []record.Digest {
 	for seat := range int(size) {
 		to = append(to, *e.commitment(seat))
@@ -116,7 +116,7 @@ type Hashed struct {
 	tree             merkle.Tree // of the commitments, if the envelope is whole
 }
 
-// Hash takes envelopes that have passed CheckAnyForm.
+// Hash works out the hashes of some envelopes, which must have passed CheckAnyForm.
 func Hash(envelopes ...Envelope) []*Hashed {
 	b := benches.Get().(*bench)
 	defer benches.Put(b)
@@ -134,10 +134,10 @@ func Hash(envelopes ...Envelope) []*Hashed {
 	return all
 }
 
-// Digest returns the envelope's.
+// Digest returns the envelope's digest.
 func (h *Hashed) Digest() record.Digest { return h.digest }
 
-// Identity returns the envelope's.
+// Identity returns the envelope's identity.
 func (h *Hashed) Identity() record.Digest { return h.identity }
 
 // Slips returns a seat's slip of each envelope. One that is not whole is left as it is.

@@ -47,7 +47,7 @@ func BranchOf(hash record.NameHash, depth int) Branch {
 	return b
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (b *Branch) Code(c *codec.Codec) {
 	if codec.Uint(c, &b.Depth, hashBits); b.Depth < 0 || b.Depth > hashBits {
 		return
@@ -79,7 +79,7 @@ type Subtree struct {
 	Leaves   []cert.Leaf // by hash, ascending
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (s *Subtree) Code(c *codec.Codec) {
 	c.Bytes(&s.Siblings, hashBits*hashSize)
 	codec.List(c, &s.Leaves, MaxLeaves, (*cert.Leaf).Code)

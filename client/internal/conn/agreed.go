@@ -7,8 +7,8 @@ import (
 	"github.com/ark-registry/ark/internal/trust"
 )
 
-// NoteTime keeps a verified checkpoint, which may be nil, if it is the latest that has a time. That time need not be the latest, since a
-// change of roster can put it back.
+// NoteTime remembers a verified checkpoint, which may be nil, if it is the newest that states a time. The newest
+// checkpoint counts even if its time is earlier, since a change of roster can put the time back.
 func (sh *Shard) NoteTime(k *cert.CertifiedCheckpoint) {
 	for k != nil && k.Time != 0 {
 		if known := sh.timed.Load(); known != nil && !trust.Precedes(known, k) || sh.timed.CompareAndSwap(known, k) {

@@ -44,8 +44,8 @@ func (s *Server) Await(ctx context.Context) error {
 	}
 }
 
-// Call is exchange for a reply that is small, and waits for limits.CallTimeout. A request to every operator brings many such replies, which
-// together can fill a slow link for longer. So the wait goes on for as long as they are arriving.
+// Call is Exchange for a small reply, with a wait of limits.CallTimeout. A request to every operator brings many such
+// replies, which together can fill a slow link for longer. So the wait goes on for as long as they are arriving.
 func Call[Reply wire.Message](ctx context.Context, s *Server, request func(id uint64) wire.Message) (Reply, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

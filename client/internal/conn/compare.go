@@ -2,7 +2,8 @@ package conn
 
 import "github.com/ark-registry/ark/internal/net/wire"
 
-// compareRosters checks, once on each connection, the changes that the client has only on some server's word.
+// compareRosters asks the server for the changes of roster that the client has only on some server's word, once on each
+// connection. An honest server's list would show up a forged one.
 func (s *Server) compareRosters() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -33,7 +34,7 @@ func (s *Server) comparesAgain(m *wire.Rosters) bool {
 	return request != nil
 }
 
-// holdsBack parks a message that has to wait for the end of the comparison.
+// holdsBack parks a message that must not be acted on until compareRosters has its answer, and reports whether it did.
 func (s *Server) holdsBack(m wire.Message) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -60,7 +61,7 @@ func (s *Server) rosters(m *wire.Rosters) {
 	s.mu.Unlock()
 	for _, encoded := range parked.messages {
 		if m, err := wire.Decode(encoded); err == nil {
-			_ = s.receive(m) // what still does not verify has had its chance
+			_ = s.receive(m) // What still does not verify is dropped.
 		}
 	}
 }

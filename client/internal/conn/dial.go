@@ -20,7 +20,8 @@ func (s *Server) connectBy(ctx context.Context, way route) (transport.Conn, erro
 	return s.shakeHands(ctx, raw, way, time.Since(began))
 }
 
-// approach returns where a route leads, and the context for one step of connecting there. A relay has so much longer than relayPatience for it.
+// approach returns the address that a route leads to, and a context for one step of connecting there. If that is a
+// relay, the step may take relayPatience plus longer.
 func (s *Server) approach(ctx context.Context, way route, longer time.Duration) (_ context.Context, done func(), addr string) {
 	addr, isRelay := s.address(way)
 	if !isRelay {

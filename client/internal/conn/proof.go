@@ -31,11 +31,11 @@ func (p *Pool) IsRecent(k *cert.CertifiedCheckpoint) bool {
 
 func timeOf(k *cert.CertifiedCheckpoint) time.Time { return time.UnixMilli(int64(k.Time)) }
 
-// A Proof says that a roster was current at some moment after a time.
+// A Proof says that a roster was current at some moment after a time. A claim is sent only while there is one.
 type Proof struct {
 	Roster     *roster.Roster
 	Since      time.Time
-	Checkpoint *cert.CertifiedCheckpoint // that came with it. It is verified, and may be of any age.
+	Checkpoint *cert.CertifiedCheckpoint // the checkpoint that came with the proof; verified, but of any age
 }
 
 // LifeLeft returns for how much longer a proof, which may be nil, holds for a roster. It reads the wall clock as well as the

@@ -25,14 +25,14 @@ const (
 	revisitEvery = 5 * time.Second
 )
 
-// An allowance is one deed in every so long, of which some can be saved up. It is whole at first.
+// An allowance is a token bucket. It permits one act in every so long, of which some can be saved up, and starts full.
 type allowance struct {
 	every time.Duration
 	most  int
-	whole time.Time // when it will be so again
+	whole time.Time // when it will be full again
 }
 
-// The allowances of a Connector: of races for each use, and of dials outside those.
+// These are a Connector's budgets: of races for each use, and of dials outside races.
 var (
 	raceAllowances = [uses]allowance{
 		Writing:   {every: 30 * time.Second, most: 1},
@@ -66,7 +66,7 @@ func (c *Connector) seek(u Use, short int, now time.Time) {
 	}
 	switch races := &c.races[u]; {
 	case short <= 0:
-	case u == Mirroring && !c.dials.isAmple(now): // A Client that is short of servers cannot afford to seek better ones.
+	case u == Mirroring && !c.dials.isAmple(now): // A Client that is running out of dials must not spend them on finding better servers.
 	case oneMore || races.left(now) <= 0:
 		c.dialFew(u, short, now)
 	case c.race(u, now) > 0:
@@ -135,8 +135,9 @@ func (c *Connector) enterPaying(s *Server, delay time.Duration, payer *allowance
 	return entered
 }
 
-// Summon is Dial for the servers of a reader's last resort. Those that have failed before have an allowance of their own, which no mirror
-// can use up, and take their turns at random, so that no liar can.
+// Summon dials the operators to which a late read turns as its last resort. Those that have failed before are paid for
+// from an allowance of their own, so that no mirror can use it up. They take their turns at random, so that no liar can
+// either.
 func (c *Connector) Summon(servers []*Server) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

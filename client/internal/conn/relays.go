@@ -91,7 +91,8 @@ func (s *Server) returnToRelay(toOperator transport.Conn) {
 	}
 }
 
-// Itself returns the way to the seat's operator, for questions that a relay would answer about its own state, or has failed to answer.
+// Itself returns the Server that leads straight to the seat's operator, and not to a relay. It is for questions that a
+// relay would answer about its own state, or has failed to answer.
 func (s *Server) Itself() *Server {
 	if len(s.relays()) == 0 {
 		return s
@@ -105,8 +106,8 @@ func (s *Server) Itself() *Server {
 	return s.bypass
 }
 
-// CallSeat is call for a request that a relay may answer for its operator. If the relay fails to, the operator is asked. It also returns
-// the way by which the reply came.
+// CallSeat is Call for a request that a relay may answer for its operator. If the relay fails to, the operator is
+// asked. It also returns the Server from which the reply came.
 func CallSeat[Reply wire.Message](ctx context.Context, s *Server, request func(id uint64) wire.Message) (Reply, *Server, error) {
 	reply, err := Call[Reply](ctx, s, request)
 	if err != nil && ctx.Err() == nil && s.Itself() != s {

@@ -39,7 +39,7 @@ func newEra(r *roster.Roster) *Era {
 // judged is called after each list of changes to the roster, on the goroutine that has read it.
 func (p *Pool) judged(err error) {
 	if errors.Is(err, cert.ErrForked) {
-		p.cancel() // The seats that it would write to, and seal its claims for, may all be the forger's.
+		p.cancel() // The chain of rosters has forked, so stop. The seats that the Client would write to, and seal its claims for, may all be the forger's.
 	}
 	p.Reconsider()
 	if err != nil {
@@ -83,7 +83,8 @@ func (p *Pool) Reconsider() *Era {
 	}
 }
 
-// Stands reports whether a certificate that has been verified would still pass. A change of roster may hold the very key that it retires.
+// Stands reports whether a certificate that has been verified would still pass under the newest roster. Even the
+// certificate of a change of roster may cease to, since it may be signed by the very key that the change retires.
 func (p *Pool) Stands(shown *cert.Certified) bool {
 	return shown.Record.Name == record.RosterName || p.Verifier.Certified(shown) == nil
 }

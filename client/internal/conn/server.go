@@ -19,7 +19,7 @@ import (
 const (
 	// NoSeat is the Seat of a mirror.
 	NoSeat = -1
-	// pingEvery also keeps a connection from being closed as idle.
+	// pingEvery is the time between two pings on a connection. They also keep the server from closing it as idle.
 	pingEvery = 10 * time.Second
 	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
 	maxIdleTicks = 12
@@ -43,7 +43,7 @@ type Server struct {
 	Shard  *Shard
 	Seat   int    // NoSeat for a mirror
 	Addr   string // a mirror's; a seat's are in the roster
-	Direct bool   // it is another server's bypass, and carries no writes
+	Direct bool   // it goes past a seat's relays to its operator, and carries no writes
 	Spare  bool   // a mirror of the genesis file, when the caller has named others
 	// Handicap is a little time, drawn at random, by which the server is dialled late and counted as farther than it is.
 	Handicap time.Duration
@@ -63,7 +63,7 @@ type Server struct {
 	bypass    *Server // to the operator of a seat that has relays; nil until it is needed
 
 	// mu guards these too.
-	comparison follow.Comparison // of the server's changes of roster with the client's
+	comparison follow.Comparison // the progress of compareRosters
 	comparedOn transport.Conn    // the connection on which that began
 
 	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
@@ -290,7 +290,8 @@ func (s *Server) QuietFor(now time.Time) time.Duration {
 // MarkUsed keeps the connection from being dropped as idle.
 func (s *Server) MarkUsed() { s.used.Store(true) }
 
-// askRosters does not ask for a second copy of the changes with which a connection begins.
+// askRosters asks the server for newer changes of roster, unless those with which a connection begins are still on
+// their way.
 func (s *Server) askRosters() {
 	if conn, _ := s.State(); !transport.IsFirstArriving(conn) {
 		s.Send(s.Shard.Follower.Newer(0))

@@ -23,8 +23,8 @@ type Shard struct {
 	Writes    Writes
 
 	proof    atomic.Pointer[Proof]                    // the latest, if there has been one
-	claiming atomic.Bool                              // a claim has begun in it
-	timed    atomic.Pointer[cert.CertifiedCheckpoint] // the latest that has a time
+	claiming atomic.Bool                              // a claim has been made in this shard
+	timed    atomic.Pointer[cert.CertifiedCheckpoint] // the newest checkpoint that states a time
 }
 
 // Reads is told all that concerns a shard's lookups. Calls come from the goroutines of many connections at once.

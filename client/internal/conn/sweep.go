@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// sweepAfter spares a program that reads once and exits the handshakes, whose news would come too late for it.
+	// sweepAfter is how long a program must go on reading before it asks every seat for changes of roster. One that
+	// reads once and exits is spared those handshakes, whose news would come too late for it.
 	sweepAfter = time.Second
-	// sweepPause spreads the handshakes of a crowd that starts together. Thirteen seats take five seconds.
+	// sweepPause is the time between two seats of a sweep, which spreads the handshakes of a crowd that starts
+	// together. Thirteen seats take five seconds.
 	sweepPause = 400 * time.Millisecond
 )
 

@@ -42,8 +42,8 @@ type (
 	NotOpenError = failure.NotOpenError
 )
 
-// Undetermined is the error for a write that was sent, and whose outcome a read then failed to establish. It keeps only
-// the text of the read's refusal, or the write could be taken for refused too.
+// Undetermined returns the error for a write that was sent, and whose outcome a later read failed to establish. It
+// keeps only the text of the read's refusal. If it wrapped that, callers would take the write for refused too.
 func Undetermined(what string, read error) *UnknownError {
 	return &UnknownError{Reasons: []error{fmt.Errorf("%s: %v", what, read)}, RetryAfter: RetryAfter(read)}
 }

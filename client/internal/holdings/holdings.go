@@ -26,8 +26,9 @@ const (
 	indexesAsked = 3
 	// roundPages is how many pages are taken from a mirror before their names are proven.
 	roundPages = 8
-	// maxMisses is by how many a mirror's wrong names may outnumber its right ones. An honest mirror is a few seconds behind, so it
-	// has some. A liar could otherwise keep a reader looking names up for ever.
+	// maxMisses is by how many a mirror's wrong names may outnumber its right ones, before it is given up. An honest
+	// mirror is a few seconds behind, so it has some. Without a bound, a liar could keep a reader looking names up for
+	// ever.
 	maxMisses = 10_000
 	// indexPatience is how long a mirror that is overloaded, or catching up, is asked again for one page.
 	indexPatience = 3 * time.Second
@@ -129,7 +130,8 @@ func (s *search) read(ctx context.Context, sh *conn.Shard, given bool, maxGiven 
 	return nil
 }
 
-// blame returns why no index could be read, given what was known of that before this cursor failed.
+// blame returns the error to report when no index could be read. It is given the best error from the cursors that
+// failed before this one.
 func (cur *cursor) blame(known error) error {
 	if cur.err == wire.NoIndex.Err() {
 		return known

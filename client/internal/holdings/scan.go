@@ -77,7 +77,7 @@ func (s *Scan) take(r *record.Record, judges []*judge) {
 	}
 }
 
-// findFor says how one record stands to any of some keys.
+// findFor returns whether one record is owned, and has been signed, by any of some keys.
 func findFor(r *record.Record, judges []*judge) (f finding) {
 	for _, j := range judges {
 		if j.holds(r) {

@@ -20,7 +20,8 @@ const (
 	maxSignedWalks = 32
 )
 
-// A judge finds out how names that mirrors have listed really stand to one key.
+// A judge checks the names that mirrors have listed for one key: whether the key really owns each, and has signed for
+// it.
 type judge struct {
 	reader   *read.Reader
 	key      record.PublicKey
@@ -79,8 +80,9 @@ func (j *judge) holds(r *record.Record) bool {
 	return r != nil && r.Name != record.RosterName && slices.Contains(r.Owner.Keys, j.key)
 }
 
-// hasSigned reports whether the key has signed a certified record. A first version says who its signers are. A later one numbers them
-// by the owner before, and to try the signature costs less than to fetch that version.
+// hasSigned reports whether the key has signed a certified record. A first version lists its signers. A later one
+// numbers them by the owner of the version before, and trying the key on each signature costs less than fetching that
+// version.
 func (j *judge) hasSigned(r *record.Record) bool {
 	return slices.ContainsFunc(r.Shares, func(share record.OwnerSignature) bool {
 		if r.Version == 1 {

@@ -14,7 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// CertifiedMirrors is that of forwarding.Forwarder.
+// CertifiedMirrors implements forwarding.Forwarder.
 func (sv *Surveyor) CertifiedMirrors(ctx context.Context) ([]forwarding.Mirror, error) {
 	return conn.UnderOneRoster(ctx, sv.Pool, sv.certifiedMirrors)
 }

@@ -106,7 +106,8 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 	case isUnknown && wanted.Request.IsZero():
 		wr.unsettled.add(cl.signed)
 	case cl.isRetry && !isRefused:
-		// Several calls may have taken the record up at once. Only one may pass for its signer, or each would hold a lock.
+		// Several calls may have resumed the same record at once. Only one may be told that the write is its own, or
+		// each would think that it held a lock.
 		if isFirst := wr.unsettled.replace(cl.signed[0], nil); !isFirst && err == nil && !outcome.Unchanged {
 			outcome.Duplicate = true
 		}
@@ -143,7 +144,8 @@ func (cl *claim) send(ctx context.Context) (*Outcome, error) {
 	return cl.conclude(ctx, shown)
 }
 
-// conclude ends a claim that was sent as version 1, and for which a seat has shown a certificate of the name.
+// conclude works out the result of a claim that was sent as version 1, once a seat has shown some certificate of the
+// name.
 func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome, error) {
 	first := cl.signed[0]
 	if isOwn := !cl.isRetry && shown.Record.SameRequest(first); isOwn && cl.isTelling(first) && cl.Stands(shown) {
@@ -186,7 +188,7 @@ type claim struct {
 	// by now. So this call succeeds only if the name is as it asks.
 	isRetry bool
 	keys    []record.Signer
-	signed  []*record.Record // beginning with version 1
+	signed  []*record.Record // the records that it has signed, beginning with version 1
 	loss    *send.LossWatch  // nil once it has been used, or if the claim has none
 }
 
@@ -214,12 +216,13 @@ func (cl *claim) signAfter(ctx context.Context, release *record.Record) (*record
 	return r, err
 }
 
-// isTelling reports whether no other request can have signed the same record as this call. See record.Uniquely.
+// isTelling reports whether finding this record certified would prove that this call saved it, because no other request
+// can have signed the same bytes. See record.Uniquely.
 func (cl *claim) isTelling(own *record.Record) bool {
 	return !own.Request.IsZero() || slices.ContainsFunc(cl.keys, isSecret)
 }
 
-// pursue ends a claim by the name's newest record, and claims the next version if that is a release.
+// pursue works out a claim's result from the name's newest record. If that is a release, it claims the next version.
 func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, error)) (*Outcome, error) {
 	for {
 		began := cl.Reconsider()
@@ -297,7 +300,7 @@ func (cl *claim) savedBefore(ctx context.Context, current *cert.Certified) (*cer
 	return nil, nil
 }
 
-// traceBack turns the certificate of the name's newest version into that of a claim. It returns nil if the claim has not
+// traceBack returns the certificate of a claim, given that of its name's newest version, or nil if the claim has not
 // won. Each record says which claim it comes from, and when the name was last freed before that. So a loser reads no
 // history, unless the name has been released and claimed again since it signed.
 func (wr *Writer) traceBack(ctx context.Context, newest *cert.Certified, claim *record.Record) (*cert.Certified, error) {
@@ -325,8 +328,8 @@ func (wr *Writer) traceBack(ctx context.Context, newest *cert.Certified, claim *
 
 // linkBackTo turns the certificate of a later version into r's. It returns nil if another record has r's version.
 func (wr *Writer) linkBackTo(ctx context.Context, later *cert.Certified, r *record.Record) (*cert.Certified, error) {
-	// An owner could keep others from a released name by giving it a long history first. The word of more seats than can lie
-	// spares them the walk.
+	// An owner could keep others from a released name by first giving it a history too long to walk. So for a long one,
+	// the word of five seats is taken instead.
 	if later.Record.Version-r.Version > wire.MaxHistory {
 		_, err := conn.UnderOneRoster(ctx, wr.Pool, func(ctx context.Context) ([]*record.Record, error) {
 			return wr.reader.Page(ctx, read.BeginWalk(ctx), r.Slot(), r.Digest())
@@ -343,8 +346,8 @@ func (wr *Writer) linkBackTo(ctx context.Context, later *cert.Certified, r *reco
 	return next, nil
 }
 
-// newest returns a record that has been the newest of the claim's name during this call. Unless a seat has proven the
-// loss, it begins a lookup, and takes that proof after all if it comes first.
+// newest returns a record that has been the newest of the claim's name during this call. A seat's proof of the loss
+// gives one. Without that it makes a lookup, and still takes the proof if that comes first.
 func (cl *claim) newest(ctx context.Context, shown *cert.Certified) (*cert.Certified, error) {
 	loss := cl.loss
 	if cl.loss = nil; loss == nil { // A second call is for a change of roster.

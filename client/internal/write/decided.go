@@ -35,7 +35,7 @@ func (wr *Writer) deliverClaim(ctx context.Context, r *record.Record) (*cert.Cer
 	return shown, err
 }
 
-// readOutcome returns the certificate of the name's newest version, or nil if r can still win.
+// readOutcome looks r's name up. It returns the certificate of the name's newest version, or nil if r can still win.
 func (wr *Writer) readOutcome(ctx context.Context, r *record.Record) (*cert.Certified, error) {
 	isUndecided := func(newest *record.Record) bool {
 		return newest == nil || newest.Version < r.Version || r.Version == 1 && r.MayFollow(newest)
@@ -65,8 +65,9 @@ func (wr *Writer) isDrawing(name record.NameHash) bool {
 	return rules.DrawUntil != 0 && rules.DrawWait(wr.ShardOf(name).AgreedTime()) > 0
 }
 
-// decideFirst is decide for the version 1 with which every Claim begins. One that can follow no release might wait out the window of a
-// draw in vain, while rivals entered the right one. So during draws its name is read while the claim is sent.
+// decideFirst is decide for the version 1 with which every Claim begins. If the name has been released since, that
+// record cannot win, and would wait out a draw's window in vain while rivals entered with the right one. So during
+// draws the name is looked up while the claim is sent.
 func (wr *Writer) decideFirst(ctx context.Context, first *record.Record) (*cert.Certified, error) {
 	if first.Since != 0 {
 		return wr.decide(ctx, nil, first, true)

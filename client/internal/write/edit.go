@@ -121,7 +121,8 @@ func successor(from *record.Record) (record.Content, error) {
 
 func (wr *Writer) edit(ctx context.Context, next record.Content, from *record.Record, keys []record.Signer) (*Outcome, error) {
 	isNeedless := from.Owner.Equal(next.Owner) && bytes.Equal(from.Data, next.Data)
-	// A stranger is not told that somebody else's write was theirs: it goes on to be refused for its signature.
+	// The edit changes nothing, so it succeeds with no write, but only for the owner or the last signer. A stranger
+	// must not be told that somebody else's write was theirs, and goes on to be refused for its signature.
 	if isNeedless && (hasSay(from.Owner, keys) || wr.signedBy(from, keys)) {
 		return wr.confirm(ctx, from)
 	}

@@ -105,7 +105,8 @@ func (wr *Writer) atEachDoor(visit func(door)) {
 	all.Wait()
 }
 
-// knock returns a connection of its own, or nil. The Client's others would take a halted operator for a broken one.
+// knock dials an operator that may have halted, and returns that connection or nil. It cannot use the Client's usual
+// connections, which would take a halted operator for a broken one.
 func (wr *Writer) knock(ctx context.Context, d door) transport.Conn {
 	ctx, cancel := context.WithTimeout(ctx, handInPatience)
 	defer cancel()
@@ -130,7 +131,7 @@ func receive(ctx context.Context, link transport.Conn) wire.Message {
 	return within(ctx, link, func() wire.Message { return nextReply(link) })
 }
 
-// within closes a link whose use takes too long.
+// within runs use, and closes the link if that takes too long.
 func within(ctx context.Context, link transport.Conn, use func() wire.Message) wire.Message {
 	ctx, cancel := context.WithTimeout(ctx, handInPatience)
 	defer cancel()

@@ -94,8 +94,9 @@ func (wr *Writer) inEveryShard(ask func(*conn.Shard) error) error {
 	return cmp.Or(errs...)
 }
 
-// canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
-// outgoing operator stays, under its new key. That is so for one seat only, however many the change moves.
+// canSpare checks that the operators who stay after a change of roster are a quorum by themselves. In a handover the
+// outgoing operator stays live, under its new key, and so counts too. That is allowed for one seat only, however many
+// the change moves.
 func (wr *Writer) canSpare(ctx context.Context, change *record.Record, waived waiver) error {
 	accounts := wr.surveyor.Status(ctx)
 	present := wr.Verifier.Roster()
@@ -162,8 +163,9 @@ func hasTakenUpRoster(ctx context.Context, sh *conn.Shard) bool {
 	return len(shown) > 0
 }
 
-// maxAnnounced is how many changes of roster are announced. The whole chain would in time be too large for one message. No change is
-// made until every shard has taken up the last, so a quorum lacks only the newest, and those who lack more have them from their peers.
+// maxAnnounced is how many changes of roster are sent to the shards. The whole chain would in time be too large for one
+// message. No change is made until every shard runs under the last, so most operators lack only the newest, and those
+// who lack more get them from their peers.
 const maxAnnounced = 8
 
 // announce hands the roster's last changes to the shard's operators, until an honest one has this version to pass on.

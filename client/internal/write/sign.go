@@ -39,7 +39,8 @@ func (wr *Writer) sign(
 	return signed, nil
 }
 
-// pin ties a record's new references to the present tenures of their names, and gives none away that is free.
+// pin ties a record's new references to the present tenures of their names. It looks them up privately, so that a free
+// name is not given away.
 func (wr *Writer) pin(ctx context.Context, next *record.Content, from *record.Record) error {
 	return zonetext.Pin(next, from, func(name string) (*record.Record, error) {
 		found, err := wr.reader.LookupPrivately(ctx, name)

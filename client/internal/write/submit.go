@@ -75,7 +75,8 @@ func (wr *Writer) inBackground(deadline time.Time, done func(*Outcome, error), i
 	}
 }
 
-// undated returns a record as operators take it. A release that has been certified before has their date.
+// undated returns a record in the form that operators take. A release that was certified before carries the date that
+// they gave it, which must be removed.
 func undated(r *record.Record) *record.Record {
 	if r.Released() {
 		return r.AsSigned()
@@ -210,10 +211,12 @@ func (wr *Writer) judge(ctx context.Context, r *record.Record, shown *cert.Certi
 	return verdict(r, certified)
 }
 
-// mayMove reports whether operators may make r a later version than it states.
+// mayMove reports whether r is a claim that operators may place after a release, and so give a later version than it
+// states.
 func mayMove(r *record.Record) bool { return r.Version == 1 && r.Since != 0 }
 
-// watchLoss returns nil for a record whose rival's certificate would be verdict enough.
+// watchLoss starts to listen for a proof that r has lost. It returns nil if none is needed, because a rival's
+// certificate would be enough.
 func (wr *Writer) watchLoss(r *record.Record) *send.LossWatch {
 	if !mayMove(r) {
 		return nil

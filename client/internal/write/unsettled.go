@@ -16,7 +16,7 @@ type unsettled struct {
 // mostUnsettled bounds the names, at some 50 MB. A caller that leaves more without an outcome must use Repeated.
 const mostUnsettled = 1 << 16
 
-// of returns the records of an earlier call that wanted the same, beginning with version 1.
+// of returns the records that an earlier call signed for the same claim, beginning with version 1.
 func (u *unsettled) of(wanted *record.Content) []*record.Record {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -37,8 +37,8 @@ func (u *unsettled) add(signed []*record.Record) {
 	}
 }
 
-// replace puts signed in the place of the records that begin with first, and forgets those if signed is nil. It reports
-// false if they are gone.
+// replace swaps the remembered records that begin with first for signed, or forgets them if signed is nil. It reports
+// false if they are already gone.
 func (u *unsettled) replace(first *record.Record, signed []*record.Record) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -23,7 +23,7 @@ type Writer struct {
 	surveyor   *survey.Surveyor
 	beforeSend func(*record.Record) error
 	lookups    []sharedLookups // by shard
-	handedIn   *sync.Map       // has the doors of halted operators that have taken all the certificates
+	handedIn   *sync.Map       // the halted operators that have taken all the certificates, by door
 
 	isRepeated bool                       // Options.Repeated
 	store      func(*record.Record) error // Options.BeforeSend

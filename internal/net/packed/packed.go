@@ -38,7 +38,7 @@ type Answer struct {
 	Empty    []int
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (p *Answer) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Index, cert.MaxQuestion-1)
 	codec.List(c, &p.Path, maxAskPath, (*record.Digest).Code)
@@ -59,7 +59,7 @@ type Statement struct {
 	Signature  record.Signature
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (s *Statement) Code(c *codec.Codec) {
 	head := 2 * s.Seat
 	if s.Same {
@@ -86,7 +86,7 @@ type Item struct {
 
 func (it *Item) endsAtRecord() bool { return it.Record != nil && it.Certificate == nil }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (it *Item) Code(c *codec.Codec) {
 	codec.Uint(c, &it.Position, cert.MaxQuestion-1)
 	codec.Uint(c, &it.Depth, maxDepth)

@@ -38,7 +38,7 @@ func (w *Warrant) signed(c *codec.Codec) {
 	c.String(&w.URL, maxAddress)
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (w *Warrant) Code(c *codec.Codec) {
 	w.signed(c)
 	c.Fixed(w.Signature[:])

@@ -62,7 +62,7 @@ func (s *Survey) signed(c *codec.Codec) {
 	codec.Pointers(c, &s.Marked, unbounded)
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (s *Survey) Code(c *codec.Codec) {
 	s.signed(c)
 	c.Fixed(s.Signature[:])

@@ -25,7 +25,7 @@ type HaltNote struct {
 	Survey record.Digest // of the last that it has given
 }
 
-// Code is the binary layout.
+// Code reads or writes the binary layout.
 func (n *HaltNote) Code(c *codec.Codec) {
 	c.Fixed(n.Nonce[:])
 	n.Survey.Code(c)
