@@ -37,3 +37,12 @@ Another model compared each shortened page, but for those on DNS, bulk jobs, siz
 Two faults were older. The steps of a move said not to copy the keep, which alone has what sponsors owe. The help of `ark claim` still warned against a lookup that had become private.
 
 The manual was not cut further, since shortening the arguments is what had made them false. `wc -w` gives 26,800 words, of which 1,700 are the bars of tables and other bare signs.
+
+## A plainer manual of the same length
+
+**The problem.** A review judged that a newcomer understood 5 paragraphs of 10. Each shortening had removed subjects and reasons, and the pages used the code's words, such as seat, lane and envelope, before any had explained them.
+
+**What was done.** [One page](../docs/concepts.md) now explains the words, and the others gloss a rarer one where they use it. A model rewrote the paragraphs to name their subject, say what would go wrong, and then give the rule. That made the pages about 4% longer, and the index and the page of words added 700 more.
+The room came from the steps for older releases. Their tables had said both what changed and what to do, and the changelog's lists now say only the second. Without the protocol and the page on performance, `wc -w` gives about 47,400 words both before and after.
+
+**What was untrue.** Comparing the pages with the help, the protocol and the code's constants found two stale statements. A long stop was said to need a rejoin, and an operator was said to stop its receipts at a backlog of 100,000, where the limit is 200,000. No procedure was run for this, except those that are tests.
